@@ -11,7 +11,9 @@ from msgspec.structs import replace
 from lanterncast.cli import cluster_options as options
 from lanterncast.cluster.folders import numbered_mark
 from lanterncast.cluster.launcher import Ending, conduct, take_part
-from lanterncast.machines.roles import roles_of
+from lanterncast.field.cabled import CabledNodes
+from lanterncast.field.network import is_network
+from lanterncast.machines.roles import cabled_roles, roles_of
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import load_mesh
 from lanterncast.net.config import MESH_FILE, load_cluster, page_credential_in
@@ -36,18 +38,23 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> int:
     mesh = load_mesh(args.folder / MESH_FILE)
-    cluster = load_cluster(args.folder).placed(mesh)
-    known = {str(role): role for role in roles_of(cluster)}
+    cabled = CabledNodes(args.folder, mesh) if is_network(args.folder) else None
+    cluster = cabled.cluster if cabled else load_cluster(args.folder).placed(mesh)
+    known = {str(role): role for role in (cabled_roles if cabled else roles_of)(cluster)}
+    offered = [*known] if cabled else [AIR, *known]
     args.roles = [name.removesuffix(":0") if name == "head-end:0" else name for name in args.roles]
     for name in args.roles:
-        if name != AIR and name not in known:
-            raise UserError(f"{args.folder} has no role {name!r}, only {', '.join([AIR, *known])}")
+        if name not in offered:
+            raise UserError(f"{args.folder} has no role {name!r}, only {', '.join(offered)}")
     roles = [role for name, role in known.items() if name in args.roles]
     state_dir = (args.state or args.folder / STATE_FOLDER).resolve()
     if AIR not in args.roles:
         if args.out or args.scenario or args.cap_mb:
             raise UserError("--out, --scenario and --cap-mb belong to the air's role")
-        take_part(cluster, mesh, roles, state_dir)
+        if cabled:
+            cabled.run(roles, state_dir)
+        else:
+            take_part(cluster, mesh, roles, state_dir)
         if args.json:
             print(json.dumps({"ended": args.roles}))
         return 0

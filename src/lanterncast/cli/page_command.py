@@ -4,15 +4,16 @@ import argparse
 import asyncio
 import json
 import logging
-import signal
 from pathlib import Path
 
 from lanterncast.cli.arguments import between
+from lanterncast.field.cabled import CabledNodes
+from lanterncast.field.network import is_network
 from lanterncast.model.mesh import load_mesh
 from lanterncast.net import names
 from lanterncast.net.config import LOOPBACK, MESH_FILE, Address, load_cluster
 from lanterncast.net.connections import listen
-from lanterncast.net.processes import first_of
+from lanterncast.net.processes import first_of, until_stopped
 from lanterncast.web.operator.process import Page
 
 PORT = 8801
@@ -28,19 +29,15 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> int:
     mesh = load_mesh(args.folder / MESH_FILE)
-    cluster = load_cluster(args.folder).placed(mesh)
+    is_emulated = not is_network(args.folder)
+    cluster = (
+        load_cluster(args.folder).placed(mesh) if is_emulated else CabledNodes(args.folder, mesh).cluster
+    )
     names.learn(cluster.hosts)
-
-    async def until_stopped() -> None:
-        stopped = asyncio.Event()
-        for number in (signal.SIGINT, signal.SIGTERM):
-            asyncio.get_running_loop().add_signal_handler(number, stopped.set)
-        await first_of(stopped.wait(), Page(cluster, mesh).serve(listener, args.host))
-
     with listen(Address(args.host, args.port)) as listener:
         url = f"http://{Address(args.host, listener.getsockname()[1])}/"
         log.info("the operator's page is at %s, once a controller answers", url)
         if args.json:
             print(json.dumps({"url": url}), flush=True)
-        asyncio.run(until_stopped())
+        asyncio.run(first_of(until_stopped(), Page(cluster, mesh).serve(listener, args.host)))
     return 0

@@ -6,23 +6,28 @@ import logging
 import shlex
 import socket
 import sys
+from datetime import datetime
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from lanterncast.cli import cluster_options as options
 from lanterncast.cli.arguments import between
+from lanterncast.cli.network_setup import set_up
 from lanterncast.cluster.cluster_folder import UNITS_FOLDER, cluster_in, write_cluster_folder
 from lanterncast.cluster.layout import DEFAULT_PORT, hosts_of_gateways, moved_relays, on_machines
 from lanterncast.cluster.units import unit_name, unit_text
+from lanterncast.field.network import Network
+from lanterncast.field.setup import network_in
 from lanterncast.machines.roles import roles_of
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import load_mesh
+from lanterncast.model.mesh import Mesh, load_mesh
 from lanterncast.model.scenario import MAX_CONTROLLERS, MAX_HEAD_ENDS
 from lanterncast.net.config import (
     MAX_GROUPS,
     PAGE_CREDENTIAL_FILE,
     Cluster,
+    Settings,
     page_credential_in,
 )
 
@@ -34,7 +39,18 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--out", type=Path, metavar="FOLDER", required=True, help="a new folder, or one to bring up to date"
     )
-    parser.add_argument("--air", metavar="HOST", required=True, help="runs the hub, the record and the page")
+    parser.add_argument("--air", metavar="HOST", help="runs the emulator's hub, the record and the page")
+    parser.add_argument(
+        "--interface",
+        metavar="IF",
+        help="in place of --air and --relays: each relay is a machine, and broadcasts on this interface",
+    )
+    parser.add_argument(
+        "--new-key-at",
+        type=moment,
+        metavar="TIME",
+        help="with --interface: the radios change to a new key then, such as 2027-03-01T04:00Z",
+    )
     parser.add_argument(
         "--head-end",
         "--head-ends",
@@ -47,7 +63,6 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--relays",
         metavar="HOST",
         nargs="+",
-        required=True,
         help="one for each group of relays with its shard of the air; name a host again to give it another",
     )
     parser.add_argument(
@@ -61,24 +76,30 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--no-record", action="store_true", help="undo the folder's earlier --record")
 
 
+def moment(text: str) -> float:
+    return datetime.fromisoformat(text).timestamp()
+
+
 def run(args: argparse.Namespace) -> int:
+    if args.interface and (args.air or args.relays or args.no_clock_discipline or not args.head_end):
+        raise UserError("--interface needs --head-end, and takes no --air, --relays or --no-clock-discipline")
+    if not args.interface and (args.new_key_at or not (args.air and args.relays)):
+        raise UserError("give --air and --relays, or else --interface, which --new-key-at needs")
     mesh = load_mesh(args.mesh)
-    if len(args.controllers) > MAX_CONTROLLERS or len(args.relays) > MAX_GROUPS:
+    if len(args.controllers) > MAX_CONTROLLERS or len(args.relays or ()) > MAX_GROUPS:
         raise UserError(
             f"a cluster has at most {MAX_CONTROLLERS} controllers and {MAX_GROUPS} groups of relays"
         )
     head_ends = args.head_end or [args.air]
     if len(head_ends) > MAX_HEAD_ENDS:
         raise UserError(f"a cluster has at most {MAX_HEAD_ENDS} head-ends")
+    if args.interface:
+        network = network_in(args.out)
+        return set_up(args, mesh, _settings(args, mesh, network), network)
     earlier = cluster_in(args.out)
-    settings = options.settings_from(args, mesh)
-    if earlier and not args.video:
-        settings = replace(settings, video=earlier.settings.video)
-    if earlier and not (args.record or args.no_record):
-        settings = replace(settings, record=earlier.settings.record)
     cluster = on_machines(
         mesh,
-        settings,
+        _settings(args, mesh, earlier),
         air=args.air,
         head_ends=head_ends,
         controllers=args.controllers,
@@ -123,6 +144,15 @@ def run(args: argparse.Namespace) -> int:
         print(f"The operator's page will be at http://{cluster.front}/")
         print(f"Its actions need the credential in {args.out / PAGE_CREDENTIAL_FILE}.")
     return 0
+
+
+def _settings(args: argparse.Namespace, mesh: Mesh, earlier: Cluster | Network | None) -> Settings:
+    settings = options.settings_from(args, mesh)
+    if earlier and not args.video:
+        settings = replace(settings, video=earlier.settings.video)
+    if earlier and not (args.record or args.no_record):
+        settings = replace(settings, record=earlier.settings.record)
+    return settings
 
 
 def _ports_of_sources(earlier: Cluster) -> set[int]:

@@ -95,11 +95,11 @@ def on_machines(
     if len(groups) > len(mesh.relays):
         raise UserError(f"{len(groups)} groups of relays are more than the mesh's {len(mesh.relays)} relays")
     before, old_groups = (earlier.relays, earlier.groups) if earlier else ({}, ())
-    controllers = _in_their_seats(
+    controllers = in_their_seats(
         controllers, [place.host for place in earlier.controllers] if earlier else []
     )
-    head_ends = _in_their_seats(head_ends, [place.host for place in earlier.head_ends] if earlier else [])
-    groups = _in_their_seats(groups, [place.host for place in old_groups])
+    head_ends = in_their_seats(head_ends, [place.host for place in earlier.head_ends] if earlier else [])
+    groups = in_their_seats(groups, [place.host for place in old_groups])
     viewer_hosts = {place.host: place.viewer_host for place in old_groups}
     seated = {(seat, place.host): place.viewer_host for seat, place in enumerate(old_groups)}
     front_port, others_from = (first_port, first_port) if first_port else _first_ports(earlier)
@@ -133,7 +133,7 @@ def _first_ports(earlier: Cluster | None) -> tuple[int, int]:
     return front, hub if earlier.conductor.port == hub + 1 else front
 
 
-def _in_their_seats(hosts: Sequence[str], earlier: Sequence[str]) -> list[str]:
+def in_their_seats(hosts: Sequence[str], earlier: Sequence[str]) -> list[str]:
     """The same hosts. Each that had one of these seats has it again, and the rest fill the others."""
     rest, seats = list(hosts), dict[int, str]()
     for seat, host in enumerate(earlier[: len(hosts)]):

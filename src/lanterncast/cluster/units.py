@@ -4,6 +4,7 @@ import getpass
 import re
 from collections.abc import Sequence
 
+RADIO_RIGHTS = "AmbientCapabilities=CAP_NET_RAW CAP_NET_ADMIN CAP_BPF CAP_SYS_NICE\n"
 _UNIT = """\
 [Unit]
 Description=lanterncast on {host}
@@ -21,7 +22,7 @@ KillMode=mixed
 TimeoutStopSec=300
 OOMPolicy=continue
 SuccessExitStatus=130
-
+{rights}
 [Install]
 WantedBy=multi-user.target
 """
@@ -31,11 +32,11 @@ def unit_name(host: str) -> str:
     return f"lanterncast-{re.sub(r'[^A-Za-z0-9.-]', '_', host)}.service"
 
 
-def unit_text(host: str, command: Sequence[str]) -> str:
+def unit_text(host: str, command: Sequence[str], rights: str = "") -> str:
     words = " ".join(_quoted(word).replace("$", "$$") for word in command)
     if "$" in command[0]:  # systemd expands the program's name among its arguments, but not as a path.
         words = f"{_quoted('@' + command[0])} {words}"
-    return _UNIT.format(host=_quoted(host), user=getpass.getuser(), command=words)
+    return _UNIT.format(host=_quoted(host), user=getpass.getuser(), command=words, rights=rights)
 
 
 def _quoted(word: str) -> str:

@@ -61,6 +61,19 @@ def roles_of(cluster: Cluster) -> list[Role]:
     return [Role(kind, n) for kind in get_args(Kind) for n in range(counts.get(kind, len(cluster.groups)))]
 
 
+def cabled_roles(cluster: Cluster) -> list[Role]:
+    return [role for role in roles_of(cluster) if role.kind in ("head-end", "controller")]
+
+
+def with_encoding(cluster: Cluster) -> Cluster:
+    """With `auto` settled for this machine."""
+    if cluster.settings.encoding != "auto":
+        return cluster
+    encoding = "live" if usable_cores() >= LIVE_ENCODING_CORES else "replay"
+    settings = msgspec.structs.replace(cluster.settings, encoding=encoding)
+    return msgspec.structs.replace(cluster, settings=settings)
+
+
 async def run_keeper(
     cluster: Cluster, mesh: Mesh, role: Role, state_dir: Path, *, apart: bool = False
 ) -> None:
@@ -130,10 +143,7 @@ class _HeadEndKeeper(Keeper):
         from lanterncast.head_end import launch
         from lanterncast.head_end import process as head_end
 
-        if cluster.settings.encoding == "auto":
-            encoding = "live" if usable_cores() >= LIVE_ENCODING_CORES else "replay"
-            settings = msgspec.structs.replace(cluster.settings, encoding=encoding)
-            cluster = msgspec.structs.replace(cluster, settings=settings)
+        cluster = with_encoding(cluster)
         super().__init__(cluster, mesh, str(role), role.nodes(cluster, mesh))
         self._run_head_end = head_end.run_head_end
         self._watermark = watermark

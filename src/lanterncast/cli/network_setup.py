@@ -1,0 +1,68 @@
+"""`lanterncast setup --interface`: the folder of a network whose relays have real radios."""
+
+import argparse
+import json
+import shlex
+import sys
+from datetime import UTC, datetime
+from itertools import count
+from pathlib import Path
+
+from lanterncast.cluster.cluster_folder import UNITS_FOLDER
+from lanterncast.cluster.layout import DEFAULT_PORT, in_their_seats
+from lanterncast.cluster.units import RADIO_RIGHTS, unit_name, unit_text
+from lanterncast.field.network import Network
+from lanterncast.field.setup import SITES_FOLDER, keys_for, site_name, site_path, write_folder
+from lanterncast.machines.roles import cabled_roles
+from lanterncast.model.errors import UserError
+from lanterncast.model.mesh import Mesh, load_mesh
+from lanterncast.net.config import MESH_FILE, Address, ControllerPlace, Settings
+from lanterncast.net.own_time import lifetime_s
+from lanterncast.stream.sizes import check_layers
+
+
+def set_up(args: argparse.Namespace, mesh: Mesh, settings: Settings, earlier: Network | None) -> int:
+    folder: Path = args.out.resolve()
+    check_layers(mesh.layers)
+    if (folder / MESH_FILE).exists() and load_mesh(folder / MESH_FILE).radio.frame_ms != mesh.radio.frame_ms:
+        raise UserError(f"{args.out} counts frames of another length; give --out a new folder")
+    network, keys = _placed(args, mesh, settings, earlier), keys_for(folder, mesh.radio, args.new_key_at)
+    cables, commands = network.cables(mesh, keys), dict[str, list[str]]()
+    for role in cabled_roles(cables):
+        commands.setdefault(role.host(cables), ["node", str(folder)]).append(str(role))
+    program = [sys.executable, "-m", "lanterncast"]
+    units = {unit_name(host): unit_text(host, program + words) for host, words in commands.items()}
+    for site in mesh.relays:
+        words = ["relay", str(site_path(folder, site.id)), f"--interface={args.interface}"]
+        units[unit_name(f"relay-{site_name(site.id)}")] = unit_text(site.id, program + words, RADIO_RIGHTS)
+    write_folder(folder, network, mesh, keys, {folder / UNITS_FOLDER / n: text for n, text in units.items()})
+
+    lines = {host: shlex.join(["lanterncast", *words]) for host, words in commands.items()}
+    until = datetime.fromtimestamp(keys.began_s + lifetime_s(mesh.radio), UTC).date().isoformat()
+    if args.json:
+        sites = {site.id: str(site_path(folder, site.id)) for site in mesh.relays}
+        print(json.dumps({"folder": str(args.out), "commands": lines, "sites": sites, "until": until}))
+        return 0
+    print(f"Copy {args.out} to these machines and to no roof, keeping it private. Then, in any order:")
+    for host, line in lines.items():
+        print(f"  on {host}: {line}")
+    print(f"Give each roof only its own file from {args.out / SITES_FOLDER}, and there:")
+    print(f"  lanterncast relay SITE_FILE --interface {shlex.quote(args.interface)}")
+    print(f"To start them at boot, enable each machine's unit from {args.out / UNITS_FOLDER} instead.")
+    print(f"These files serve until {until}.")
+    return 0
+
+
+def _placed(args: argparse.Namespace, mesh: Mesh, settings: Settings, earlier: Network | None) -> Network:
+    """The first port is every roof's, for its viewers. Each machine keeps its seat, and so its store."""
+    old = earlier or Network((), ())
+    first = args.first_port or (earlier.head_ends[0].port - 1 if earlier else DEFAULT_PORT)
+    ports = count(first + 1)
+    hosts = in_their_seats(args.head_end, [place.host for place in old.head_ends])
+    head_ends = tuple(Address(host, next(ports)) for host in hosts)
+    hosts = in_their_seats(args.controllers, [place.host for place in old.controllers])
+    controllers = tuple(ControllerPlace(host, next(ports), next(ports)) for host in hosts)
+    if next(ports) > 1 << 16:
+        raise UserError("there are too few ports above --first-port")
+    viewers = {site.id: old.viewers.get(site.id, Address("0.0.0.0", first)) for site in mesh.relays}
+    return Network(head_ends, controllers, settings, viewers)

@@ -1,0 +1,35 @@
+"""`lanterncast relay`: one relay, on a real network interface."""
+
+import argparse
+import json
+from pathlib import Path
+
+from lanterncast.cli.arguments import between
+from lanterncast.field.network import load_site
+from lanterncast.field.rooftop import run_rooftop
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("site", type=Path, metavar="SITE_FILE", help="as `setup --interface` wrote it")
+    parser.add_argument("--interface", metavar="IF", required=True, help="on which it broadcasts")
+    parser.add_argument(
+        "--state",
+        type=Path,
+        metavar="FILE",
+        help="where it notes the time, to refuse replays after a restart (default: SITE_FILE.state)",
+    )
+    parser.add_argument(
+        "--drift-ppm",
+        type=between(float, -1000, 1000),
+        default=0,
+        metavar="PPM",
+        help="make its clock run fast or slow, for tests on one machine; a gateway ignores it",
+    )
+
+
+def run(args: argparse.Namespace) -> int:
+    site = load_site(args.site)
+    run_rooftop(site, args.interface, args.state or Path(f"{args.site}.state"), args.drift_ppm)
+    if args.json:
+        print(json.dumps({"ended": site.id}))
+    return 0

@@ -1,0 +1,53 @@
+"""The head-ends and controllers of a network, each on its own time."""
+
+from collections.abc import Callable, Sequence
+from contextlib import ExitStack, closing
+from pathlib import Path
+
+from lanterncast.field.keeping import keep, run_watched
+from lanterncast.field.network import KEYS_FILE, NETWORK_FILE, Keys, Network, load
+from lanterncast.machines.controller_folder import ControllerFolder
+from lanterncast.machines.roles import Role, with_encoding
+from lanterncast.model.mesh import Mesh
+from lanterncast.net import names
+from lanterncast.net.connections import claim
+from lanterncast.net.own_time import OwnTime
+from lanterncast.net.watermark import Watermark, handed_on
+
+
+class CabledNodes:
+    def __init__(self, folder: Path, mesh: Mesh) -> None:
+        self._mesh, self._keys = mesh, load(folder / KEYS_FILE, Keys)
+        self.cluster = load(folder / NETWORK_FILE, Network).cluster(mesh, self._keys)
+        self._retiring_s = 0.0
+
+    def run(self, roles: Sequence[Role], state_dir: Path) -> None:
+        """Until SIGINT or SIGTERM."""
+        names.learn(self.cluster.hosts)
+        with ExitStack() as held:
+            ready = {"head-end": self._head_end, "controller": self._controller}
+            mains = {str(role): ready[role.kind](role, state_dir, held) for role in roles}
+            keep(mains, retiring_s=self._retiring_s)
+
+    def _time(self) -> OwnTime:
+        return OwnTime(self._mesh.radio, self._keys.began_s)
+
+    def _head_end(self, role: Role, state_dir: Path, held: ExitStack) -> Callable[[], None]:
+        from lanterncast.head_end.launch import prepare
+        from lanterncast.head_end.process import RETIRING_S, run_head_end
+
+        cluster, mesh, seat, watermark = with_encoding(self.cluster), self._mesh, role.number, Watermark()
+        held.enter_context(claim(cluster.head_ends[seat], cluster.secret, str(role)))
+        clip = prepare(cluster, mesh, seat, state_dir)
+        held.enter_context(handed_on(watermark, cluster, str(role), leave=True))
+        self._retiring_s = RETIRING_S * bool(cluster.standby)
+        return lambda: run_watched(run_head_end(cluster, mesh, seat, watermark, clip, self._time()))
+
+    def _controller(self, role: Role, state_dir: Path, held: ExitStack) -> Callable[[], None]:
+        from lanterncast.controller.process import preload, run_controller
+
+        cluster, mesh, seat, watermark = self.cluster, self._mesh, role.number, Watermark()
+        folder = held.enter_context(closing(ControllerFolder(state_dir / f"controller-{seat}")))
+        folder.check("kept")
+        preload(mesh)
+        return lambda: run_watched(run_controller(cluster, mesh, seat, folder.path, watermark, self._time()))

@@ -1,0 +1,86 @@
+"""Keeping a node's processes running, where there is no conductor to order it."""
+
+import asyncio
+import logging
+import signal
+import socket
+from collections.abc import Callable, Coroutine, Mapping, Sequence
+from contextlib import suppress
+from typing import Any
+
+import msgspec
+
+from lanterncast.machines.restarts import BackOff
+from lanterncast.model.errors import UserError
+from lanterncast.net.processes import (
+    end_groups,
+    first_of,
+    fork,
+    run_loop,
+    signal_group,
+    status_if_dying,
+    until_stopped,
+)
+from lanterncast.net.reporting import Failed, HeadEndWaits, Note, read_notes
+
+HUNG_S, LOOK_S = 6, 0.1
+LONGEST_WAIT_S = 0.5
+"""Before a process that keeps ending is started again."""
+
+_decode = msgspec.msgpack.Decoder(Note).decode
+log = logging.getLogger(__name__)
+
+
+def keep(
+    mains: Mapping[str, Callable[[], object]], kept: Sequence[socket.socket] = (), retiring_s: float = 0
+) -> None:
+    """Runs each under its name, until SIGINT or SIGTERM, or a failure that will not pass."""
+    run_loop(first_of(until_stopped(), *(_keep(*each, kept, retiring_s) for each in mains.items())))
+
+
+def run_watched(main: Coroutine[Any, Any, object]) -> None:
+    """For a kept process, which dies if its event loop stops turning."""
+
+    async def show_life() -> None:
+        while True:
+            signal.alarm(HUNG_S)
+            await asyncio.sleep(1)
+
+    run_loop(first_of(main, show_life()))
+
+
+async def _keep(
+    name: str, main: Callable[[], object], kept: Sequence[socket.socket], retiring_s: float
+) -> None:
+    back_off = BackOff(LONGEST_WAIT_S)
+    while True:
+        ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        with ours:
+            with theirs:
+                child = fork(name, main, theirs, kept)
+            try:
+                failed = await _last_words(child, ours)
+            finally:
+                signal_group(child, signal.SIGTERM)
+                with suppress(TimeoutError):
+                    await asyncio.wait_for(_last_words(child, ours), retiring_s)
+                end_groups([child])
+        if failed and not failed.may_pass:
+            raise UserError(failed.reason)
+        log.warning("%s starts again: %s", name, failed.reason if failed else "it died")
+        await asyncio.sleep(back_off.next_wait_s())
+
+
+async def _last_words(child: int, line: socket.socket) -> Failed | None:
+    """Returns once it has ended. Its own children may still hold the line."""
+    failed = None
+    while True:
+        has_ended = status_if_dying(child) is not None
+        for note in map(_decode, read_notes(line)[0]):
+            if isinstance(note, Failed):
+                failed = note
+            elif isinstance(note, HeadEndWaits) and note.why:
+                log.warning("the head-end waits: %s", note.why)
+        if has_ended:
+            return failed
+        await asyncio.sleep(LOOK_S)

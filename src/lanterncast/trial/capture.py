@@ -1,0 +1,72 @@
+"""A packet capture of the air, and the search for overlaps in it.
+
+The search reads only the kernel's timestamps and the senders' Ethernet addresses, and nothing of a packet.
+"""
+
+import socket
+from collections.abc import Iterator
+from pathlib import Path
+from struct import Struct, pack, unpack
+
+from msgspec import Struct as Result
+
+from lanterncast.field.interface import stamping_socket, take_stamped
+from lanterncast.model.errors import UserError
+from lanterncast.model.mesh import Mesh
+
+KEPT_BYTES = 64
+_FILE_HEAD = pack("<IHHiIII", 0xA1B23C4D, 2, 4, 0, 0, KEPT_BYTES, 1)
+"""pcap, with nanoseconds, of Ethernet."""
+_RECORD = Struct("<IIII")
+_SO_RCVBUFFORCE, _SOL_PACKET, _PACKET_STATISTICS = 33, 263, 6
+
+
+class Capture:
+    def __init__(self, interface: str, path: Path) -> None:
+        self._socket = stamping_socket(interface, socket.SOCK_RAW)
+        self._socket.setsockopt(socket.SOL_SOCKET, _SO_RCVBUFFORCE, 256 << 20)
+        self._file = path.open("wb")
+        self._file.write(_FILE_HEAD)
+
+    def save(self) -> None:
+        for data, at_ns in take_stamped(self._socket):
+            kept = data[:KEPT_BYTES]
+            self._file.write(_RECORD.pack(*divmod(at_ns, 10**9), len(kept), len(data)) + kept)
+
+    def close(self) -> None:
+        with self._socket, self._file:
+            self.save()
+            if missed := unpack("II", self._socket.getsockopt(_SOL_PACKET, _PACKET_STATISTICS, 8))[1]:
+                raise UserError(f"the capture missed {missed} packets, so it shows nothing")
+
+
+class Overlaps(Result):
+    packets: int
+    senders: int
+    overlaps: int
+    """The packets that began while an interfering relay was sending."""
+    least_gap_us: float | None
+    """From the end of one to the start of an interfering relay's."""
+
+
+def read_capture(path: Path) -> Iterator[tuple[int, int]]:
+    """When each packet began, and its relay."""
+    with path.open("rb") as file:
+        file.read(len(_FILE_HEAD))
+        while head := file.read(_RECORD.size):
+            seconds, nanoseconds, kept, _ = _RECORD.unpack(head)
+            yield seconds * 10**9 + nanoseconds, int.from_bytes(file.read(kept)[10:12])
+
+
+def find_overlaps(mesh: Mesh, path: Path) -> Overlaps:
+    """A virtual link takes no time, so each packet is taken to last a slot less the guard."""
+    radio, packets = mesh.radio, sorted(read_capture(path))
+    lasts_ns = radio.frame_ns / radio.slots - radio.guard_us * 1000
+    interferers = mesh.interference.tolil().rows
+    began_ns, gaps_ns = dict[int, int](), []
+    for at_ns, relay in packets:
+        if before := [began_ns[other] for other in interferers[relay] if other in began_ns]:
+            gaps_ns.append(at_ns - max(before) - lasts_ns)
+        began_ns[relay] = at_ns
+    least_us = round(min(gaps_ns) / 1000, 1) if gaps_ns else None
+    return Overlaps(len(packets), len(began_ns), sum(gap < 0 for gap in gaps_ns), least_us)

@@ -1,0 +1,79 @@
+"""Run in a trial's enclosure, on bare links: sends as relays would, and prints what came of it."""
+
+import ctypes
+import json
+import os
+import signal
+import sys
+import time
+from contextlib import closing
+from pathlib import Path
+
+import msgspec
+
+from lanterncast.field.gate import ETHER_TYPE, wrapped
+from lanterncast.field.interface import Interface
+from lanterncast.net.own_time import steady_ns
+from lanterncast.trial.capture import Capture, find_overlaps
+from lanterncast.trial.enclosure import end_with_outside
+from lanterncast.trial.village import village
+from lanterncast.trial.wiring import AIR, INTERFACE, Wiring
+
+SECOND_NS = 10**9
+LATENESS_NS = SECOND_NS // 5
+MESH = village().with_way_loss({(0, 3): 0.5})
+
+
+def radio_of(relay):
+    """This process moves to that relay's namespace."""
+    with open(f"/run/netns/{Wiring.of_relay(relay)}") as namespace:
+        assert ctypes.CDLL(None).setns(namespace.fileno(), 0) == 0
+    return Interface(INTERFACE, 128, LATENESS_NS)
+
+
+def send_now(radio):
+    radio.socket.sendto(wrapped(b"x", 1 << 62), (INTERFACE, ETHER_TYPE, 0, 0, b"\xff" * 6))
+
+
+def reach(radios):
+    heard = [0] * len(radios)
+    for _ in range(400):
+        send_now(radios[0])
+        heard = [count + len([*radio.arrivals()]) for count, radio in zip(heard, radios, strict=True)]
+    time.sleep(0.2)
+    return [count + len([*radio.arrivals()]) for count, radio in zip(heard, radios, strict=True)]
+
+
+def pause_a_transmitter(hearer):
+    """It is stopped while it waits for a slot, and goes on after that has passed."""
+    radio, heard = radio_of(0), []
+    if not (child := os.fork()):
+        radio.transmit()
+
+    def until_one_is_heard():
+        while not (new := [*hearer.arrivals()]):
+            radio.send_at(start_ns := steady_ns() + SECOND_NS // 50, b"%d" % start_ns)
+            time.sleep(0.1)
+        heard.extend(new)
+
+    until_one_is_heard()
+    radio.send_at(start_ns := steady_ns() + SECOND_NS // 2, b"%d" % start_ns)
+    time.sleep(0.05)
+    os.kill(child, signal.SIGSTOP)
+    time.sleep(1)
+    os.kill(child, signal.SIGCONT)
+    until_one_is_heard()
+    time.sleep(0.5)
+    heard.extend(hearer.arrivals())
+    return {"left": radio.sent, "late_ns": [at_ns + LATENESS_NS // 2 - int(data) for data, at_ns in heard]}
+
+
+if __name__ == "__main__":
+    end_with_outside()
+    Wiring(MESH)
+    with closing(Capture(AIR, path := Path(sys.argv[1]))):
+        radios = [radio_of(relay) for relay in range(len(MESH.relays))]
+        found = {"reach": reach(radios), "paused": pause_a_transmitter(radios[1])}
+        for relay in [0, 2] * 100:
+            send_now(radios[relay])
+    print(json.dumps(found | {"capture": msgspec.to_builtins(find_overlaps(MESH, path))}))

@@ -1,0 +1,42 @@
+"""The virtual links, the gate and the capture, with no relay."""
+
+import json
+import sys
+from pathlib import Path
+from struct import pack
+
+import pytest
+
+from lanterncast.trial.capture import Overlaps, find_overlaps
+from lanterncast.trial.enclosure import run_enclosed
+from lanterncast.trial.village import village
+from lanterncast.trial.wiring import ethernet_address
+from tests.trial import on_the_links
+
+
+@pytest.mark.real_time
+def test_links_lose_their_share_no_packet_leaves_late_and_a_planted_overlap_is_found(namespaces, tmp_path):
+    found = json.loads(run_enclosed([sys.executable, on_the_links.__file__, str(tmp_path / "air.pcap")]))
+    own, clean, two_hops, half, *others = found["reach"]
+    assert (own, clean, two_hops, sum(others)) == (0, 400, 0, 0) and 130 < half < 270
+
+    late_ns = found["paused"]["late_ns"]
+    assert found["paused"]["left"] <= len(late_ns), "only the link stopped the late one"
+    assert len(late_ns) >= 2 and 0 <= min(late_ns) <= max(late_ns) < 2 * on_the_links.LATENESS_NS
+
+    assert found["capture"]["packets"] == 600 + len(late_ns) and found["capture"]["overlaps"] > 0
+
+
+@pytest.mark.parametrize(
+    ("second", "later_ns", "overlaps", "gap_us"),
+    [(2, 180_000, 0, 0), (2, 179_900, 1, -0.1), (2, -179_900, 1, -0.1), (1, 0, 1, -180), (11, 0, 0, None)],
+)
+def test_only_interfering_relays_overlap_and_only_for_a_slot_less_the_guard(
+    second, later_ns, overlaps, gap_us, tmp_path: Path
+):
+    records = [
+        pack("<IIII", *divmod(at_ns, 10**9), 14, 14) + bytes(6) + ethernet_address(relay) + bytes(2)
+        for relay, at_ns in ((0, 10**18), (second, 10**18 + later_ns))
+    ]
+    (path := tmp_path / "air.pcap").write_bytes(bytes(24) + b"".join(records))
+    assert find_overlaps(village(), path) == Overlaps(2, 2, overlaps, gap_us)

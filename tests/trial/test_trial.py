@@ -1,0 +1,84 @@
+"""`lanterncast trial`. A busy machine may cost it packets and time, so nothing here is timed."""
+
+import json
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import psutil
+import pytest
+from msgspec.structs import replace
+
+from lanterncast.model.mesh import mesh_json
+from lanterncast.trial.capture import read_capture
+from lanterncast.trial.village import RADIO, village
+
+pytestmark = [pytest.mark.real_time, pytest.mark.usefixtures("namespaces")]
+TRIAL = [sys.executable, "-m", "lanterncast", "trial", "--no-window"]
+
+
+def test_twelve_relays_carry_video_round_a_killed_one_and_never_overlap(tmp_path):
+    """With two layers and slots of 2 ms, which two cores can carry."""
+    (mesh := tmp_path / "mesh.json").write_bytes(
+        mesh_json(village(replace(RADIO, slots=20, guard_us=1500), 2))
+    )
+    command = [*TRIAL, str(mesh), "--seconds=4", f"--out={(out := tmp_path / 'trial')}", "--json"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as trial:
+        overslept = share_of_late_wakes(trial)
+        outcome = json.loads(trial.stdout.read())
+    assert "error" not in outcome
+    capture, killed, status = outcome["capture"], outcome["killed"], outcome["status"]
+    assert capture["overlaps"] == 0 and capture["packets"] == len([*read_capture(out / "air.pcap")]) > 500
+    assert not [log.name for log in out.glob("logs/*") if "Traceback" in log.read_text()]
+    assert trial.returncode == bool(outcome["trouble"] or outcome["longest_pause_s"] > 3)
+    if outcome["trouble"]:
+        assert overslept > 0.1, outcome["trouble"]  # Such a machine makes every link unusable.
+    else:
+        assert killed in outcome["path_before"] and killed not in outcome["path_after"]
+        assert outcome["path_after"][0] == "r1" and len(outcome["path_after"]) >= 5
+        assert capture["senders"] == 12 and outcome["pictures"] > 30
+        assert status["ready"] and status["epoch"] > 1 and not status["emulated"]
+        assert "\nlanterncast_access_points_dark " in (out / "metrics.txt").read_text()
+
+
+def share_of_late_wakes(process):
+    """This process's own, until that one has ended."""
+    late = []
+    while process.poll() is None:
+        began_s = time.monotonic()
+        time.sleep(0.01)
+        late.append(time.monotonic() - began_s > 0.011)
+    return sum(late) / len(late)
+
+
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGINT])
+def test_nothing_shows_on_the_host_or_is_left_behind(number, tmp_path):
+    with subprocess.Popen(
+        [*TRIAL, f"--out={tmp_path}"], preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL)
+    ) as trial:
+        while not (tmp_path / "logs/relay11.log").exists():
+            assert trial.poll() is None
+            time.sleep(0.02)
+        family = psutil.Process(trial.pid).children(recursive=True)
+        links, names = psutil.net_if_stats(), {path.name for path in Path("/run").glob("netns/*")}
+        trial.send_signal(number)
+    assert len(family) >= 17 and not {"air", "cables", "relay0", "head-end"} & {*links, *names}
+    give_up_s = time.monotonic() + 60
+    while any(map(is_alive, family)):
+        assert time.monotonic() < give_up_s
+        time.sleep(0.05)
+
+
+def is_alive(process):
+    try:
+        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return False
+
+
+def test_without_the_right_to_make_namespaces_it_says_so_in_one_line():
+    done = subprocess.run(["setpriv", "--bounding-set=-sys_admin", *TRIAL], capture_output=True, text=True)
+    assert done.stderr == "lanterncast: a trial needs the right to make network namespaces; run it as root\n"
+    assert done.returncode == 2

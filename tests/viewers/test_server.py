@@ -24,6 +24,7 @@ from lanterncast.relay.viewers.audience import FRESH_PICTURES, STALE_S, Audience
 from lanterncast.relay.viewers.gallery import Gallery, Picture
 from lanterncast.relay.viewers.line import Poller, ViewerLine
 from lanterncast.relay.viewers.links import Names, path_to
+from lanterncast.relay.viewers.news import Label, News
 from lanterncast.relay.viewers.outlet import Outlet
 from lanterncast.relay.viewers.showing import Muxer, Place
 from lanterncast.relay.viewers.switchboard import RelayLine
@@ -395,6 +396,49 @@ def test_relays_share_their_webm_only_if_they_have_the_same_bytes():
     assert watch(picture(0)) == watch(picture(0))
     assert muxer.mux.cache_info().misses == 1
     assert b"different" in watch(damaged)[0] and b"different" not in watch(picture(0))[0]
+
+
+def test_relays_share_a_picture_only_if_they_hand_over_the_same_bytes():
+    def take(video, early_ms=0):
+        label = Label(7, True, early_ms, (1, 2, 2, 3, 1, 7))
+        return gallery.take(News("run", 2, [], [label], payload_bytes=8), b"news" + video, 4)[0]
+
+    gallery = Gallery()
+    first = take(b"abc....de")
+    assert (first.ladder, first.layers) == ((1, 3), [b"ab", b"cde"]) and take(b"abc....de") is first
+    assert take(b"abc....de", early_ms=20).early_ms == 20
+    assert take(b"abc....dX").layers == [b"ab", b"cdX"]
+    assert take(b"abc....de").layers == first.layers == [b"ab", b"cde"]
+
+
+def test_a_server_that_reads_slowly_gets_every_picture_whole():
+    packetizer, relay = Packetizer(SLOW_RADIO, SMALL_LAYERS, 0), Reassembler(SLOW_RADIO, 3, 0.5)
+    relay.playout.launch()
+    near, far = socket.socketpair(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
+    near.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1)
+    heard, deframer = [], Deframer()
+    server = RelayLine(Gallery(), lambda _, pictures: heard.extend(pictures))
+
+    def has_all():
+        line.tend()
+        for message in deframer.read(far):
+            server.take(message)
+        return len(heard) == 15
+
+    with near, far:
+        upstream = SimpleNamespace(pictures=relay, ask_state=str)
+        line = ViewerLine(upstream, "run", 1, lambda: near, Poller(id, id), lambda *_: None)
+        line.tend()
+        far.sendall(packed({0: (0, 0, 1)}))
+        line.read()
+        for frame in range(200):
+            if (tick := tick_at(SLOW_RADIO, frame)) > tick_at(SLOW_RADIO, frame - 1) and 30 <= tick < 45:
+                packetizer.add(EncodedPicture(tick, frame, *shoot_in_a_loop(tick)))
+            for packet in packetizer.take(frame):
+                relay.push(*packet)
+            relay.poll(frame)
+        eventually(has_all)
+    assert [each.layers for each in heard] == [shoot_in_a_loop(tick)[1] for tick in range(30, 45)]
 
 
 def test_each_viewer_gets_each_picture_once_with_the_layers_that_it_wants_and_the_relay_has():

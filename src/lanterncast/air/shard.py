@@ -26,13 +26,13 @@ from lanterncast.net.allegiance import Allegiance
 from lanterncast.net.config import Cluster
 from lanterncast.net.connections import REDIAL_S, listen, serve
 from lanterncast.net.processes import first_of
-from lanterncast.net.transport import Deframer, framed
+from lanterncast.net.transport import LENGTH, Deframer
 
 STALL_S = 2
 MAX_ORDER_BYTES = 4 << 20
 
 _WATCH_STEP_S = 0.25
-_FEW_ANSWERS, _NAP_S = 12, 0.001
+_FEW_ANSWERS, _NAP_S = 3, 0.001
 
 log = logging.getLogger(__name__)
 
@@ -91,7 +91,8 @@ class Shard(Replica):
         self._awaited: set[int] = set()
         self._orders: dict[int, bytes] = {}
         self._loop = asyncio.get_running_loop()
-        self._listen()
+        self._nap: asyncio.TimerHandle | None = None
+        self._loop.add_reader(self._poller, self._take_answers)
 
     async def attach(self, name: str, connection: socket.socket) -> None:
         if name == TETHER:
@@ -183,32 +184,36 @@ class Shard(Replica):
                 if (radio := self._radios.get(relay)) and radio.on:
                     radio.owed += 1
                     self._awaited.add(relay)
-                    self._send(radio, framed(inbox))
+                    self._send(radio, LENGTH.pack(len(inbox)), inbox)
 
     def _take_answers(self) -> None:
         for fd, events in self._poller.poll(0, len(self._names)):
             if events == select.EPOLLOUT:
-                self._send(self._by_fd[fd], b"")
+                self._send(self._by_fd[fd])
             else:
                 self._receive(self._by_fd[fd])
         self._move_on()
+        if self._nap:
+            self._nap.cancel()
         if len(self._awaited) > _FEW_ANSWERS:  # Waking for each of them would cost more than reading it.
-            self._loop.remove_reader(self._poller.fileno())
-            self._loop.call_later(_NAP_S, self._listen)
+            if not self._nap:
+                self._loop.remove_reader(self._poller)
+            self._nap = self._loop.call_later(_NAP_S, self._take_answers)
+        elif self._nap:
+            self._nap = None
+            self._loop.add_reader(self._poller, self._take_answers)
 
-    def _listen(self) -> None:
-        self._loop.add_reader(self._poller.fileno(), self._take_answers)
-
-    def _send(self, radio: _Radio, data: bytes) -> None:
-        was_blocked = bool(radio.unsent)
-        data = radio.unsent + data
+    def _send(self, radio: _Radio, *pieces: bytes | memoryview) -> None:
+        was_blocked, connection, pieces = bool(radio.unsent), radio.connection, (radio.unsent, *pieces)
         try:
-            radio.unsent = data[radio.connection.send(data) :]
+            is_plain = type(connection) is socket.socket  # TLS takes only one piece.
+            sent = connection.sendmsg(pieces) if is_plain else connection.send(b"".join(pieces))
         except BlockingIOError:
-            radio.unsent = data
+            sent = 0
         except OSError:
             self._detach(radio)
             return
+        radio.unsent = b"" if sent == sum(map(len, pieces)) else b"".join(pieces)[sent:]
         if was_blocked != bool(radio.unsent):
             self._poller.modify(radio.connection, select.EPOLLIN | (select.EPOLLOUT if radio.unsent else 0))
 

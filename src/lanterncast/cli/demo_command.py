@@ -1,4 +1,4 @@
-"""`lanterncast demo`: a generated city, as large as this machine can run in real time."""
+"""`lanterncast demo`: a generated city with lossy links, as large as this machine can run in real time."""
 
 import argparse
 import sys
@@ -8,16 +8,18 @@ from lanterncast.cli import cluster_options as options
 from lanterncast.cli.arguments import between
 from lanterncast.cli.run_command import run_here
 from lanterncast.cluster.job import Job
-from lanterncast.machines.machine import usable_cores
+from lanterncast.machines.machine import relays_in_memory, usable_cores
 from lanterncast.maps.generate import generate_city
-from lanterncast.model.mesh import MAX_RELAYS
+from lanterncast.model.mesh import MAX_RELAYS, Mesh
 from lanterncast.model.scenario import MAX_SECONDS, Scenario
 from lanterncast.system.scratch import scratch_folder
 
-RELAYS_PER_CORE = 20
+RELAYS_PER_CORE = 100
+"""About half of what one holds, which leaves room for a failure's burst of work, and for the browser."""
 ENCODER_CORES = 3
-FEWEST_RELAYS = 40
-MOST_RELAYS = 300
+FEWEST_RELAYS, MOST_RELAYS, RELAYS_PER_GATEWAY = 40, 2000, 1000
+MOST_LOSS = 0.18
+"""Every link loses something, and half lose over a quarter of this. All are usable."""
 CAP_BYTES = 100_000_000
 
 
@@ -36,13 +38,24 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     options.add_settings(parser)
 
 
+def fitting_relays() -> int:
+    """They take at most a third of the free memory."""
+    held = min(RELAYS_PER_CORE * (usable_cores() - ENCODER_CORES), relays_in_memory() // 3, MOST_RELAYS)
+    return max(held, FEWEST_RELAYS)
+
+
+def city(relays: int) -> Mesh:
+    gateways = -(-relays // RELAYS_PER_GATEWAY)
+    return generate_city(relays, gateways=gateways, lossy_share=1, max_loss=MOST_LOSS, name="demo")
+
+
 def run(args: argparse.Namespace) -> int:
-    fitting = min(max(RELAYS_PER_CORE * (usable_cores() - ENCODER_CORES), FEWEST_RELAYS), MOST_RELAYS)
-    mesh = generate_city(args.relays or fitting, name="demo")
+    mesh = city(args.relays or fitting_relays())
 
     def invite(url: str) -> None:
         print(
-            f"\nVideo is crossing {len(mesh.relays)} relays. Open {url}\n"
+            f"\nVideo is crossing {len(mesh.relays)} relays, whose links lose up to {MOST_LOSS:.0%} of it. "
+            f"Open {url}\n"
             "Click an access point to watch it, or kill a relay and see the repair. Ctrl-C stops the demo.\n",
             file=sys.stderr if args.json else sys.stdout,
             flush=True,

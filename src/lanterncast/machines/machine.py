@@ -63,6 +63,10 @@ def passing_ports() -> range:
         return range(32_768, 61_000)
 
 
+def relays_in_memory() -> int:
+    return _free_memory() // BYTES_PER_RELAY
+
+
 def check_memory(relays: int) -> None:
     """Refuses a run that would only end with the system killing processes at random."""
     available = _free_memory()

@@ -9,6 +9,8 @@ from lanterncast.cluster.layout import on_machines
 from lanterncast.model.mesh import load_mesh
 from lanterncast.net.allegiance import LOST_BEATS, Allegiance, Reign, Vote
 from lanterncast.net.config import Settings
+from lanterncast.web.front.entrance import Ways
+from lanterncast.web.front.process import _Line
 
 VOTERS = "shard 0", "shard 1", "shard 2", "shard 3", "head-end 0", "controller 0"
 FIRST = Reign("run")
@@ -65,3 +67,11 @@ def test_a_deputy_needs_over_half_of_the_voters_and_is_elected_once(cluster):
     assert reign.seat == 2 and reign.is_after(FIRST)
     seat.claim(reign)
     assert seat.elected() is None
+
+
+def test_a_conductor_that_was_cut_off_turns_no_viewer_away_from_a_relay_machine(cluster, ladder):
+    line = _Line(cluster, load_mesh(ladder), "b")
+    line._hear(Ways({relay: at for relay, at in line.ways.addresses.items() if at[0] == "b"}))
+    assert line.ways.down
+    line._hear(Ways())
+    assert not line.ways.down and len(line.ways.addresses) == 6

@@ -7,6 +7,8 @@ import socket
 from collections.abc import Awaitable, Callable
 from functools import partial
 
+from msgspec.structs import replace
+
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.net.config import Address, Cluster
@@ -71,7 +73,7 @@ async def run_front(cluster: Cluster, mesh: Mesh) -> None:
 
 async def run_side_front(cluster: Cluster, mesh: Mesh, host: str) -> None:
     """On a relay machine, with the front port's number, for viewers only."""
-    line, address = _Line(cluster, mesh), Address(host, cluster.front.port)
+    line, address = _Line(cluster, mesh, host), Address(host, cluster.front.port)
     door = door_to(mesh, lambda: line.ways, None, host, "")
 
     async def serve_when_free() -> None:
@@ -98,12 +100,12 @@ async def _serve(door: Door, listener: socket.socket) -> None:
 
 
 class _Line:
-    """While the conductor is out of reach, the last `Ways` stand."""
+    """The show may go on without the conductor. So who is down stands only while that sees this machine."""
 
-    def __init__(self, cluster: Cluster, mesh: Mesh) -> None:
+    def __init__(self, cluster: Cluster, mesh: Mesh, side_host: str | None = None) -> None:
         self.ways = Ways.planned(cluster, mesh)
         self.channel = Channel[Ways](Ways, self._hear)
-        self._cluster = cluster
+        self._cluster, self._side_host = cluster, side_host
 
     async def follow(self, name: str, *, near: bool) -> None:
         while True:
@@ -111,7 +113,14 @@ class _Line:
             self.channel = Channel[Ways](Ways, self._hear)
             await self.channel.open(connection)
             await self.channel.until_closed()
+            self._forget_who_is_down()
             await asyncio.sleep(REDIAL_S)
 
     def _hear(self, ways: Ways) -> None:
         self.ways = ways.after(self.ways)
+        if all(host != self._side_host for host, _ in ways.addresses.values()):
+            self._forget_who_is_down()
+
+    def _forget_who_is_down(self) -> None:
+        if self._side_host:
+            self.ways = replace(self.ways, down={})

@@ -13,4 +13,4 @@ The conductor says which frame it last heard of, and gives its unconfirmed comma
 The tests kill the hub before, amid and after handing out a frame that carries an event.
 On six relays the air then stood still for 0.06 to 0.12 s, with no outage and a whole record.
 
-The loss of the air's *machine* still ends the run, since the conductor and the record are there too. A hub that is stopped, and not killed, still holds the air up.
+The loss of the air's *machine* still ended the run. [Deputies](deputy-hubs.md) cured that, and replaced the log.

@@ -1,0 +1,49 @@
+# A show that outlives the air's machine
+
+A killed hub was [replaced on its own machine](hub-takeover.md). The loss of that machine ended the run, and every viewer was dark for 10 to 14 s after its command was back.
+
+| Option | Verdict |
+|---|---|
+| Lockstep among the shards, with no hub | Not built. It saves half a round trip a frame, but every shard then seals and sends to every other. They must still agree on the last frame of one that dies, and somebody must tick the head-ends. That agreement is an election, which is most of the design below. |
+| A standby that is sent every frame | It doubles the hub's work, and outlives one loss only. |
+| A whole second conductor, with a record of its own | Not built. A relay machine has no folder for it, and no CPU for the page's sums. |
+| **A hub in waiting on each of four relay machines, elected by most shards, head-ends and controllers** | Chosen. It is the same `Hub`, and 30 lines stand in for the conductor. Until it is needed it costs ten small messages a second for each voter. |
+
+The log in shared memory is gone, since it could not move. Each replica keeps its own last frames, and those that are ahead recount them. So one takeover serves a killed hub, a deputy, and the air's command when it comes back.
+
+## Decisions
+
+**Who votes.** Shards alone would let one relay machine that is cut off elect itself. Controllers alone would stop the air whenever a scenario kills two.
+A hub that is left with a minority plays on, since it cannot tell that from the others' death. No node is in two airs, and a shard that returns waits until the frame has passed its own.
+
+**When.** Beats come from the hub's own loop, since the kernel of a frozen process still acknowledges. They may fail for 0.7 s, not the 0.3 s that a shard gets: a needless takeover ends a record.
+
+**The record.** Going on in the same one would need the deputy's decisions replayed, and cannot work on an empty machine. So the next is judged like a capped one from `joined_at`, and a deposed one like a killed one up to `left_at`.
+A new conductor undoes the old one's cuts and losses, so nothing of the scenario has to be replicated.
+
+## What went wrong
+
+**A collision after a join.** The new conductor restarted a dead relay. The deputy booted its radio, the shard repeated its last words to the next hub, and the conductor booted it again. That stepped the clock under a running relay by 1.7 ms.
+Each conductor had kept its own note of who had booted. The air now keeps it, in its snapshots too.
+
+**Newcomers were refused for 3.4 s after a cut had healed.** The returning conductor told every front port that all relay machines were away, and that stood until its successor spoke. A front port now forgets who is down when the conductor is gone, or does not see its machine.
+
+## Figures
+
+`benchmarks/lost_machines.py`, once: 12 relays on four of seven network namespaces, on three cores of a host that stole a third of its CPU. The air ran at 0.24 to 0.66 of real time in its worst 5 s, so these are no timing results.
+
+| Step, in this order | Longest freeze, s |
+|---|---|
+| No fault | 0.50 |
+| A relay machine loses power | 0.41 |
+| The air's machine loses power | 1.09 |
+| The deputy's machine is frozen | 1.02 |
+| It thaws | 0.49 |
+| The air's command starts and joins | 1.41 |
+| The air's machine is cut off | 1.42 |
+| It comes back, and joins | 0.95 |
+
+## What is left
+
+The recorder plays a copy of every far district, so that no border waits for a network. A deputy has none, so each frame needs a round trip, a district's physics and the hub's own work. Past 10 ms the air slows in proportion.
+A copy beside the deputy would cure that, for about 2.5 cores at 2,000 relays.

@@ -130,7 +130,9 @@ def main():
         urls = [f"{front}/watch/{p.id}" for p in mesh.access_points if cluster.group_of(p.relay) in spared]
         urls = urls[:: -(-len(urls) // args.viewers)]
         viewers = [([url], len(mesh.layers), 0) for url in urls]
-        viewers += [([url], len(mesh.layers), args.every * (n + 1.5)) for n in range(len(steps)) for url in urls[::5]]
+        viewers += [
+            ([url], len(mesh.layers), args.every * (n + 1.5)) for n in range(len(steps)) for url in urls[::5]
+        ]
         began_s, watching = time.time(), pool.submit(watch_all, viewers, args.every * (len(steps) + 1), True)
         for n, (fault, name) in enumerate(steps, 1):
             time.sleep(began_s + n * args.every - time.time())

@@ -28,6 +28,13 @@ Each conductor had kept its own note of who had booted. The air now keeps it, in
 
 **Newcomers were refused for 3.4 s after a cut had healed.** The returning conductor told every front port that all relay machines were away, and that stood until its successor spoke. A front port now forgets who is down when the conductor is gone, or does not see its machine.
 
+**A deputy was elected before frame 0,** by shards that had started before the air's machine. Nobody votes now until the air has begun.
+
+## The hub's own work
+
+Sixty frames of a simulated metropolis-2k had a batch of 116 kB and borders of 358 kB, or 42 and 71 deflated. With eight far shards the hub spent 1.15 ms a frame inflating borders, 2.66 deflating them again, 1.54 deflating the batch and 0.32 sealing.
+It now joins the borders as they come, still deflated, which saves the first two. A deputy deflates the batch while it waits for them. Each step was timed alone, and no whole run of that size.
+
 ## Figures
 
 `benchmarks/lost_machines.py`, once: 12 relays on four of seven network namespaces, on three cores of a host that stole a third of its CPU. The air ran at 0.24 to 0.66 of real time in its worst 5 s, so these are no timing results.
@@ -42,6 +49,8 @@ Each conductor had kept its own note of who had booted. The air now keeps it, in
 | The air's command starts and joins | 1.41 |
 | The air's machine is cut off | 1.42 |
 | It comes back, and joins | 0.95 |
+
+Six connections were made again in that run, which had the refusals above. In a second, with four districts on five machines, the longest freeze was 1.38 s (0.81 with no fault), nobody reconnected, and the slowest newcomer took 1.29 s.
 
 ## What is left
 

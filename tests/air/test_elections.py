@@ -13,7 +13,7 @@ from lanterncast.web.front.entrance import Ways
 from lanterncast.web.front.process import _Line
 
 VOTERS = "shard 0", "shard 1", "shard 2", "shard 3", "head-end 0", "controller 0"
-FIRST = Reign("run")
+FIRST = Reign("run").succeeded_by(0)
 
 
 @pytest.fixture
@@ -42,6 +42,10 @@ def test_a_voter_wishes_for_the_first_deputy_that_it_hears_and_only_once_its_hub
     assert vote_after(voter, LOST_BEATS, {0: None, 2: None}) == Vote(FIRST, 2)
 
 
+def test_no_deputy_is_wished_for_before_the_air_has_begun(cluster):
+    assert vote_after(Allegiance(cluster, "shard 0"), 3 * LOST_BEATS, {1: None}).wish is None
+
+
 def test_a_hub_that_comes_back_wins_no_voter_and_learns_that_it_is_deposed(cluster):
     voter, old, second = Allegiance(cluster, "shard 0"), Seat(cluster, 0), FIRST.succeeded_by(2)
     old.claim(FIRST)
@@ -51,7 +55,7 @@ def test_a_hub_that_comes_back_wins_no_voter_and_learns_that_it_is_deposed(clust
 
 def test_only_the_airs_command_begins_another_run(cluster):
     voter = Allegiance(cluster, "shard 0")
-    assert vote_after(voter, 1, {1: Reign("old", 11)}).follows == FIRST
+    assert vote_after(voter, 1, {0: FIRST, 1: Reign("old", 11)}).follows == FIRST
     assert vote_after(voter, 1, {0: Reign("new"), 1: FIRST.succeeded_by(1)}).follows == Reign("new")
 
 

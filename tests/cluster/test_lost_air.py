@@ -60,7 +60,7 @@ def test_the_airs_command_joins_the_show_that_went_on_when_its_machine_lost_powe
     nodes.append(machine.named("relay a1"))
 
     second = start_air(start, folder, record=first.record).until_ready()
-    assert not second.status()["dark_access_points"]
+    eventually(lambda: second.status().get("dark_access_points") == 0, "the old faults to be undone")
     second.act(do="kill", relays=["b0"])
     second.let_viewers_see(150)
 

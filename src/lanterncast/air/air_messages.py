@@ -62,7 +62,9 @@ class Physics(_Message, frozen=True):
     recorders_districts: Sequence[int] = ()
     """The recorder has the rows of these, and is sent those of the rest."""
     far: bool = False
-    """Batches and borders then travel deflated."""
+    """Batches then travel deflated."""
+    deflates_borders: bool = False
+    """All replicas do if any is far, so that the hub only passes them on."""
 
 
 class AskSnapshot(_Message, frozen=True):

@@ -7,7 +7,7 @@ as the line takes them, and the frames wait behind it.
 import asyncio
 import zlib
 from collections import deque
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
 from lanterncast.air.air_messages import AskSnapshot, Snapshot
@@ -29,7 +29,14 @@ def deflated(borders: Mapping[int, bytes]) -> dict[int, bytes]:
 
 
 def inflated(borders: Mapping[int, bytes]) -> dict[int, bytes]:
-    return {to: zlib.decompress(data) for to, data in borders.items()}
+    """Each may have been joined from several that were `deflated`."""
+
+    def parts(data: bytes) -> Iterator[bytes]:
+        while data:
+            yield (stream := zlib.decompressobj()).decompress(data)
+            data = stream.unused_data
+
+    return {to: b"".join(parts(data)) for to, data in borders.items()}
 
 
 class Feed:

@@ -25,7 +25,7 @@ from msgspec.structs import replace
 
 from lanterncast.air import air_messages as air
 from lanterncast.air.exchange import Exchange, is_far, recorders_districts, shards_districts
-from lanterncast.air.feeds import Feed, deflated, inflated
+from lanterncast.air.feeds import Feed
 from lanterncast.air.followers import STALL_S, Followers
 from lanterncast.air.seat import Seat
 from lanterncast.air.takeover import Handout, Takeover
@@ -33,7 +33,7 @@ from lanterncast.machines.tether import Tether
 from lanterncast.model.districts import district_count
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
-from lanterncast.net.allegiance import BEAT_S, VOTER, Reign
+from lanterncast.net.allegiance import BEAT_S, SEATS, VOTER, Reign
 from lanterncast.net.braid import Braid
 from lanterncast.net.config import Cluster
 from lanterncast.net.connections import listen, serve
@@ -86,7 +86,7 @@ class _Shard:
 class Hub:
     def __init__(self, cluster: Cluster, mesh: Mesh, physics: air.Physics, seat: Seat, term: int) -> None:
         """One that takes over goes by the replicas' `physics`."""
-        self._cluster, self._mesh, self._seat, self._term = cluster, mesh, seat, term
+        self._cluster, self._mesh, self._seat, self._term = cluster, mesh, seat, term or SEATS
         self.physics = replace(physics, recorders_districts=recorders_districts(cluster, mesh))
         self._exchange = Exchange(district_count(mesh))
         self._frame_s = mesh.radio.frame_ms / 1000
@@ -113,7 +113,7 @@ class Hub:
 
     async def run(self) -> None:
         await self._has_conductor.wait()
-        self._seat.claim(Reign(self.physics.run_id, self._term))
+        self._seat.claim(Reign(self.physics.run_id, self._term * self._takeover.is_under_way))
         await first_of(self._play(), self.followers.watch(), self._watch_the_seat())
 
     async def _watch_the_seat(self) -> None:
@@ -135,6 +135,7 @@ class Hub:
             if not has_begun:
                 self._begin(batch, began_s)
             has_begun = False
+            self._deflate_ahead(self._frame)
             due_s = max(due_s, began_s - MAX_DEBT_S) + self._frame_s
             beginnings_s.append(began_s)
             soonest_s = beginnings_s[0] + len(beginnings_s) * self._frame_s / CATCH_UP_SPEED
@@ -165,6 +166,7 @@ class Hub:
         while not (self._halting or (self._released and self.followers.may_start)):
             self.followers.tick(0)
             await asyncio.sleep(self._frame_s)
+        self._seat.claim(Reign(self.physics.run_id, self._term))
         return time.monotonic()
 
     async def _take_over(self) -> float:
@@ -252,7 +254,7 @@ class Hub:
     def _advance(self, feed: Feed, handout: Handout, *, far: bool = False) -> None:
         batch, borders = handout.advance.batch, handout.borders(feed.districts)
         if far:
-            batch, borders = _deflate(batch, 1), deflated(borders)
+            batch = _deflate(batch, 1)
         feed.send_frame(packed(replace(handout.advance, batch=batch, borders=borders)))
 
     def _advance_recorder(self, handout: Handout) -> None:
@@ -296,6 +298,15 @@ class Hub:
             for number in late():
                 self._leave(number, stalled=True)
         return b"".join(self._shards[number].batches.pop(self._frame, b"") for number in sorted(self._shards))
+
+    def _deflate_ahead(self, frame: int) -> None:
+        """A deputy has the whole batch while the borders are still on their way."""
+        if (
+            self._seat.number
+            and frame == self._frame
+            and all(s.answered >= frame for s in self._shards.values())
+        ):
+            _deflate(b"".join(self._shards[n].batches.get(frame, b"") for n in sorted(self._shards)), 1)
 
     def _awaits(self, shard: _Shard) -> bool:
         owes_borders = shard.answered < math.inf and not self._exchange.missing.isdisjoint(
@@ -412,11 +423,10 @@ class Hub:
                 shard.answered = frame
                 if frame >= self._frame:
                     shard.batches[frame] = orders
+                    self._deflate_ahead(frame)
                     self._changed.set()
             case air.Played():
-                self._hear_played(
-                    replace(message, borders=inflated(message.borders)) if shard.far else message
-                )
+                self._hear_played(message)
             case air.RadioNews():
                 self._conductor.send(message)
             case air.AskSnapshot():

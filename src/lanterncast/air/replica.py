@@ -111,16 +111,17 @@ class Replica:
 
     def _play(self, batch: bytes, borders: dict[int, bytes]) -> None:
         """The hub is told before any relay is, so no relay knows of a frame that the record lacks."""
-        if far := self._physics.far:
-            batch, borders = zlib.decompress(batch), inflated(borders)
-        self.air.step(batch, borders)
-        for played in self.air.played if self.district_count > 1 else ():
-            if played.district in self._physics.recorders_districts:
-                told = deflated(played.borders) if far else played.borders
-                self.tell(replace(played, borders=told, sent=b"", lost=b""))
-            else:
-                self.tell(played)
+        physics = self._physics
+        batch = zlib.decompress(batch) if physics.far else batch
+        self.air.step(batch, inflated(borders) if physics.deflates_borders else borders)
+        for played in self._spread(self._as_told, self.air.played) if self.district_count > 1 else ():
+            self.tell(played)
         self.played()
+
+    def _as_told(self, played: messages.Played) -> messages.Played:
+        if played.district in self._physics.recorders_districts:
+            played = replace(played, sent=b"", lost=b"")
+        return replace(played, borders=deflated(played.borders)) if self._physics.deflates_borders else played
 
     def _hear(self, message: messages.ToReplica) -> None:
         match message:
@@ -175,7 +176,6 @@ class Replica:
     def _recount(self, after: int) -> None:
         """Borders that were empty are named too, since another replica must not be given any there."""
         empty = dict.fromkeys((*self._physics.districts, messages.EVERY_DISTRICT), b"")
-        empty = deflated(empty) if self._physics.far else empty
         for advance in self._advances:
             if advance.frame > after:
                 self.hub.send(replace(advance, borders=empty | advance.borders))

@@ -15,7 +15,7 @@ from typing import Any, NamedTuple
 from msgspec.structs import replace
 
 from lanterncast.air import air_messages as air
-from lanterncast.air.feeds import Feed, inflated
+from lanterncast.air.feeds import Feed
 from lanterncast.air.seat import Seat
 from lanterncast.model.errors import UserError
 
@@ -83,14 +83,13 @@ class Takeover:
         return True
 
     def _note(self, message: air.Advance | air.Played, *, far: bool) -> None:
-        borders = inflated(message.borders) if far else message.borders
         if isinstance(message, air.Played):
-            self._played[message.frame, message.district] = replace(message, borders=borders)
+            self._played[message.frame, message.district] = message
         elif known := self._advances.get(message.frame):
-            known.borders.update(borders)
+            known.borders.update(message.borders)
         else:
             batch = zlib.decompress(message.batch) if far else message.batch
-            self._advances[message.frame] = replace(message, batch=batch, borders=borders)
+            self._advances[message.frame] = replace(message, batch=batch)
 
     async def decide(
         self, prepare: Callable[[air.Recall, air.Resume], None]

@@ -232,7 +232,7 @@ class Conductor:
         # Walking numba's and pyarrow's objects would hold up this loop for 0.1 to 0.3 s at a time.
         gc.freeze()
         await (self._join_air() if self._job.term else self._start_air())
-        state = await self._warm_up()
+        state = "the show is on record again" if self._job.term else await self._warm_up()
         if self.interrupted:
             return
         live.first_frame = live.frame + 1
@@ -256,6 +256,7 @@ class Conductor:
         live.record.join_show(since := live.frame + self._mesh.radio.frames(live.delay_s + LINGER_S))
         while live.frame < since and not self.interrupted:
             await self._next_frame()
+        live.cable_watch.doubt_the_unconnected()
 
     async def _start_air(self) -> None:
         live = self.live
@@ -288,7 +289,7 @@ class Conductor:
         """Says who has video. A run without a scenario starts without a cable that is cut, as it does without
         a machine, and does not end the show for those who have it because others are dark."""
         live, mesh = self.live, self.live.world.mesh
-        next_doubt, deadline = (live.frame + mesh.radio.frames(s) for s in (FIRST_DIAL_S, COLD_START_S))
+        next_doubt = mesh.radio.frames(FIRST_DIAL_S)
         while not self.interrupted:
             live.expect_event(live.frame + 1)  # The count may begin with any frame, and an event with it.
             await self._next_frame()
@@ -299,11 +300,10 @@ class Conductor:
             if self._job.open_ended and live.frame >= next_doubt:
                 next_doubt = live.frame + mesh.radio.frames(FIRST_DIAL_S)
                 live.cable_watch.doubt_the_unconnected()
-            if live.frame > deadline:
+            if live.frame > mesh.radio.frames(COLD_START_S):
                 who = f"{len(dark)} access points, such as {dark[0]!r}, have" if dark else "the mesh has"
                 trouble = f"after {COLD_START_S} s of air time, {who} no video"
-                has_viewers = dark and any(live.received[p.relay] for p in mesh.access_points)
-                if self._job.term or (self._job.open_ended and has_viewers):
+                if self._job.open_ended and dark and any(live.received[p.relay] for p in mesh.access_points):
                     return trouble
                 raise UserError(trouble)
         return "every reachable access point has video"

@@ -30,6 +30,7 @@ BEAT_S, LOST_BEATS = 0.1, 6
 class Reign(Struct, frozen=True, array_like=True):
     run_id: str
     term: int = 0
+    """0 until the air has begun, since there is nothing to take over."""
 
     @property
     def seat(self) -> int:
@@ -134,7 +135,7 @@ class Allegiance:
         """Call at every beat. So time for which this process was held up counts against nobody."""
         self._beats += 1
         heard = (seat for seat, at in self._heard_at.items() if seat and self._beats - at < LOST_BEATS)
-        is_lost = self._beats - self._ruled_at > LOST_BEATS
+        is_lost = self.reign.term and self._beats - self._ruled_at > LOST_BEATS
         return Vote(self.reign, min(heard, default=None) if is_lost else None)
 
     async def _beat(self) -> None:

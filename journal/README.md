@@ -78,6 +78,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [What 0.3.0 gained, and what it cost](release-0.3.0.md)
 - [Relighting a dark district](relighting.md)
 - [The way that facts take to a gateway](routing-facts.md)
+- [100,000 viewers, and two lost machines](a-hundred-thousand-viewers.md)
 - [After a repair: replay what was missed, or wait for a keyframe?](replaying-a-break.md)
 - [The rescue](rescue.md)
 - [Patching the dark](patching-the-dark.md)

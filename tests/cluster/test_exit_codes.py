@@ -107,7 +107,7 @@ def test_the_conductor_remembers_a_standstill_that_the_cap_may_forget(ladder, st
     """W34."""
     with on_this_machine(mesh := load_mesh(ladder), 1, Settings(), LOOPBACK, 0) as cluster:
         live = LiveRun(cluster, mesh)
-    live.record, live.hub = Mock(), Mock()
+    live.record, live.hub = Mock(), Mock(deposed=None)
     for frame in range(3):
         live._begin_frame(Began(frame, frame / 100 + still_s * (frame > 1), 0, Recorded(0, 0, 0)))
     assert bool(live.breach_seen) == seen and live.longest_still_s == pytest.approx(still_s)

@@ -117,15 +117,15 @@ def stock(radios: Radios, data: Octets, frame: int) -> int:
 @native_borrowing
 def _spliced(splice: np.void, true_seq: int, least_jump: int) -> int:
     """It is negative for a packet that comes only after its seq has been spliced out."""
-    if splice["top"] and true_seq - splice["top"] >= least_jump:
-        splice["first"] = max(splice["top"], true_seq - true_seq % SEQ_GRAIN)
-        splice["shift_before"] = splice["shift"]
-        splice["shift"] += splice["first"] - splice["top"]
+    first = true_seq - true_seq % SEQ_GRAIN
+    if 0 < splice["top"] < first and true_seq - splice["top"] >= least_jump:
+        splice["first"], splice["shift_before"] = first, splice["shift"]
+        splice["shift"] += first - splice["top"] - 1  # A hole stays, as for a radio that missed the last.
     splice["top"] = max(splice["top"], true_seq + 1)
     if true_seq >= splice["first"]:
         return wide(true_seq - splice["shift"])
     seq = wide(true_seq - splice["shift_before"])
-    return seq if seq < splice["first"] - splice["shift"] else -1
+    return seq if seq < splice["first"] - splice["shift"] - 1 else -1
 
 
 @native_borrowing

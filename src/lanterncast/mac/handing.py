@@ -44,7 +44,8 @@ def describe(radios: Radios, relay: int, layer: int, frame: int, flow: np.void) 
     track, hole = radios.tracks[relay, layer], first_hole(radios, relay, layer, frame)
     place, whole_born = next_unsent(radios, relay, layer, frame), wide(track["top_born"])
     if hole < track["top"]:
-        whole_born = born_of(radios, layer, hole - 1) if holds(radios, relay, layer, hole - 1) else 0
+        last = wide(track["top_before"] if hole == track["start"] else hole) - 1
+        whole_born = born_of(radios, layer, last) if holds(radios, relay, layer, last) else 0
         if layer == 1:
             whole_born = max(whole_born, _last_decodable(radios, relay, hole))
     flow["waiting"] = track["waiting"]

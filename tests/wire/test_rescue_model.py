@@ -64,7 +64,7 @@ def nothing_waits(monkeypatch):
         monkeypatch.setattr(head_end_module, name, value)
     video = SimpleNamespace(take=lambda *when, paced: [], can_shrink=lambda *how: True)
     table = SimpleNamespace(note=lambda plan, mesh: None, announce=lambda *when: 1, take=tuple)
-    monkeypatch.setattr(head_end_module, "Packetizer", lambda *radio, paired: video)
+    monkeypatch.setattr(head_end_module, "Packetizer", lambda *radio: video)
     monkeypatch.setattr(head_end_module, "Dispatch", lambda *mesh: table)
 
 

@@ -1,11 +1,27 @@
 # F60: a backlog on one slot
 
-Open. `tests/simulation/test_backlog_in_a_rescue.py` shows it.
+In a rescue a sender may have one slot a frame, which is barely what the base layer needs. If it lights up late, it is sent up to 2 s of backlog, and passed that on oldest first.
+It never caught up, and all behind it were starved or broke again. A reboot with 81 hops starved for 4.86 s, and a cut after heavy loss for 4.5 s.
 
-In a rescue a sender may have one slot a frame, which is barely what the base layer needs. If it lights up late, it is sent up to 2 s of backlog, and passes that on oldest first.
-It never catches up, and all behind it are starved or break again. A reboot with 81 hops starved for 4.86 s, and a cut after heavy loss for 4.5 s.
+Both were seen when their cities of 900 were played in four [districts](../districts.md). They were then given two, and the two fault tests that play them passed again.
+That made the air kinder, and fixed nothing. Neither shows the fault today, so it was shown afresh in a row.
 
-Both were seen when their cities of 900 were played in four [districts](../districts.md). They were then given two, and the two fault tests that play them pass again.
-That made the air kinder, which is the tests' world, and fixed nothing in the system. Cities of over 1,000 relays do have such small districts.
+**Fix.** A queue that is older than 0.85 of the delay, and would take over 0.12 of it to send, is skipped up to its newest keyframe. What was skipped is not resent either:
+[an earlier attempt](../following-harm.md) only dropped the queue, which the children could ask for again.
 
-*Untried:* a sender with no slots to spare should begin at the newest keyframe that it holds.
+| Longest outage in 20 hops of one slot each, with the plan held, s | Before | After |
+|---|---|---|
+| One cut of 1.8 s | 0 | 0 |
+| Cuts of 1.6 and 1.2 s | 1.14 | 0.85 |
+| The same at 5% loss | 2.88 | 1.03 |
+| At 10% | 11.88 | 0.90 |
+| At 13% | over 12 | **9.6** |
+| Three cuts of about 1 s at 10% | over 12 | **5.07** |
+| One cut of 1.6 s at 20% | 10.9 | 2.3 |
+
+In the two that remain, video and repairs fill over 93% of the only slot on every hop, and no plan may add one. That is [F5](bug-F5-no-room-for-repairs.md).
+
+**Facts behind a backlog.** Such a sender also gave alerts no slot for as long as it was behind, and ordinary facts never had one. In `loss` 895020 the radios that held 192 alerts were senders with one slot, and those behind them.
+A crowd of facts may now take one slot in eight frames, whatever waits. A share of the rate does not add up along a path, as [Y3's](bug-Y3-notes-starve-the-base.md) allowance at each hop did, so `BASE_FIRST` is gone.
+
+**Tests.** `test_f60_...` in tests/simulation/test_base_before_notes.py, and `test_f61_...` in tests/mac/test_facts.py.

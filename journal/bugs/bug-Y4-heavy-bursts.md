@@ -88,4 +88,14 @@ No run under bursts kept real time, so their timings do not count.
 
 ## With a playout delay
 
-Still open, in another form. A row of 20 hops was simulated for 30 s at 20% in bursts of 100 ms, in eight seeds. Six had a starvation of over 3 s, and of up to 6.9 s. The longest outage was 0 to 3.4 s, the worst-served rate 0.47 to 0.94 Mbps, and the most layer changes 10 to 22.
+It stayed, in another form. A row of 20 hops was simulated for 30 s at 20% in bursts of 100 ms, in eight seeds. Six had a starvation of over 3 s, and of up to 6.9 s. The longest outage was 0 to 3.4 s, the worst-served rate 0.47 to 0.94 Mbps, and the most layer changes 10 to 22.
+
+**The cause was the lost tail.** After a burst a sender catches up at its full rate, so a second of video crosses the next link in about one burst's time, and can be lost whole. The child then sees no hole until the next packet comes,
+and deep in a row that is after the next stall. In a trace one hop stood still for 2 s beside a parent with idle slots. So a stalled layer's newest packet is now sent again every five frames, as QUIC probes for a lost tail.
+
+| Seed 23 | Longest starvation, s | Worst-served Mbps | Rescues |
+|---|---|---|---|
+| Before | 5.56 | 0.57 | 7 |
+| My first guess: a lease 0.8 s longer | 5.45 | 0.75 | 4 |
+| My second: no rescue | 5.39 | 1.34 | 0 |
+| Probes | 1.05 | 1.92 | 0 |

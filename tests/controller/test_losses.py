@@ -200,3 +200,9 @@ def test_a_margin_is_tried_without_ever_more_rarely():
     frames = range(100, 24_000, 25)
     without = (at for at, margin in zip(frames, margins(0.16, 20, frames), strict=True) if not margin)
     assert {at // 1000 for at in without} == {3, 9, 21}
+
+
+def test_a_loss_that_was_learnt_just_before_the_weather_is_not_counted_twice():
+    losses = clear_city()
+    assert lose(losses, [LINK], 0.15, 1000, hurried=True) == {LINK: 0.15}
+    assert lose(losses, WAYS, 0.15, 1100) == dict.fromkeys(MESH.links, 0.15)

@@ -4,7 +4,7 @@ import pytest
 
 from lanterncast.mac.radio import ALERT, FACT, NOBODY, item
 from lanterncast.wire.facts import head
-from tests.air.rig import line, order, play
+from tests.air.rig import Tree, line, order, play
 
 
 def fact(origin, frame=0, says=b"news"):
@@ -75,3 +75,12 @@ def test_f63_neighbours_that_say_the_same_of_themselves_in_one_frame_are_both_he
         }
         heard += play(air, orders)[gateway].notes
     assert sorted(heard) == [fact(twin) for twin in twins]
+
+
+@pytest.mark.parametrize("route", [ALERT, FACT])
+def test_f61_a_crowd_of_facts_passes_a_sender_whose_one_slot_has_a_backlog(route):
+    tree, facts = Tree(0), [fact(origin, says=b"6 long") for origin in range(240)]
+    tree.slots[0], tree.orders[0]["next_hop"], tree.orders[1]["next_hop"] = [0], 1, 1
+    said = [*map(tree.packet, range(100)), *(item(route, 0, 0, each) for each in facts)]
+    heard = [note for frame in range(80) for note in tree.play(*said * (not frame))[1].notes]
+    assert sorted(heard) == sorted(facts) and len(tree.seqs(1)) >= 0.85 * 80

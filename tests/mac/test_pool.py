@@ -106,3 +106,14 @@ def test_no_load_of_upper_repairs_delays_the_base_layer():
     tree.slots[0] = [0]
     tree.stream(range(50))
     assert tree.seqs(1) == [*range(50)]
+
+
+@pytest.mark.parametrize("layer", [1, 2])
+def test_y4_the_last_packets_before_a_stall_are_mended_without_waiting_for_the_next(layer):
+    tree = Tree(0)
+    tree.orders[0]["flood_copies"] = 2
+    tree.stream(range(3), layer=layer)
+    tree.stream(range(3, 9), missed_by=[1], layer=layer)
+    tree.wait(12, missed_by=[1])
+    tree.wait(12)
+    assert tree.seqs(1, layer) == [*range(9)]

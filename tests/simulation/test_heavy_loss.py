@@ -42,12 +42,9 @@ def test_y4_heavy_bursts_on_every_link_of_8_hops_break_no_rule(tmp_path):
     assert not under_bursts(Line(hops=8, leaves=4), tmp_path, 0.2, 30).breaches
 
 
-@open_bug("Y4")
 def test_y4_relays_20_hops_deep_that_heavy_bursts_darken_are_soon_lit_again(tmp_path):
     report = under_bursts(Line(hops=20, leaves=4), tmp_path, 0.2, 12)
-    assert report.longest_outage_s <= 3 and report.longest_starvation_s <= 7
-    if report.longest_starvation_s > 3:
-        raise KnownBreachError(report.breaches[0])
+    assert report.longest_outage_s <= 3 and report.longest_starvation_s <= 3
 
 
 @open_bug("F54")
@@ -63,13 +60,9 @@ def test_f9_rare_bursts_at_a_hub_make_at_most_four_changes_a_minute(tmp_path):
     assert not report.breaches and report.unasked_switches_per_min_max <= 4
 
 
-@open_bug("Y4")
 @pytest.mark.parametrize("seed", [23, 2])
 def test_heavy_bursts_20_hops_deep_break_no_rule(seed, tmp_path):
-    report = under_bursts(Line(hops=20, leaves=4), tmp_path, 0.2, 30, seed=seed)
-    assert report.breach_counts.keys() <= {"starvation", "outage"}
-    if report.breaches:
-        raise KnownBreachError(report.breaches[0])
+    assert not under_bursts(Line(hops=20, leaves=4), tmp_path, 0.2, 30, seed=seed).breaches
 
 
 def test_f28_nobody_is_held_on_the_base_layer_long_after_heavy_loss(tmp_path):

@@ -22,6 +22,8 @@ from lanterncast.system.native import native_borrowing
 
 BRIDGED_SHARE = 0.75
 """Of the delay. A longer break could not be made good in time, and fetching it would hold up what follows."""
+LATE_SHARE, LONG_SHARE = 0.85, 0.12
+"""Of the delay. A queue that is so old, and would take so long to send, is skipped up to a keyframe."""
 
 
 @native_borrowing
@@ -155,7 +157,7 @@ def take(radios: Radios, relay: int, place: int) -> None:
         return
     radios.has[place // WORD, relay] |= 1 << place % WORD
     track["wanted"] += track["wanted"] == seq
-    if layer <= radios.each[relay]["layers"]:
+    if layer <= radios.each[relay]["layers"] and seq >= track["skipped"]:
         radios.unsent[place // WORD, relay] |= 1 << place % WORD
         track["next"] = min(track["next"], seq) if track["waiting"] else seq
         track["waiting"] += 1
@@ -184,11 +186,24 @@ def next_unsent(radios: Radios, relay: int, layer: int, frame: int) -> int:
         bits = radios.unsent[place // WORD, relay] >> place % WORD
         if not bits & 1:
             track["next"] += lowest_bit(bits) if bits else WORD - place % WORD
-        elif frame - radios.video[place]["born"] > radios.delay_frames:
+        elif _is_too_late(radios, relay, radios.video[place], frame):
             mark_sent(radios, relay, place)
         else:
             return place
     return -1
+
+
+@native_borrowing
+def _is_too_late(radios: Radios, relay: int, packet: np.void, frame: int) -> bool:
+    """A sender with no slot to spare would stay as late for good, and nothing beyond it would be in time."""
+    layer, age = wide(packet["layer"]), frame - packet["born"]
+    track, slots = radios.tracks[relay, layer], radios.each[relay]["order"]["slot_count"]
+    is_long = track["waiting"] > LONG_SHARE * radios.delay_frames * slots > 0
+    if is_long and age > LATE_SHARE * radios.delay_frames and packet["seq"] >= track["skipped"]:
+        for seq in range(packet["seq"] + 1, track["top"]):
+            if holds(radios, relay, layer, seq) and radios.video[place_of(radios, layer, seq)]["keyframe"]:
+                track["skipped"] = seq
+    return bool(age > radios.delay_frames or packet["seq"] < track["skipped"])
 
 
 @native_borrowing

@@ -7,6 +7,9 @@ only an idle slot.
 
 A repair is the XOR of up to `MOST_COVERED` packets that different neighbours lack, so it serves them all.
 
+A neighbour that has lost the last packets before a stall sees no hole. So among lossy links a stalled layer's
+newest packet is sent again and again, as a *probe*.
+
 Invariant: those who lack the oldest packet in an XOR hold all the others, and so decode it at once.
 """
 
@@ -15,13 +18,14 @@ import numpy as np
 from lanterncast.mac.buffer import holds, mark_sent, next_unsent, place_of
 from lanterncast.mac.fields import lowest_bit, wide
 from lanterncast.mac.layout import XOR_BYTES
-from lanterncast.mac.radio import MAX_ORDER_FRAMES, SPARE, STRAINED, WATCHED
+from lanterncast.mac.radio import MAX_ORDER_FRAMES, PASSED_ON, SPARE, STRAINED, WATCHED
 from lanterncast.mac.state import MOST_CHILDREN, MOST_REPAIRS, WORD, Radios, slot_number
 from lanterncast.system.native import native_borrowing
 
 BASE_LEAD, LAYER_LEAD, WATCHED_LAG, SPARE_LAG = 1.0, 0.04, 0.2, 2.0
 """Shares of the delay by which packets count as older or younger."""
 MOST_RETRIES = 3
+PROBE_FRAMES = 5
 SILENT_CYCLES = 2
 """A child that has not spoken for so many turns is owed only the base layer, since it may be dead."""
 
@@ -32,9 +36,11 @@ def choose(radios: Radios, packet: np.void, most_covered: int) -> int:
     relay, frame = wide(packet["relay"]), wide(packet["frame"])
     radio, best, least = radios.each[relay], -1, 1 << 62
     for layer in range(1, radio["layers"] + 1):
-        place = next_unsent(radios, relay, layer, frame)
-        if place >= 0 and _rank(radios, place, 0) < least:
-            best, least = place, _rank(radios, place, 0)
+        place, need = next_unsent(radios, relay, layer, frame), PASSED_ON
+        if place < 0 and radio["order"]["flood_copies"] > 1:
+            place, need = _probe(radios, relay, layer, frame), WATCHED
+        if place >= 0 and _rank(radios, place, need, 0) < least:
+            best, least = place, _rank(radios, place, need, 0)
     if radio["listed_frame"] != frame:
         _list_repairs(radios, relay, frame)
     repairs = radios.repairs[relay, : radio["repair_count"]]
@@ -64,6 +70,9 @@ def commit(radios: Radios, packet: np.void) -> None:
         packet["layer"] = max(packet["layer"], radios.video[place]["layer"])
         packet["seqs"][k] = radios.video[place]["seq"]
         mark_sent(radios, relay, place)
+        track = radios.tracks[relay, radios.video[place]["layer"]]
+        if packet["seqs"][k] == track["top"] - 1:
+            track["top_sent_frame"] = packet["frame"]
     for k in range(packet["repair_count"]):
         repair, served = radios.repairs[relay, packet["repairs"][k]], packet["served"][k]
         repair["lacked_by"] &= ~served
@@ -74,10 +83,18 @@ def commit(radios: Radios, packet: np.void) -> None:
 
 
 @native_borrowing
-def _rank(radios: Radios, place: int, need: int) -> int:
-    """The least goes first."""
+def _probe(radios: Radios, relay: int, layer: int, frame: int) -> int:
+    """The place of a stalled layer's newest packet, or -1."""
+    track = radios.tracks[relay, layer]
+    due = track["top_sent_frame"] + PROBE_FRAMES <= frame < track["top_born"] + radios.delay_frames
+    return place_of(radios, layer, track["top"] - 1) if due and track["top_sent_frame"] else -1
+
+
+@native_borrowing
+def _rank(radios: Radios, place: int, need: int, retries: int) -> int:
+    """The least goes first. A retry that nobody has asked for counts as an upper layer's."""
     packet = radios.video[place]
-    lag = -BASE_LEAD if packet["layer"] == 1 else LAYER_LEAD * (packet["layer"] - 2)
+    lag = -BASE_LEAD * (not retries) if packet["layer"] == 1 else LAYER_LEAD * (packet["layer"] - 2)
     lag += WATCHED_LAG * (need in (WATCHED, STRAINED)) + SPARE_LAG * (need == SPARE)
     return wide(packet["born"] + round(lag * radios.delay_frames))
 
@@ -102,7 +119,7 @@ def _list_repairs(radios: Radios, relay: int, frame: int) -> None:
 @native_borrowing
 def _list_owed(radios: Radios, relay: int, link: int, layer: int, number: int, frame: int) -> bool:
     child, owed, found = radios.children[link, layer], radios.owed[link], 0
-    seq, order = wide(child["first"]), radios.each[relay]["order"]
+    seq, order = max(child["first"], radios.tracks[relay, layer]["skipped"]), radios.each[relay]["order"]
     is_heard = layer == 1 or frame - child["frame"] <= SILENT_CYCLES * max(order["cycle"], MAX_ORDER_FRAMES)
     while is_heard and seq < child["end"] and found < order["slot_count"]:
         place = place_of(radios, layer, seq)
@@ -111,8 +128,7 @@ def _list_owed(radios: Radios, relay: int, link: int, layer: int, number: int, f
             seq += lowest_bit(bits) if bits else WORD - place % WORD
             continue
         if holds(radios, relay, layer, seq) and frame - radios.video[place]["born"] < radios.delay_frames:
-            rank = _rank(radios, place, wide(child["need"]))
-            rank += round(BASE_LEAD * radios.delay_frames) * (child["retries"] > 0)  # As an upper layer's.
+            rank = _rank(radios, place, wide(child["need"]), wide(child["retries"]))
             _insert(radios, relay, place, rank, 1 << number)
             found += 1
         else:

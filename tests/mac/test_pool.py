@@ -117,3 +117,13 @@ def test_y4_the_last_packets_before_a_stall_are_mended_without_waiting_for_the_n
     tree.wait(12, missed_by=[1])
     tree.wait(12)
     assert tree.seqs(1, layer) == [*range(9)]
+
+
+@pytest.mark.parametrize(("age", "copies"), [(0, 2), (DELAY_FRAMES // 2, 5)])
+def test_a_listeners_repair_is_sent_again_unasked_once_it_has_few_turns_left(age, copies):
+    tree = Tree(0)
+    tree.orders[1]["need"] = WATCHED
+    for seq in range(3):
+        tree.stream([seq], missed_by=[1] * (seq == 1), layer=2, age=age)
+    tree.wait(30, missed_by=[1])
+    assert tree.copies(0, 1, layer=2) == copies

@@ -49,12 +49,17 @@ def test_a_sender_whose_parent_is_not_heard_asks_another():
     assert choices({CLEARER: (1, 0.01)}, sent=2) == [(CLEARER, PASSED_ON)]
 
 
-@pytest.mark.parametrize(("loss", "asks", "owed"), [(0.2, (1, 2), 2), (0, (), 1), (0.4, (3,), 1)])
-def test_only_idle_slots_mend_an_upper_layer_that_nobody_asks_for_or_that_crosses_a_weak_link(
-    loss, asks, owed
-):
-    needs = [need for _, need in choices({PARENT: (3, loss)}, asks=asks)]
-    assert needs == [STRAINED if loss > 0.3 else WATCHED] * owed + [SPARE] * (3 - owed)
+@pytest.mark.parametrize(
+    ("loss", "asks", "needs"),
+    [
+        (0.2, (1, 2), [WATCHED, WATCHED, SPARE]),
+        (0, (), [WATCHED, SPARE, SPARE]),
+        (0.4, (2,), [STRAINED, STRAINED, SPARE]),
+        pytest.param(0.77, (3,), [SPARE] * 3, id="F52"),
+    ],
+)
+def test_a_listener_is_owed_what_it_asks_for_as_far_as_its_link_allows(loss, asks, needs):
+    assert [need for _, need in choices({PARENT: (3, loss)}, asks=asks)] == needs
 
 
 @pytest.mark.parametrize(("layer", "size"), [(0, 9), (6, 9), (1, 3), (1, 501)])

@@ -5,7 +5,7 @@ holds as much of that as there is room for, and the next goes on from there. Wha
 Every note is whole by itself, so a lost one costs only time. A radio with no holes says nothing.
 
 Invariant: a packet is owed to a neighbour only if that has lacked it since the feeder last sent it, but
-for a few retries that a `STRAINED` listener is given.
+for a few retries that a listener is given.
 """
 
 import numpy as np

@@ -3,7 +3,7 @@
 The oldest packet goes first, whether it is still to be passed on or is owed to a neighbour (`lacks`). The
 base always does, and lower layers count as older, so when slots are too few the top layer falls behind. A
 repair that only a neighbour's own viewers wait for counts as younger, and one that nobody waits for takes
-only an idle slot.
+only an idle slot, the lowest layer first.
 
 A repair is the XOR of up to `MOST_COVERED` packets that different neighbours lack, so it serves them all.
 
@@ -15,16 +15,17 @@ Invariant: those who lack the oldest packet in an XOR hold all the others, and s
 
 import numpy as np
 
-from lanterncast.mac.buffer import holds, mark_sent, next_unsent, place_of
+from lanterncast.mac.buffer import born_of, holds, mark_sent, next_unsent, place_of
 from lanterncast.mac.fields import lowest_bit, wide
 from lanterncast.mac.layout import XOR_BYTES
 from lanterncast.mac.radio import MAX_ORDER_FRAMES, PASSED_ON, SPARE, STRAINED, WATCHED
 from lanterncast.mac.state import MOST_CHILDREN, MOST_REPAIRS, WORD, Radios, slot_number
 from lanterncast.system.native import native_borrowing
 
-BASE_LEAD, LAYER_LEAD, WATCHED_LAG, SPARE_LAG = 1.0, 0.04, 0.2, 2.0
+BASE_LEAD, LAYER_LEAD, WATCHED_LAG, SPARE_LAG = 1.0, 0.04, 0.2, 1.0
 """Shares of the delay by which packets count as older or younger."""
-MOST_RETRIES = 3
+MOST_RETRIES, RETRY_AGE = 3, 0.35
+"""A listener's repairs go so many more times unasked, once its oldest hole is this share of the delay old."""
 PROBE_FRAMES = 5
 SILENT_CYCLES = 2
 """A child that has not spoken for so many turns is owed only the base layer, since it may be dead."""
@@ -92,10 +93,15 @@ def _probe(radios: Radios, relay: int, layer: int, frame: int) -> int:
 
 @native_borrowing
 def _rank(radios: Radios, place: int, need: int, retries: int) -> int:
-    """The least goes first. A retry that nobody has asked for counts as an upper layer's."""
+    """The least goes first."""
     packet = radios.video[place]
-    lag = -BASE_LEAD * (not retries) if packet["layer"] == 1 else LAYER_LEAD * (packet["layer"] - 2)
-    lag += WATCHED_LAG * (need in (WATCHED, STRAINED)) + SPARE_LAG * (need == SPARE)
+    lag = WATCHED_LAG * (need != PASSED_ON)
+    if need == SPARE or (need == STRAINED and packet["layer"] > 1):
+        lag = SPARE_LAG + packet["layer"]
+    elif packet["layer"] == 1:
+        lag -= BASE_LEAD * (not retries)
+    else:
+        lag += LAYER_LEAD * (packet["layer"] - 2) + WATCHED_LAG * retries
     return wide(packet["born"] + round(lag * radios.delay_frames))
 
 
@@ -135,7 +141,9 @@ def _list_owed(radios: Radios, relay: int, link: int, layer: int, number: int, f
             owed[place // WORD] &= ~(1 << place % WORD)
         seq += 1
     child["owed"] = found > 0
-    if not found and child["need"] == STRAINED and child["retries"] < MOST_RETRIES:
+    is_pressed = frame - born_of(radios, layer, wide(child["first"])) > RETRY_AGE * radios.delay_frames
+    has_few_turns = child["need"] == STRAINED or (child["need"] == WATCHED and is_pressed)
+    if not found and has_few_turns and child["retries"] < MOST_RETRIES:
         child["owed"], child["retries"] = True, child["retries"] + 1
         for word in range(radios.first_place[layer] // WORD, radios.first_place[layer + 1] // WORD):
             owed[word] = radios.lacked[link, word] & ~radios.unsent[word, relay]

@@ -43,8 +43,12 @@ def feed_faint(
 
 
 def hand_out_idle(air: Airtime, senders: Flags, level: Ints, ladder: Ints, worst: Floats) -> None:
-    """A sender of the base alone has no layer to shed, so it gets a slot more whatever its loss."""
     for times in SQUALLS:
         target = price_by_layer(ladder, np.minimum(times * worst, WEAK_LOSS))[np.arange(len(level)), level]
-        target = np.maximum(target, (ladder[1] + 1) * (level == 1))
         top_up(air, np.flatnonzero(senders & (air.held < target)), level, target)
+
+
+def widen_base(air: Airtime, senders: Flags, level: Ints, ladder: Ints) -> None:
+    """A sender of the base alone has no layer to shed, so it gets a slot more whatever its loss."""
+    target = np.full(len(level), ladder[1] + 1)
+    top_up(air, np.flatnonzero(senders & (level == 1) & (air.held < target)), level, target)

@@ -141,13 +141,20 @@ def _list_owed(radios: Radios, relay: int, link: int, layer: int, number: int, f
             owed[place // WORD] &= ~(1 << place % WORD)
         seq += 1
     child["owed"] = found > 0
-    is_pressed = frame - born_of(radios, layer, wide(child["first"])) > RETRY_AGE * radios.delay_frames
-    has_few_turns = child["need"] == STRAINED or (child["need"] == WATCHED and is_pressed)
-    if not found and has_few_turns and child["retries"] < MOST_RETRIES:
+    if not found and child["retries"] < MOST_RETRIES and _has_few_turns(radios, relay, layer, child, frame):
         child["owed"], child["retries"] = True, child["retries"] + 1
         for word in range(radios.first_place[layer] // WORD, radios.first_place[layer + 1] // WORD):
             owed[word] = radios.lacked[link, word] & ~radios.unsent[word, relay]
     return bool(child["owed"])
+
+
+@native_borrowing
+def _has_few_turns(radios: Radios, relay: int, layer: int, child: np.void, frame: int) -> bool:
+    """Whether a listener might not get to ask again in time."""
+    hole = wide(child["first"])
+    if child["need"] == WATCHED and holds(radios, relay, layer, hole):
+        return frame - born_of(radios, layer, hole) > RETRY_AGE * radios.delay_frames
+    return bool(child["need"] == STRAINED)
 
 
 @native_borrowing

@@ -5,6 +5,7 @@ The machine's own clock is never set. A node's reading of it is shifted by the s
 
 import asyncio
 import sys
+import time
 from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -80,6 +81,7 @@ class Faults(Course):
                 HEAD_END, wrong_s=3600, set_after_s=6
             ),
             "the gateway does": lambda: self.restart(GATEWAY, wrong_s=3600, set_after_s=6),
+            "it does in 1970": lambda: self.restart(GATEWAY, wrong_s=-time.time(), set_after_s=6),
             "the gateway restarts 2 ms slow": lambda: self.restart(GATEWAY, wrong_s=-0.002),
             "the gateway restarts 3 ms fast": lambda: self.restart(GATEWAY, wrong_s=0.003),
             "all cabled nodes restart a year later": lambda: self.restart(*CABLED, wrong_s=365 * 86_400),

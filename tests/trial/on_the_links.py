@@ -10,9 +10,11 @@ from contextlib import closing
 from pathlib import Path
 
 import msgspec
+import pytest
 
 from lanterncast.field.gate import ETHER_TYPE, wrapped
 from lanterncast.field.interface import Interface
+from lanterncast.model.errors import UserError
 from lanterncast.net.own_time import steady_ns
 from lanterncast.trial.capture import Capture, find_overlaps
 from lanterncast.trial.enclosure import end_with_outside
@@ -44,9 +46,11 @@ def reach(radios):
     return [count + len([*radio.arrivals()]) for count, radio in zip(heard, radios, strict=True)]
 
 
-def pause_a_transmitter(hearer):
+def pause_a_transmitter(radio, hearer):
     """It is stopped while it waits for a slot, and goes on after that has passed."""
-    radio, heard = radio_of(0), []
+    with pytest.raises(UserError, match="already running"):
+        radio_of(0)
+    heard = []
     if not (child := os.fork()):
         radio.transmit()
 
@@ -73,7 +77,7 @@ if __name__ == "__main__":
     Wiring(MESH)
     with closing(Capture(AIR, path := Path(sys.argv[1]))):
         radios = [radio_of(relay) for relay in range(len(MESH.relays))]
-        found = {"reach": reach(radios), "paused": pause_a_transmitter(radios[1])}
+        found = {"reach": reach(radios), "paused": pause_a_transmitter(*radios[:2])}
         for relay in [0, 2] * 100:
             send_now(radios[relay])
     print(json.dumps(found | {"capture": msgspec.to_builtins(find_overlaps(MESH, path))}))

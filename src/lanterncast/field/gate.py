@@ -25,6 +25,7 @@ _BPF_CALLS = {"x86_64": 321, "aarch64": 280, "riscv64": 280, "armv7l": 386}
 _LOAD_PROGRAM, _CREATE_LINK, _CLASSIFIER = 5, 28, 3
 _PROGRAM = (
     # Code, target register, source register, offset, constant.
+    (0x7A, 10, 0, -8, 0),  # room on the stack
     (0x61, 2, 1, 16, 0),  # r2 = the frame's type
     (0x55, 2, 0, 9, socket.htons(ETHER_TYPE)),  # if it is another's, pass
     (0xB7, 2, 0, 0, ETHERNET_BYTES),

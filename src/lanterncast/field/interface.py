@@ -12,6 +12,7 @@ import socket
 import time
 from collections.abc import Iterator
 from contextlib import suppress
+from itertools import islice
 from struct import Struct
 
 import psutil
@@ -27,6 +28,8 @@ PRIORITY = 50
 _SO_TIMESTAMPNS_NEW = 64
 _TIMESTAMP, _START = Struct("qq"), Struct("q")
 _MOST_BYTES = 1 << 14
+_MOST_AT_ONCE = 4096
+"""More than the socket holds, but an end to a flood."""
 _EVERYONE = b"\xff" * 6
 
 
@@ -45,6 +48,11 @@ class Interface:
         except OSError as error:
             needs = "Linux 6.6, and root or CAP_NET_RAW, CAP_NET_ADMIN and CAP_BPF"
             raise UserError(f"cannot send on {name}: {error.strerror}; a relay needs {needs}") from error
+        self._claim = socket.socket(socket.AF_UNIX)
+        try:
+            self._claim.bind(f"\0lanterncast-relay-on-{name}")
+        except OSError as error:
+            raise UserError(f"another relay is already running on {name}") from error
         self.queue = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self._sent = memoryview(mmap.mmap(-1, 8)).cast("Q")
 
@@ -89,7 +97,7 @@ class Interface:
 
         Timestamps are by the wall clock, so those that may be from before a step of it are dropped.
         """
-        waiting = take_stamped(self.socket)
+        waiting = list(islice(take_stamped(self.socket), _MOST_AT_ONCE))
         before_ns, self._lead_ns = self._lead_ns, wall_lead_ns()
         for data, at_ns in waiting if abs(self._lead_ns - before_ns) <= STEP_NS else ():
             yield unwrapped(data), at_ns - self._lead_ns - self._lateness_ns // 2
@@ -102,12 +110,10 @@ def stamping_socket(interface: str, kind: socket.SocketKind) -> socket.socket:
     return made
 
 
-def take_stamped(stamping: socket.socket) -> list[tuple[bytes, int]]:
+def take_stamped(stamping: socket.socket) -> Iterator[tuple[bytes, int]]:
     """All that waits, each with its arrival by the wall clock."""
-    taken = []
     with suppress(OSError):
         while True:
             data, [(_, _, stamp)], _, _ = stamping.recvmsg(_MOST_BYTES, socket.CMSG_SPACE(_TIMESTAMP.size))
             seconds, nanoseconds = _TIMESTAMP.unpack(stamp)
-            taken.append((data, seconds * 10**9 + nanoseconds))
-    return taken
+            yield data, seconds * 10**9 + nanoseconds

@@ -5,6 +5,7 @@ It works a little ahead of the air, so that each packet waits in the transmitter
 
 import asyncio
 import logging
+import math
 import secrets
 from functools import partial
 from pathlib import Path
@@ -68,9 +69,13 @@ class _WaryUplink(Uplink):
     def __init__(self, cluster: Cluster, relay: Relay, time: OwnTime, timeliness: Timeliness) -> None:
         super().__init__(cluster, relay)
         self._time, self._timeliness = time, timeliness
+        self._warn_frame: float = time.frame + relay.config.radio.frames(TALLY_S)
 
     def hear(self, message: Message) -> None:
         may_lead = self._timeliness.may_lead(self._time.at(steady_ns()))
+        if not may_lead and self._time.frame > self._warn_frame:
+            self._warn_frame = math.inf
+            log.warning("this gateway is silent, since the air does not agree with its clock or its key")
         if self._time.admits(message, vouches=may_lead) and self._time.is_sure:
             super().hear(message)
 

@@ -101,9 +101,7 @@ class Faults(Course):
             fault()
             await self.play_for(5)
             await self.play_for(4)
-            log.info(
-                "%5.2f s: %s; dead: %s", self.player.longest_pause_s, words, self.status["believed"]["dead"]
-            )
+            log.info("%5.2f s: %s; missed: %s", self.player.longest_pause_s, words, self.missed())
 
 
 def keeps_going(mesh: Mesh, head_ends: int) -> bool:

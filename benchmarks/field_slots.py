@@ -39,7 +39,7 @@ def try_slots(slots: int, seconds: float) -> str:
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--slots", type=int, nargs="+", default=[40, 50, 64, 80])
+    parser.add_argument("--slots", type=int, nargs="+", default=[40, 50, 64, 80, 95])
     parser.add_argument("--seconds", type=float, default=30)
     args = parser.parse_args()
     for count in args.slots:

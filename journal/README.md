@@ -118,3 +118,4 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [XORs against codes over GF(256)](xors-or-codes.md)
 - [Wards: relays that hold only nearby rows](wards.md)
 - [Repair in a window](windows.md)
+- [Nodes without the emulator](without-the-emulator.md)

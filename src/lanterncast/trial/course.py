@@ -5,8 +5,10 @@ import logging
 import os
 import sys
 import time
+from collections import Counter
 from collections.abc import Callable
 from contextlib import closing, suppress
+from itertools import chain
 from pathlib import Path
 from typing import Any, NoReturn
 from urllib.parse import quote
@@ -125,7 +127,7 @@ class Course:
             self.nodes.kill(Wiring.of_relay(killed))
             await self.until(lambda: self._path() and killed not in self._path(), f"no plan led round {name}")
             self._path_after = self._path()
-            await self.until(lambda: name in self.status["believed"]["dead"], f"the page did not list {name}")
+            await self.until(lambda: name in self.missed(), f"the page did not list {name}")
         await self.play_for(max(self._wishes.seconds / 2, 2 * self._cluster.settings.delay_s))
 
     async def play_for(self, seconds: float) -> None:
@@ -140,6 +142,13 @@ class Course:
             if time.monotonic() > give_up_s:
                 raise _GaveUp(f"{complaint}, though the trial waited {PATIENCE_S + more_s:.0f} s")
             await asyncio.sleep(LOOK_S)
+
+    def missed(self) -> list[str]:
+        """The relays that the page shows as dead, or with every link cut."""
+        believed, mesh = self.status["believed"], self.mesh
+        cuts = Counter(chain.from_iterable(believed["cut"]))
+        names = ((site.id, near) for site, near in zip(mesh.relays, mesh.neighbours, strict=True))
+        return [name for name, near in names if name in believed["dead"] or cuts[name] == len(near)]
 
     def _path(self) -> list[int]:
         """From a gateway to the far end, if the newest plan has one."""

@@ -73,6 +73,9 @@ def test_a_new_key_begins_at_its_time_and_the_running_one_stays_until_then(folde
     ("options", "radio", "cause"),
     [
         (["--new-key-at", "2020-01-01T00:00Z"], {}, "must lie ahead"),
+        (["--new-key-at", "9999-01-01T00:00Z"], {}, "frame numbers run out"),
+        (["--new-key-at", "9999-01-01T00:00Z", "--delay", "1"], {}, "also change delay_s from 2.5 to 1"),
+        (["--new-key-at", "9999-01-01T00:00Z"], {"guard_us": 800}, "also change mesh"),
         (["--air", "a"], {}, "takes no --air"),
         (["--first-port", "65530"], {}, "too few ports"),
         ([], {"guard_us": 8}, "a guard_us of at least"),

@@ -8,6 +8,8 @@ from datetime import UTC, datetime
 from itertools import count
 from pathlib import Path
 
+from msgspec.structs import asdict
+
 from lanterncast.cluster.cluster_folder import UNITS_FOLDER
 from lanterncast.cluster.layout import DEFAULT_PORT, in_their_seats
 from lanterncast.cluster.units import RADIO_RIGHTS, unit_name, unit_text
@@ -24,8 +26,19 @@ from lanterncast.stream.sizes import check_layers
 def set_up(args: argparse.Namespace, mesh: Mesh, settings: Settings, earlier: Network | None) -> int:
     folder: Path = args.out.resolve()
     check_layers(mesh.layers)
-    if (folder / MESH_FILE).exists() and load_mesh(folder / MESH_FILE).radio.frame_ms != mesh.radio.frame_ms:
+    before = load_mesh(folder / MESH_FILE) if (folder / MESH_FILE).exists() else mesh
+    if before.radio.frame_ms != mesh.radio.frame_ms:
         raise UserError(f"{args.out} counts frames of another length; give --out a new folder")
+    if args.new_key_at and earlier:
+        old, new = (
+            asdict(earlier.settings) | {"mesh": before.digest},
+            asdict(settings) | {"mesh": mesh.digest},
+        )
+        if changed := [f"{name} from {old[name]} to {new[name]}" for name in old if old[name] != new[name]]:
+            raise UserError(
+                f"this would also change {', '.join(changed)}; with --new-key-at, repeat the folder's "
+                "mesh and options, so that its roofs can restart one by one"
+            )
     network, keys = _placed(args, mesh, settings, earlier), keys_for(folder, mesh.radio, args.new_key_at)
     cables, commands = network.cables(mesh, keys), dict[str, list[str]]()
     for role in cabled_roles(cables):
@@ -49,6 +62,10 @@ def set_up(args: argparse.Namespace, mesh: Mesh, settings: Settings, earlier: Ne
     print(f"Give each roof only its own file from {args.out / SITES_FOLDER}, and there:")
     print(f"  lanterncast relay SITE_FILE --interface {shlex.quote(args.interface)}")
     print(f"To start them at boot, enable each machine's unit from {args.out / UNITS_FOLDER} instead.")
+    if args.new_key_at:
+        print(
+            f"The radios change to the new key at {datetime.fromtimestamp(args.new_key_at, UTC):%F %T} UTC."
+        )
     print(f"These files serve until {until}.")
     return 0
 

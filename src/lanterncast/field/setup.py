@@ -21,6 +21,7 @@ from lanterncast.field.network import KEYS_FILE, NETWORK_FILE, Keys, Network, Si
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh, Radio, mesh_json
 from lanterncast.net.config import MESH_FILE, new_secret
+from lanterncast.net.own_time import lifetime_s
 from lanterncast.relay.config import RelayConfig
 from lanterncast.system.durable import write_durably
 
@@ -45,8 +46,8 @@ def keys_for(folder: Path, radio: Radio, new_key_s: float | None) -> Keys:
         keys = Keys(int(time.time()) - 1, new_secret(), {0: secrets.token_bytes(32)}, secrets.token_bytes(32))
     if new_key_s is None:
         return keys
-    if new_key_s <= time.time():
-        raise UserError("--new-key-at must lie ahead, with time enough to copy the site files")
+    if not time.time() < new_key_s < keys.began_s + lifetime_s(radio):
+        raise UserError("--new-key-at must lie ahead, and before this folder's frame numbers run out")
     now, first = (radio.frames(at_s - keys.began_s) for at_s in (time.time(), new_key_s))
     running = max((frame for frame in keys.radio if frame <= now), default=min(keys.radio))
     return msgspec.structs.replace(keys, radio={running: keys.radio[running], first: secrets.token_bytes(32)})

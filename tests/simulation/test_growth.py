@@ -2,13 +2,24 @@
 
 import json
 
+import pyarrow.parquet as pq
+import pytest
+
+from lanterncast.air import air
+from lanterncast.controller import jobs
+from lanterncast.controller.installation import Installation
 from lanterncast.controller.rescue import Rescue
+from lanterncast.faults.desk import Desk
+from lanterncast.model import districts
+from lanterncast.model.actions import Action
 from lanterncast.model.mesh import load_mesh, mesh_json
+from lanterncast.model.standing_orders import StandingOrders
+from lanterncast.wire import wards
 from tests.simulation.stories import running, sketch
 from tests.simulation.test_maintenance import DIAMOND, clauses
 
 
-def add(city, *paths, gateways="", without=""):
+def add(city, *paths, gateways="", without="", fits=True):
     """Applies the mesh in force with these paths of one-letter relays. Each new one has an access point."""
     file = json.loads(mesh_json(city.world.mesh))
     for name in sorted(set("".join(paths)) - {site["id"] for site in file["relays"]}):
@@ -18,7 +29,9 @@ def add(city, *paths, gateways="", without=""):
     file["relays"] = [site for site in file["relays"] if site["id"] not in without]
     file["links"] = [ends for ends in file["links"] if not {*ends} & {*without}]
     file["access_points"] = [point for point in file["access_points"] if point["relay"] not in without]
-    return city.do("apply", mesh=file)
+    refusal = city.do("apply", mesh=file).refusal
+    assert fits == (not refusal), refusal
+    return refusal
 
 
 def layers(city, names):
@@ -106,3 +119,125 @@ def test_a_founder_reboots_whose_only_live_neighbour_was_added(tmp_path):
         city.do("restart", relays=["all"])
         city.wait(6)
         assert layers(city, "bc") >= 3 and not city.rescues
+
+
+@pytest.mark.parametrize(("path", "old"), [("anc", "b"), ("ha", "g")])
+def test_a_roof_that_is_the_only_path_is_replaced_at_no_cost_to_those_behind_it(tmp_path, path, old):
+    with running(sketch("gabcd"), tmp_path, delay_s=0.5) as city:
+        add(city, path, gateways="h", without=old)
+        city.wait(5)
+        assert city.world.down_relays() == {city.mesh.relay_index[old]}
+    assert darkened(city) <= set("nh") and not clauses(tmp_path)
+
+
+MISHAPS = {
+    "the leader dies": ("kill", {"controllers": ["leader"]}),
+    "the head-end dies": ("kill", {"head_end": True}),
+    "the parent dies": ("kill", {"relays": ["a"]}),
+}
+
+
+@pytest.mark.parametrize("after_s", [0, 0.12, 0.3])
+@pytest.mark.parametrize("mishap", MISHAPS)
+def test_a_new_roof_and_gateway_race_a_failure_and_another_change(tmp_path, mishap, after_s):
+    with running(DIAMOND, tmp_path, head_ends=2) as city:
+        add(city, "anb", "hd", gateways="h")
+        city.wait(after_s)
+        city.do(MISHAPS[mishap][0], **MISHAPS[mishap][1])
+        add(city, "no")
+        city.wait(4.1)
+        assert layers(city, "nho") >= 1
+
+
+def test_the_mesh_in_force_outlives_every_node_at_once(tmp_path):
+    with running(DIAMOND, tmp_path) as city:
+        add(city, "dn", "nh", gateways="h")
+        city.wait(2)
+        city.controllers._keep(StandingOrders())  # As if the keepers had restarted too.
+        for verb in ("kill", "restart"):
+            city.do(verb, relays=["all"], controllers=["all"], head_end=True)
+        city.do("kill", relays=["g"])
+        city.wait(8)
+        assert layers(city, "abcdnh") >= 3
+    assert not clauses(tmp_path)
+
+
+def test_an_added_roof_is_removed_and_comes_back_beside_one_that_was_added_meanwhile(tmp_path):
+    with running(DIAMOND, tmp_path) as city:
+        for paths, without in ((["dn"], ""), (["do"], "n"), (["dno"], "")):
+            add(city, *paths, without=without)
+            city.wait(3)
+        assert layers(city, "no") >= 1 and len(city.world.mesh.relays) == 7
+    assert darkened(city) == set("no") and not clauses(tmp_path)
+
+
+def test_a_roof_cannot_be_started_before_its_epoch_and_is_silent_if_it_is(tmp_path, monkeypatch):
+    monkeypatch.setattr(air, "UNBUILT", air.UNBUILT * 0)  # Its links carry at once, as real ones would.
+    with running(DIAMOND, tmp_path, clean=False) as city:
+        add(city, "an")
+        assert not city.do("restart", relays=["n"]).relays
+        while not city.controllers.desk.births:
+            city.step()
+        city._carry_out(Action("restart", relays=(5,)))
+        while not city.relay(5) or not city.relay(5).epoch:
+            city.step()
+        assert city.relay(5).epoch == 1
+        city.wait(2)
+    sent = pq.read_table(tmp_path / "sent", filters=[("relay", "=", 5)])
+    assert min(sent["epoch"].to_pylist()) == 3 and city.report.verdicts[1] == "kept"
+
+
+def test_a_link_that_would_make_installed_relays_collide_is_refused_whole(tmp_path):
+    with running(mesh := sketch("gabcdefhi"), tmp_path) as city:
+        turns = city.installation.turns.of_relay
+        twin = mesh.relays[turns.index(turns[0], 1)].id
+        _, why = add(city, "an", "g" + twin, fits=False)
+        assert city.world.mesh is mesh and "'g'" in why and repr(twin) in why
+    assert len(load_mesh(tmp_path / "mesh.json").relays) == len(mesh.relays) and not clauses(tmp_path)
+
+
+def test_both_judges_catch_that_link_from_its_epoch_on_if_it_is_let_in(tmp_path, monkeypatch):
+    monkeypatch.setattr(Installation, "admit", lambda _, mesh: mesh)
+    monkeypatch.setattr(jobs, "broken_rules", lambda *_, **__: [])
+    with running(mesh := sketch("gabcdefhi"), tmp_path, clean=False) as city:
+        turns = city.installation.turns.of_relay
+        add(city, "g" + mesh.relays[turns.index(turns[0], 1)].id)
+        ordered_frame = city.frame
+        city.wait(2)
+    assert {"collision", "invalid-plan"} <= set(city.report.breach_counts)
+    assert min(breach.frame for breach in city.report.breaches) > ordered_frame
+    assert {"1 no-overlap", "1 valid-plan"} <= (
+        found := clauses(tmp_path)
+    ) and "report collisions" not in found
+
+
+def test_both_judges_catch_a_roof_that_is_never_switched_on(tmp_path, monkeypatch):
+    monkeypatch.setattr(Desk, "works_due", lambda *_: [])
+    with running(DIAMOND, tmp_path, clean=False) as city:
+        add(city, "an")
+        city.wait(8)
+    assert set(city.report.breach_counts) == {"apply-not-in-force"} and darkened(city) == {"n"}
+    assert "apply starts-its-roofs" in clauses(tmp_path)
+
+
+def test_the_outside_judge_checks_the_figures_after_an_apply(tmp_path):
+    with running(DIAMOND, tmp_path) as city:
+        add(city, "an")
+        city.wait(2)
+    report = json.loads((path := tmp_path / "report.json").read_text())
+    path.write_text(json.dumps(report | {"dark_ap_s": 0}))
+    assert clauses(tmp_path) == {"report dark_ap_s"}
+
+
+def test_the_record_of_a_growing_city_is_the_same_on_any_number_of_cores(tmp_path, monkeypatch):
+    monkeypatch.setattr(districts, "DISTRICT_RELAYS", 2)
+    monkeypatch.setattr(wards, "WARD_RELAYS", 3)
+
+    def record(cores):
+        with running(sketch("gabcdef"), folder := tmp_path / str(cores), cores=cores) as city:
+            add(city, "cnd", "fh", gateways="h")
+            city.wait(3)
+            assert layers(city, "nh") >= 1
+        return {path.relative_to(folder): path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+
+    assert record(1) == record(3) and not clauses(tmp_path / "3")

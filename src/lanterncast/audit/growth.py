@@ -76,7 +76,11 @@ class Growth:
         """It brings in all that was ordered up to the same mesh, even what that has removed again."""
         file = load_mesh(self.files[epoch], recorded=True)
         same = (at for at, new in reversed(self.applied) if at <= frame and not differences(file, new))
-        if (size := self.ordered_by(next(same, 0))) > self.stages[-1].size:
+        named = _size_of(altered(self._mesh, alteration(self._mesh, file)))
+        enough = (
+            at for at, size in self._ordered if size.relays >= named.relays and size.links >= named.links
+        )
+        if (size := self.ordered_by(max(next(same, 0), next(enough, 0)))) > self.stages[-1].size:
             self.stages.append(Stage(_first_frame(extent, epoch, frame), epoch, size))
 
     def _cut_down(self, size: Size) -> Mesh:

@@ -11,11 +11,14 @@ from collections.abc import Callable, Iterator
 
 from msgspec import structs
 
-from lanterncast.model.alteration import alteration
+from lanterncast.model.alteration import alteration, bridged
 from lanterncast.model.lineage import revisions_until
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.standing_orders import StandingOrders
 from lanterncast.model.world import Action, State, World
+
+PROOF_S = 0.8
+"""From the first frame of a mesh until its new roofs and links have video and have been reported."""
 
 
 class Desk:
@@ -24,6 +27,10 @@ class Desk:
         self._world, self._tell_controllers = world, tell_controllers
         self._stored_epoch = 0
         """The first that carried the stored orders."""
+        self._wanted = self._ordered = self._proven = world.mesh
+        """The last that the world took, that of the orders, and the last that has run for `PROOF_S`. Where
+        what is added replaces the only path, the orders keep that path until their mesh is proven."""
+        self._proven_at = 0.0
         self._built = self._begun = world.mesh
         """The last mesh for which the works were finished, and begun."""
         self.births: tuple[int, ...] = ()
@@ -39,7 +46,8 @@ class Desk:
 
     def follow_world(self) -> None:
         """Call once the world has taken an order."""
-        mesh, world = self._world.mesh, self._world
+        world, self._wanted = self._world, self._world.mesh
+        mesh = self._ordered = bridged(world.mesh, self._ordered, self._proven)
         least = ((point, world.least_mbps.get(n, 0)) for n, point in enumerate(mesh.access_points))
         orders = StandingOrders(
             self.orders.serial,
@@ -68,6 +76,7 @@ class Desk:
         """What an earlier run ordered. The world must take each before the next is drawn."""
         self.orders, world = self._stored, self._world
         if (mesh := self.orders.mesh_in(world.mesh)) is not world.mesh:
+            self._wanted = self._ordered = self._proven = mesh
             yield Action("apply", mesh=mesh)
         if drains := tuple(sorted(self.orders.drained_in(mesh))):
             yield Action("drain", drains=drains)
@@ -82,7 +91,7 @@ class Desk:
 
         Some gateway must have run `running_epoch`.
         """
-        world, mesh, due = self._world, self._world.mesh, []
+        world, mesh, due = self._world, self._ordered, []
         if mesh is not self._begun:
             before, self._begun, self._built = self._begun, mesh, self._begun
             back = tuple(sorted(before.retired - mesh.retired))
@@ -99,9 +108,13 @@ class Desk:
             and running_epoch >= self._stored_epoch
         ):
             self._built, up = mesh, (r for r in sorted(mesh.retired) if world.relays[r] is not State.DEAD)
-            links = set(mesh.retired_links) - world.cut
+            links, self._proven_at = set(mesh.retired_links) - world.cut, at + PROOF_S
             due = [Action("kill", at, relays=tuple(up)), Action("cut", at, links=tuple(sorted(links)))]
-        born, waiting = bisect_right(self.births, running_epoch), sorted(world.unstarted - mesh.retired)
-        if issued := tuple(relay for relay in waiting if len(revisions_until(mesh, relay)) <= born):
+        elif mesh is self._built and mesh is not self._proven and at >= self._proven_at:
+            self._proven = mesh
+            if mesh is not self._wanted is world.mesh:
+                self.follow_world()
+        born, waiting = bisect_right(self.births, running_epoch), sorted(world.unstarted - world.mesh.retired)
+        if issued := tuple(relay for relay in waiting if len(revisions_until(world.mesh, relay)) <= born):
             due.append(Action("restart", at, relays=issued))
         return [action for action in due if action.drains or action.relays or action.links]

@@ -68,6 +68,31 @@ def altered(mesh: Mesh, change: Alteration | None) -> Mesh:
     return _altered(mesh, change) if change and change.digest == mesh.digest else mesh
 
 
+def bridged(mesh: Mesh, last: Mesh, proven: Mesh) -> Mesh:
+    """With all that stands in the `last` mesh left standing, if some access point would else have a path
+    only over links that are not in the `proven` one. Otherwise it is `mesh`."""
+    before, after = set(proven.standing_links), set(mesh.standing_links)
+    if after <= before:
+        return mesh
+    old, new, both = (
+        mesh.hops(set(mesh.links) - links, {*each.retired, *range(len(proven.relays), end)}).keys()
+        for each, links, end in (
+            (proven, before, len(mesh.relays)),
+            (mesh, after, 0),
+            (mesh, before & after, len(mesh.relays)),
+        )
+    )
+    change = alteration(mesh, mesh)
+    if not (change and any(mesh.access_points_at[relay] for relay in (old & new) - both)):
+        return mesh
+    held = {relay for relay in mesh.retired - last.retired if relay < len(last.relays)}
+    links = (mesh.retired_links | mesh.links_at(held)) - {*last.standing_links}
+    retired = mesh.retired - held
+    return altered(
+        mesh, structs.replace(change, retired=retired, retired_links=links - mesh.links_at(retired))
+    )
+
+
 def with_revisions(mesh: Mesh, revisions: Revisions) -> Mesh:
     """They add the same relays and links as its own."""
     change = alteration(mesh, mesh)

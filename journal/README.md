@@ -85,6 +85,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [What to hold back for failures](reserve.md)
 - [Whether the judges had grown kinder](reviewing-the-judges.md)
 - [A mesh that grows while its relays stay installed](revisions.md)
+- [Adding roofs, links and gateways while the show runs](growing.md)
 - [How far the two critical paths are from the machine's limits](roofline.md)
 - [Searching for the tree, the slots and the layers](search.md)
 - [Searching all night](searching-all-night.md)

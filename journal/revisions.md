@@ -10,11 +10,11 @@ had to be set up again. A site also held the number of relays, a table's last ch
 | Option | Verdict |
 |---|---|
 | In the `Installation`, extended by a method | Every `install(mesh)` in the planner's jobs, the head-end and the keepers would need the history passed in. Not built. |
-| In each commit | A commit would grow by a ward and a birth for every relay, and those of 0.3.0 have neither. Not built. |
-| In the mesh: a `Revision` is a `Mesh` that knows the one before, and its first epoch | Kept. Installations, wards and the order of neighbours stay functions of the mesh, and `Simulation` runs a revision unchanged. |
+| A `Revision` is a `Mesh` that knows the one before, and `install` replays the chain | Built first, and replaced. Each link of the chain costs an interference graph, a head-end would need the planner, and a better choice of turns in a later release would move those of installed roofs. |
+| A `Revision` is a small value in the standing orders, with the turns and rescue slots that were chosen for it | Kept. The desk admits it once, so a refusal is on record in the frame of the `apply`. Every node derives the mesh in force from its own file and the newest commit. |
 
 The fingerprint stays that of the founding installation, so the seal needed no change: an earlier revision passes, and a city that was installed afresh with one more link is still foreign.
-An added roof has a birth epoch and is silent before it.
+An added roof has a birth epoch and is silent before it. Any epoch whose commit has the revision will do, so none is stored.
 
 ## Room
 
@@ -36,9 +36,6 @@ At first a relay gave all three up unless the base layer needed them. It now giv
 The two columns had different draws. In grenoble only links make relays interfere, and its positions are invented. A roof that is linked by position there brings installed relays within two links of each other, and they share a turn or
 a slot. No spare slot cures that. Colouring the founders for a wider interference than the mesh has would, at the price of other turns than 0.3.0 gave. That was not tried.
 
-## What `apply` still needs
+## How a running city takes a revision
 
-- A running relay learns its neighbours at boot. Its row could bring the new ones.
-- A leaf has no rescue slots, so the rescue misses a roof that hangs on one. That is the last column above. Such a roof waits for a repair.
-- The birth epoch does not tell two different revisions of one founding mesh apart, as could arise after a store is lost. The roof's row could carry its revision's fingerprint.
-- `install` replays a lineage by recursion, and each revision keeps the last one's mesh. Hundreds of revisions will need the installation itself to be stored.
+That is in [growing.md](growing.md).

@@ -16,7 +16,7 @@ from .crowd import draw_crowd
 from .disasters import DISASTERS, ODDITIES, TAKEOVERS
 from .draw import FIRST_DISASTER_SEED, FIRST_ODD_SEED, FIRST_ROUGH_SEED, FIRST_STANDBY_SEED, draw_trial
 from .figures import SHOWN_FACTOR
-from .maintenance import with_maintenance
+from .maintenance import with_growth, with_maintenance
 from .schedule import EPISODES
 from .trial import play, simulate
 from .verdict import judge_folder
@@ -86,6 +86,7 @@ def _arguments():
         help="loss differs by direction (default: in half the runs with no --seed)",
     )
     parser.add_argument("--maintenance", action="store_true", help="also drain and undrain relays")
+    parser.add_argument("--growth", action="store_true", help="also add roofs, links and gateways")
     parser.add_argument("--simulate", action="store_true", help="on the virtual clock: no viewers or signals")
     parser.add_argument("--encoding", choices=("live", "replay"), help="passed on to run")
     parser.add_argument("--real-time", action="store_true", help="fail a trial that ran slower than that")
@@ -114,6 +115,8 @@ def _try_city(folder, seed, args):
         mesh, schedule = made_one_way(seed, mesh, schedule)
     if args.maintenance:
         schedule = with_maintenance(seed, mesh, schedule)
+    if args.growth:
+        schedule = with_growth(seed, mesh, schedule)
     if args.simulate:
         simulate(folder, mesh, schedule)
     else:

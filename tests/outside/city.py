@@ -58,7 +58,7 @@ def draw_city_with_hubs(seed: int, count: int) -> dict:
     hubs = rng.sample(town, len(leaves))
     for hub, size in zip(hubs, leaves, strict=True):
         for _ in range(size):
-            _add_relay(rng, mesh, hub, rng.uniform(0, math.tau), rng.uniform(100, 2000), [hub])
+            add_relay(rng, mesh, hub, rng.uniform(0, math.tau), rng.uniform(100, 2000), [hub])
     for a, b in pairwise(hub["id"] for hub in hubs):
         if rng.random() < 0.5 and [a, b] not in mesh["links"] and [b, a] not in mesh["links"]:
             mesh["links"].append([a, b])
@@ -72,7 +72,7 @@ def draw_city_with_a_valley(seed: int, count: int) -> dict:
     mesh = draw_city(seed, count - length)
     road = [max(_joined(mesh), key=lambda relay: relay["x"])]
     for _ in range(length):
-        road.append(_add_relay(rng, mesh, road[-1], rng.gauss(0, 0.3), RANGE_M / 2, road[-2:]))
+        road.append(add_relay(rng, mesh, road[-1], rng.gauss(0, 0.3), RANGE_M / 2, road[-2:]))
     return mesh | {"name": f"valley-{mesh['name']}"}
 
 
@@ -81,7 +81,7 @@ def _joined(mesh):
     return [relay for relay in mesh["relays"] if relay["id"] in ids]
 
 
-def _add_relay(rng, mesh, origin, angle, away_m, neighbours):
+def add_relay(rng, mesh, origin, angle, away_m, neighbours):
     name, spots = f"n{len(mesh['relays'])}", mesh["access_points"]
     x, y = round(origin["x"] + away_m * math.cos(angle)), round(origin["y"] + away_m * math.sin(angle))
     mesh["relays"].append({"id": name, "x": x, "y": y, "gateway": False})

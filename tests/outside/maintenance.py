@@ -1,11 +1,14 @@
 """Drains and changes of the mesh: what the contract says of them, and a schedule that tries them."""
 
+import copy
+import math
 import random
 from collections.abc import Iterator
 
 import numpy as np
 
 from .airtime import running_epoch
+from .city import add_relay
 from .record import Breach, Record, World, stretches, widened
 from .schedule import Schedule
 from .service import CALM_SETTLE_S, OUTAGE_S, Service
@@ -81,4 +84,18 @@ def with_maintenance(seed: int, mesh: dict, schedule: Schedule) -> Schedule:
     while (at := round(at + rng.uniform(0.2, 6), 2)) < schedule.header["seconds"] - OUTAGE_S:
         relay = rng.choice(("busiest", "busiest", rng.choice(mesh["relays"])["id"], "all"))
         events.append({"at": at, "do": "undrain" if relay == "all" else "drain", "relays": [relay]})
+    return Schedule(schedule.header, events, schedule.signals).in_order()
+
+
+def with_growth(seed: int, mesh: dict, schedule: Schedule) -> Schedule:
+    """The same faults, while a roof is added every few seconds. One in four is a gateway."""
+    rng, events, at = random.Random(f"growth {seed}"), list(schedule.events), 0.0
+    while (at := round(at + rng.uniform(0.2, 8), 2)) < schedule.header["seconds"] - OUTAGE_S:
+        mesh = copy.deepcopy(mesh)
+        host = rng.choice(mesh["relays"])
+        near = {name for ends in mesh["links"] if host["id"] in ends for name in ends} - {host["id"]}
+        others = [{"id": name} for name in rng.sample(sorted(near), min(len(near), rng.randrange(3)))]
+        roof = add_relay(rng, mesh, host, rng.uniform(0, math.tau), rng.uniform(20, 300), [host, *others])
+        roof["gateway"] = rng.random() < 0.25
+        events.append({"at": at, "do": "apply", "mesh": mesh})
     return Schedule(schedule.header, events, schedule.signals).in_order()

@@ -48,6 +48,13 @@ def check_orders(
     shown, ordered = defaultdict(list), defaultdict(list)
     for event in (event for event in record.events if not event.get("cause")):
         shown[event.get("at"), event["do"]].append(event)
+    for event in (event for event in record.refused if event["do"] == "apply"):
+        shown[event["at"], "apply"].append(event)
+    for event in (event for event in world.maintenance if event["do"] == "restart"):
+        if world.unstarted[
+            world.nodes_of(event), min(event["frame"], record.frames) - 1
+        ].all():  # An `apply` ordered it.
+            shown[event.get("at"), "restart"].remove(event)
     for place, order in enumerate(script):
         due = record.first + _nearest_frame(order["at"] * record.second)
         soon = slice(due, due + round(LATE_EVENT_S * record.second) + 1)
@@ -60,7 +67,7 @@ def check_orders(
     for key, orders in ordered.items():
         if key[1] != "viewers" and _overdone(record, orders, shown[key]):
             yield Breach("run nothing-fails-by-itself", f"{key} went beyond its order: {shown[key]}"[:400])
-    for key in shown.keys() - ordered.keys():
+    for key in {key for key, events in shown.items() if events} - ordered.keys():
         yield Breach("run nothing-fails-by-itself", f"nobody ordered {shown[key]}, and it has no cause"[:400])
     yield from check_signals(record, world, signals)
 
@@ -117,6 +124,8 @@ def _carried_out(record, world, order, events, soon, later_orders):
         return any(
             (event["ap"], event["least_mbps"]) == (order["ap"], order["least_mbps"]) for event in events
         )
+    if verb == "apply":
+        return any(len(event["mesh"]["links"]) == len(order["mesh"]["links"]) for event in events)
     if verb == "hand_over":
         return bool(events) or not world.head_end_up[:, soon].all()
     if set(_targets([order], "cables")) - set(_targets(events, "cables")):
@@ -135,7 +144,7 @@ def _carried_out(record, world, order, events, soon, later_orders):
     }
     if verb in ("cut", "mend", "loss"):
         links = slice(None) if order.get("links") == ["all"] else world.links_of(named)
-        undone = _undone_at_once(world, order, events)
+        undone = _undone_at_once(world, order, events) | world.unbuilt[:, soon.start]
         if verb != "loss":
             return bool(((world.cut[:, soon] == (verb == "cut")).any(1) | undone)[links].all())
         ways = world.ways_of(order | {"links": None if isinstance(links, slice) else named["links"]})
@@ -144,7 +153,7 @@ def _carried_out(record, world, order, events, soon, later_orders):
     nodes += [node for role in named if "all" in order[role] for node in world.all_nodes(role)]
     as_wanted = {
         "kill": world.dead,
-        "restart": ~world.dead,
+        "restart": ~world.dead | np.pad(world.unstarted, ((0, len(world.dead) - len(record.names)), (0, 0))),
         "pause": world.paused | world.dead,
         "resume": ~world.paused,
         "isolate": world.isolated,

@@ -85,7 +85,10 @@ class Record:
     def __init__(self, folder: Path):
         self.mesh = json.loads((folder / "mesh.json").read_text())
         self.report = json.loads((folder / "report.json").read_text())
-        self.events = [event for event in read_lines(folder / "events.jsonl") if not event.get("refused")]
+        lines = read_lines(folder / "events.jsonl")
+        self.events, self.refused = (
+            [e for e in lines if bool(e.get("refused")) == so] for so in (False, True)
+        )
         self.meshes = {int(path.stem): json.loads(path.read_text()) for path in folder.glob("meshes/*.json")}
         self.commits = read_lines(folder / "commits.jsonl")
         self.real_viewers = read_lines(folder / "viewers.jsonl")

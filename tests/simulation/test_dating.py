@@ -29,3 +29,13 @@ def test_packets_that_lay_in_the_radio_through_a_pause_do_not_postpone_a_break(l
     for leaf in LEAVES:
         *_, last = (row for row in rows if row["relay"] == mesh.relay_index[leaf])
         assert last["layers"] == 0 and last["frame"] - mesh.radio.frames(DELAY_S) < resumed - 35, leaf
+
+
+def test_a_row_that_a_relay_wrote_ahead_does_not_outlive_its_quick_restart(tmp_path):
+    with running(sketch("gab"), tmp_path) as city:
+        for _ in range(2):
+            while not city.layers(2):
+                city.step()
+            city.do("kill", relays=["b"])
+            city.do("restart", relays=["b"])
+        city.wait(3)

@@ -80,6 +80,16 @@ class Improving:
         """Since the last improvement began, somebody has come to ask for more than they get."""
         self._renew_at = self._frames(STEADY_S)
         self._spared_until: dict[int, int] = {}
+        self._added: dict[Link, int | None] = {}
+        """New links, and until when each may come and go without being news."""
+
+    def take_mesh(self, mesh: Mesh) -> None:
+        """The search goes on where it was, since one that began afresh at each change would seldom end."""
+        size, gained = len(self._mesh.relays), (0,) * (len(mesh.relays) - len(self._mesh.relays))
+        self._lead = self._lead and (*self._lead[:size], *gained, *self._lead[size:], *gained)
+        self._added |= dict.fromkeys(mesh.links[len(self._mesh.links) :])
+        self._earlier = [each for each in self._earlier if each.mesh_fingerprint == mesh.fingerprint]
+        self._mesh, self._asks, self._found = mesh, Conditions.of(mesh).asks, None
 
     def remember(self, commit: Commit) -> None:
         """Followers call this too, so that any leader can go back to an earlier plan."""
@@ -193,6 +203,12 @@ class Improving:
         return structs.replace(job, earlier=earlier, style=style, enough_mbps=enough_mbps, lead=self._lead)
 
     def _notice_links(self, frame: int, newest: Commit, conditions: Conditions) -> None:
+        if self._added:
+            dated = ((ends, until or frame + self._frames(PROMISE_S)) for ends, until in self._added.items())
+            self._added = {ends: until for ends, until in dated if frame < until}
+            self._down_links = self._down_links.difference(self._added) | conditions.down_links.intersection(
+                self._added
+            )
         if conditions.down_links != self._down_links:
             lost = conditions.down_links - self._down_links - newest.down_links
             self._failure.add(frame, lost, conditions.down_links, self._frames(PROMISE_S))

@@ -17,8 +17,9 @@ from lanterncast.model.mesh import Mesh
 from lanterncast.model.standing_orders import StandingOrders
 from lanterncast.model.world import Action, State, World
 
-PROOF_S = 0.8
-"""From the first frame of a mesh until its new roofs and links have video and have been reported."""
+PROOF_S, LONGEST_PROOF_S = 0.8, 2.0
+"""From the first frame of a mesh until its new roofs and links have video and have been reported.
+The second counts from the order, and leaves time for one more epoch within the promised 3 s."""
 
 
 class Desk:
@@ -94,6 +95,7 @@ class Desk:
         world, mesh, due = self._world, self._ordered, []
         if mesh is not self._begun:
             before, self._begun, self._built = self._begun, mesh, self._begun
+            self._proven_at = at + LONGEST_PROOF_S
             back = tuple(sorted(before.retired - mesh.retired))
             links = world.cut & (before.retired_links - mesh.retired_links)
             due = [
@@ -108,9 +110,9 @@ class Desk:
             and running_epoch >= self._stored_epoch
         ):
             self._built, up = mesh, (r for r in sorted(mesh.retired) if world.relays[r] is not State.DEAD)
-            links, self._proven_at = set(mesh.retired_links) - world.cut, at + PROOF_S
+            links, self._proven_at = set(mesh.retired_links) - world.cut, min(self._proven_at, at + PROOF_S)
             due = [Action("kill", at, relays=tuple(up)), Action("cut", at, links=tuple(sorted(links)))]
-        elif mesh is self._built and mesh is not self._proven and at >= self._proven_at:
+        elif mesh is not self._proven and at >= self._proven_at:
             self._proven = mesh
             if mesh is not self._wanted is world.mesh:
                 self.follow_world()

@@ -29,7 +29,7 @@ class Service:
 
     def hear_layers(self, relay: int, changes: Sequence[tuple[int, int, int]], now: int) -> None:
         """A relay tells of a change as it hands the picture over, which is a little before that is due."""
-        self._record().served.add([(frame, relay, *change) for frame, *change in changes])
+        self._record().serve([(frame, relay, *change) for frame, *change in changes])
         self._announced.setdefault(relay, deque()).extend((frame, layers) for frame, layers, _ in changes)
         self._take_due(relay, now)
 

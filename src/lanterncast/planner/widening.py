@@ -1,8 +1,8 @@
 """The running plan, made to fit a mesh that has grown.
 
 New turns, and relays that have come to interfere, take slots from a few senders. Those get others, if need be
-by rearranging the senders round them. Newcomers are served in the same way, since a repair would take them for
-waiting viewers, and thin the ladder to be quick.
+by rearranging the senders round them. Newcomers are served in the same way, since a repair would take
+them for waiting viewers, and thin the ladder to be quick.
 """
 
 import numpy as np
@@ -18,7 +18,7 @@ from lanterncast.planner.local.repair import GENTLY
 
 
 def widened(mesh: Mesh, plan: Plan, conditions: Conditions, *, whole_layers: bool) -> Plan:
-    """A valid plan with the turns of all its revisions. `plan` has a row for each relay, if only an empty one."""
+    """A valid plan with the turns of all its revisions. `plan` has a row for each relay."""
     if (stripped := _without_clashes(mesh, plan)) == plan:
         return plan
     draft = Draft(mesh, stripped, conditions, whole_layers=whole_layers)

@@ -5,6 +5,7 @@ import errno
 import secrets
 import threading
 import time
+from collections import defaultdict, deque
 from collections.abc import Callable, Sequence
 from datetime import datetime, timedelta
 from pathlib import Path
@@ -148,6 +149,7 @@ class RecordWriter:
         self._texts = TextFiles(self.directory)
         self._plans: dict[int, int] = {}
         """A hash of the first plan of each epoch."""
+        self._last_served = defaultdict[int, deque[tuple[int, ...]]](lambda: deque(maxlen=len(mesh.layers)))
         self._log_ends: dict[str, End] = {}
         self._source = 1
         self._paced_s = float("-inf")
@@ -243,9 +245,24 @@ class RecordWriter:
             fields["refused"] = action.refusal[1]
         elif action.mesh:
             self._take_mesh(action.mesh)
+        for relay in action.relays if action.do == "restart" else ():
+            # Rows are dated ahead, and those of its last life must not pass for the next one's.
+            void = [
+                (row[0], relay, 0, *row[3:])
+                for row in self._last_served.pop(relay, ())
+                if row[0] >= frame and row[2]
+            ]
+            if void:
+                self.served.add(void)
         self._append("events", fields | {"cause": cause} if cause else fields)
         if self._cap:
             self._cap.note_event(frame, action)
+
+    def serve(self, rows: Sequence[tuple[int, ...]]) -> None:
+        """Of `served`."""
+        self.served.add(rows)
+        for row in rows:
+            self._last_served[row[1]].append(row)
 
     def _take_mesh(self, mesh: Mesh) -> None:
         self._mesh, ever = mesh, self._ever

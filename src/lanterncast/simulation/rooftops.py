@@ -159,7 +159,7 @@ class Rooftops:
                 self.misconfigured.add(index)
                 log.warning("%s", complaint(self._mesh, index))
         if served:
-            record.served.add(sorted(served, key=lambda row: row[1]))
+            record.serve(sorted(served, key=lambda row: row[1]))
             self._due_frame = max(self._due_frame, *(row[0] for row in served))
         record.sent.add(sent_rows(played := self._played()))
         record.lost.add(lost_rows(played))

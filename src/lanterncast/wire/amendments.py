@@ -5,11 +5,12 @@ A relay has no disk, so it learns this afresh after each boot, and does without 
 Invariant: an amendment only adds, and one that comes with an epoch's row holds in that epoch and all later.
 """
 
+from collections import Counter
 from functools import lru_cache
 
 from msgspec import Struct
 
-from lanterncast.model.lineage import installed_neighbours, neighbours_by_age, newcomers
+from lanterncast.model.lineage import neighbours_by_age, newcomers
 from lanterncast.model.mesh import MAX_RELAYS, Mesh
 from lanterncast.model.plan import Row, Turn
 
@@ -34,10 +35,12 @@ def amendments_of(mesh: Mesh) -> dict[int, Amendment]:
     rows = {r: row for each, added in newcomers(mesh) for r, row in each.rows if r not in added}
     promoted = {relay for relay, row in rows.items() if row.slots}
     rescuers, listed = promoted.union(*(each.rescuers for each in mesh.revisions)), neighbours_by_age(mesh)
-    linked = (r for each, added in newcomers(mesh) for way in each.links for r in way if r not in added)
+    linked = Counter(
+        r for each, added in newcomers(mesh) for way in each.links for r in way if r not in added
+    )
 
     def amendment(relay: int) -> Amendment:
-        later, row = listed[relay][len(installed_neighbours(mesh, relay)) :], rows.get(relay, Row())
+        later, row = listed[relay][len(listed[relay]) - linked[relay] :], rows.get(relay, Row())
         return Amendment(
             later,
             tuple(n for n in listed[relay] if n in (rescuers if n in later else promoted)),

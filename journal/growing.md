@@ -1,0 +1,63 @@
+# Adding roofs, links and gateways while the show runs
+
+**Problem.** [Revisions](revisions.md) existed, but `apply` refused them. A relay learnt its neighbours only at boot, the rescue missed a roof that hung on a leaf, and the air, the beliefs and the head-ends were sized once.
+
+## How a relay learns of a neighbour
+
+| Option | Verdict |
+|---|---|
+| By hearing it | Reports name a neighbour by its place, and the leader could not know the order of hearing. Nor could a relay report a link that it has never heard. |
+| A flood of its own for revisions | A relay has no disk, so it would need a second way to fetch after a reboot. |
+| **In its row, for good** | Kept. The table already reaches everybody, outlives reboots, and is tied to an epoch. It costs about 10 bytes in each row that has one. |
+
+The same *amendment* then gave two things for nothing: rescue slots for a leaf, and a turn for an island that a new link joins. Without it the island's relays would have to be installed again.
+
+A radio used to name a sender by its port. A new link shifts the ports, which would also have mixed two neighbours' readings in one fit of the clock. It now gives the sender's number.
+A founder that reboots may hear only neighbours that it does not know, so a stranger may be its next hop until its row comes.
+
+## Gateways are arbiters, so adding one changes the quorums
+
+"All the gateways" and "most controllers and one gateway" meet only if both head-ends know the same gateways. One that has restarted knows the founders, while the other may hold the controllers and the new one.
+Letting only founders arbitrate is safe, but the show would stop with the standby once the founders had been removed. So there are four rules, and `tests/wire/test_growth_model.py` breaks the last three in turn:
+
+1. An added gateway is started only once its epoch has been on the air.
+2. The active head-end counts it from the first frame of that epoch. Counting from the commit would deadlock if the majority and the standby were lost in between.
+3. The legacy names it, and a candidate adds what any grant names before it counts.
+4. One that has no legacy stands down if its first commit names a gateway that is news.
+
+A lone head-end's stopgap had the same hole. Feeds and vouchers now carry the number of gateways.
+
+## The air
+
+New radios exist from the `apply`, and their links are marked unbuilt. The air opens them itself in the first frame for which any order carries the epoch, so every replica agrees without a timed command.
+Each step builds the districts again and copies the radios' memory. At 900 relays that takes 35 to 40 ms for a district, and admitting the change 85 ms, on a loaded machine.
+
+## The plan
+
+A link with no report counts as up, so the leader would have sent a trunk through a roof that was still off. New links are now *doubtful*, as an inherited one is, until either end reports.
+
+A new turn takes its slot from a few senders, and a new roof often needs a new sender. `planner/widening.py` tries free slots and then a window. Of 24 single changes to lantern-bay's first plan, 8 thinned the ladder
+when a repair served the newcomer, and 7 when the window did. I had expected the window to save most. The search wins the slot back in 1.3 to 2 s.
+
+The larger cost was elsewhere. Each `apply` began a fresh policy, which forgot the search's lead and took the doubtful links for a failure. In the festival with ten changes the 13th slot was then
+lost from the first cut until the mend, for 44 s. The search now goes on where it was.
+
+@@TABLE@@
+
+## Replacing the only path
+
+With removal and addition in one epoch, those behind the old roof waited while the new one booted. Holding the drain back inside the controller would make `meshes/N.json` untrue.
+So the desk orders two meshes, and only where some access point would otherwise depend on a link that has not yet run for 0.8 s.
+
+## What the judges found
+
+The outside checker had skipped the report's figures after any `apply`. With them it found two faults in the audit. A moved access point counted as a raise that was never met,
+and one that was removed and put back in a single frame kept its viewers. The swarm found a crash in the corridors when a new gateway asked for its page.
+It also found a false breach of promise 3 that needs no growth (seeds 128 and 134): a relay dates its rows ahead, so one that was restarted within a few frames of its kill inherited its last life's claim. The record now takes such a row back.
+
+## What is left
+
+- Making an installed relay a gateway, moving it, or changing a link's `link_loss` is refused. The first two need that relay to be set up again; adding it under a new id does that.
+- An `apply` waits for the end of a rescue.
+- After a reboot a leaf uses its added rescue slots only once it has its row. While a restarted head-end has no commit, nobody may be able to give it that.
+- The birth epoch does not tell two lineages of one founding mesh apart, as could arise if the whole store were lost while added roofs stayed on.

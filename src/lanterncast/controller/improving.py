@@ -84,12 +84,8 @@ class Improving:
         """New links, and until when each may come and go without being news."""
 
     def take_mesh(self, mesh: Mesh) -> None:
-        """The search goes on where it was, since one that began afresh at each change would seldom end."""
-        size, gained = len(self._mesh.relays), (0,) * (len(mesh.relays) - len(self._mesh.relays))
-        self._lead = self._lead and (*self._lead[:size], *gained, *self._lead[size:], *gained)
         self._added |= dict.fromkeys(mesh.links[len(self._mesh.links) :])
-        self._earlier = [each for each in self._earlier if each.mesh_fingerprint == mesh.fingerprint]
-        self._mesh, self._asks, self._found = mesh, Conditions.of(mesh).asks, None
+        self._mesh, self._asks = mesh, Conditions.of(mesh).asks
 
     def remember(self, commit: Commit) -> None:
         """Followers call this too, so that any leader can go back to an earlier plan."""
@@ -200,7 +196,10 @@ class Improving:
         if found and not mending:  # Should it have to search on, it is to stay near that plan.
             style, enough_mbps = 0, found.floor_mbps
         earlier = found.plan if found else None
-        return structs.replace(job, earlier=earlier, style=style, enough_mbps=enough_mbps, lead=self._lead)
+        size, lead = len(self._lead) // 2, self._lead
+        gained = (0,) * (len(self._mesh.relays) - size) if lead else ()
+        lead = (*lead[:size], *gained, *lead[size:], *gained)
+        return structs.replace(job, earlier=earlier, style=style, enough_mbps=enough_mbps, lead=lead)
 
     def _notice_links(self, frame: int, newest: Commit, conditions: Conditions) -> None:
         if self._added:

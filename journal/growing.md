@@ -42,8 +42,6 @@ when a repair served the newcomer, and 7 when the window did. I had expected the
 The larger cost was elsewhere. Each `apply` began a fresh policy, which forgot the search's lead and took the doubtful links for a failure. In the festival with ten changes the 13th slot was then
 lost from the first cut until the mend, for 44 s. The search now goes on where it was.
 
-@@TABLE@@
-
 ## Replacing the only path
 
 With removal and addition in one epoch, those behind the old roof waited while the new one booted. Holding the drain back inside the controller would make `meshes/N.json` untrue.

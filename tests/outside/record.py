@@ -419,9 +419,9 @@ class World:
     def links_of(self, event: dict) -> list[int] | slice:
         record = self._record
         if event.get("links") is None:
-            earlier = (
-                self.faults[: self.faults.index(event)] if record.founders[1] < len(record.links) else ()
-            )
+            if record.founders[1] == len(record.links) or event not in self.faults:
+                return slice(None)
+            earlier = self.faults[: self.faults.index(event)]
             ordered = (self.links_of(each["mesh"]) for each in earlier if each["do"] == "apply")
             return slice(max([record.founders[1], *(1 + max(links, default=0) for links in ordered)]))
         return [record.link_number[record.index[a], record.index[b]] for a, b in event["links"]]

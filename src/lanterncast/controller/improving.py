@@ -69,6 +69,7 @@ class Improving:
         self._found: PlanDone | None = None
         """By the last search, until it is committed. Another epoch may have overtaken it."""
         self._lead: tuple[int, ...] = ()
+        self._lead_relays = 0
         self._lowest_mbps = self._highest_mbps = 0.0
         """Now, and the highest so far. A search that gets back there stops."""
         self._searched_at = self._misses = 0
@@ -122,6 +123,7 @@ class Improving:
         elif job.kind == "search":
             self._found, self._searched_at = changed, frame
             self._lead = result.lead if isinstance(result, PlanDone) else ()
+            self._lead_relays = len(job.orders.mesh_in(self._mesh).relays)
             missed = not changed or (before is not None and changed.floor_mbps <= before.floor_mbps)
             self._misses += missed and job.conditions.down_links == self._down_links
 
@@ -196,7 +198,7 @@ class Improving:
         if found and not mending:  # Should it have to search on, it is to stay near that plan.
             style, enough_mbps = 0, found.floor_mbps
         earlier = found.plan if found else None
-        size, lead = len(self._lead) // 2, self._lead
+        size, lead = self._lead_relays, self._lead
         gained = (0,) * (len(self._mesh.relays) - size) if lead else ()
         lead = (*lead[:size], *gained, *lead[size:], *gained)
         return structs.replace(job, earlier=earlier, style=style, enough_mbps=enough_mbps, lead=lead)

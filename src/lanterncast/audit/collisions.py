@@ -1,5 +1,8 @@
 """No two interfering relays send in one slot, or overlap in true time."""
 
+from concurrent.futures import ThreadPoolExecutor
+from itertools import pairwise
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -10,6 +13,7 @@ from lanterncast.model.mesh import Mesh
 from lanterncast.system.native import native
 
 MAX_ERROR_NS = 2**58
+RELAYS_PER_THREAD = 1200
 
 START_NS, SLOT_NUMBER, RELAY = range(3)
 """The lines of a table of transmissions. A slot's number counts from the first slot of frame 0."""
@@ -49,15 +53,26 @@ class CollisionCheck:
         return collided
 
     def _search(self, table: Ints, by_slot: bool, new_from: int = 0) -> NDArray[np.bool_]:
-        examples = np.zeros((self._findings.room(Clause.COLLISION), 2), np.int64)
+        def among(firsts: tuple[int, int]) -> tuple[int, Ints]:
+            examples = np.zeros((room, 2), np.int64)
+            lines = key, table[SLOT_NUMBER], table[RELAY]
+            count = _pairs(lines, firsts, reach, self._interferes, by_slot, new_from, examples, collided)
+            return count, examples[:count]
+
         key, reach = (table[SLOT_NUMBER], 1) if by_slot else (table[START_NS], self._lasts_ns)
-        count, collided = _pairs(
-            key, reach, table[SLOT_NUMBER], table[RELAY], self._interferes, by_slot, new_from, examples
-        )
-        for first, second in examples[:count]:
+        room, collided = self._findings.room(Clause.COLLISION), np.zeros(len(key), np.bool_)
+        parts = 1 + len(self._mesh.relays) // RELAYS_PER_THREAD
+        with ThreadPoolExecutor(parts) as threads:
+            found = list(
+                (threads.map if parts > 1 else map)(
+                    among, pairwise(len(key) * part // parts for part in range(parts + 1))
+                )
+            )
+        examples = np.concatenate([examples for _, examples in found])[:room]
+        for first, second in examples:
             self._describe(*table[:, first].tolist(), *table[:, second].tolist())
-        if count > len(examples):
-            self._findings.counts[Clause.COLLISION] += count - len(examples)
+        if more := sum(count for count, _ in found) - len(examples):
+            self._findings.counts[Clause.COLLISION] += more
         return collided
 
     def _describe(
@@ -87,21 +102,22 @@ def _interference_bits(mesh: Mesh) -> NDArray[np.uint8]:
 
 @native
 def _pairs(
-    key: Ints,
+    lines: tuple[Ints, Ints, Ints],
+    firsts: tuple[int, int],
     reach: int,
-    slot_number: Ints,
-    relay: Ints,
     interferes: NDArray[np.uint8],
     same_slot: bool,
     new_from: int,
     examples: Ints,
-) -> tuple[int, NDArray[np.bool_]]:
+    collided: NDArray[np.bool_],
+) -> int:
     """Counts and marks interfering pairs whose sorted keys are less than `reach` apart, and lists a few.
 
     Only pairs in one slot count, or only the others; and one of the two must be in slot `new_from` or later.
+    The earlier of the two must be in the range `firsts`.
     """
-    count, collided = 0, np.zeros(len(key), np.bool_)
-    for first in range(len(key)):
+    count, (key, slot_number, relay) = 0, lines
+    for first in range(firsts[0], firsts[1]):
         bits = interferes[relay[first]]
         for second in range(first + 1, len(key)):
             if key[second] - key[first] >= reach:
@@ -115,4 +131,4 @@ def _pairs(
                 if count < len(examples):
                     examples[count, 0], examples[count, 1] = first, second
                 count, collided[first], collided[second] = count + 1, True, True
-    return count, collided
+    return count

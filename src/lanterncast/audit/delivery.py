@@ -12,6 +12,7 @@ Each listener's equations are kept as elimination would leave them: at most one 
 only its length matters. A hole is solved when its equation reaches no other hole.
 """
 
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -50,6 +51,17 @@ class Holdings(NamedTuple):
         return Holdings(
             np.full(shape, FOREVER, np.int32), np.zeros(shape, np.int16), np.zeros(shape, np.int8)
         )
+
+    def moved(self, lines: Ints, to: Ints, packets: int) -> "Holdings":
+        """For so many packets, with these lines in their new places. Nobody has heard the others."""
+        unheard, tables = np.setdiff1d(np.arange(packets), to), []
+        cuts = (np.flatnonzero((np.diff(lines) != 1) | (np.diff(to) != 1)) + 1).tolist()
+        for old, nothing in ((self.heard, FOREVER), (self.wait, 0), (self.equation, 0)):
+            tables.append(new := np.empty((packets, old.shape[1]), old.dtype))
+            new[unheard] = nothing
+            for first, end in pairwise([0, *cuts, len(lines)] if len(lines) else []):
+                new[to[first] :][: end - first] = old[lines[first] :][: end - first]
+        return Holdings._make(tables)
 
 
 HAD, UNHEARD, TOO_SOON = range(3)

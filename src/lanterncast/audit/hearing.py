@@ -171,13 +171,12 @@ class Hearing:
             np.maximum(self._newest_forgotten[layer], newest, out=self._newest_forgotten[layer])
         kept = np.flatnonzero(~stale)
         merged = np.union1d(self.keys[kept], keys)
-        holdings, last_sent = Holdings.empty(len(merged), len(self.gateway)), np.zeros(len(merged), np.int64)
+        moved, last_sent = np.searchsorted(merged, self.keys[kept]), np.zeros(len(merged), np.int64)
+        holdings, last_sent[moved] = self.holdings.moved(kept, moved, len(merged)), self._last_sent[kept]
         old = np.flatnonzero(merged <= self._newest_forgotten.max(axis=1)[merged >> SEQ_BITS])
+        old = np.setdiff1d(old, moved)
         known = merged[old, None] <= self._newest_forgotten[merged[old] >> SEQ_BITS]
         holdings.heard[old] = np.where(known, 0, FOREVER)
-        moved = np.searchsorted(merged, self.keys[kept])
-        holdings.heard[moved], holdings.wait[moved] = self.holdings.heard[kept], self.holdings.wait[kept]
-        holdings.equation[moved], last_sent[moved] = self.holdings.equation[kept], self._last_sent[kept]
         self.keys, self.holdings, self._last_sent = merged, holdings, last_sent
 
     def _sendings(self, frame: Ints, slot: Ints, sender: Ints) -> Ints:

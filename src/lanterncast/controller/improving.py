@@ -9,7 +9,9 @@ Invariant: while no link fails or returns, they take a layer in use from a relay
 """
 
 import math
+import operator
 from collections.abc import Sequence, Set
+from itertools import compress, count
 
 from msgspec import structs
 
@@ -229,9 +231,12 @@ class Improving:
     def _notice_asks(self, frame: int, asks: tuple[int, ...], received: Sequence[int]) -> None:
         if received and frame >= self._improved_at + self._frames(SHORTEST_WAIT_S) and asks != self._asks:
             points, before, self._asks = self._mesh.access_points, self._asks, asks
-            waiting = [n for n, point in enumerate(points) if asks[n] > received[point.relay]]
-            self._idle_frames *= not waiting
-            self._raised |= any(asks[n] > before[n] and received[points[n].relay] for n in waiting)
+            changed = compress(count(), map(operator.ne, asks, before))
+            self._raised = self._raised or any(
+                0 < received[points[n].relay] < asks[n] > before[n] for n in changed
+            )
+            if self._idle_frames and any(asks[n] > received[point.relay] for n, point in enumerate(points)):
+                self._idle_frames = 0
 
     def _due(self, frame: int, busy: Set[JobKind], mending: bool) -> JobKind | None:
         """Searches and improvements take turns, since the epoch of one would overtake the other.

@@ -137,7 +137,8 @@ class TableWriter:
 
     def add(self, rows: NDArray[Any] | Iterable[Sequence[int]]) -> None:
         """Takes a structured array with the table's column names, or tuples in column order."""
-        batch = rows.copy() if isinstance(rows, np.ndarray) else self._array(list(map(tuple, rows)))
+        batch = rows if isinstance(rows, np.ndarray) else self._array(list(map(tuple, rows)))
+        batch = batch if isinstance(batch.base, bytes) else batch.copy()  # Bytes cannot change.
         if len(batch):
             file = self._filling
             file.batches.append(batch)

@@ -10,7 +10,6 @@ import traceback
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
-from multiprocessing.connection import Connection
 from typing import Any, NamedTuple
 
 from lanterncast.air.air import Air
@@ -20,6 +19,7 @@ from lanterncast.model.lineage import Revisions
 from lanterncast.net.processes import die_with_parent
 from lanterncast.relay.config import RelayConfig
 from lanterncast.relay.relay import Relay
+from lanterncast.simulation.hatch import Hatch
 
 Inboxes = list[tuple[int, bytes]]
 Call = tuple[Callable[..., None], tuple[Any, ...]]
@@ -112,7 +112,7 @@ class CrewProcess:
     """A `Crew` that goes on from `begin` to its outcome while the caller does something else."""
 
     def __init__(self, make: Callable[[], Crew], *, has_gateways: bool) -> None:
-        self._line, theirs = multiprocessing.Pipe()
+        self._line, theirs = Hatch.pair()
         self.has_gateways = has_gateways
         self._calls: list[Call] = []
         self._process = multiprocessing.get_context("fork").Process(
@@ -154,7 +154,7 @@ class CrewProcess:
         return answer
 
 
-def _work(make: Callable[[], Crew], line: Connection) -> None:
+def _work(make: Callable[[], Crew], line: Hatch) -> None:
     die_with_parent()
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     signal.signal(signal.SIGTERM, signal.SIG_DFL)

@@ -47,12 +47,13 @@ class Rooftops:
         shares = [[r for r, home in enumerate(self._homes) if home == n] for n in range(max(self._homes) + 1)]
         self._districts = [districts_with(mesh, share) for share in shares]
         self._crews: list[Crew | CrewProcess]
+        self._kind = Relay
         if len(shares) == 1:
             self._crews = [crew_of(shares[0])]
         else:
             with compiling(len(mesh.relays)):
                 warm_up(mesh)
-            kind = relay_class(len(mesh.relays))
+            kind = self._kind = relay_class(len(mesh.relays))
             self._crews = [
                 CrewProcess(
                     partial(crew_of, share, kind), has_gateways=not set(mesh.gateways).isdisjoint(share)
@@ -90,7 +91,7 @@ class Rooftops:
         self.misconfigured.discard(index)
         self.on_air(Air.boot, index)
         if config.gateway:
-            self._gateways[index] = Relay(config)
+            self._gateways[index] = self._kind(config)
         else:
             self._crews[self._homes[index]].tell(Crew.start_relay, index, config)
 
@@ -122,10 +123,13 @@ class Rooftops:
 
     def step(self) -> list[int]:
         """Plays a frame, and returns the gateways that have thought."""
-        self._collect()
+        was_playing = self._is_playing
+        self._collect(recording=False)
         batch, played = b"".join([outcome.batch for outcome in self._outcomes]), self._played()
         for crew, districts in zip(self._crews, self._districts, strict=True):
             crew.begin(Task(batch, self._gateways_thoughts.orders, join_borders(played, districts)))
+        if was_playing:  # The crews need not wait for this.
+            self._record_frame()
         self.frame, self._is_playing = self.frame + 1, True
         inboxes = sorted(each for crew in self._crews for each in crew.gateways_inboxes())
         self._gateways_thoughts = think(self._gateways, inboxes)
@@ -147,10 +151,13 @@ class Rooftops:
         """Each district once, in order."""
         return list({each.district: each for outcome in self._outcomes for each in outcome.played}.values())
 
-    def _collect(self) -> None:
-        if not self._is_playing:
-            return
-        self._outcomes, self._is_playing = [crew.outcome() for crew in self._crews], False
+    def _collect(self, *, recording: bool = True) -> None:
+        if self._is_playing:
+            self._outcomes, self._is_playing = [crew.outcome() for crew in self._crews], False
+            if recording:
+                self._record_frame()
+
+    def _record_frame(self) -> None:
         record, served = self._record, list[tuple[int, ...]]()
         for thoughts in (self._gateways_thoughts, *(outcome.thoughts for outcome in self._outcomes)):
             self._layers |= thoughts.layers

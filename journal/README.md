@@ -14,6 +14,8 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Bursts, and beliefs that hold still](bursts.md)
 - [Chains of layers, and touching up](chains.md)
 - [Cheaper relays: fewer wakes, and mypyc](cheaper-relays.md)
+- [Weather held the air up](weather-in-the-conductor.md)
+- [Compiling at a cold start](cold-start.md)
 - [Checking lossy cities from outside](checking-lossy-cities-from-outside.md)
 - [Checking the judges and fault tests behind a delay](checking-the-judges-behind-a-delay.md)
 - [Checking the judges of local failures](checking-the-judges-of-local-failures.md)
@@ -21,6 +23,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Time: copy the best neighbour, and keep an honest bound](clock.md)
 - [Lighting up where the frame is crowded](crowded-frames.md)
 - [Keeping a crowd away from the air](crowds.md)
+- [A viewer at every access point](viewers-everywhere.md)
 - [Judging darkness where viewers are served](darkness-at-the-server.md)
 - [The air in districts](districts.md)
 - [A record that survives its run](durable-record.md)

@@ -34,3 +34,18 @@ mypyc also refuses an `int` that is assigned to a `float` variable, which mypy a
 - Listeners could sleep for two cycles while their radios see no trouble, which would save about 20 wakes a frame. It would delay a changed ask, and only relays without real viewers could do it, since pictures would come in bursts of 0.32 s.
 - A radio could hand over only the headers of layers that nobody watches. Copying was about a twentieth of the samples, and a watched city would gain nothing.
 - The leader compares every access point's ask with what it gets whenever any ask changes. That was another 22% of the profile.
+
+## A wake with no interpreter in it
+
+A compiled wake still spent half of its time in Python's library, and only a seventh in its own code. Every number that `struct` read or wrote was an object, and the loop round the relay was not compiled at all.
+The orders' digest stayed the same through all of these. Cold figures are from `benchmarks.wakes` on a machine that lost a fifth of its time to its host, so only pairs that ran side by side compare.
+
+| Change | Gain | Kept? |
+|---|---|---|
+| Constant `Struct`s are rewritten as bare reads and writes before mypyc sees them. Video stays in the inbox that brought it. The shell and the viewers' line are compiled. | Together, 360 to 243 µs cold | Yes |
+| No dataclass, `hypot`, `sorted` or starred assignment in a usual wake, and `mac.radio` compiled too | 50 to 33 µs warm, and 10 interpreted calls a wake become none | Yes |
+| The keeper lists the mesh's neighbours and access points before it forks. Each relay had done so for itself. | 0.4 MB a relay in a city of 250, and more in a larger one | Yes |
+| Filling the holes in the keeper's heap, for the third time in this journal | 243, 294 and 284 µs against 247, 288 and 296, and no memory | No |
+| A `malloc` that never trims | 293 and 302 µs against 297 and 296 | No |
+
+A relay has 2 MB of its own before it has run a line of its own, from the reference counts that it and its keeper touch round the fork. Only a leaner parent could save that.

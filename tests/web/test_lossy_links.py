@@ -92,6 +92,7 @@ def test_the_page_follows_the_leaders_beliefs_and_keeps_them_while_nobody_leads(
             (True, {}, {}),
         ]
     ):
-        controller.beliefs.links.losses.latest_rates = ways.items
+        for way in (*MESH.links, (1, 0)):
+            controller.beliefs.links.losses.measure(way, LinkState(ways.get(way, 0), 1000), 100 * step)
         believed.hear(surveyor.survey(100 * step))
         assert believed.losses == shown

@@ -109,7 +109,8 @@ class Air:
         self.collisions += sum(each.collisions for each in self.played)
         channel.live[1:] = channel.live[:-1]
         if self.frame < self._edges_frame + FRAMES_KEPT:
-            channel.edges.view(np.uint8)[1:] = channel.edges.view(np.uint8)[:-1]
+            for older in range(FRAMES_KEPT - 1, 0, -1):
+                channel.edges.view(np.uint8)[older] = channel.edges.view(np.uint8)[older - 1]
         self._clocks.advance()
         self.frame += 1
 

@@ -26,6 +26,7 @@ from lanterncast.controller.store.reader import committed
 from lanterncast.faults.cable_watch import FIRST_DIAL_S
 from lanterncast.machines.keeper_messages import SaveDisk, Stop, Welcome
 from lanterncast.machines.roles import Role
+from lanterncast.system.garbage import collect_in_short_pauses
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.world import Action, State
@@ -231,6 +232,7 @@ class Conductor:
         log.info("%s %d relays; the operator's page is at %s", doing, len(live.served), self._url)
         # Walking numba's and pyarrow's objects would hold up this loop for 0.1 to 0.3 s at a time.
         gc.freeze()
+        collect_in_short_pauses()
         await (self._join_air() if self._job.term else self._start_air())
         state = "the show is on record again" if self._job.term else await self._warm_up()
         if self.interrupted:

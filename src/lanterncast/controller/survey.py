@@ -2,7 +2,7 @@
 
 from lanterncast.controller.cables import radio_links, unfed_gateways
 from lanterncast.controller.controller import Controller
-from lanterncast.model.mesh import Mesh
+from lanterncast.model.mesh import Mesh, Way
 from lanterncast.net.bulletins import EVERY_S, LOSS_STEPS, Survey, Verdicts
 from lanterncast.wire.cable import Report
 
@@ -11,6 +11,8 @@ class Surveyor:
     def __init__(self, mesh: Mesh, controller: Controller) -> None:
         self._mesh, self._controller = mesh, controller
         self._last: Survey | None = None
+        self._steps: dict[Way, int] = {}
+        self._steps_for: tuple[Mesh, float] | None = None
         self._epoch = 0
         self._reported_at = dict.fromkeys(mesh.gateways, 0)
 
@@ -40,12 +42,22 @@ class Surveyor:
 
     def _verdicts(self, frame: int) -> Verdicts:
         mesh, links = self._controller.beliefs.mesh, self._controller.beliefs.links
-        rates = dict(links.losses.latest_rates())
-        ways = (way for ends in sorted(mesh.links) for way in (ends, ends[::-1]))
         unfed = unfed_gateways(mesh, links.reported)
         return Verdicts(
             frozenset(links.presumed_dead).union(self._silent(frame) - unfed),
             radio_links(links.reported),
             unfed,
-            [round(rates.get(way, 0) * LOSS_STEPS) for way in ways],
+            self._losses(),
         )
+
+    def _losses(self) -> list[int]:
+        """Going through all of a large city's links would keep the leader from its work for 0.1 s."""
+        mesh, losses = self._controller.beliefs.mesh, self._controller.beliefs.links.losses
+        if self._steps_for != (mesh, losses.weather):
+            self._steps_for = mesh, losses.weather
+            self._steps = {way: 0 for ends in sorted(mesh.links) for way in (ends, ends[::-1])}
+            losses.remeasured.update(self._steps)
+        rates = dict(losses.latest_rates(ways := losses.remeasured & self._steps.keys()))
+        self._steps |= {way: round(rates.get(way, 0) * LOSS_STEPS) for way in ways}
+        losses.remeasured.clear()
+        return list(self._steps.values())

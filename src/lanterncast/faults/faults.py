@@ -160,11 +160,13 @@ class Faults:
         """The hub has begun `frame` with this many more of our messages."""
         for _ in range(applied):
             pending = self._pending.popleft()
+            if len(losses := [action for action, _ in pending.actions if action.do == "loss"]) > 1:
+                log.info("%6.2f s: %d changes of loss", losses[0].at, len(losses))
             for action, cause in pending.actions:
                 self._on_event(frame, action, cause)
                 if action.do in ORDERS and not self._awaits_order():
                     self.desk.follow_world()
-                if action.do != "viewers":
+                if action.do != "viewers" and (action.do != "loss" or len(losses) == 1):
                     why = pending.why and f" ({pending.why})"
                     log.info("%6.2f s: %s%s", action.at, self.in_words(action), why)
             for role, order in pending.orders:

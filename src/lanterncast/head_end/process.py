@@ -24,6 +24,7 @@ from lanterncast.net.reporting import Active, HeadEndWaits, Lined, tell_conducto
 from lanterncast.net.ticks import PictureLine, Tick, ticks
 from lanterncast.net.watermark import Watermark
 from lanterncast.stream.sizes import picture_size
+from lanterncast.system.garbage import collect_in_short_pauses
 from lanterncast.wire.cable import CONTROLLER, HEAD_END, Message, Rise
 
 RETIRING_S = 3 * PATIENCE_S
@@ -40,6 +41,7 @@ async def run_head_end(
     own: OwnTime | None = None,
 ) -> None:
     """With its `own` time it needs no hub, and keeps no record."""
+    collect_in_short_pauses()
     await _Shell(cluster, mesh, seat, watermark, clip, own).run()
 
 

@@ -7,7 +7,7 @@ from contextlib import suppress
 
 import psutil
 
-from lanterncast.net.processes import DISK_S, status_if_dying
+from lanterncast.net.processes import DISK_S, state_of
 
 _STOPPED = signal.SIGSTOP << 8 | 0x7F
 
@@ -17,11 +17,12 @@ async def watch_main_threads(pids: Callable[[], Collection[int]], notice: Callab
     dying: dict[int, int] = {}
     while True:
         await asyncio.sleep(DISK_S)
-        was_dying, dying = dying, {pid: s for pid in pids() if (s := status_if_dying(pid)) is not None}
-        for pid in list(pids()):
+        states = {pid: state_of(pid) for pid in pids()}
+        was_dying, dying = dying, {pid: status for pid, (state, status) in states.items() if state == "Z"}
+        for pid, (state, _) in states.items():
             if pid in dying and pid in was_dying:
                 notice(pid, dying[pid])
-            elif _has_status(pid, psutil.STATUS_STOPPED):
+            elif state == "T":
                 notice(pid, _STOPPED)
 
 
@@ -34,10 +35,4 @@ def is_busy(pid: int) -> bool:
 
 
 def is_asleep(pid: int) -> bool:
-    return _has_status(pid, psutil.STATUS_SLEEPING)
-
-
-def _has_status(pid: int, status: str) -> bool:
-    with suppress(psutil.Error):
-        return bool(psutil.Process(pid).status() == status)
-    return False
+    return state_of(pid)[0] == "S"

@@ -68,13 +68,13 @@ class World:
         self.cut: set[Link] = set()
         self.unbuilt: frozenset[Link] = frozenset()
         """Added links whose epoch has yet to begin. Only a record can tell."""
-        self.loss: dict[Link, float] = dict(mesh.link_loss)
-        """The rate on each link that loses anything, in its worse direction."""
-        self.bursts: dict[Link, float] = {}
-        """The longer `burst_ms` of each of those that loses in bursts."""
+        self._loss: dict[Link, float] = dict(mesh.link_loss)
+        self._bursts: dict[Link, float] = {}
+        self._given: dict[str, dict[Link, float]] = {}
+        """Copies of those, which others keep. A squall's thousand changes then cost only one."""
         self.way_loss: dict[Way, float] = dict(mesh.way_loss)
         self.way_bursts: dict[Way, float] = {}
-        """Both are the same for each direction."""
+        """As `loss` and `bursts`, for each direction."""
         self._too_lossy = {ends for ends, rate in mesh.link_loss if rate > usable_loss}
         self.blocked: frozenset[Link] = frozenset()
         """Links in the middle of bursts so long that they count as cut. Only a record can tell."""
@@ -83,6 +83,21 @@ class World:
         self.seats: dict[int, tuple[str | None, ...]] = {}
         """For each relay whose access points an `apply` has changed, as `seats_at` gives them."""
         self._reachable: frozenset[int] | None = None
+
+    @property
+    def loss(self) -> dict[Link, float]:
+        """The rate on each link that loses anything, in its worse direction. Each change makes a new one."""
+        return self._give("loss", self._loss)
+
+    @property
+    def bursts(self) -> dict[Link, float]:
+        """Likewise, the longer `burst_ms` of each of those that loses in bursts."""
+        return self._give("bursts", self._bursts)
+
+    def _give(self, name: str, own: dict[Link, float]) -> dict[Link, float]:
+        if name not in self._given:
+            self._given[name] = own.copy()
+        return self._given[name]
 
     @property
     def head_end(self) -> State:
@@ -124,10 +139,11 @@ class World:
                 self.cut_cables.difference_update(action.cables)
             case "loss":
                 ways = action.ways or [way for ends in links for way in (ends, ends[::-1])]
-                self.loss = _set(self.way_loss, self.loss, ways, action.rate)
-                self.bursts = _set(self.way_bursts, self.bursts, ways, action.rate and action.burst_ms)
+                _set(self.way_loss, self._loss, ways, action.rate)
+                _set(self.way_bursts, self._bursts, ways, action.rate and action.burst_ms)
+                self._given = {}
                 self._too_lossy.difference_update(links)
-                self._too_lossy.update(ends for ends in links if self.loss.get(ends, 0) > self.usable_loss)
+                self._too_lossy.update(ends for ends in links if self._loss.get(ends, 0) > self.usable_loss)
             case "isolate":
                 self.isolated.update(action.controllers)
                 self.isolated_head_ends.update(action.head_ends)
@@ -192,7 +208,7 @@ class World:
     def follow(self, later: "World") -> None:
         """Takes over the state of a `copy`. As with `apply`, only a change makes a new `reachable`."""
         later._reachable = self._reachable
-        if vars(later) | {"viewers": None} != vars(self) | {"viewers": None}:
+        if vars(later) | (ignored := {"viewers": None, "_given": None}) != vars(self) | ignored:
             later._reachable = None
         vars(self).update(vars(later))
 
@@ -218,7 +234,7 @@ class World:
         return self._too_lossy.union(self.cut, self.blocked, self.unbuilt)
 
     def weak_links(self) -> set[Link]:
-        weak = {ends for ends in self._too_lossy if self.loss[ends] <= WEAK_LOSS}
+        weak = {ends for ends in self._too_lossy if self._loss[ends] <= WEAK_LOSS}
         return weak.difference(self.cut, self.blocked, self.unbuilt)
 
     def weakly_reached(self) -> frozenset[int]:
@@ -284,9 +300,8 @@ class World:
 
 def _set(
     each: dict[Way, float], worse: dict[Link, float], ways: Iterable[Way], value: float
-) -> dict[Link, float]:
-    """Changes `each` in place. Returns a new `worse`, since others keep the old one. Neither holds a 0."""
-    worse = dict(worse)
+) -> None:
+    """Neither holds a 0."""
     for a, b in ways:
         each[a, b] = value
         worse[link(a, b)] = max(value, each.get((b, a), 0))
@@ -294,4 +309,3 @@ def _set(
             del each[a, b]
         if not worse[link(a, b)]:
             del worse[link(a, b)]
-    return worse

@@ -117,8 +117,14 @@ def is_gone(leader: int) -> bool:
 
 def status_if_dying(pid: int) -> int | None:
     """As `waitpid` would give it. That tells of an end only once every thread has left the disk."""
-    fields = _stat(Path(f"/proc/{pid}"))
-    return int(fields[-1]) if fields[:1] == [b"Z"] else None
+    state, status = state_of(pid)
+    return status if state == "Z" else None
+
+
+def state_of(pid: int) -> tuple[str, int]:
+    """Its main thread's letter in `ps`, or none if it has gone, and its exit status."""
+    fields = _stat(f"/proc/{pid}")
+    return (fields[0].decode(), int(fields[-1])) if fields else ("", 0)
 
 
 def _wait_unless_stuck(leaders: Collection[int], is_done: Callable[[int], bool], seconds: float) -> list[int]:
@@ -153,10 +159,10 @@ def _is_traced(pid: int) -> bool:
     return b"\nTracerPid:\t0\n" not in Path(f"/proc/{pid}/status").read_bytes()
 
 
-def _stat(task: Path) -> list[bytes]:
+def _stat(task: Path | str) -> list[bytes]:
     """The fields from its state to its exit status, or none if it has gone."""
-    with suppress(OSError):
-        return (task / "stat").read_bytes().rpartition(b")")[2].split()[:50]
+    with suppress(OSError), open(f"{task}/stat", "rb", buffering=0) as file:
+        return file.read(4096).rpartition(b")")[2].split()[:50]
     return []
 
 

@@ -14,7 +14,7 @@ def collect_rarely() -> None:
 
 
 def collect_in_short_pauses() -> None:
-    """For a process that holds a crowd. Walking all that 2,000 connections hold takes 0.1 s, which they see.
+    """For a process that others wait for. Walking a crowd's connections, or a city's links, takes 0.1 s.
 
     So that is done only after a million more objects have come than gone.
     """

@@ -9,9 +9,12 @@ import socket
 from collections.abc import Callable
 
 import msgspec
+from msgspec.structs import replace
 
 from lanterncast.controller.effects import PlanDone, PlanFailed, PlanJob
 from lanterncast.model.errors import UserError
+from lanterncast.model.plan import Conditions
+from lanterncast.system.garbage import collect_rarely
 from lanterncast.net.processes import die_with_parent
 from lanterncast.net.transport import LENGTH, packed, receive
 
@@ -21,6 +24,8 @@ HUNG_S = 60.0
 
 Outcome = PlanDone | PlanFailed | str
 """Text is why there can be no first plan."""
+_THE_SAME = PlanJob("first", None, Conditions((), ()), seed=-1)
+"""In an outcome it stands for the job that was given, which is longer than all the rest."""
 
 log = logging.getLogger(__name__)
 
@@ -75,6 +80,8 @@ class PlannerWorker:
                         self._retried = job
                         self.submit(job)
                     raise
+                if not isinstance(outcome, str) and outcome.job == _THE_SAME:
+                    outcome = replace(outcome, job=job)
                 self._answer(outcome)
 
     def _answer(self, outcome: Outcome) -> None:
@@ -93,6 +100,7 @@ class PlannerWorker:
             signal.set_wakeup_fd(-1)
             os.closerange(3, connection.fileno())
             os.closerange(connection.fileno() + 1, os.sysconf("SC_OPEN_MAX"))
+            collect_rarely()
             os.nice(self._niceness)
             with connection.makefile("rb") as jobs:
                 while header := jobs.read(LENGTH.size):
@@ -103,7 +111,8 @@ class PlannerWorker:
 
     def _outcome(self, job: PlanJob) -> Outcome:
         try:
-            return self._plan(job)
+            done = self._plan(job)
+            return replace(done, job=_THE_SAME) if done.job == job else done
         except Exception as error:
             if isinstance(error, UserError) and job.kind == "first":
                 return str(error)

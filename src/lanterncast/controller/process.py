@@ -20,7 +20,7 @@ from lanterncast.net.own_time import OwnTime
 from lanterncast.net.reporting import Leading, Seated, StoreWaits, tell_conductor
 from lanterncast.net.ticks import ticks
 from lanterncast.net.watermark import Watermark
-from lanterncast.system.garbage import collect_rarely
+from lanterncast.system.garbage import collect_in_short_pauses
 from lanterncast.wire.cable import (
     CONTROLLER,
     HEAD_END,
@@ -54,7 +54,7 @@ async def run_controller(
     own: OwnTime | None = None,
 ) -> None:
     """Until killed, or a `UserError` says that no plan fits the mesh or that the store cannot be used."""
-    collect_rarely()
+    collect_in_short_pauses()
     await _Shell(cluster, mesh, index, Store(cluster, index, state_dir, watermark, find_etcd()), own).run()
 
 

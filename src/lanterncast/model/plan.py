@@ -27,7 +27,7 @@ Turn = tuple[int, int]
 """A phase of the control cycle, and a slot."""
 
 
-class Row(Struct, frozen=True, array_like=True):
+class Row(Struct, frozen=True, array_like=True, gc=False):
     parent: int | None = None
     slots: Slots = ()
     turns: tuple[Turn, ...] = ()

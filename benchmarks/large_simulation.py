@@ -51,8 +51,8 @@ def main() -> int:
     (first, first_s), (last, last_s) = min(reached_s.items()), max(reached_s.items())
     frames_per_s = mesh.radio.frames(1)
     print(
-        f"{all_s:.0f} s for {last / frames_per_s:.1f} s of air: {first_s:.0f} s to start, then for each second "
-        f"{(last_s - first_s) / (last - first) * frames_per_s:.1f} s to play and "
+        f"{all_s:.0f} s for {last / frames_per_s:.1f} s of air: {first_s:.0f} s to start, then for each "
+        f"second {(last_s - first_s) / (last - first) * frames_per_s:.1f} s to play and "
         f"{(all_s - last_s) / last * frames_per_s:.1f} s to audit. At most {most_bytes / 1e9:.1f} GB."
     )
     print({key: report[key] for key in ("worst_served_mbps", "worst_5s_mbps", "longest_outage_s")})

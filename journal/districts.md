@@ -84,6 +84,3 @@ Reading the noise table and the links' sums in order before each frame, to warm 
 10,000 relays in 32 districts were simulated for 2 s on four processes, at a load of 90. They held 4.2 GB, and called one rescue. Each second of air took 73 s of CPU in the crews, of which the relays thought for 56 and the physics took 12,
 and 7.3 s in the one thread that has the controllers and joins the crews' answers. So 16 cores would leave that thread as the limit, above the aim of 5 s.
 
-## Simulating 10,000 relays
-
-SIMFIG

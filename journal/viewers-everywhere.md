@@ -29,4 +29,3 @@ The old path was far from that in three ways.
 ## What they gave
 
 They went in together, since the line's format ties the first two to each other, so I cannot say what each gains alone. The old path was not measured again either: the 9 cores are from the issue.
-FIGURES

@@ -16,7 +16,6 @@ The machine at hand lost a fifth of its time to its host, so wall times showed n
 
 The leader's pauses did not hold the air up, but delayed its repairs.
 
-FIGURES
 
 ## Not built
 

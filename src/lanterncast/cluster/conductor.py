@@ -26,7 +26,6 @@ from lanterncast.controller.store.reader import committed
 from lanterncast.faults.cable_watch import FIRST_DIAL_S
 from lanterncast.machines.keeper_messages import SaveDisk, Stop, Welcome
 from lanterncast.machines.roles import Role
-from lanterncast.system.garbage import collect_in_short_pauses
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.world import Action, State
@@ -36,6 +35,7 @@ from lanterncast.net.connections import CONNECT_S, listen, serve
 from lanterncast.net.processes import first_of
 from lanterncast.record.breach_mark import breach_mark
 from lanterncast.record.record import LINGER_S, RecordWriter
+from lanterncast.system.garbage import collect_in_short_pauses
 from lanterncast.web.front.process import FRONT, PAGE
 from lanterncast.web.operator.port import operator_server
 

@@ -14,9 +14,9 @@ from msgspec.structs import replace
 from lanterncast.controller.effects import PlanDone, PlanFailed, PlanJob
 from lanterncast.model.errors import UserError
 from lanterncast.model.plan import Conditions
-from lanterncast.system.garbage import collect_rarely
 from lanterncast.net.processes import die_with_parent
 from lanterncast.net.transport import LENGTH, packed, receive
+from lanterncast.system.garbage import collect_rarely
 
 RESTART_S = 0.1
 HUNG_S = 60.0

@@ -298,9 +298,7 @@ class World:
         return self.mesh.hops(down_links, down_relays, self.unfed_gateways(), self.drained)
 
 
-def _set(
-    each: dict[Way, float], worse: dict[Link, float], ways: Iterable[Way], value: float
-) -> None:
+def _set(each: dict[Way, float], worse: dict[Link, float], ways: Iterable[Way], value: float) -> None:
     """Neither holds a 0."""
     for a, b in ways:
         each[a, b] = value

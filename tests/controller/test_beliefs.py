@@ -86,6 +86,14 @@ def test_a_relay_that_two_neighbours_lose_is_presumed_dead():
     assert down_after(beliefs, 11, lost(2, 4, 8)) == {(1, 4), (2, 4), (3, 4), (4, 5)}
 
 
+def test_f61_a_quiet_relay_that_is_still_heard_is_a_better_way_than_a_link_that_was_down():
+    beliefs = Beliefs(BYPASSED)
+    down_after(beliefs, 2, page(BYPASSED, 1, 1), page(BYPASSED, 2, 1))
+    beliefs.links.inherit([(3, 5)])
+    assert (3, 5) not in down_after(beliefs, 10, lost(1, 4, 8), lost(2, 4, 8))
+    assert down_after(beliefs, 120) == {(1, 4), (2, 4), (3, 5)}
+
+
 def test_a_page_from_a_neighbour_that_has_yet_to_notice_is_no_sign_of_life():
     beliefs = surveyed(BYPASSED)
     assert len(down_after(beliefs, 15, lost(1, 4, 8), lost(2, 4, 8), page(BYPASSED, 3, 12))) == 4

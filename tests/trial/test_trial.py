@@ -44,13 +44,13 @@ def test_twelve_relays_carry_video_round_a_killed_one_and_never_overlap(tmp_path
 
 
 def share_of_late_wakes(process):
-    """This process's own, until that one has ended."""
+    """This process's own, in the worst third of the half minute before that one ended."""
     late = []
     while process.poll() is None:
         began_s = time.monotonic()
         time.sleep(0.01)
         late.append(time.monotonic() - began_s > 0.011)
-    return sum(late) / len(late)
+    return max(sum(late[-back:][:1000]) for back in (1000, 2000, 3000)) / 1000
 
 
 @pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGINT])

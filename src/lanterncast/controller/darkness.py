@@ -36,6 +36,8 @@ class Darkness:
         """Whether some relay is known to be dark in spite of the repairs."""
         self.many_wait = False
         """Whether many have no video, and so wait for the next plan and its table."""
+        self.unheard: frozenset[int] = frozenset()
+        """A district that is back within reach, but may still be dead. It gets only the patch."""
         self._dark: Set[int] = frozenset()
         self._uncured: Set[int] = frozenset()
         self._patched_until: dict[int, int] = {}
@@ -53,7 +55,7 @@ class Darkness:
 
     @property
     def to_patch(self) -> Set[int]:
-        return self._patched_until.keys() | self._uncured
+        return self._patched_until.keys() | self._uncured | self.unheard
 
     def needs_rescue(self, frame: int, plan: Plan, lease_frames: int, *, led: bool) -> bool:
         """Call in every frame outside a rescue, with the newest plan. It also moves `to_patch` on."""
@@ -69,8 +71,8 @@ class Darkness:
         self.many_wait = len(dark | (reach.stranded - reach.returned())) >= self.many
         missed = reach.beyond_rescue if led else reach.beyond_rescue - reach.stranded
         helps = len(missed) <= len((struck | dark) - reach.beyond_rescue)
-        if reach.is_crowded or frames(OVERDUE_S) + 2 * lease_frames > frames(LAST_RESCUE_S):
-            # There is no room for a patch, or no time for one and then for the rescue.
+        self.unheard &= reach.returned() if frame < reach.grown_at + frames(PROMISE_S) else set()
+        if not self._can_patch(lease_frames):
             self._too_slow_at = frame if len(self._uncured) >= self.many else self._too_slow_at
             self._uncured, led = frozenset(), False
         if dark.isdisjoint(self._patched_until):
@@ -90,7 +92,11 @@ class Darkness:
             self._patched_until |= dict.fromkeys(new, frame + lease_frames + self._frames(NEWS_S))
             if self._is_too_slow(frame, new, plan, lease_frames):
                 self._too_slow_at = frame
-        return frozenset(self._patched_until)
+        returned = self._reach.returned()
+        left_out = (returned & self._reach.stranded) - self._beliefs.links.presumed_dead
+        if left_out and self._can_patch(lease_frames) and not self._is_too_deep(returned, lease_frames):
+            self.unheard = frozenset(returned)
+        return self.unheard.union(self._patched_until)
 
     def note_rescue(self, frame: int) -> None:
         """Call in every frame of a rescue."""
@@ -106,6 +112,11 @@ class Darkness:
         """One ran until then, while nobody looked. So what relays had said by its end calls for no other."""
         self._rescued_until = max(self._rescued_until, frame)
 
+    def _can_patch(self, lease_frames: int) -> bool:
+        """Whether there is room for a patch, and time for one and then for the rescue."""
+        in_time = self._frames(OVERDUE_S) + 2 * lease_frames <= self._frames(LAST_RESCUE_S)
+        return in_time and not self._reach.is_crowded
+
     def _is_too_slow(self, frame: int, new: Set[int], plan: Plan, lease_frames: int) -> bool:
         """Whether many need a patch that begins too late, or whose table has too far to go, hop by hop."""
         frames, known = self._frames, new | self._dark | self._above_unexplained(new, plan)
@@ -113,10 +124,12 @@ class Darkness:
         if len(district) < self.many:
             return False
         waited = frame - min(self._since.get(relay, frame) for relay in new)
-        if waited >= frames(OVERDUE_S) or frame < self._rebooted_at + frames(NEWS_S):
-            return True
+        is_late = waited >= frames(OVERDUE_S) or frame < self._rebooted_at + frames(NEWS_S)
+        return is_late or self._is_too_deep(district, lease_frames)
+
+    def _is_too_deep(self, district: Set[int], lease_frames: int) -> bool:
         crossing = FRAMES_PER_ROW * len(district) + FRAMES_PER_HOP * self._reach.depth(district)
-        return frames(DARK_S + CURE_S) + lease_frames + crossing > frames(LAST_RESCUE_S)
+        return self._frames(DARK_S + CURE_S) + lease_frames + crossing > self._frames(LAST_RESCUE_S)
 
     def _above_unexplained(self, new: Set[int], plan: Plan) -> set[int]:
         """If no report and no loss explains why a relay is overdue, anything on its path may have failed."""

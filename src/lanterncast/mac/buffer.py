@@ -24,6 +24,8 @@ BRIDGED_SHARE = 0.75
 """Of the delay. A longer break could not be made good in time, and fetching it would hold up what follows."""
 LATE_SHARE, LONG_SHARE = 0.85, 0.12
 """Of the delay. A queue that is so old, and would take so long to send, is skipped up to a keyframe."""
+SHORT_SHARE = 0.04
+"""So short a break is always made good."""
 
 
 @native_borrowing
@@ -137,7 +139,7 @@ def take(radios: Radios, relay: int, place: int) -> None:
     layer, seq = wide(packet["layer"]), wide(packet["seq"])
     track = radios.tracks[relay, layer]
     if seq >= track["top"]:
-        broken_off = packet["born"] - track["top_born"] > BRIDGED_SHARE * radios.delay_frames
+        broken_off = packet["born"] - track["top_born"] > _bridged_frames(radios, relay, layer)
         shift = packet["true_seq"] - seq
         if (
             not track["top"]
@@ -161,6 +163,13 @@ def take(radios: Radios, relay: int, place: int) -> None:
         radios.unsent[place // WORD, relay] |= 1 << place % WORD
         track["next"] = min(track["next"], seq) if track["waiting"] else seq
         track["waiting"] += 1
+
+
+@native_borrowing
+def _bridged_frames(radios: Radios, relay: int, layer: int) -> float:
+    """A relay that plays sooner than the delay, as after a restart, bridges less of an upper layer."""
+    ripeness = max(radios.each[relay]["order"]["ripeness"], SHORT_SHARE * radios.delay_frames)
+    return float(min(BRIDGED_SHARE * radios.delay_frames, ripeness if layer > 1 else radios.delay_frames))
 
 
 @native_borrowing

@@ -74,6 +74,18 @@ def test_a_link_is_down_while_its_other_end_has_yet_to_notice_but_not_for_ever()
     assert down_after(beliefs, 200, hears(4, 1, 195)) == set()
 
 
+@pytest.mark.parametrize(
+    ("pairs", "back", "doubted"),
+    [([(1, 4)], 600, True), ([(1, 4)], 900, False), ([(4, 5)], 600, False), ([(1, 4), (0, 2)], 600, False)],
+    ids=["soon back", "long cut", "the only way", "one of several"],
+)
+def test_a_link_that_may_be_flapping_is_left_out_for_a_while(pairs, back, doubted):
+    beliefs = Beliefs(CITY)
+    down_after(beliefs, 500, *(lost(*pair, 500) for pair in pairs))
+    assert down_after(beliefs, back, *(hears(*pair, back) for pair in pairs)) == set(pairs * doubted)
+    assert not down_after(beliefs, back + 1000)
+
+
 def test_a_relay_that_has_rebooted_takes_back_what_it_said():
     beliefs = surveyed()
     assert down_after(beliefs, 10, page(CITY, 4, 9, lost=(1, 3))) == {(1, 4), (3, 4)}

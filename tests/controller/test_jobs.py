@@ -76,3 +76,13 @@ def test_a_search_tries_to_give_back_at_once_the_layer_that_an_improvement_takes
     assert score(GRID, waiting, greedy).floor_mbps < score(GRID, fewer, greedy).floor_mbps
     done = run_job(GRID, PlanJob("improve", waiting, greedy, 0), options)
     assert not done.losers and done.floor_mbps > score(GRID, fewer, greedy).floor_mbps
+
+
+def test_no_plan_leans_on_relays_that_may_be_dead_and_the_patch_lights_them():
+    options = PlannerOptions(first_steps=100)
+    plan = first_plan(options)
+    unheard = frozenset([max(row.parent for row in plan.rows if row.parent not in (None, *GRID.gateways))])
+    done = run_job(GRID, PlanJob("repair", plan, CALM, 0, dark=unheard, unheard=unheard), options)
+    if_dead = structs.replace(CALM, down_links=GRID.links_at(unheard))
+    assert score(GRID, plan, if_dead).floor_mbps < score(GRID, done.plan, if_dead).floor_mbps
+    assert score(GRID, done.patched, CALM).floor >= 1

@@ -85,3 +85,11 @@ def test_a_sender_that_is_given_more_slots_sends_every_layer_again():
 def test_behind_a_short_delay_a_catch_up_stops_nothing_until_it_is_nearly_late():
     assert {*bear(Shedding(Radio(), 1), range(500), SWAMPED[0], [1, 60, 60, 60])} == {4}
     assert bear(Shedding(Radio(), 1), [0], SWAMPED[0], [1, 90, 90, 90]) == [3]
+
+
+def test_on_clean_links_a_sender_catches_up_for_as_long_as_the_video_is_in_time():
+    shedding = Shedding(Radio(), 2.5)
+    shedding.bear(0, SWAMPED[0], [1, 180, 180, 180], SLOTS, lossy=False)
+    assert shedding.most > LAYERS
+    shedding.bear(1, SWAMPED[0], [1, 220, 220, 220], SLOTS, lossy=False)
+    assert shedding.most == LAYERS - 1

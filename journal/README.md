@@ -85,6 +85,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [After a repair: replay what was missed, or wait for a keyframe?](replaying-a-break.md)
 - [The rescue](rescue.md)
 - [Patching the dark](patching-the-dark.md)
+- [Districts that return, and links that flap](returning-districts.md)
 - [What to hold back for failures](reserve.md)
 - [Whether the judges had grown kinder](reviewing-the-judges.md)
 - [A mesh that grows while its relays stay installed](revisions.md)

@@ -54,3 +54,11 @@ And one overdue relay, with no report to explain it, was the only word from 103 
 ## What it did not gain
 
 The controller grew from 600 lines to about 770 in the five modules concerned, and has two more constants. Flapping links, and the deep and crowded cities of F8, were not worked on.
+
+## A rescue that is known to miss
+
+In `reboot` 850010 a repair had just lit 101 relays that the crowded rescue cannot reach. Three overdue words called a second rescue, which darkened them again: 3.31 s.
+None is now called that is known to miss more than it would light, and the run takes 2.82 s. That was rule F of [F8](bugs/bug-F8-deep-and-crowded-cities.md), which had gained nothing under the old transport.
+While many wait, a repair also tries no second plan, whose table of 250 to 450 rows the dark would have to carry. Together they took `mass` 9401010 from 5.96 to 4.28 s.
+
+I also deleted the rule for an overdue relay that nothing explains, guessing that it only made up for the words that F63 lost. A test with deaf controllers then failed, and it is back.

@@ -251,12 +251,16 @@ def test_facts_that_no_relay_could_have_sent_are_ignored():
 
 @pytest.mark.parametrize("loss", [0.02, 0.1])
 def test_once_two_links_have_come_back_from_bursts_a_link_is_down_only_if_it_stays_so(loss):
-    beliefs = Beliefs(CITY)
+    """Those two are doubted meanwhile, as any that may be flapping."""
+    beliefs, doubted = Beliefs(CITY), set()
     for frame, other in ((100, 1), (200, 2)):
-        assert down_after(beliefs, frame, lost(4, other, frame)) == {(other, 4)}
-        assert not down_after(beliefs, frame + 10, loses(4, other, frame + 10, loss))
-    assert not down_after(beliefs, 300, lost(4, 3, 300))
-    assert down_after(beliefs, 340) == {(3, 4)}
+        doubted.add((other, 4))
+        assert down_after(beliefs, frame, lost(4, other, frame)) == doubted
+        assert down_after(beliefs, frame + 10, loses(4, other, frame + 10, loss)) == doubted
+        assert not beliefs.links.reported
+    assert down_after(beliefs, 300, lost(4, 3, 300)) == doubted
+    down_after(beliefs, 340)
+    assert beliefs.links.reported == {(3, 4)} <= beliefs.links.down
     assert down_after(beliefs, 2300, lost(4, 1, 2300)) == {(1, 4), (3, 4)}
 
 

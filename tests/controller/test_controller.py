@@ -213,10 +213,9 @@ def test_a_leader_with_no_memory_does_not_plan_over_a_link_that_the_last_one_avo
 
 def test_nothing_is_improved_while_links_keep_changing():
     room = settled()
-    a, b = GRID.links[-1]
-    began = room.frame
-    for flap in range(10):
-        room.facts.append(about(GRID, a, b, room.frame, (DOWN, CLEAR)[flap % 2]))
+    began, pairs = room.frame, (GRID.links[-1], GRID.links[len(GRID.links) // 2])
+    for flap in range(10):  # One link alone would only be doubted.
+        room.facts += [about(GRID, *pair, room.frame, (DOWN, CLEAR)[flap % 2]) for pair in pairs]
         room.wait(20)
     assert {job.kind for frame, job in room.jobs if frame > began + 1} == {"repair"}
 

@@ -70,6 +70,17 @@ def test_a_break_too_long_to_make_good_is_not_fetched_and_holds_nothing_up():
     assert tree.seqs(1) == [*range(10), *range(230, 240)] and len(tree.sent[0]) == 240
 
 
+@pytest.mark.parametrize(("ripeness", "sent"), [(20, 60), (DELAY_FRAMES - 30, 110)])
+def test_a_break_in_an_upper_layer_is_fetched_only_if_the_relay_could_still_play_it(ripeness, sent):
+    tree = Tree(0)
+    tree.orders[0]["layers"], tree.orders[1]["ripeness"] = 2, ripeness
+    tree.stream(range(5), layer=2)
+    tree.stream(range(5, 55), missed_by=[1], layer=2)
+    tree.stream(range(55, 60), layer=2)
+    tree.wait(50)
+    assert len(tree.sent[0]) == sent
+
+
 def test_a_packet_from_before_the_ring_is_not_taken_for_the_one_in_its_place():
     tree = Tree(0)
     tree.stream([1024, 0, 512, 1025])

@@ -168,8 +168,8 @@ def take(radios: Radios, relay: int, place: int) -> None:
 @native_borrowing
 def _bridged_frames(radios: Radios, relay: int, layer: int) -> float:
     """A relay that plays sooner than the delay, as after a restart, bridges less of an upper layer."""
-    ripeness = max(radios.each[relay]["order"]["ripeness"], SHORT_SHARE * radios.delay_frames)
-    return float(min(BRIDGED_SHARE * radios.delay_frames, ripeness if layer > 1 else radios.delay_frames))
+    delay, ripeness = radios.delay_frames, radios.each[relay]["order"]["ripeness"] * (layer > 1)
+    return float(min(BRIDGED_SHARE * delay, max(ripeness, SHORT_SHARE * delay) if ripeness else delay))
 
 
 @native_borrowing

@@ -83,7 +83,7 @@ class Reassembler:
     def ripeness(self) -> int:
         """The age in frames from which it wants a picture's packets."""
         lag = self._lag_frames - self._lead_frames - self._interval_frames
-        return 0 if self.is_seeking else max(0, lag)
+        return 0 if self.is_seeking else max(1, lag)
 
     @property
     def next_frame(self) -> int:

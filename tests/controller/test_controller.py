@@ -212,10 +212,14 @@ def test_a_leader_with_no_memory_does_not_plan_over_a_link_that_the_last_one_avo
 
 
 def test_nothing_is_improved_while_links_keep_changing():
+    """It is a relay's last link, since one that can be done without is left out while it flaps."""
     room = settled()
-    began, pairs = room.frame, (GRID.links[-1], GRID.links[len(GRID.links) // 2])
-    for flap in range(10):  # One link alone would only be doubted.
-        room.facts += [about(GRID, *pair, room.frame, (DOWN, CLEAR)[flap % 2]) for pair in pairs]
+    a, b = GRID.links[-1]
+    room.facts += [about(GRID, near, b, room.frame, DOWN) for near in GRID.neighbours[b] if near != a]
+    room.wait(400)
+    began = room.frame
+    for flap in range(10):
+        room.facts.append(about(GRID, a, b, room.frame, (DOWN, CLEAR)[flap % 2]))
         room.wait(20)
     assert {job.kind for frame, job in room.jobs if frame > began + 1} == {"repair"}
 

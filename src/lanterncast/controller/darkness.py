@@ -11,6 +11,7 @@ Invariant: every cure is a committed plan, so a wrong guess costs time or qualit
 from collections.abc import Set
 
 from lanterncast.controller.beliefs import Beliefs
+from lanterncast.controller.complaints import Complaints
 from lanterncast.controller.reach import Reach
 from lanterncast.model.mesh import Mesh, link
 from lanterncast.model.plan import Plan
@@ -36,33 +37,32 @@ class Darkness:
         """Whether some relay is known to be dark in spite of the repairs."""
         self.many_wait = False
         """Whether many have no video, and so wait for the next plan and its table."""
-        self.unheard: frozenset[int] = frozenset()
-        """A district that is back within reach, but may still be dead. It gets only the patch."""
+        self._returning: frozenset[int] = frozenset()
         self._dark: Set[int] = frozenset()
         self._uncured: Set[int] = frozenset()
         self._patched_until: dict[int, int] = {}
         self._cut_off_at: dict[int, int] = {}
         """When a failure took each relay's path, if that was lately. A repair since then proves nothing."""
-        self._since: dict[int, int] = {}
-        """When each relay that says that it is dark last had video, or its last chance of it."""
+        self._complaints = Complaints(mesh, beliefs, reach)
         self._away_since = self._looked_at = 0
-        self._rescued_until = self._too_slow_at = self._rebooted_at = -self._frames(PROMISE_S)
-        self._hopeless: Set[int] = frozenset()
-        """Those that the last rescue did not light. They call for nothing until they have had video."""
-        self._suspect: Set[int] = frozenset()
-        """The same for one that was alone in calling for it, until a link fails or returns."""
-        self._broken_then = beliefs.links.broken
+        self._too_slow_at = self._rebooted_at = -self._frames(PROMISE_S)
 
     @property
     def to_patch(self) -> Set[int]:
         return self._patched_until.keys() | self._uncured | self.unheard
 
+    @property
+    def unheard(self) -> frozenset[int]:
+        """Those of a returning district that may still be dead. They get only the patch."""
+        return self._returning and self._returning & self._reach.returned()
+
     def needs_rescue(self, frame: int, plan: Plan, lease_frames: int, *, led: bool) -> bool:
         """Call in every frame outside a rescue, with the newest plan. It also moves `to_patch` on."""
         frames, beliefs, reach = self._frames, self._beliefs, self._reach
         struck = self._struck(frame)
-        dark = self._dark = self._saying_so(frame, plan, lease_frames)
-        late = {relay for relay in dark if frame >= self._since[relay] + frames(OVERDUE_S)}
+        dark = self._dark = self._complaints.dark(frame, plan, lease_frames, self._cut_off_at, self.many)
+        since = self._complaints.since
+        late = {relay for relay in dark if frame >= since[relay] + frames(OVERDUE_S)}
         overdue = {relay for relay in late if beliefs.lights[relay] is Light.OVERDUE}
         self._uncured = struck | dark if struck or len(dark) >= self.many else overdue
         self.is_urgent = bool(
@@ -71,17 +71,17 @@ class Darkness:
         self.many_wait = len(dark | (reach.stranded - reach.returned())) >= self.many
         missed = reach.beyond_rescue if led else reach.beyond_rescue - reach.stranded
         helps = len(missed) <= len((struck | dark) - reach.beyond_rescue)
-        self.unheard &= reach.returned() if frame < reach.grown_at + frames(PROMISE_S) else set()
+        self._returning = self.unheard if self._has_grown(frame) else frozenset()
         if not self._can_patch(lease_frames):
             self._too_slow_at = frame if len(self._uncured) >= self.many else self._too_slow_at
             self._uncured, led = frozenset(), False
         if dark.isdisjoint(self._patched_until):
             self._patched_until = {r: until for r, until in self._patched_until.items() if until > frame}
         wait = frames(LAST_RESCUE_S) - lease_frames if led and not reach.lossy_everywhere else 0
-        late = {relay for relay in late if frame >= self._since[relay] + wait}
+        late = {relay for relay in late if frame >= since[relay] + wait}
         late = late and late - reach.beyond_rescue
         # Word that a few have video again may have been lost. The words of many only queue.
-        afresh = {r for r in late if beliefs.word_at[r] + frames(DARK_S) >= self._since[r] + wait}
+        afresh = {r for r in late if beliefs.word_at[r] + frames(DARK_S) >= since[r] + wait}
         callers = late if len(late) >= self.many else afresh & overdue
         too_slow = dark and frame < self._too_slow_at + frames(NEWS_S)
         return self._has_most_failed(frame) or (helps and bool(callers or too_slow))
@@ -94,23 +94,24 @@ class Darkness:
                 self._too_slow_at = frame
         returned = self._reach.returned()
         left_out = (returned & self._reach.stranded) - self._beliefs.links.presumed_dead
-        if left_out and self._can_patch(lease_frames) and not self._is_too_deep(returned, lease_frames):
-            self.unheard = frozenset(returned)
+        wanted = left_out and self._has_grown(frame) and self._can_patch(lease_frames)
+        if wanted and not self._is_too_deep(returned, lease_frames):
+            self._returning = frozenset(returned)
         return self.unheard.union(self._patched_until)
 
     def note_rescue(self, frame: int) -> None:
         """Call in every frame of a rescue."""
-        unlit = {relay for relay, light in self._beliefs.lights.items() if light is Light.OVERDUE}
-        self._hopeless = unlit.intersection(self._reach.usable)
-        self._suspect = self._dark if len(self._dark) == 1 else frozenset()
+        self._complaints.note_rescue(frame, self._dark)
         self.many_wait = len(self._reach.beyond_rescue) >= self.many
-        self._too_slow_at = -self._frames(PROMISE_S)
-        self._rescued_until, self._away_since, self._broken_then = frame, frame, self._beliefs.links.broken
+        self._too_slow_at, self._away_since = -self._frames(PROMISE_S), frame
         self._uncured, self._patched_until, self._cut_off_at = frozenset(), {}, {}
 
     def note_past_rescue(self, frame: int) -> None:
         """One ran until then, while nobody looked. So what relays had said by its end calls for no other."""
-        self._rescued_until = max(self._rescued_until, frame)
+        self._complaints.rescued_until = max(self._complaints.rescued_until, frame)
+
+    def _has_grown(self, frame: int) -> bool:
+        return frame < self._reach.grown_at + self._frames(PROMISE_S)
 
     def _can_patch(self, lease_frames: int) -> bool:
         """Whether there is room for a patch, and time for one and then for the rescue."""
@@ -123,7 +124,7 @@ class Darkness:
         district = new | (known | self._reach.behind(plan, known)) - self._patched_until.keys()
         if len(district) < self.many:
             return False
-        waited = frame - min(self._since.get(relay, frame) for relay in new)
+        waited = frame - min(self._complaints.since.get(relay, frame) for relay in new)
         is_late = waited >= frames(OVERDUE_S) or frame < self._rebooted_at + frames(NEWS_S)
         return is_late or self._is_too_deep(district, lease_frames)
 
@@ -150,36 +151,6 @@ class Darkness:
         if not failures or set.intersection(*failures):
             return frozenset()
         return (self._cut_off_at.keys() & reach.owed) - links.presumed_dead
-
-    def _saying_so(self, frame: int, plan: Plan, lease_frames: int) -> set[int]:
-        """The relays with viewers or slots whose last word is that they are dark, though they need not be."""
-        beliefs, reach, frames = self._beliefs, self._reach, self._frames
-        rescued = self._rescued_until + lease_frames
-        if frame > rescued + frames(OVERDUE_S):
-            self._hopeless = {r for r in self._hopeless if r in beliefs.lights or r not in reach.usable}
-        if frame > rescued + frames(OVERDUE_S + PROMISE_S):  # One that makes no pictures is slow to say so.
-            self._suspect = self._suspect & beliefs.lights.keys()
-        if beliefs.links.broken != self._broken_then:
-            self._suspect = frozenset()
-        if not beliefs.is_fed(frame):
-            return set()
-        owed = reach.reachable if reach.lossy_everywhere else reach.owed
-        spent = reach.returned() | self._hopeless | self._suspect
-        before, self._since = self._since, {}
-        for relay, light in beliefs.lights.items():
-            matters = relay in owed and (self._mesh.access_points_at[relay] or plan.rows[relay].slots)
-            if matters and light is not Light.BLANK and relay not in spent:
-                said = beliefs.word_at[relay] - frames(DARK_S if light is Light.DARK else OVERDUE_S)
-                known = before.get(relay, self._cut_off_at.get(relay, frame))
-                fed = beliefs.fed_since if known >= beliefs.fed_since else 0
-                self._since[relay] = max(min(known, said), fed, rescued)
-        lately = max(frame - frames(PROMISE_S), beliefs.fed_since, rescued)
-        by = frame - frames(DARK_S)
-        dark = {r for r, since in self._since.items() if since <= by and beliefs.word_at[r] > lately}
-        if len(dark) < self.many:  # One that is still dark soon says so again, unless many words queue.
-            for relay in [r for r in dark if beliefs.word_at[r] <= frame - frames(NEWS_S)]:
-                del self._since[relay]
-        return dark & self._since.keys()
 
     def _has_most_failed(self, frame: int) -> bool:
         """Whether most of the city has come back within reach, and is slow to light."""

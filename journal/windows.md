@@ -48,7 +48,7 @@ A repair now has 9 steps, and none while anybody is dark. In a city of 36 relays
 
 **Depth.** A dead trunk's branch is often fed round a ring, which took metropolis-4k's tree from 45 hops to 84, before windows too. But the city-wide search used to undo that, and now seldom runs: after 20 deaths in turn the tree was 99 deep.
 So an improvement lays a short cut, and a window makes room for it. That has not cured it: all 18 short cuts found room, but the judge kept only 3, and the tree still reached 99 hops.
-My guess, unchecked, is that they displace standbys, which the judge puts first.
+My guess, unchecked, is that they displace standbys, which the judge puts first. The judge now puts depth first, and the same 20 deaths leave 73 hops, and at most 75, where its limit is 72.
 
 The four noisy tries of the quick repair, and the search's own way of fitting near the running plan, are gone.
 

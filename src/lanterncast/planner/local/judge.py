@@ -1,8 +1,8 @@
 """Which changes `improve` keeps.
 
 Invariant: each one lowers the plan's `Standing`, so improving ends. `Score.rank` never worsens, except to buy
-standbys for the base layer, and then the lowest rate stays. Standbys in turn give way only to that rate, and
-to a floor that will soon be asked for.
+standbys for the base layer, and then the lowest rate stays. Standbys in turn give way only to that rate, to
+a floor that will soon be asked for, and to a short cut in a tree that is too deep.
 """
 
 from collections.abc import Callable
@@ -15,9 +15,13 @@ from lanterncast.planner.graphs import Ints
 from lanterncast.planner.local.draft import Draft
 from lanterncast.planner.local.headroom import FIRMLY, fit
 from lanterncast.planner.local.reach import shortfall
+from lanterncast.planner.local.tree import walk_down
+from lanterncast.planner.search.depth import BEARABLE_HOPS, most_hops
 
 SHORTCUTS = 2
 """Parents that may change with each step, to make the tree shallower."""
+TOO_DEEP = 1.2
+"""Times the depth that a search allows. A first plan's tree may pass that a little, to save frames."""
 
 
 class Standing(NamedTuple):
@@ -27,6 +31,8 @@ class Standing(NamedTuple):
     lowest_rate_negated: float
     common_negated: int
     """The popular layers of the floor that every access point hears, whether it asks for them or not."""
+    excess_hops: float
+    """Summed over the relays that the tree has too deep."""
     gaps: int
     rank: tuple[Shortfall, ...]
 
@@ -91,4 +97,12 @@ class Judge:
         lowest = rank[0][0][0] if rank[0] else -draft.mesh.layers[-1].mbps
         most = min(draft.asked_floor(received), int(draft.popular.sum()) - 1)
         common = int(received[draft.has_access_point].min(initial=most))
-        return Standing(int(shortfall(draft.worth, received)[0]), lowest, -common, gaps, rank)
+        dark = int(shortfall(draft.worth, received)[0])
+        return Standing(dark, lowest, -common, self._excess_hops(), gaps, rank)
+
+    def _excess_hops(self) -> float:
+        draft = self.draft
+        hops = walk_down(draft.links, draft.parent, draft.level, draft.top)[1] * draft.counted
+        if hops.max() <= TOO_DEEP * BEARABLE_HOPS:
+            return 0
+        return float((hops - TOO_DEEP * most_hops(draft.network.links)).clip(0).sum())

@@ -8,34 +8,27 @@ import numpy as np
 
 from lanterncast.planner.local.draft import Draft
 from lanterncast.planner.local.grant import sender_costs
-from lanterncast.planner.local.judge import Judge
+from lanterncast.planner.local.judge import Judge, Standing
 from lanterncast.planner.local.rearrange import NEAR, rearrange
 from lanterncast.planner.local.rebuild import buy_standbys
-from lanterncast.planner.local.tree import walk_down
-from lanterncast.planner.search.depth import BEARABLE_HOPS, most_hops, short_cut
-
-TOO_DEEP = 1.2
-"""Times the depth that a search allows. A first plan's tree may pass that a little, to save frames."""
+from lanterncast.planner.search.depth import BEARABLE_HOPS, short_cut
 
 
 def shorten(judge: Judge) -> bool:
-    """Lays a short cut to the deepest relay, if that costs nobody a layer or a standby."""
-    draft = judge.draft
-    depth = draft.depth * draft.counted
-    if depth.max() <= TOO_DEEP * BEARABLE_HOPS or depth.max() <= TOO_DEEP * (most := most_hops(draft.links)):
+    """Lays a short cut to the deepest relay, if that costs nobody a layer."""
+    draft, before = judge.draft, judge.standing
+    if not before.excess_hops:
         return False
 
-    def excess() -> float:
-        hops = walk_down(draft.links, draft.parent, draft.level, draft.top)[1]
-        return float((hops - most).clip(0).sum())
-
     def change() -> bool:
-        laid = _lay_short_cut(draft, int(depth.argmax()))
-        return laid and (not judge.reserve or buy_standbys(draft, judge.standing.gaps))
+        laid = _lay_short_cut(draft, int((draft.depth * draft.counted).argmax()))
+        return laid and (not judge.reserve or buy_standbys(draft, before.gaps))
 
-    before, pinned = excess(), draft.pinned
-    kept = judge.keeps(change, draft.top, worth=lambda now: judge.is_as_fair(now) and excess() < before)
-    draft.pinned = pinned
+    def worth(now: Standing) -> bool:
+        return judge.is_as_fair(now) and now.excess_hops < before.excess_hops
+
+    pinned = draft.pinned
+    kept, draft.pinned = judge.keeps(change, draft.top, worth=worth), pinned
     return kept
 
 

@@ -113,3 +113,11 @@ def test_q7_the_longest_recovery_allows_for_the_long_way_round():
 def test_q2_a_guard_that_the_time_cannot_cross_the_city_with_is_warned_of():
     mesh = replace(chain(40), radio=Radio(guard_us=1))
     assert "guard" in recovery_warning(mesh, find_plan(mesh, steps=5))
+
+
+@pytest.mark.parametrize(("hops", "forbidden"), [(60, False), (80, True)])
+def test_the_warning_says_when_no_plan_could_be_in_time(hops, forbidden):
+    mesh = chain(hops, 20)
+    assert (
+        "No plan can do it in under 3.2 s" in recovery_warning(mesh, find_plan(mesh, steps=1))
+    ) == forbidden

@@ -17,6 +17,7 @@ from lanterncast.model.plan import Plan
 from lanterncast.planner.time_reach import guard_warning
 from lanterncast.planner.turns import Turns
 from lanterncast.wire.cable import PROMISE_S
+from lanterncast.wire.leases import THINKING_FRAMES
 
 AIM_S = 2.0
 """Outages are meant to end by now, which leaves the rest of the promise for what nobody has foreseen."""
@@ -56,12 +57,13 @@ def recovery_warning(mesh: Mesh, plan: Plan) -> str | None:
     if (seconds := _recovery_s(installation, plan, hops)) > PROMISE_S:
         return (
             f"{opening} with {hops} hops and {frames}, a reboot of everything can take about {seconds:g} s. "
-            "Another gateway near the far end or shorter frames would cut that."
+            f"Another gateway near the far end or shorter frames would cut that.{_bound(mesh, hops)}"
         )
     if (seconds := _recovery_s(installation, plan, detour := detour_hops(mesh))) > PROMISE_S:
         return (
             f"{opening} a cut can force a detour of {detour} hops, and with {frames} a reboot of everything "
             f"then takes {seconds:g} s or more. Another gateway on the far side or shorter frames may help."
+            f"{_bound(mesh, detour)}"
         )
     return None
 
@@ -79,6 +81,13 @@ def detour_hops(mesh: Mesh) -> int:
         for way in np.argsort(-np.bincount(ways), kind="stable")[:WAYS]:
             longest = max(longest, *mesh.hops(down_relays=set(band[ways == way].tolist())).values())
     return longest
+
+
+def _bound(mesh: Mesh, hops: int) -> str:
+    """A sentence, if thinking alone takes longer than the promise."""
+    if (least_s := THINKING_FRAMES * hops * mesh.radio.frame_ms / 1000) <= PROMISE_S:
+        return ""
+    return f" No plan can do it in under {least_s:g} s, since a relay takes two frames to pass the time on."
 
 
 def _recovery_s(installation: Installation, plan: Plan, hops: int) -> float:

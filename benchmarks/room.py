@@ -21,7 +21,9 @@ from lanterncast.model.rules import broken_rules
 from lanterncast.planner.room import NoRoom
 
 
-def with_a_new_roof(mesh, chance):
+def draw_roof(mesh, chance):
+    """Its site, and the relays within its reach."""
+
     def metres(a, b):
         return math.hypot(a.x - b.x, a.y - b.y)
 
@@ -33,8 +35,13 @@ def with_a_new_roof(mesh, chance):
         reach * chance.random() ** 0.5,
     )
     roof = Site(f"new-{len(sites)}", host.x + far * math.cos(angle), host.y + far * math.sin(angle))
-    links = [(other, len(sites)) for other in joined if metres(sites[other], roof) <= reach]
-    return admitted(mesh, replace(mesh, relays=(*sites, roof), links=(*mesh.links, *links)))
+    return roof, [other for other in joined if metres(sites[other], roof) <= reach]
+
+
+def with_a_new_roof(mesh, chance):
+    roof, near = draw_roof(mesh, chance)
+    links = [(other, len(mesh.relays)) for other in near]
+    return admitted(mesh, replace(mesh, relays=(*mesh.relays, roof), links=(*mesh.links, *links)))
 
 
 def admitted(mesh, wanted):

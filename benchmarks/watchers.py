@@ -24,6 +24,7 @@ import numpy as np
 
 from benchmarks.viewer_crowd import FREEZE_S, watch_all
 from benchmarks.viewers import compare_with_source, status
+from lanterncast.controller.installation import install
 from lanterncast.model.mesh import load_mesh
 from lanterncast.model.scenario import load_scenario, parse_action
 from lanterncast.model.world import World
@@ -40,13 +41,18 @@ def most_in_a_minute(times_s):
 
 def always_reachable(mesh, scenario, record):
     world = World(mesh, scenario.controllers, head_ends=scenario.head_ends)
+    world.admit = lambda grown: install(mesh).admit(grown)
     relays = set(world.reachable())
     for line in (record / "events.jsonl").read_text().splitlines():
         fields = {key: value for key, value in json.loads(line).items() if key not in ("frame", "cause")}
-        if fields["do"] != "viewers" and any(
-            value for key, value in fields.items() if key not in ("at", "do")
+        if (
+            fields["do"] != "viewers"
+            and "refused" not in fields
+            and any(value for key, value in fields.items() if key not in ("at", "do"))
         ):
-            world.apply(world.resolve(parse_action(fields, mesh, scenario.controllers, scenario.head_ends)))
+            world.apply(
+                world.resolve(parse_action(fields, world.mesh, scenario.controllers, scenario.head_ends))
+            )
             relays &= world.reachable()
     return {point.id for point in mesh.access_points if point.relay in relays}
 

@@ -8,9 +8,10 @@ from collections import deque
 
 import msgspec
 
+from lanterncast.controller.installation import install
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import link
-from lanterncast.model.plan import Conditions
+from lanterncast.model.plan import Conditions, padded
 from lanterncast.model.scenario import Event
 from lanterncast.model.score import heard_layers
 from lanterncast.model.world import State, World
@@ -30,6 +31,7 @@ class StagedRun:
 
     def __init__(self, mesh, plan):
         self.world = World(mesh)
+        self.world.admit = lambda grown: install(mesh).admit(grown)
         self.frame = self.first_frame = self.collisions = self.leader = self.active_head_end = 0
         self.real_time_factor, self.longest_still_s = 1.0, 0.0
         self.commits, self.running_epoch = [plan], plan.epoch
@@ -90,6 +92,7 @@ class StagedRun:
     def _apply(self, event, cause=None):
         action = self.world.resolve(event, self.commits[-1], self.leader)
         self.world.apply(action)
+        self.commits = [padded(plan, self.world.mesh) for plan in self.commits]
         self.events.append((action, cause))
         self._serve()
         return action

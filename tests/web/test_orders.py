@@ -54,9 +54,11 @@ def test_apply_shows_the_difference_and_a_bad_file_changes_nothing(run, tmp_path
     with serving(run, SECRET) as url:
         code, said = apply(document(MESH, without="a", points=[("at-d", "c")]), "--dry-run")
         assert code == 0 and "remove the relays a\n" in said and "at-d to c" in said and "expect 3.6" in said
+        code, said = apply(document(sketch("gacd", "gbc", "de")), "--dry-run")
+        assert code == 0 and "add the relays e\nadd the links d to e\n" in said and "expect 3.6" in said
         for file, complaint in (
             (document(MESH, without="c"), "at-d"),
-            (document(sketch("gacde", "gbc")), "add the relays e"),
+            (document(sketch("gacd", "gbc", gateways="gd")), "change the place or cable of d"),
             (document(MESH, points=[("tent", "nowhere")]), "unknown relay 'nowhere'"),
         ):
             code, said = apply(file)

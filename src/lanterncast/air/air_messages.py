@@ -5,6 +5,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from lanterncast.model.lineage import Revisions
 from lanterncast.model.mesh import Link, Way
 from lanterncast.net.ticks import Pictures
 from lanterncast.stream.picture import DELAY_S
@@ -39,13 +40,19 @@ class Loss(_Message, frozen=True):
     ways: tuple[Way, ...] = ()
 
 
+class Grow(_Message, frozen=True):
+    revisions: Revisions
+    births: tuple[int, ...]
+    """The first epoch of each that has been stored."""
+
+
 class Forget(_Message, frozen=True):
     """The hub's own command: nobody has played this district, so its radios begin again with no memory."""
 
     district: int
 
 
-Command = Switch | Cut | Loss | Forget
+Command = Switch | Cut | Loss | Grow | Forget
 
 
 class Physics(_Message, frozen=True):

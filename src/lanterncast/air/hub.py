@@ -32,7 +32,7 @@ from lanterncast.air.takeover import Handout, Takeover
 from lanterncast.machines.tether import Tether
 from lanterncast.model.districts import district_count
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import Mesh
+from lanterncast.model.mesh import MAX_RELAYS, Mesh
 from lanterncast.net.allegiance import BEAT_S, SEATS, VOTER, Reign
 from lanterncast.net.braid import Braid
 from lanterncast.net.config import Cluster
@@ -105,7 +105,7 @@ class Hub:
         self._allowed_frame = 0
         self._applies: deque[air.Apply] = deque()
         self._applied = 0
-        self._boot_frames = [0] * len(mesh.relays)
+        self._boot_frames = [0] * MAX_RELAYS
         self.followers = Followers(self._conductor.send, self._changed.set, len(cluster.head_ends))
         self._takeover = Takeover(physics.run_id, district_count(mesh), seat)
         self._conductor_at, self._owed = -1, list[air.Command]()
@@ -193,7 +193,7 @@ class Hub:
         self._frame = self._recorder_from = frame = newest.frame
         self.physics, self.has_begun = replace(newest.physics, far=False), True
         self._exchange = Exchange(district_count(self._mesh), frame - 1)
-        self._boot_frames = [frame + 1 + MAX_LEAD_FRAMES] * len(self._mesh.relays)
+        self._boot_frames = [frame + 1 + MAX_LEAD_FRAMES] * MAX_RELAYS
         self._recorded, self.followers.pictures = air.Recorded(frame, 0, 0), recall.pictures
         if recall.began:
             self._recorded, self._conductor_at = recall.began.recorded, recall.began.frame

@@ -191,6 +191,8 @@ class Replica:
             case messages.Switch(relay, do, life):
                 self.air.silence(relay) if do == "silence" else self.air.switch_on(relay, life)
                 self.switched(command)
+            case messages.Grow(revisions, births):
+                self.air.grow(revisions, births)
             case messages.Forget(district):
                 self.air.forget(district)
             case messages.Cut(links, cut):

@@ -21,7 +21,7 @@ from msgspec.structs import replace
 from lanterncast.air.air_messages import AskSnapshot, Batch, RadioNews, Switch
 from lanterncast.air.replica import Replica
 from lanterncast.machines.tether import TETHER, Tether
-from lanterncast.model.mesh import Mesh
+from lanterncast.model.mesh import MAX_RELAYS, Mesh
 from lanterncast.net.allegiance import Allegiance
 from lanterncast.net.config import Cluster
 from lanterncast.net.connections import REDIAL_S, listen, serve
@@ -77,10 +77,12 @@ class _Radio:
 
 class Shard(Replica):
     def __init__(self, cluster: Cluster, mesh: Mesh, relays: Sequence[int]) -> None:
+        """It takes any added roof that dials it, since only the conductor knows whose each is."""
+        relays = [*relays, *range(len(mesh.relays), MAX_RELAYS)]
         super().__init__(mesh, relays)
         self.tether = Tether()
         self._cluster = cluster
-        self._names = {f"relay {relay}": relay for relay in relays}
+        self._relays = frozenset(relays)
         self._radios: dict[int, _Radio] = {}
         self._by_fd: dict[int, _Radio] = {}
         self._poller = select.epoll()
@@ -99,7 +101,8 @@ class Shard(Replica):
             await self.tether.admit(connection)
             return
         name, _, life = (self._cluster.name_in_run(name) or "").rpartition(" ")
-        relay = self._names.get(name)
+        number = name.removeprefix("relay ")
+        relay = int(number) if number != name and number.isdecimal() and int(number) in self._relays else None
         before = None if relay is None else self._radios.get(relay)
         if relay is None or not life.isdecimal() or (before and before.life > int(life)):
             connection.close()
@@ -187,7 +190,7 @@ class Shard(Replica):
                     self._send(radio, LENGTH.pack(len(inbox)), inbox)
 
     def _take_answers(self) -> None:
-        for fd, events in self._poller.poll(0, len(self._names)):
+        for fd, events in self._poller.poll(0, len(self._radios) + 1):
             if events == select.EPOLLOUT:
                 self._send(self._by_fd[fd])
             else:

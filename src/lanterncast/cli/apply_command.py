@@ -6,10 +6,11 @@ import math
 from pathlib import Path
 from typing import Any
 
+import msgspec
 from msgspec import structs
 
 from lanterncast.cli.remote import Remote, add_remote_arguments
-from lanterncast.model.alteration import alteration, altered, differences
+from lanterncast.model.alteration import Alteration, alteration, altered, differences
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh, load_mesh, mesh_json, parse_mesh
 from lanterncast.model.plan import Conditions
@@ -37,8 +38,9 @@ def run(args: argparse.Namespace) -> int:
     if not 0 <= args.seconds < math.inf:
         raise UserError("--seconds must be a number, 0 or more")
     cluster, file = Remote(args), load_mesh(args.mesh)
-    installed, running = (parse_mesh(json.dumps(cluster.get(f"/mesh{q}"))) for q in ("?installed", ""))
-    before, after = (altered(installed, alteration(installed, each)) for each in (running, file))
+    installed = parse_mesh(json.dumps(cluster.get("/mesh?installed")))
+    before = altered(installed, msgspec.convert(cluster.get("/mesh?alteration"), Alteration | None))
+    after = altered(before, alteration(before, file))
     changes, stranded = differences(before, after), sorted(_without_path(after) - _without_path(before))
     result: dict[str, object] = {"changes": changes, "stranded": stranded, "applied": not args.dry_run}
     dark = f"no usable path is left to {len(stranded):,} of the access points: {', '.join(stranded)}"
@@ -65,10 +67,12 @@ def _without_path(mesh: Mesh) -> set[str]:
 
 
 def _expected(before: Mesh, after: Mesh, status: dict[str, Any], seconds: float) -> tuple[float, str]:
-    """By a real plan, under the drains and guarantees that would still stand."""
-    from lanterncast.planner.best_plan import best_plan  # The compiler is slow to load.
-    from lanterncast.planner.rescue import site_turns
+    """By a real plan, under the drains and guarantees that would still stand. Raises if it has no room."""
+    from lanterncast.controller.installation import install  # The compiler is slow to load.
+    from lanterncast.planner.best_plan import best_plan
 
+    if after.revisions != before.revisions:
+        after = install(before).admit(after)
     world = World(before)
     world.least_mbps = {before.access_point_index[g["ap"]]: g["least_mbps"] for g in status["guarantees"]}
     world.apply(Action("apply", mesh=after))
@@ -79,7 +83,5 @@ def _expected(before: Mesh, after: Mesh, status: dict[str, Any], seconds: float)
         drained=drained - before.retired | after.retired,
         least_mbps=tuple(world.least_mbps.items()),
     )
-    scored = score(
-        after, best_plan(after, now, seconds=seconds, turns=site_turns(after.installed or after)), now
-    )
+    scored = score(after, best_plan(after, now, seconds=seconds, turns=install(after).turns), now)
     return scored.floor_mbps, left_out_words(after, scored)

@@ -1,6 +1,7 @@
 """`lanterncast run`: the whole cluster on this machine."""
 
 import argparse
+import dataclasses
 import os
 import sys
 import tempfile
@@ -14,6 +15,7 @@ from lanterncast.cli.arguments import between
 from lanterncast.cluster.job import Job
 from lanterncast.cluster.launcher import conduct
 from lanterncast.cluster.layout import on_this_machine
+from lanterncast.cluster.viewer_ports import ports_for_added_roofs
 from lanterncast.machines.roles import roles_of
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh, load_mesh
@@ -75,7 +77,9 @@ def run_here(args: argparse.Namespace, mesh: Mesh, job: Job, state: Path | None,
             ) as cluster,
             options.state_dir(state) as state_dir,
             _handed_over(cluster.page_credential),
+            ExitStack() as ports,
         ):
+            job = dataclasses.replace(job, port_of=ports_for_added_roofs(cluster.front, ports))
             finish = record.enter_context(conduct(cluster, mesh, roles_of(cluster), state_dir, job))
         return options.audit_and_report(finish(), job, as_json=args.json)
 

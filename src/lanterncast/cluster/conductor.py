@@ -63,6 +63,8 @@ log = logging.getLogger(__name__)
 class Conductor:
     def __init__(self, cluster: Cluster, mesh: Mesh, job: Job, place: RecordPlace) -> None:
         self.live = LiveRun(cluster, mesh)
+        if job.port_of:
+            self.live.faults.roofs.port_of = job.port_of
         if job.open_ended:
             self.live.attendance.can_do_without = self._can_do_without
         self.needs_sequel = False
@@ -297,7 +299,8 @@ class Conductor:
             await self._next_frame()
             reachable = live.world.reachable()
             dark = [p.id for p in mesh.access_points if p.relay in reachable and not live.received[p.relay]]
-            if live.frame and not dark and live.world.head_end is State.LIVE:
+            is_whole = live.world.unstarted <= mesh.retired
+            if live.frame and is_whole and not dark and live.world.head_end is State.LIVE:
                 break
             if self._job.open_ended and live.frame >= next_doubt:
                 next_doubt = live.frame + mesh.radio.frames(FIRST_DIAL_S)

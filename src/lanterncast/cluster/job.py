@@ -22,6 +22,8 @@ class Job:
     """SIGTERM leaves the other machines waiting for the next run, and the record for that run to audit."""
     continues: bool = False
     """It follows at once on a run that went on for as long as one can."""
+    port_of: Callable[[int], int] | None = None
+    """In place of `Cluster.added_port`, where the run chooses its own ports."""
     launched_s: float = field(default_factory=time.monotonic)
     run_id: str = field(default_factory=lambda: secrets.token_hex(8))
     term: int = 0
@@ -33,7 +35,14 @@ class Job:
         return self.scenario.seconds == MAX_SECONDS and not self.scenario.events
 
     def sequel(self) -> "Job":
-        return Job(self.scenario, self.out, self.cap_bytes, is_service=self.is_service, continues=True)
+        return Job(
+            self.scenario,
+            self.out,
+            self.cap_bytes,
+            is_service=self.is_service,
+            continues=True,
+            port_of=self.port_of,
+        )
 
 
 def last_frame_of_any_run(radio: Radio) -> int:

@@ -21,7 +21,7 @@ from lanterncast.cluster.job import Job
 from lanterncast.machines.compilation import Compilation, planners_parts
 from lanterncast.machines.log_pipe import log_never_waits
 from lanterncast.machines.machine import check_memory, claim_file_descriptors
-from lanterncast.machines.posts import viewer_addresses, viewer_servers
+from lanterncast.machines.posts import AddedServers, viewer_addresses, viewer_servers
 from lanterncast.machines.restarts import LONGEST_WAIT_S
 from lanterncast.machines.roles import Role, run_keeper, run_relays
 from lanterncast.machines.servers import Server
@@ -136,6 +136,7 @@ def _conduct_once(
             supervisor,
         ),
     ):
+        supervisor.servers_for = AddedServers(cluster, mesh, _groups_in(roles), held)
         in_run = replace(cluster, run_id=job.run_id)
         try:
             conductor = asyncio.run(_conduct(in_run, mesh, job, supervisor, place()))
@@ -167,6 +168,7 @@ def take_part(cluster: Cluster, mesh: Mesh, roles: Sequence[Role], state_dir: Pa
         ExitStack() as held,
         _forked(_compiling_relays(mesh, roles, _mains(cluster, mesh, roles, state_dir, held))) as supervisor,
     ):
+        supervisor.servers_for = AddedServers(cluster, mesh, _groups_in(roles), held)
         asyncio.run(_outlast(cluster, supervisor))
 
 
@@ -250,9 +252,13 @@ def _compiling_relays(
         yield from mains
 
 
+def _groups_in(roles: Sequence[Role]) -> list[int]:
+    return [role.number for role in roles if role.kind == "relays"]
+
+
 def _side_front_hosts(cluster: Cluster, roles: Sequence[Role]) -> set[str]:
     """The air's machine has the front port itself, whatever name its viewers know it by."""
-    groups = (cluster.groups[role.number] for role in roles if role.kind == "relays")
+    groups = (cluster.groups[group] for group in _groups_in(roles))
     apart = (
         group for group in groups if not listens_at(cluster.front, replace(cluster.front, host=group.host))
     )

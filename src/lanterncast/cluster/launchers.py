@@ -19,6 +19,7 @@ from lanterncast.machines.keeper_messages import (
     Call,
     Died,
     FromLauncher,
+    Posts,
     ToLauncher,
     Trouble,
 )
@@ -56,6 +57,12 @@ class Launchers:
         self._roles = {str(role): role for role in roles_of(cluster)}
         self._on_gone, self._on_death = on_gone, on_death
         self._launchers: set[_Launcher] = set()
+        self._posts: Posts | None = None
+
+    def post(self, posts: Posts) -> None:
+        """Tells every launcher, now and when it comes."""
+        self._posts = posts
+        self.send_all(posts)
 
     def send_all(self, message: ToLauncher) -> None:
         for launcher in self._launchers:
@@ -71,6 +78,8 @@ class Launchers:
         launcher = _Launcher(channel, here)
         await launcher.channel.open(connection)
         self._launchers.add(launcher)
+        if self._posts:
+            channel.send(self._posts)
         await launcher.channel.until_closed()
         self._launchers.discard(launcher)
 

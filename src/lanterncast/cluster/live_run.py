@@ -29,6 +29,7 @@ from lanterncast.machines.keeper_messages import (
     Changed,
     FromKeeper,
     Obeyed,
+    Posts,
     Replace,
     Roster,
     Trouble,
@@ -37,7 +38,7 @@ from lanterncast.machines.keeper_messages import (
 from lanterncast.machines.roles import Role
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Link, Mesh, Way
-from lanterncast.model.plan import Plan
+from lanterncast.model.plan import Plan, padded
 from lanterncast.model.scenario import Cause, Event, Verb
 from lanterncast.model.world import Action, Cable, State
 from lanterncast.net.bulletins import Bulletin, subscribe
@@ -105,6 +106,7 @@ class LiveRun:
         self.acting = Acting(self.faults, notes, self._running_plan)
         self._ailments = Ailments(self.world)
         self._believed = Believed(mesh)
+        self.faults.on_new_mesh = self._take_mesh
         self.cable_watch = CableWatch(cluster, self.faults, self._later)
         self.delay_s = cluster.settings.delay_s
         self.frame: int = 0
@@ -141,7 +143,7 @@ class LiveRun:
 
     @property
     def rescue(self) -> Plan | None:
-        plan = self.installation.rescue if is_rescue(self.running_epoch) else None
+        plan = self.installation.revised(self.world.mesh).rescue if is_rescue(self.running_epoch) else None
         return running_rescue(plan, self.running_epoch, self.commits)
 
     @property
@@ -246,7 +248,7 @@ class LiveRun:
                 self.keepers.send(role, self.source.chosen)
 
     def viewer_address(self, relay: int) -> tuple[str, int] | None:
-        group, away = self._cluster.group_of(relay), self.faults.out_of_reach
+        group, away = self.faults.relays[relay].keeper.number, self.faults.out_of_reach
         if relay not in self._viewer_ports or Role("relays", group) in away or Role("shard", group) in away:
             return None
         return self._cluster.groups[group].viewer_host, self._viewer_ports[relay]
@@ -275,19 +277,28 @@ class LiveRun:
     def hear_commit(self, commit: Commit, seen_frame: int | None) -> None:
         """A stored plan for another mesh is no part of this run. No earlier run's epoch airs in this one,
         so only the very last is recorded, to show where this run goes on from."""
-        if commit.mesh_fingerprint == self._mesh.fingerprint:
-            if not self.commits and (warning := recovery_warning(self._mesh, commit.plan)):
-                log.warning("%s", warning)
-            self.commits.append(commit.plan)
+        if commit.mesh_fingerprint == (mesh := commit.orders.mesh_in(self._mesh)).fingerprint:
             self.planned |= commit.run_id == self._run_id
             if self.planned:
                 self.faults.hear_stored(commit.plan.epoch, commit.orders, self.record)
+            if mesh.revisions == self.world.mesh.revisions[: len(mesh.revisions)]:
+                if not self.commits and (warning := recovery_warning(mesh, commit.plan)):
+                    log.warning("%s", warning)
+                self.commits.append(padded(commit.plan, self.world.mesh))
             frame = self.frame if seen_frame is None else min(seen_frame, self.frame)
             self._commit_frame = max(frame, self._commit_frame)
             plans = self.installation.plans_of(commit)
             for plan in plans if commit.run_id == self._run_id else plans[-1:]:
-                self.record.commit(self._commit_frame, plan)
+                self.record.commit(self._commit_frame, plan, mesh)
             log.debug("frame %d: epoch %d is committed", self.frame, commit.plan.epoch)
+
+    def _take_mesh(self) -> None:
+        mesh, ports = self.world.mesh, self.faults.roofs.viewer_ports
+        self.commits = deque((padded(plan, mesh) for plan in self.commits), self.commits.maxlen)
+        self._notes.take_mesh()
+        self._believed.take_mesh(mesh)
+        self._viewer_ports.update(each for group in ports.values() for each in group.items())
+        self.launchers.post(Posts(ports))
 
     def _hear_hub(self, message: air.ToConductor) -> None:
         match message:

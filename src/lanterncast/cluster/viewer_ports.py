@@ -8,7 +8,7 @@ import fcntl
 import os
 import socket
 import zlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from functools import cache
 
@@ -38,8 +38,10 @@ def claim_among_runs(name: str, held: ExitStack) -> bool:
     return False
 
 
-def claim_viewer_ports(front: Address, relays: Sequence[str], held: ExitStack) -> dict[str, int]:
-    """By id. Once no port is left, a relay gets 0."""
+def claim_viewer_ports(
+    front: Address, relays: Sequence[str], held: ExitStack, batch: int = 0
+) -> dict[str, int]:
+    """By id. Once no port is left, a relay gets 0. Each of a run's batches is remembered by itself."""
 
     @cache
     def claim(block: int) -> bool:
@@ -51,9 +53,9 @@ def claim_viewer_ports(front: Address, relays: Sequence[str], held: ExitStack) -
                 return True
         return False
 
-    passing = passing_ports()
+    passing, key = passing_ports(), batch << 16 | front.port
     with _remembered() as memory:
-        before = memory.pop(front.port, {})
+        before = memory.pop(key, {})
         ports = {name: before[name] for name in relays if name in before and is_free(before[name])}
         taken = set(ports.values())
         offered = (p for block in _by_preference(front, taken, memory) for p in range(block, block + BLOCK))
@@ -63,8 +65,18 @@ def claim_viewer_ports(front: Address, relays: Sequence[str], held: ExitStack) -
         for other in [other for other, its in memory.items() if blocks & set(map(_block, its.values()))]:
             del memory[other]
         if front.port:
-            memory[front.port] = {name: port for name, port in ports.items() if port}
+            memory[key] = {name: port for name, port in ports.items() if port}
     return ports
+
+
+def ports_for_added_roofs(front: Address, held: ExitStack) -> Callable[[int], int]:
+    """Gives the port of the first roof that `apply` adds, of the second, and so on."""
+
+    @cache
+    def batch(number: int) -> list[int]:
+        return [*claim_viewer_ports(front, list(map(str, range(BLOCK))), held, number + 1).values()]
+
+    return lambda number: batch(number // BLOCK)[number % BLOCK]
 
 
 def _block(port: int) -> int:

@@ -15,10 +15,11 @@ from typing import Literal
 
 from msgspec.structs import replace
 
-from lanterncast.air.air_messages import Apply, Command, Cut, FollowerNews, Loss, RadioNews, Switch
+from lanterncast.air.air_messages import Apply, Command, Cut, FollowerNews, Grow, Loss, RadioNews, Switch
 from lanterncast.faults.desk import Desk
 from lanterncast.faults.nodes import Node, action_on
 from lanterncast.faults.orders import Orders, processes_after
+from lanterncast.faults.roofs import Roofs
 from lanterncast.machines.keeper_messages import Changed, Order, Roster, ToKeeper
 from lanterncast.machines.restarts import when
 from lanterncast.machines.roles import Role, roles_of
@@ -79,10 +80,11 @@ class Faults:
         self.severed: dict[Cable, bool] = {}
         """Cables that are really cut, so that no action can mend them. With each, whether it is mended once
         it connects: not while an action's own `cut` stands."""
-        self._cluster, self._mesh = cluster, mesh
+        self._to_keeper, self._grown = to_keeper, Grow((), ())
         self._to_hub, self._on_event, self._later = to_hub, on_event, later
         self.orders = Orders(to_keeper, self.out_of_reach)
         self.desk = Desk(self.world, lambda _: self._pass_orders_on(self.kept))
+        self.roofs = Roofs(cluster, self.world, self.desk)
         self.on_new_mesh: Callable[[], None] = lambda: None
         self.kept = {
             role: {number: Node(role, number) for number in role.nodes(cluster, mesh)}
@@ -127,6 +129,9 @@ class Faults:
             seats = dict(self.world.seats) if action.mesh else self.world.seats
             self.world.apply(action)
             if action.mesh:
+                for node in self.roofs.place(len(self.relays)):
+                    self.relays.append(self.kept[node.keeper].setdefault(node.number, node))
+                commands += self._growth()
                 orders += self._housings(r for r, now in self.world.seats.items() if now is not seats.get(r))
                 self.on_new_mesh()
             commands += self._commands(action, nodes)
@@ -188,7 +193,7 @@ class Faults:
         return not self._awaits_order() and self.desk.is_stored
 
     def in_words(self, action: Action) -> str:
-        return action.in_words(self._mesh, len(self.world.head_ends))
+        return action.in_words(self.world.mesh, len(self.world.head_ends))
 
     def scripted(self, access_point: int, counts: tuple[int, ...]) -> tuple[Role, Scripted]:
         at = self.world.mesh.access_points[access_point]
@@ -212,6 +217,12 @@ class Faults:
             record.mesh_from(epoch, mesh)
         if self.desk.inherits:
             self.carry_out(self.desk.inherited())
+        if growth := self._growth():
+            self._apply(growth, _Pending())
+
+    def _growth(self) -> list[Command]:
+        before, self._grown = self._grown, Grow(self.world.mesh.revisions, self.desk.births)
+        return [] if self._grown == before else [self._grown]
 
     def match_mesh(self, running_epoch: int) -> None:
         if works := self.desk.works_due(running_epoch, self.at):
@@ -256,6 +267,8 @@ class Faults:
             for order in self.orders.withdraw(role):
                 for number in order.nodes if order.disk != "kept" else ():
                     self.kept[role][number].owed_disk = order.disk
+        for news in self.roofs.news_for(role):
+            self._to_keeper(role, news)
         coming = [o for p in self._pending for to, o in p.orders if to == role and isinstance(o, Order)]
         processes = processes_after(roster, self.orders.give_again(role, roster) + coming)
         for node in nodes:
@@ -349,7 +362,7 @@ class Faults:
         *,
         by_hand: bool = False,
         misconfigured: bool = False,
-    ) -> Iterator[tuple[Role, ToKeeper]]:
+    ) -> list[tuple[Role, ToKeeper]]:
         """A keeper that is away obeys when it is back."""
         life = next(self._lives)
         numbers: dict[Role, list[int]] = defaultdict(list)
@@ -362,7 +375,11 @@ class Faults:
                 node.begin_life(life, disk, misconfigured)
             node.process = _RESULTS[do]
             numbers[node.keeper].append(node.number)
-        return ((role, Order(do, tuple(some), disk, life, misconfigured)) for role, some in numbers.items())
+        messages: list[tuple[Role, ToKeeper]] = []
+        for role, some in numbers.items():
+            messages += ((role, news) for news in self.roofs.news_for(role, some * (do == "restart")))
+            messages.append((role, Order(do, tuple(some), disk, life, misconfigured)))
+        return messages
 
     def _settle(self, nodes: Collection[Node], why: str) -> None:
         changed: dict[tuple[Verb, Cause, tuple[Disk, bool]], list[Node]] = defaultdict(list)

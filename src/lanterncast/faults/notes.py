@@ -33,7 +33,6 @@ class Notes:
         """By access point. Those of a keeper that is away are left out until it is back."""
         self._said_watching: dict[int, dict[int, tuple[int, ...]]] = {}
         """By relay and position."""
-        faults.on_new_mesh = self._take_mesh
         self.misconfigured: set[int] = set()
         """The relays that stay silent, because their site configuration is not this city's."""
         self.standing = Standing(faults.world)
@@ -82,10 +81,11 @@ class Notes:
         for relay in self._faults.kept[role] if role.kind == "relays" else ():
             self._count_watchers(relay)
 
-    def _take_mesh(self) -> None:
+    def take_mesh(self) -> None:
         """Whoever watched at an access point that has moved or gone is sent away."""
         before, watching, self._mesh = self._mesh, dict(self.watching), self._faults.world.mesh
         self.watching.clear()
+        self.service.take_mesh()
         for at, counts in ((before.access_points[point], counts) for point, counts in watching.items()):
             if at.id in self._faults.world.seats_at(at.relay):
                 self.watching[self._mesh.access_point_index[at.id]] = counts

@@ -27,6 +27,10 @@ class Service:
         """When each last joined or left `unserved`."""
         self._long_dark_until = 0
 
+    def take_mesh(self) -> None:
+        for each in (self.received, self.served, self.served_since, self._changed_at):
+            each += [0] * (len(self._faults.relays) - len(each))
+
     def hear_layers(self, relay: int, changes: Sequence[tuple[int, int, int]], now: int) -> None:
         """A relay tells of a change as it hands the picture over, which is a little before that is due."""
         self._record().serve([(frame, relay, *change) for frame, *change in changes])

@@ -113,6 +113,9 @@ class Keeper:
     def check(self, welcome: messages.Welcome) -> None:
         """Raises a `UserError` if its nodes could be of no use in that run."""
 
+    def add(self, added: messages.Added) -> None:
+        """Called with the relays that it has besides those of the cluster file."""
+
     def check_disk(self, disk: Disk) -> None:
         """Raises `OSError` or `Unavailable` if the nodes cannot start with such a disk yet."""
 
@@ -185,6 +188,9 @@ class Keeper:
                         self._pass_on(node, [message])
                 case messages.Welcome():
                     self._join(message)
+                case messages.Added():
+                    self._nodes = sorted({*self._nodes, *message.viewer_ports})
+                    self.add(message)
                 case messages.Taken():
                     raise UserError("another process already has this role in the run")
                 case messages.Order():

@@ -8,6 +8,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from lanterncast.model.lineage import Revisions
 from lanterncast.model.scenario import Cause, Disk
 from lanterncast.model.world import State
 from lanterncast.net.config import Address, GroupPlace
@@ -41,6 +42,16 @@ class Welcome(_Message, frozen=True):
     """Relays must play by the same one as their radios and the record."""
     term: int = 0
     """Another in the same run is that of a new conductor, which takes the nodes as they are."""
+
+
+class Added(_Message, frozen=True):
+    """The roofs that `apply` has added. It comes before any order to start one."""
+
+    revisions: Revisions
+    sites: dict[int, bytes]
+    """Those that have been issued."""
+    viewer_ports: dict[int, int]
+    """Of each that is this keeper's."""
 
 
 class Taken(_Message, frozen=True):
@@ -130,11 +141,17 @@ class Replace(_Message, frozen=True):
     """Not if it is running, or waits for a core."""
 
 
+class Posts(_Message, frozen=True):
+    """Conductor to launcher: by group and relay, the port for the viewers of each roof that was added."""
+
+    viewer_ports: dict[int, dict[int, int]]
+
+
 class Stop(_Message, frozen=True):
     """Conductor to launcher: the run is over, so end every role."""
 
 
-ToKeeper = Welcome | Taken | Order | Scripted | Housed | Chosen | Ordered | SaveDisk
+ToKeeper = Welcome | Added | Taken | Order | Scripted | Housed | Chosen | Ordered | SaveDisk
 FromKeeper = Roster | Obeyed | Changed | Note
-ToLauncher = Call | Replace | Stop
+ToLauncher = Call | Replace | Posts | Stop
 FromLauncher = Beat | Died

@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, closing
 from functools import partial
 
+from lanterncast.machines.keeper_messages import Posts
 from lanterncast.machines.servers import Server
 from lanterncast.model.mesh import Mesh
 from lanterncast.net.config import Address, Cluster
@@ -34,7 +35,7 @@ def viewer_servers(
         posts = [
             Post(
                 addresses[relay],
-                [mesh.access_points[point].id for point in mesh.access_points_at[relay]],
+                [mesh.access_points[p].id for at in mesh.access_points_at[relay : relay + 1] for p in at],
                 cluster.front,
                 partial(on_full, position),
             )
@@ -46,3 +47,24 @@ def viewer_servers(
     for first in range(servers):
         share, vault = list(addresses)[first::servers], held.enter_context(closing(Vault()))
         yield Server(partial(serve, share, vault), share, vault.ends)
+
+
+class AddedServers:
+    """Roofs that `apply` adds get servers of their own, so that no viewer of another is disturbed.
+
+    Their relays tell them their access points.
+    """
+
+    def __init__(self, cluster: Cluster, mesh: Mesh, groups: Sequence[int], held: ExitStack) -> None:
+        self._cluster, self._mesh, self._groups, self._held = cluster, mesh, groups, held
+        self._served: set[Address] = set()
+
+    def __call__(self, posts: Posts) -> Iterator[tuple[str, Server]]:
+        for group in self._groups:
+            host, ports = self._cluster.groups[group].viewer_host, posts.viewer_ports.get(group, {})
+            new = {r: at for r, port in ports.items() if (at := Address(host, port)) not in self._served}
+            self._served.update(new.values())
+            for relay, server in zip(
+                new, viewer_servers(self._cluster, self._mesh, new, self._held), strict=False
+            ):
+                yield f"viewers:{group}+{relay - len(self._mesh.relays)}", server

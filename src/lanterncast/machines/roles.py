@@ -14,11 +14,12 @@ from typing import Literal, NamedTuple, get_args
 import msgspec
 
 from lanterncast.machines.keeper import Keeper
-from lanterncast.machines.keeper_messages import Welcome
+from lanterncast.machines.keeper_messages import Added, Welcome
 from lanterncast.machines.machine import usable_cores
 from lanterncast.machines.misconfiguring import misconfigured
 from lanterncast.machines.tether import stay_tethered
 from lanterncast.model.errors import Unavailable, UserError
+from lanterncast.model.lineage import revised
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.scenario import Disk
 from lanterncast.net.config import Address, Cluster
@@ -100,11 +101,18 @@ class _RelayKeeper(Keeper):
         self._run_relay = run_relay
         self._group, self._place = role.number, cluster.groups[role.number]
         self._hops = mesh.hops()
-        self._viewers_at = viewers_at
+        self._viewers_at = dict(viewers_at)
+        self._grown, self._sites = mesh, dict[int, bytes]()
         self.viewer_ports = {relay: address.port for relay, address in viewers_at.items()}
 
     def title(self, node: int) -> str:
-        return f"relay {self.mesh.relays[node].id}"
+        return f"relay {self._grown.relays[node].id}"
+
+    def add(self, added: Added) -> None:
+        self._grown, self._sites = revised(self.mesh, added.revisions), added.sites
+        self._viewers_at |= {
+            r: Address(self._place.viewer_host, port) for r, port in added.viewer_ports.items()
+        }
 
     def check(self, welcome: Welcome) -> None:
         """A machine that serves on all its addresses can tell only by its name whether it is meant."""
@@ -127,9 +135,12 @@ class _RelayKeeper(Keeper):
         return sorted(nodes, key=lambda relay: self._hops.get(relay, math.inf))
 
     def main(self, node: int, life: int, welcome: Welcome, line: socket.socket) -> None:
-        site = SiteConfig.unpack(welcome.sites[node])
-        if node in self.misconfigured:
-            site = misconfigured(self.mesh, node, lambda relay: SiteConfig.unpack(welcome.sites[relay]))
+        def site_of(relay: int) -> SiteConfig:
+            is_founder = relay < len(welcome.sites)
+            return SiteConfig.unpack(welcome.sites[relay] if is_founder else sites.get(relay, sites[node]))
+
+        sites, mesh = self._sites, self._grown if node in self._sites else self.mesh
+        site = misconfigured(mesh, node, site_of) if node in self.misconfigured else site_of(node)
         discipline = self.cluster.settings.discipline
         config = RelayConfig.of(self.mesh, site, delay_s=welcome.delay_s, discipline=discipline)
         kind = shell_class(len(self.mesh.relays))

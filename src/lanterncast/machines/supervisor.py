@@ -7,7 +7,7 @@ import os
 import signal
 import socket
 import time
-from collections.abc import Callable, Collection, Coroutine
+from collections.abc import Callable, Collection, Coroutine, Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
@@ -67,6 +67,8 @@ class Supervisor:
         self._conductor = Braid[messages.ToLauncher](messages.ToLauncher, self._obey)
         self._over, self._call = False, 0
         self._troubles: tuple[messages.Trouble, ...] = ()
+        self.servers_for: Callable[[messages.Posts], Iterable[tuple[str, Main]]] = lambda posts: ()
+        """Those of these viewers' servers that belong here, and have not been started."""
         self._on_failure: Callable[[str], bool] = lambda reason: False
 
     def start(
@@ -117,16 +119,16 @@ class Supervisor:
             await first_of(self._conductor.until_closed(), self._beat(), stuck)
 
     async def _beat(self) -> None:
-        roles = tuple(part.name for part in self._parts)
         while not self._over or self._role_pids():
+            roles = tuple(part.name for part in self._parts)
             stopped = tuple(part.name for part in self._parts if part.stopped)
             self._conductor.send(messages.Beat(roles, stopped, self._call, self._troubles))
             await asyncio.sleep(messages.BEAT_S)
 
     async def _watch_servers(self) -> None:
-        watched = [(part, part.main) for part in self._parts if isinstance(part.main, servers.Server)]
         while True:
             await asyncio.sleep(messages.BEAT_S)
+            watched = [(part, part.main) for part in self._parts if isinstance(part.main, servers.Server)]
             looks = (server.look(part.name, is_stopped=part.stopped) for part, server in watched)
             self._troubles = tuple(filter(None, looks))
             for pid, (part, _) in self._running.items() if self._troubles and not self._over else ():
@@ -138,6 +140,11 @@ class Supervisor:
     def _obey(self, message: messages.ToLauncher) -> None:
         if isinstance(message, messages.Call):
             self._call = message.number
+            return
+        if isinstance(message, messages.Posts):
+            for name, main in self.servers_for(message):  # As a restart, whose failure ends nothing else.
+                self._parts.append(_Part(name, main, True, BackOff(servers.LONGEST_WAIT_S), starts=1))
+                self._restart(self._parts[-1])
             return
         if isinstance(message, messages.Stop):
             self._over = True
@@ -157,17 +164,17 @@ class Supervisor:
             self._running[fork(f"lc {part.name}", lambda: run_loop(part.main()), theirs, kept)] = part, ours
         part.starts, part.has_stalled = part.starts + 1, False
 
-    def _restart_later(self, part: _Part, why: str) -> None:
-        def restart() -> None:
-            try:
-                if not self._over:
-                    self._fork(part)
-            except OSError as error:
-                self._restart_later(part, f"cannot start {part.name}: {error}")
+    def _restart(self, part: _Part) -> None:
+        try:
+            if not self._over:
+                self._fork(part)
+        except OSError as error:
+            self._restart_later(part, f"cannot start {part.name}: {error}")
 
+    def _restart_later(self, part: _Part, why: str) -> None:
         wait_s = part.back_off.next_wait_s()
         log.warning("%s; starting it again %s", why, when(wait_s))
-        asyncio.get_running_loop().call_later(wait_s, restart)
+        asyncio.get_running_loop().call_later(wait_s, self._restart, part)
 
     def _notice_changes(self) -> None:
         for pid in list(self._running):

@@ -149,6 +149,13 @@ class Cluster(Struct, frozen=True, forbid_unknown_fields=True):
         ports |= {place.viewer_port for place in self.relays.values() if place.group in groups}
         return ports | {self.front.port} if groups or self.hub.host == host else ports
 
+    def added_port(self, number: int) -> int:
+        """For the viewers of the roofs that `apply` adds: those above all others, or 0 past the last."""
+        ports = {port for host in self.hosts for port in self.ports_on(host)} - {self.front.port}
+        port = max(ports) + 1 + number
+        port += max(ports) < self.front.port <= port
+        return port * (port < 1 << 16)
+
     def placed(self, mesh: Mesh) -> "Cluster":
         """With `relays` and `relay_groups` both filled in for this mesh."""
         ids, relays = [site.id for site in mesh.relays], self.relays

@@ -27,7 +27,7 @@ from itertools import chain
 from typing import NamedTuple
 
 from lanterncast.model.mesh import Link, Mesh, link
-from lanterncast.model.plan import Plan, children_of
+from lanterncast.model.plan import Plan, children_of, padded
 from lanterncast.model.world import World
 
 WINDOW_S = 3.0
@@ -140,6 +140,10 @@ class Blame:
         self._delay, self._lag_of = delay_frames, lag_of
         links, lossy = (dict.fromkeys(some, NOBODY) for some in (self._amiss.links, self._amiss.loss))
         self._moments = [_Moment(0, _Faults(links=links, lossy=lossy), lambda: None)]
+
+    def take_mesh(self, mesh: Mesh) -> None:
+        """One that has grown."""
+        self._mesh, self._joined = mesh, mesh.hops()
 
     def note(self, frame: int, amiss: Amiss, failure: int = NOBODY, *, stops_video: bool = False) -> None:
         """Whatever is newly amiss is `failure`'s doing. `stops_video` is for harm that no world shows."""
@@ -268,7 +272,7 @@ class Blame:
         if lossy not in moment.broken:
             faults = _Faults(links=moment.faults.lossy) if lossy else moment.faults
             plan, found = moment.plan() if faults else None, moment.broken.setdefault(lossy, {})
-            children = children_of(plan) if plan else []
+            children = children_of(padded(plan, self._mesh)) if plan else []
             todo = [(g, faults.unfed.get(g, NOBODY), tuple[int, ...]()) for g in self._mesh.gateways if plan]
             for relay, feed, above in todo:
                 if (own := faults.relays.get(relay, NOBODY)) != NOBODY or feed != NOBODY:

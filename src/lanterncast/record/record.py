@@ -301,11 +301,14 @@ class RecordWriter:
         """The operator has put a source first, or with None has undone that."""
         self._append("sources", {"frame": frame, "source": self._source, "chosen": chosen})
 
-    def commit(self, frame: int, plan: Plan) -> None:
+    def commit(self, frame: int, plan: Plan, mesh: Mesh | None = None) -> None:
         """Call once for each plan written to the store, in the store's order.
 
         A second, different plan for one epoch is kept beside the first, for `audit` to find.
+        An earlier run's needs its `mesh`, which may have grown.
         """
+        if mesh and len(mesh.revisions) > len(self._mesh.revisions):
+            self._take_mesh(mesh)
         text, name = plan_json(plan, self._mesh), f"epochs/{plan.epoch}"
         if plan.epoch not in self._plans:
             self._plans[plan.epoch] = hash(text)

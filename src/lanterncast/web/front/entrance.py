@@ -12,6 +12,7 @@ from aiohttp import web
 from msgspec import Struct
 
 from lanterncast.model.errors import UserError
+from lanterncast.model.lineage import founding, handed_down
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.world import State
 from lanterncast.net.config import Address, Cluster
@@ -58,9 +59,13 @@ class Ways(Struct, frozen=True, array_like=True):
     @staticmethod
     def planned(cluster: Cluster, mesh: Mesh) -> "Ways":
         """By the cluster file, for as long as no run has said anything."""
-        places = enumerate(cluster.relays[site.id] for site in mesh.relays)
-        hosts = [group.viewer_host for group in cluster.groups]
-        return Ways({relay: (hosts[at.group], at.viewer_port) for relay, at in places if at.viewer_port})
+        places = [cluster.relays[site.id] for site in founding(mesh).relays]
+        hosts = (
+            cluster.groups[group].viewer_host for group in handed_down(mesh, [at.group for at in places])
+        )
+        ports = [at.viewer_port for at in places]
+        ports += map(cluster.added_port, range(len(mesh.relays) - len(places)))
+        return Ways({relay: at for relay, at in enumerate(zip(hosts, ports, strict=True)) if at[1]})
 
     def after(self, earlier: "Ways") -> "Ways":
         """The relays of a machine that is away keep their addresses, and count as dead."""

@@ -23,18 +23,27 @@ class Belief(NamedTuple):
 class Believed:
     def __init__(self, mesh: Mesh) -> None:
         self.belief = Belief()
-        self.losses: Mapping[Link, float] = dict(mesh.link_loss)
+        self.losses: Mapping[Link, float] = {}
         """In each link's worse direction. Each change makes a new one."""
-        self.way_losses: Mapping[Way, float] = mesh.way_loss
+        self.way_losses: Mapping[Way, float] = {}
+        self._ways: list[Way] = []
+        self.take_mesh(mesh)
+
+    def take_mesh(self, mesh: Mesh) -> None:
+        """A new link is taken to lose what the file says."""
+        new = set(mesh.links[len(self._ways) // 2 :])
+        self.losses = {**self.losses, **{ends: loss for ends, loss in mesh.link_loss if ends in new}}
+        self.way_losses = {**self.way_losses, **{w: p for w, p in mesh.way_loss.items() if link(*w) in new}}
         self._ways = [way for ends in sorted(mesh.links) for way in (ends, ends[::-1])]
-        self._rates = np.array([mesh.way_loss.get(way, 0.0) for way in self._ways])
+        self._rates = np.array([self.way_losses.get(way, 0.0) for way in self._ways])
 
     def hear(self, survey: Survey) -> None:
         self.belief = self.belief._replace(dark=survey.dark)
         if verdicts := survey.verdicts:
             cut = frozenset(ends for ends in verdicts.cut if verdicts.dead.isdisjoint(ends))
             self.belief = Belief(verdicts.dead, cut, verdicts.unfed, survey.dark)
-            self._follow_losses(np.array(verdicts.losses) / LOSS_STEPS)
+            if len(verdicts.losses) == len(self._ways):  # Or an `apply` has reached only one of us so far.
+                self._follow_losses(np.array(verdicts.losses) / LOSS_STEPS)
 
     def _follow_losses(self, rates: np.ndarray) -> None:
         changed = np.flatnonzero(rates != self._rates).tolist()

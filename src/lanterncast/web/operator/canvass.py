@@ -25,10 +25,13 @@ _decode = msgspec.json.Decoder(dict[int, Service]).decode
 
 class Canvass:
     def __init__(self, addresses: Mapping[int, tuple[str, int]]) -> None:
-        self._relays = {address: relay for relay, address in addresses.items()}
+        self.ask_at(addresses)
         self._words: dict[int, tuple[float, Service]] = {}
         self._spokesmen: set[tuple[str, int]] = set()
         """One address of each server that answers. It speaks for all that server's relays."""
+
+    def ask_at(self, addresses: Mapping[int, tuple[str, int]]) -> None:
+        self._relays = {address: relay for relay, address in addresses.items()}
 
     def fresh(self) -> dict[int, Service]:
         since_s = time.monotonic() - FRESH_S

@@ -70,9 +70,11 @@ class Failure:
         self.whys: set[int] = set()
         self.lost_layer: set[int] = set()
         """Access points."""
-        self._mesh = monitor.mesh
+        self._monitor, self._mesh = monitor, monitor.mesh
 
     def cost(self) -> Cost:
+        if len(self._mesh.relays) <= max((0, *self.dark_s, *self.holds)):
+            self._mesh = self._monitor.mesh  # It has come to cost a roof that was added since.
         points_at = self._mesh.access_points_at
         dark = {point: s for relay, s in self.dark_s.items() for point in points_at[relay] if s}
         worst = sorted(dark, key=lambda point: (-round(dark[point], 3), point))[:MOST_NAMED]
@@ -171,6 +173,8 @@ class Ledger:
             self._blame.switch(self._frame, lambda: plan)
         if monitor.mesh is not self._mesh:
             self._used, self._mesh = Moves(self._mesh, monitor.mesh)(self._used), monitor.mesh
+            self._joined = World(monitor.mesh).reachable()
+            self._blame.take_mesh(monitor.mesh)
         self._charge_darkness()
         self._charge_layers()
         self._frame = monitor.frame

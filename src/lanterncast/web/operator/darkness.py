@@ -58,7 +58,12 @@ class Darkness:
         self.spell_s, self._same_why_s = move(self.spell_s), move(self._same_why_s)
 
     def sample(
-        self, layers: NDArray[np.intp], counted_s: float, since_s: NDArray[np.float64], unserved: Set[int]
+        self,
+        layers: NDArray[np.intp],
+        counted_s: float,
+        since_s: NDArray[np.float64],
+        unserved: Set[int],
+        installing: Set[int],
     ) -> None:
         """`since_s` is how long ago each began to get its `layers`, or 0 if that is unknown.
 
@@ -71,6 +76,7 @@ class Darkness:
             self._mesh_why = np.array(whys, dtype=np.intp)[self._homes]
         past_the_relay = np.isin(self._homes, list(unserved & world.reachable()))
         self.why = np.where(past_the_relay, WHYS.index(NO_SERVER), self._mesh_why)
+        self.why[np.isin(self._homes, list(installing))] = WHYS.index(Why.MAINTENANCE.value)
         was_dark, self.now = self.now, layers == 0
         began, ended = self.now & ~was_dark, was_dark & ~self.now
         since_s = np.where(since_s > 0, since_s, counted_s)

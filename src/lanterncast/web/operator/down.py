@@ -58,7 +58,8 @@ def faults_of(monitor: Monitor) -> Iterator[Fault]:
     for role in run.out_of_reach:
         yield Fault("role", role, "out of reach")
     for relay in sorted(
-        monitor.down_relays - _in_maintenance(monitor), key=lambda relay: (not sites[relay].gateway, relay)
+        monitor.down_relays - _in_maintenance(monitor) - monitor.installing,
+        key=lambda relay: (not sites[relay].gateway, relay),
     ):
         yield _relay_fault(sites[relay], _WORDS.get(world.relays[relay], "misconfigured"))
     for controller, state in enumerate(world.controllers):

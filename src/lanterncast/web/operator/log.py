@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from typing import Literal
 
 from lanterncast.model.mesh import Link
-from lanterncast.model.plan import Plan, ladder_of
+from lanterncast.model.plan import Plan, ladder_of, padded
 from lanterncast.model.scenario import ORDERS, Cause
 from lanterncast.web.operator.costs import NO_KNOWN_CAUSE, WINDOW_S, Cost, Failure, Ledger
 from lanterncast.web.operator.down import Fault, ailments_of, faults_in, faults_of, in_words, sentence
@@ -197,7 +197,7 @@ class Log:
         if news:
             self._routine = None
         else:
-            changed = sum(old != new for old, new in zip(since.rows, plan.rows, strict=True))
+            changed = sum(old != new for old, new in zip(padded(since, mesh).rows, plan.rows, strict=True))
             news.append(f"{changed:,} {'row' if changed == 1 else 'rows'} changed")
         if ladder != (mesh.whole_ladder if since is plan else ladder_of(mesh, since)):
             news.append(thinning(mesh, ladder) or "every layer is whole")

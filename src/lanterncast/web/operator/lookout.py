@@ -10,9 +10,10 @@ from collections.abc import Mapping, Sequence, Set
 from itertools import starmap
 
 from lanterncast.audit.outages import LAUNCH_S
+from lanterncast.controller.installation import install
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Link, Mesh, Way, link
-from lanterncast.model.plan import Plan
+from lanterncast.model.plan import Plan, padded
 from lanterncast.model.scenario import Cause, Event
 from lanterncast.model.score import heard_layers
 from lanterncast.model.world import Action, Cable, State, World
@@ -53,7 +54,7 @@ class Lookout:
         self.served, self.served_since = [0] * len(mesh.relays), [0] * len(mesh.relays)
         self.watching: dict[int, Sequence[int]] = {}
         self.addresses = Ways.planned(cluster, mesh).addresses
-        self._mesh, self._rescue = mesh, rescue
+        self._cluster, self._mesh, self._rescue = cluster, mesh, rescue
         self._standing, self._ailments, self._believed = (
             Standing(self.world),
             Ailments(self.world),
@@ -135,16 +136,28 @@ class Lookout:
             self._surveys[node.number] = bulletin.survey
 
     def hear_commit(self, commit: Commit) -> None:
-        if commit.mesh_fingerprint == self._mesh.fingerprint:
+        if commit.mesh_fingerprint == (mesh := commit.orders.mesh_in(self._mesh)).fingerprint:
+            if mesh is not self._mesh:
+                self._take_mesh(mesh)
             self.commits.append(commit.plan)
-            if (mesh := commit.orders.mesh_in(self._mesh)) is not self._mesh:
-                self._mesh, self.watching = mesh, {}
-                self.world.apply(Action("apply", mesh=mesh))
             world, drained = self.world, commit.orders.drained_in(self._mesh)
             world.least_mbps = commit.orders.least_mbps_in(self._mesh)
             if drained != world.drained:
                 world.apply(Action("undrain", drains=tuple(world.drained)))
                 world.apply(Action("drain", drains=tuple(drained)))
+
+    def _take_mesh(self, mesh: Mesh) -> None:
+        if mesh.revisions != self._mesh.revisions:
+            self._rescue = install(mesh).rescue
+        self._mesh, self.watching, self.addresses = mesh, {}, Ways.planned(self._cluster, mesh).addresses
+        self.world.apply(Action("apply", mesh=mesh))
+        self.commits, self._imagined = (
+            deque((padded(p, mesh) for p in self.commits), self.commits.maxlen),
+            None,
+        )
+        self._believed.take_mesh(mesh)
+        for each in (self.served, self.served_since, self._planned):
+            each += [0] * (len(mesh.relays) - len(each))
 
     def look(self, now_s: float, words: Mapping[int, Service]) -> None:
         """Brings all of it up to date. `words` are by relay, from the viewer servers that answer."""

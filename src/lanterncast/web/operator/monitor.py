@@ -3,9 +3,10 @@
 Samples see less than the record does, so each promise says what was checked. `audit` has the last word.
 """
 
+import math
 import time
 from collections import deque
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
 from statistics import median_high
 from typing import Literal
 
@@ -104,6 +105,8 @@ class Monitor:
         self.sure_outages = SureOutages(len(self.homes))
         self._paused_at = np.full(len(mesh.relays), -np.inf)
         """The last frame in which each relay was seen paused."""
+        self._installing: dict[int, float] = {}
+        """When each of the `installing` must have video."""
         self._slowest = 1.0
         """The lowest real-time factor over a span that was all counted."""
         self._scripted: dict[int, tuple[int, ...]] = {}
@@ -207,6 +210,11 @@ class Monitor:
     def down_relays(self) -> set[int]:
         return self.run.world.down_relays() | self.misconfigured
 
+    @property
+    def installing(self) -> Set[int]:
+        """The roofs that an `apply` has brought, while they are not yet owed their first picture."""
+        return self._installing.keys()
+
     def seconds(self, frames: int) -> float:
         return frames * self.mesh.radio.frame_ms / 1000
 
@@ -221,7 +229,15 @@ class Monitor:
         return [int((reachable & (has < layer) & (self.asks >= layer)).sum()) for layer in layers]
 
     def _take_mesh(self, mesh: Mesh) -> None:
+        added = range(len(self.mesh.relays), len(mesh.relays))
+        self._installing |= dict.fromkeys({*added, *self.mesh.retired}, math.inf)
         move, self.mesh = Moves(self.mesh, mesh), mesh
+        self.served, self.reachable, self._firm = (
+            np.pad(each, (0, len(added))) for each in (self.served, self.reachable, self._firm)
+        )
+        self._paused_at = np.append(self._paused_at, [-np.inf] * len(added))
+        if newest := self._newest:  # It has been given rows for the added.
+            self._newest = next((plan for plan in self.run.commits if plan.epoch == newest.epoch), newest)
         self.homes = np.array([point.relay for point in mesh.access_points], dtype=np.intp)
         self.asks = np.array([point.asks for point in mesh.access_points], dtype=np.intp)
         self.viewers, self._scripted, self._watched = move(0 * self.viewers), {}, {}
@@ -252,6 +268,7 @@ class Monitor:
         self.served[:] = run.served
         self.served[[state is not State.LIVE for state in world.relays]] = 0
         self._doubt_the_resumed()
+        self._follow_installing()
         self._follow_asks()
         self._follow_losses()
         self._check_commits(run.commits)
@@ -259,7 +276,9 @@ class Monitor:
         since = np.maximum(run.served_since, self.frame if run.first_frame is None else run.first_frame)
         since = np.maximum(since, np.where(self.served, self._paused_at, 0))
         since_s = self.seconds(1) * (self.frame - since) * (self.served == run.served)
-        self.darkness.sample(self.served[self.homes], self.counted_s, since_s[self.homes], run.unserved)
+        self.darkness.sample(
+            self.served[self.homes], self.counted_s, since_s[self.homes], run.unserved, self.installing
+        )
         self._time_outages(passed_s, launching=launching)
         if run.first_frame is not None:
             if self.seconds(self.frame - run.first_frame) > WORST_WINDOW_S:
@@ -323,6 +342,14 @@ class Monitor:
         self._paused_at[[state is State.PAUSED for state in self.run.world.relays]] = self.frame
         lately = self._paused_at >= self.frame - self.mesh.radio.frames(RESUMING_S)
         self.served[lately & (self._paused_at >= self.run.served_since)] = 0
+
+    def _follow_installing(self) -> None:
+        states, due_s = self.run.world.relays, self.now_s + MAX_OUTAGE_S
+        self._installing = {
+            relay: min(by_s, due_s) if states[relay] is State.LIVE else by_s
+            for relay, by_s in self._installing.items()
+            if self.now_s < by_s and not self.served[relay] and relay not in self.mesh.retired
+        }
 
     def _follow_losses(self) -> None:
         if (losses := self.run.losses) is not self._losses:

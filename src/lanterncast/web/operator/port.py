@@ -17,8 +17,10 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from lanterncast.maps.roles import roles
+from lanterncast.model.alteration import alteration
 from lanterncast.model.errors import UserError
 from lanterncast.model.files import decode_json
+from lanterncast.model.lineage import founding
 from lanterncast.model.mesh import mesh_json
 from lanterncast.model.plan import Conditions, Plan, relays_below
 from lanterncast.model.scenario import parse_action
@@ -181,7 +183,9 @@ class _Front:
         return web.Response(text=(resources.files("lanterncast.web.operator") / "alerts.yml").read_text())
 
     async def mesh_file(self, request: web.Request) -> web.Response:
-        mesh = ("installed" in request.query and self._mesh.installed) or self._mesh
+        if "alteration" in request.query:
+            return _json(alteration(self._mesh, self._mesh))
+        mesh = founding(self._mesh) if "installed" in request.query else self._mesh
         return web.Response(body=mesh_json(mesh), content_type="application/json")
 
     async def cost_of_drain(self, request: web.Request) -> web.Response:

@@ -74,7 +74,8 @@ class Page:
         async def read_commits() -> None:
             async for commit, _ in committed(cluster):
                 lookout.hear_commit(commit)
-                self._ways = structs.replace(self._ways, homes=Ways.of(lookout).homes)
+                self._ways = structs.replace(Ways.of(lookout), down={})
+                self._canvass.ask_at(self._ways.addresses)
 
         async def show() -> None:
             await surveyed.wait()

@@ -1,0 +1,80 @@
+"""Roofs, links and gateways that are added to a real cluster."""
+
+import json
+import threading
+import urllib.request
+from contextlib import contextmanager
+
+from tests.cluster.rig import LEAN, Command, eventually
+from tests.cluster.test_machines import folder, start_all  # noqa: F401
+from tests.cluster.test_maintenance import watch
+
+
+def grown(run, *roofs, links=(), gateway=False):
+    """The mesh in force with these roofs, each with an access point, and these links."""
+    with urllib.request.urlopen(f"{run.url}/mesh", timeout=30) as answer:
+        mesh = json.load(answer)
+    mesh["relays"] += [{"id": name, "x": 900, "y": 100, "gateway": gateway} for name in roofs]
+    mesh["links"] += links
+    mesh["access_points"] += [{"id": f"at-{name}", "relay": name, "asks": 2} for name in roofs]
+    return mesh
+
+
+def address_with_video(run, name):
+    with watch(run, name) as stream:
+        assert len(stream.read(20_000)) == 20_000
+        return stream.url
+
+
+@contextmanager
+def never_disconnected(run, name):
+    def read():
+        while not over.is_set() and stream.read(1000):
+            pass
+
+    with watch(run, name) as stream:
+        over, reader = threading.Event(), threading.Thread(target=read, daemon=True)
+        reader.start()
+        try:
+            yield
+            assert reader.is_alive()
+        finally:
+            over.set()
+            reader.join()
+
+
+def test_added_roofs_outlive_the_death_of_each_process_that_they_need(start, ladder):
+    run = start("run", ladder, *LEAN, "--shards", 2).until_ready()
+    with never_disconnected(run, "at-a2"):
+        run.act(do="apply", mesh=grown(run, "mill", "barn", links=[["a2", "mill"], ["mill", "barn"]]))
+        address = address_with_video(run, "at-barn")
+        for name in ("hub", "recorder", "shard:0", "viewers:0+0"):
+            (process := run.named(f"lc {name}")).kill()
+            eventually(lambda: run.named(f"lc {name}") != process, f"another {name}")  # noqa: B023
+            run.let_frames_pass(150)
+    run.named("lc relays:0").kill()
+    run.until_recorded("restart", cause="outside")
+    assert address_with_video(run, "at-barn") == address
+
+    barn = run.named("relay barn")
+    run.act(do="apply", mesh=json.loads(ladder.read_text()))
+    eventually(lambda: not barn.is_running(), "the removed roof to be stopped")
+    assert run.status()["access_points"] == 6 and run.stop()["collisions"] == 0
+
+
+def test_a_new_gateway_feeds_several_machines_alone_and_still_does_after_all_restart(start, folder, tmp_path):  # noqa: F811
+    first, machines = start_all(start, folder)
+    mesh = grown(first, "mast", links=[["mast", "a2"], ["mast", "b2"], ["b0", "b2"]], gateway=True)
+    (file := tmp_path / "new.json").write_text(json.dumps(mesh))
+    with never_disconnected(first, "at-b2"):
+        assert start("apply", file, "--url", first.url, kind=Command).wait() == 0
+        address = address_with_video(first, "at-mast")
+        assert start("drain", "a0", "--url", first.url, kind=Command).wait() == 0
+        first.let_viewers_see(50)
+    assert {point["ap"] for point in first.stop()["dark"]} <= {"at-mast"}
+    assert {machine.wait() for machine in machines.values()} == {0}
+
+    second, _ = start_all(start, folder)
+    assert address_with_video(second, "at-mast") == address and address_with_video(second, "at-b0")
+    second.stop()
+    assert second.plan().drained == {0} and second.plan().rows[6].slots

@@ -69,3 +69,9 @@ def test_a_roof_for_which_no_turn_is_free_is_refused():
     wider = replace(mesh, relays=(*pair, Site("b", 2, 0)), links=((0, 1), (0, 2)))
     with pytest.raises(NoRoom, match="no control turn is free for relay 'b'; in the way: 'g'"):
         admitted(mesh, wider)
+
+
+def test_where_only_links_interfere_the_turns_leave_room_for_roofs_that_join_strangers():
+    city, chance = generate_city(40, 2, "strip"), random.Random(0)
+    mesh = replace(city, radio=Radio(interference_m=1))
+    assert all(grown(mesh, chance, 3) for _ in range(10))

@@ -19,8 +19,8 @@ from lanterncast.model.alteration import with_revisions
 from lanterncast.model.lineage import Revisions, founding, installed_neighbours, revised, revisions_until
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Plan, Row, padded
-from lanterncast.planner.rescue import rescue_plan, site_turns
-from lanterncast.planner.room import extended, with_room
+from lanterncast.planner.rescue import rescue_plan
+from lanterncast.planner.room import extended, roomy_rescue, roomy_turns
 from lanterncast.planner.turns import Turns
 from lanterncast.wire.cable import Commit
 from lanterncast.wire.site import MOST_ADDED_SLOTS, MOST_RESCUE_SLOTS, SiteConfig
@@ -101,7 +101,7 @@ class Installation:
 
 def install(mesh: Mesh, turns: Turns | None = None) -> Installation:
     """`turns` are the founders', from a plan that may have been made elsewhere."""
-    return _install(founding(mesh), turns or site_turns(founding(mesh))).revised(mesh)
+    return _install(founding(mesh), turns or roomy_turns(founding(mesh))).revised(mesh)
 
 
 @lru_cache(maxsize=4)
@@ -121,7 +121,7 @@ def _revise(founders: Installation, mesh: Mesh) -> Installation:
 @lru_cache(maxsize=4)
 def _install(mesh: Mesh, turns: Turns) -> Installation:
     full = _found(mesh, turns, rescue_plan(mesh, turns, MOST_RESCUE_SLOTS))
-    rescue = full.rescue and with_room(mesh, full.rescue)
+    rescue = full.rescue and roomy_rescue(mesh, full.rescue, MOST_RESCUE_SLOTS)
     return full if rescue == full.rescue else replace(_found(mesh, turns, rescue), without_room=full)
 
 

@@ -20,7 +20,7 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions, Plan, Row, ladder_of
 from lanterncast.model.rules import broken_rules
-from lanterncast.planner.rescue import site_turns
+from lanterncast.planner.room import roomy_turns
 from lanterncast.planner.turns import Turns
 
 Scheduler = Callable[[Mesh, Conditions, Plan], Plan]
@@ -45,7 +45,7 @@ def own_plan(
     """Its plan for these conditions, which is `running` itself if that is the same."""
     name = method if isinstance(method, str) else getattr(method, "__name__", repr(method))
     scheduler = _load(method) if isinstance(method, str) else method
-    turns = Turns.of(running) if running else turns or site_turns(mesh)
+    turns = Turns.of(running) if running else turns or roomy_turns(mesh)
     blank = Plan(
         running.epoch if running else 1, turns.cycle_frames, tuple(Row(turns=t) for t in turns.of_relay)
     )

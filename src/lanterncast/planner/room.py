@@ -4,7 +4,10 @@ Invariant: what is returned is free of collisions in the grown mesh, and has eve
 slot where it was. Otherwise `NoRoom` names the relays that would have to be installed afresh.
 """
 
+import dataclasses
 from collections.abc import Iterable
+from contextlib import suppress
+from functools import lru_cache
 
 import numpy as np
 from msgspec.structs import replace
@@ -12,10 +15,14 @@ from msgspec.structs import replace
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Plan, Row, Turn
+from lanterncast.planner.rescue import rescue_plan, site_turns
+from lanterncast.planner.turns import LONG_CYCLE_FRAMES, Turns
 
 SPARE_TURNS, SPARE_BASES = 16, 2
 """Around any place, the rescue leaves room for so many more turns, and for so many more of its senders."""
 NAMED_RELAYS = 8
+REACH = 1.4
+"""Of the median link: how far a new roof's links are expected to go."""
 
 
 class NoRoom(UserError):
@@ -25,6 +32,49 @@ class NoRoom(UserError):
         names = ", ".join(repr(mesh.relays[relay].id) for relay in self.relays[:NAMED_RELAYS])
         more = f" and {len(self.relays) - NAMED_RELAYS} more" * (len(self.relays) > NAMED_RELAYS)
         super().__init__(f"{cause}; in the way: {names}{more}")
+
+
+@lru_cache(maxsize=4)
+def foreseen(mesh: Mesh) -> Mesh:
+    """With interference between any two relays that one new roof could well be linked to.
+
+    It is `mesh` itself unless `interference_m` is shorter than that, as where only links interfere.
+    """
+    places = np.array([(site.x, site.y) for site in mesh.relays])[np.array(mesh.links or [(0, 0)])]
+    metres = 2 * REACH * float(np.median(np.hypot(*(places[:, 0] - places[:, 1]).T)))
+    if metres <= mesh.radio.interference_m:
+        return mesh
+    wider = dataclasses.replace(mesh, radio=replace(mesh.radio, interference_m=metres))
+    with suppress(UserError):  # It may have too many pairs.
+        if wider.interference.nnz > mesh.interference.nnz:
+            return wider
+    return mesh
+
+
+def keeps_apart(mesh: Mesh, turns: Turns) -> bool:
+    pairs, own = mesh.interference.tocoo(), turns.of_relay
+    return all(set(own[a]).isdisjoint(own[b]) for a, b in zip(pairs.row, pairs.col, strict=True))
+
+
+@lru_cache(maxsize=4)
+def roomy_turns(mesh: Mesh) -> Turns:
+    """Those for the `foreseen` mesh, if they cost no slot."""
+    turns, wider = site_turns(mesh), foreseen(mesh)
+    if wider is not mesh and not keeps_apart(wider, turns):
+        with suppress(UserError):
+            if _first_slot(roomy := site_turns(wider)) >= _first_slot(turns):
+                return roomy if roomy.cycle_frames <= LONG_CYCLE_FRAMES else turns
+    return turns
+
+
+def roomy_rescue(mesh: Mesh, rescue: Plan, most_slots: int) -> Plan:
+    """That for the `foreseen` mesh, if it leaves nobody fewer slots."""
+    turns, wider = Turns.of(rescue), foreseen(mesh)
+    if wider is not mesh and keeps_apart(wider, turns) and (roomy := rescue_plan(wider, turns, most_slots)):
+        pairs = zip(roomy.rows, rescue.rows, strict=True)
+        if all(len(_streams(new)) >= len(_streams(old)) for new, old in pairs):
+            return with_room(wider, roomy)
+    return with_room(mesh, rescue)
 
 
 def with_room(mesh: Mesh, rescue: Plan) -> Plan:
@@ -57,9 +107,12 @@ def extended(before: Mesh, installed: Plan, mesh: Mesh, most_slots: int) -> Plan
     """
     rows = [*installed.rows, *[Row()] * (len(mesh.relays) - len(before.relays))]
     _check_new_interferers(before, rows, mesh)
-    newcomers = [relay for relay in mesh.hops() if not rows[relay].turns]
+    newcomers, cycle = [relay for relay in mesh.hops() if not rows[relay].turns], installed.cycle_frames
     for relay in newcomers:
-        rows[relay] = Row(turns=(_free_turn(mesh, rows, relay, installed.cycle_frames),))
+        try:
+            rows[relay] = Row(turns=(_free_turn(foreseen(mesh), rows, relay, cycle),))
+        except NoRoom:
+            rows[relay] = Row(turns=(_free_turn(mesh, rows, relay, cycle),))
 
     def feeder_of(relay: int) -> int | None:
         return next((other for other in mesh.neighbours[relay] if rows[other].slots), None)
@@ -72,7 +125,8 @@ def extended(before: Mesh, installed: Plan, mesh: Mesh, most_slots: int) -> Plan
         parent = None if gateway else feeder_of(relay)
         is_wanted = len(had) < 2 or any(feeder_of(other) is None for other in near)
         forwards = gateway or (parent is not None and len(near) > 1 and is_wanted)
-        slots = _free_slots(mesh, rows, relay, installed.cycle_frames) if forwards else ()
+        free = (_free_slots(each, rows, relay, cycle) for each in (foreseen(mesh), mesh) if forwards)
+        slots = next(filter(None, free), ())
         slots *= len(slots) <= most_slots
         rows[relay] = replace(rows[relay], parent=parent, slots=(slots,) if slots else ())
     return replace(installed, rows=tuple(rows))
@@ -115,6 +169,10 @@ def _free_slots(mesh: Mesh, rows: list[Row], relay: int, cycle_frames: int) -> t
     free = [slot for slot in range(mesh.radio.slots) if slot not in taken]
     base = mesh.layers[0].slots
     return tuple(free[:base]) if base + _turn_slots(cycle_frames) <= len(free) else ()
+
+
+def _first_slot(turns: Turns) -> int:
+    return min(slot for own in turns.of_relay for _, slot in own)
 
 
 def _turn_slots(cycle_frames: int) -> int:

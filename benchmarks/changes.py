@@ -51,9 +51,13 @@ def remove_link(file, mesh, chance):
 
 
 def remove_roof(file, mesh, chance):
-    bare = [r for r in mesh.hops() if not mesh.access_points_at[r] and r not in mesh.gateways]
-    spare = (r for r in chance.sample(bare, len(bare)) if len(mesh.hops((), {r})) == len(mesh.hops()) - 1)
-    name = file["relays"].pop(next(spare))["id"]
+    """One with the fewest access points. They move next door."""
+    roofs = [relay for relay in mesh.hops() if relay not in mesh.gateways]
+    roofs.sort(key=lambda relay: (len(mesh.access_points_at[relay]), chance.random()))
+    roof = next(relay for relay in roofs if len(mesh.hops((), {relay})) == len(mesh.hops()) - 1)
+    name = file["relays"].pop(roof)["id"]
+    for point in mesh.access_points_at[roof]:
+        file["access_points"][point]["relay"] = mesh.relays[mesh.neighbours[roof][0]].id
     for key in ("links", "link_loss"):
         file[key] = [each for each in file.get(key, ()) if name not in each]
 

@@ -8,6 +8,7 @@ from collections import deque
 from dataclasses import dataclass
 from typing import Literal
 
+from lanterncast.model.alteration import differences
 from lanterncast.model.mesh import Link
 from lanterncast.model.plan import Plan, ladder_of, padded
 from lanterncast.model.scenario import ORDERS, Cause
@@ -60,6 +61,7 @@ class Log:
         self._loss = dict(self._run.world.loss)
         self._seen = self._run.world.reachable(), {*self._run.out_of_reach, *self._run.misconfigured}
         self._plan: Plan | None = None
+        self._mesh = monitor.mesh
         self._weather: _Weather | None = None
         self._rescuing = False
         self._routine: tuple[Entry, Plan] | None = None
@@ -176,6 +178,9 @@ class Log:
                 )
             elif cause and action.do == "kill" and not (faults or action.relays):
                 lines.add(self._ledger.of_servers())
+            elif action.mesh:
+                changes, self._mesh = differences(self._mesh, action.mesh), action.mesh
+                self._note("control", f"Ordered: {'; '.join(changes) or 'the same mesh again'}")
             elif action.do in ORDERS:
                 self._note("control", f"Ordered: {action.in_words(self._monitor.mesh)}")
             for line in lines:

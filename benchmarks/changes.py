@@ -17,6 +17,7 @@ from pathlib import Path
 
 from benchmarks.festival import CITIES
 from benchmarks.room import draw_roof
+from lanterncast.audit import examine
 from lanterncast.model.mesh import link, load_mesh, mesh_json, parse_mesh
 
 EVERY_S = 6
@@ -73,6 +74,14 @@ def applies(mesh, chance):
         yield {"at": EVERY_S * (number + 0.5), "do": "apply", "mesh": file}
 
 
+def worst_served(record, founders):
+    """Of all access points, and of those that were there from the start. A new one's first wait counts."""
+    audit = examine(record)
+    pairs = zip(audit.mesh.access_points, audit.tallies, strict=True)
+    old = (tally.mean_mbps for point, tally in pairs if point.id in founders and tally.mean_mbps is not None)
+    return audit.report.worst_served_mbps, min(old)
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--mesh", type=Path, default=CITIES / "lantern-bay.json")
@@ -82,6 +91,7 @@ def main():
     parser.add_argument("--out", type=Path, help="keep the inputs and both records here")
     args, options = parser.parse_known_args()
     header, *events = map(json.loads, args.scenario.read_text().splitlines())
+    founders = load_mesh(args.mesh).access_point_index
     changes = list(applies(load_mesh(args.mesh), random.Random(args.seed)))
     header["seconds"] = max(header["seconds"], EVERY_S * (len(CHANGES) + 1))
 
@@ -105,10 +115,11 @@ def main():
                 *options,
             ]
             failed |= bool(subprocess.run(words, check=False).returncode)
-            rates.append(json.loads((out / name / "report.json").read_text())["worst_served_mbps"])
+            rates.append(worst_served(out / name, founders))
         made = len(list((out / "changing" / "meshes").glob("*.json")))
-    cost = 1 - rates[0] / rates[1]
-    print(f"\n{made} changes: {rates[0]:.3f} Mbps, against {rates[1]:.3f} on the final mesh: {cost:.1%} less")
+    print(f"\nThe worst-served rate with {made} changes, and on the final mesh")
+    for whom, (mbps, calm) in zip(("all", "the founding"), zip(*rates, strict=True), strict=True):
+        print(f"of {whom} access points: {mbps:.3f} and {calm:.3f} Mbps, a cost of {1 - mbps / calm:.1%}")
     return int(failed or made < len(CHANGES))
 
 

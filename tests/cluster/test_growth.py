@@ -5,8 +5,8 @@ import threading
 import urllib.request
 from contextlib import contextmanager
 
-from tests.cluster.rig import LEAN, Command, eventually
-from tests.cluster.test_machines import folder, start_all  # noqa: F401
+from tests.cluster.rig import LEAN, Command, eventually, still_running
+from tests.cluster.test_machines import folder, start_air, start_all  # noqa: F401
 from tests.cluster.test_maintenance import watch
 
 
@@ -62,7 +62,7 @@ def test_added_roofs_outlive_the_death_of_each_process_that_they_need(start, lad
     assert run.status()["access_points"] == 6 and run.stop()["collisions"] == 0
 
 
-def test_a_new_gateway_feeds_several_machines_alone_and_still_does_after_all_restart(start, folder, tmp_path):  # noqa: F811
+def test_a_new_gateway_feeds_all_machines_alone_through_any_restart(start, folder, tmp_path):  # noqa: F811
     first, machines = start_all(start, folder)
     mesh = grown(first, "mast", links=[["mast", "a2"], ["mast", "b2"], ["b0", "b2"]], gateway=True)
     (file := tmp_path / "new.json").write_text(json.dumps(mesh))
@@ -70,8 +70,14 @@ def test_a_new_gateway_feeds_several_machines_alone_and_still_does_after_all_res
         assert start("apply", file, "--url", first.url, kind=Command).wait() == 0
         address = address_with_video(first, "at-mast")
         assert start("drain", "a0", "--url", first.url, kind=Command).wait() == 0
-        first.let_viewers_see(50)
-    assert {point["ap"] for point in first.stop()["dark"]} <= {"at-mast"}
+        with never_disconnected(first, "at-mast"):
+            family = first.family()
+            first.close()
+            eventually(lambda: not still_running(family), "the air's command to end")
+            joined = start_air(start, folder).until_ready()
+            joined.let_frames_pass(150)
+            assert (joined.status()["viewers"], joined.status()["dark_access_points"]) == (2, 0)
+    assert not joined.stop()["dark"]
     assert {machine.wait() for machine in machines.values()} == {0}
 
     second, _ = start_all(start, folder)

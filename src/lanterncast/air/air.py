@@ -168,7 +168,8 @@ class Air:
 
         `births` has, for the first few revisions, the epoch from which their links carry and interfere.
         """
-        self._take_growth(Growth(revisions, tuple(births), self._growth.in_force), owned)
+        if len(revisions) >= len(self._growth.revisions):  # A new conductor may know of fewer.
+            self._take_growth(Growth(revisions, tuple(births), self._growth.in_force), owned)
 
     def set_loss(
         self, rate: float, links: Iterable[Link] | None = None, burst_ms: float = 0, ways: Sequence[Way] = ()

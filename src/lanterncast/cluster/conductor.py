@@ -225,8 +225,11 @@ class Conductor:
             await asyncio.sleep(_LOOK_S)
         while self._job.term and not live.frame:
             await asyncio.sleep(_LOOK_S)
+        await self._wait_wall(lambda: not self._job.term or live.running_epoch > 0, DEPOSED_S)
+        on_air = live.running_epoch
         async for commit, frame in committed(self._cluster):
-            live.hear_commit(commit, frame)
+            if commit.plan.epoch + 1 >= on_air:  # Orders from before that must not be carried out again.
+                live.hear_commit(commit, frame)
 
     async def _play(self) -> None:
         live = self.live

@@ -365,6 +365,8 @@ class LiveRun:
         if action.do == "kill":
             self._notes.forget(frame, action)
             self._ailments.forget(action)
+        for relay in action.relays if action.do == "restart" else ():  # It may have been running already.
+            self._notes.count_watchers(relay)
 
     def _hear_keeper(self, role: Role, message: FromKeeper) -> None:
         nodes = self.faults.kept[role]

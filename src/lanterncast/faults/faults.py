@@ -96,6 +96,7 @@ class Faults:
             node for nodes in self.kept.values() for node in nodes.values() if not node.is_relay
         ]
         self._lives = count(1)
+        self._rosters: dict[Role, Roster] = {}
         self._hand_overs = 0
         self._pending: deque[_Pending] = deque()
 
@@ -216,7 +217,12 @@ class Faults:
         if mesh := self.desk.hear_stored(epoch, orders):
             record.mesh_from(epoch, mesh)
         if self.desk.inherits:
+            before = self.world.mesh
             self.carry_out(self.desk.inherited())
+            if self.world.mesh.revisions != before.revisions:  # They may be running already.
+                self._apply(_as_in_the_file(self.world.mesh, len(before.links)), _Pending())
+                self._adopt(added := self.relays[len(before.relays) :])
+                self._settle(added, "it was running already")
         if growth := self._growth():
             self._apply(growth, _Pending())
 
@@ -251,17 +257,18 @@ class Faults:
         self._lives = count(term << 20)  # Past those of earlier conductors.
         for node in self.relays:
             node.presume_running()
-        ways: dict[float, list[Way]] = defaultdict(list)
-        for way, rate in self._mesh.way_loss.items():
-            ways[rate].append(way)
-        losses = (Loss(rate, None, ways=tuple(some)) for rate, some in ways.items())
-        self._apply([Cut(tuple(self._mesh.links), False), Loss(0, None), *losses], _Pending())
+        self._apply(_as_in_the_file(self.world.mesh), _Pending())
+
+    def _adopt(self, nodes: Iterable[Node]) -> None:
+        for node in nodes:
+            roster = self._rosters.get(node.keeper)
+            if not node.life and roster and node.number in roster.processes:
+                node.adopt(*roster.processes[node.number], self.out_of_reach)
 
     def take_roster(self, role: Role, roster: Roster) -> None:
         nodes = self._nodes_of(role)
-        for node in nodes:
-            if not node.life and node.number in roster.processes:
-                node.adopt(roster.processes[node.number][0], self.out_of_reach)
+        self._rosters[role] = roster
+        self._adopt(nodes)
         first = [node for node in nodes if not node.life and node.process is State.LIVE]
         if not (roster.obeyed or roster.processes):  # It is a new keeper, and no life is given twice.
             for order in self.orders.withdraw(role):
@@ -427,3 +434,11 @@ class Faults:
     def _blame(nodes: Iterable[Node], cause: Cause) -> None:
         for node in nodes:
             node.cause = cause
+
+
+def _as_in_the_file(mesh: Mesh, first: int = 0) -> list[Command]:
+    """For its links from this one on."""
+    links, ways = mesh.links[first:], defaultdict[float, list[Way]](list)
+    for way in (way for ends in links for way in (ends, ends[::-1])):
+        ways[mesh.way_loss.get(way, 0)].append(way)
+    return [Cut(links, False), *(Loss(rate, None, ways=tuple(some)) for rate, some in ways.items())]

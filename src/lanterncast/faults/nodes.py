@@ -62,9 +62,10 @@ class Node:
         """For a conductor that joins a show. What is not so shows in a roster, or in the hub's news."""
         self.attached = self._radio_on = self.is_relay
 
-    def adopt(self, life: int, out_of_reach: Container[Role]) -> None:
+    def adopt(self, life: int, state: State, out_of_reach: Container[Role]) -> None:
         """An earlier conductor has started it."""
         self.life = self._booted_life = life
+        self.process, self.killed = state, False
         self.attached = self.is_relay and Role("shard", self.keeper.number) not in out_of_reach
 
     def hear_of_radio(self, *, attached: bool) -> None:

@@ -1,10 +1,12 @@
 """What the nodes last said of themselves: what each relay serves and to whom, and who leads or is active."""
 
 import logging
+from collections import deque
 from collections.abc import Callable
 
 from lanterncast.faults.faults import Faults
 from lanterncast.faults.service import Service
+from lanterncast.machines.keeper import MAX_KEPT_NOTES
 from lanterncast.machines.keeper_messages import FromKeeper
 from lanterncast.machines.misconfiguring import complaint
 from lanterncast.machines.roles import Role
@@ -35,6 +37,8 @@ class Notes:
         """By relay and position."""
         self.misconfigured: set[int] = set()
         """The relays that stay silent, because their site configuration is not this city's."""
+        self._early = deque[tuple[Role, FromKeeper]](maxlen=MAX_KEPT_NOTES)
+        """From added roofs, which a conductor that joins a show knows only once it has read the store."""
         self.standing = Standing(faults.world)
 
     def long_dark_after(self, frame: int) -> bool:
@@ -44,13 +48,15 @@ class Notes:
         """Any other kind of message is passed over."""
         nodes = self._faults.kept[role]
         match message:
+            case Served(relay) | Serving(relay) | Watching(relay) if relay >= len(self._faults.relays):
+                self._early.append((role, message))
             case Served(relay, changes) if changes and role.kind == "relays" and relay in nodes:
                 self.service.hear_layers(relay, changes, self._frame())
             case Serving(relay) if role.kind == "relays" and relay in nodes:
                 self.service.hear_line(message)
             case Watching(relay, position, counts) if role.kind == "relays" and relay in nodes:
                 self._said_watching.setdefault(relay, {})[position] = counts
-                self._count_watchers(relay)
+                self.count_watchers(relay)
             case Misconfigured(relay) if role.kind == "relays" and relay in nodes:
                 self.misconfigured.add(relay)
                 log.warning("%s", complaint(self._mesh, relay))
@@ -74,12 +80,12 @@ class Notes:
         for relay in killed.relays:
             self.service.forget(frame, relay)
             self._said_watching.pop(relay, None)
-            self._count_watchers(relay)
+            self.count_watchers(relay)
 
     def recount_watchers(self, role: Role) -> None:
         """It has gone out of reach, or come back."""
         for relay in self._faults.kept[role] if role.kind == "relays" else ():
-            self._count_watchers(relay)
+            self.count_watchers(relay)
 
     def take_mesh(self) -> None:
         """Whoever watched at an access point that has moved or gone is sent away."""
@@ -91,8 +97,10 @@ class Notes:
                 self.watching[self._mesh.access_point_index[at.id]] = counts
             else:
                 self._record().real_viewers(self._frame(), at.id, (0,) * len(counts))
+        for _ in range(len(self._early)):
+            self.hear(*self._early.popleft(), ending=False)
 
-    def _count_watchers(self, relay: int) -> None:
+    def count_watchers(self, relay: int) -> None:
         node, nobody = self._faults.relays[relay], (0,) * len(self._mesh.layers)
         is_gone = node.keeper in self._faults.out_of_reach or node.process is State.DEAD
         for point in self._mesh.access_points_at[relay]:

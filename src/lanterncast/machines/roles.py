@@ -109,7 +109,7 @@ class _RelayKeeper(Keeper):
         return f"relay {self._grown.relays[node].id}"
 
     def add(self, added: Added) -> None:
-        self._grown, self._sites = revised(self.mesh, added.revisions), added.sites
+        self._grown, self._sites = revised(self.mesh, added.revisions), self._sites | added.sites
         self._viewers_at |= {
             r: Address(self._place.viewer_host, port) for r, port in added.viewer_ports.items()
         }
@@ -142,7 +142,7 @@ class _RelayKeeper(Keeper):
         sites, mesh = self._sites, self._grown if node in self._sites else self.mesh
         site = misconfigured(mesh, node, site_of) if node in self.misconfigured else site_of(node)
         discipline = self.cluster.settings.discipline
-        config = RelayConfig.of(self.mesh, site, delay_s=welcome.delay_s, discipline=discipline)
+        config = RelayConfig.of(mesh, site, delay_s=welcome.delay_s, discipline=discipline)
         kind = shell_class(len(self.mesh.relays))
         self._run_relay(self.cluster, config, life, self._place, self._viewers_at[node], line, kind)
 

@@ -106,6 +106,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Believing a link's loss slowly](standing-loss.md)
 - [Plans follow harm, and not drift](following-harm.md)
 - [Drains, guarantees and `apply`](standing-orders.md)
+- [New roofs in a running cluster, and room for them](added-roofs.md)
 - [Starting a relay over the air](starting-a-relay.md)
 - [Beliefs that hold still under standing loss](still-beliefs.md)
 - [How the store takes back a controller whose disk may be old](store-recovery.md)

@@ -20,6 +20,17 @@ def grown(run, *roofs, links=(), gateway=False):
     return mesh
 
 
+def order(start, run, *words):
+    """On a slow machine a command may say that its order has not taken hold yet, and is given again."""
+
+    def has_held():
+        command = start(*words, "--url", run.url, kind=Command)
+        assert command.wait() == 0 or " yet" in command.stderr, command.stderr
+        return command.wait() == 0
+
+    eventually(has_held, words[0])
+
+
 def address_with_video(run, name):
     with watch(run, name) as stream:
         assert len(stream.read(20_000)) == 20_000
@@ -67,9 +78,9 @@ def test_a_new_gateway_feeds_all_machines_alone_through_any_restart(start, folde
     mesh = grown(first, "mast", links=[["mast", "a2"], ["mast", "b2"], ["b0", "b2"]], gateway=True)
     (file := tmp_path / "new.json").write_text(json.dumps(mesh))
     with never_disconnected(first, "at-b2"):
-        assert start("apply", file, "--url", first.url, kind=Command).wait() == 0
+        order(start, first, "apply", file)
         address = address_with_video(first, "at-mast")
-        assert start("drain", "a0", "--url", first.url, kind=Command).wait() == 0
+        order(start, first, "drain", "a0")
         with never_disconnected(first, "at-mast"):
             family = first.family()
             first.close()

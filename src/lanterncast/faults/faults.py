@@ -15,15 +15,15 @@ from typing import Literal
 
 from msgspec.structs import replace
 
-from lanterncast.air.air_messages import Apply, Command, Cut, FollowerNews, Grow, Loss, RadioNews, Switch
+from lanterncast.air.air_messages import Apply, Command, Cut, FollowerNews, Loss, RadioNews, Switch
 from lanterncast.faults.desk import Desk
 from lanterncast.faults.nodes import Node, action_on
 from lanterncast.faults.orders import Orders, processes_after
-from lanterncast.faults.roofs import Roofs
+from lanterncast.faults.roofs import Roofs, as_in_the_file
 from lanterncast.machines.keeper_messages import Changed, Order, Roster, ToKeeper
 from lanterncast.machines.restarts import when
 from lanterncast.machines.roles import Role, roles_of
-from lanterncast.model.mesh import Mesh, Way
+from lanterncast.model.mesh import Mesh
 from lanterncast.model.scenario import ORDERS, Cause, Disk, Verb
 from lanterncast.model.standing_orders import StandingOrders
 from lanterncast.model.world import Action, Cable, State, World
@@ -80,7 +80,7 @@ class Faults:
         self.severed: dict[Cable, bool] = {}
         """Cables that are really cut, so that no action can mend them. With each, whether it is mended once
         it connects: not while an action's own `cut` stands."""
-        self._to_keeper, self._grown = to_keeper, Grow((), ())
+        self._to_keeper = to_keeper
         self._to_hub, self._on_event, self._later = to_hub, on_event, later
         self.orders = Orders(to_keeper, self.out_of_reach)
         self.desk = Desk(self.world, lambda _: self._pass_orders_on(self.kept))
@@ -132,7 +132,7 @@ class Faults:
             if action.mesh:
                 for node in self.roofs.place(len(self.relays)):
                     self.relays.append(self.kept[node.keeper].setdefault(node.number, node))
-                commands += self._growth()
+                commands += self.roofs.growth()
                 orders += self._housings(r for r, now in self.world.seats.items() if now is not seats.get(r))
                 self.on_new_mesh()
             commands += self._commands(action, nodes)
@@ -220,15 +220,11 @@ class Faults:
             before = self.world.mesh
             self.carry_out(self.desk.inherited())
             if self.world.mesh.revisions != before.revisions:  # They may be running already.
-                self._apply(_as_in_the_file(self.world.mesh, len(before.links)), _Pending())
+                self._apply(as_in_the_file(self.world.mesh, len(before.links)), _Pending())
                 self._adopt(added := self.relays[len(before.relays) :])
                 self._settle(added, "it was running already")
-        if growth := self._growth():
+        if growth := self.roofs.growth():
             self._apply(growth, _Pending())
-
-    def _growth(self) -> list[Command]:
-        before, self._grown = self._grown, Grow(self.world.mesh.revisions, self.desk.births)
-        return [] if self._grown == before else [self._grown]
 
     def match_mesh(self, running_epoch: int) -> None:
         if works := self.desk.works_due(running_epoch, self.at):
@@ -257,7 +253,7 @@ class Faults:
         self._lives = count(term << 20)  # Past those of earlier conductors.
         for node in self.relays:
             node.presume_running()
-        self._apply(_as_in_the_file(self.world.mesh), _Pending())
+        self._apply(as_in_the_file(self.world.mesh), _Pending())
 
     def _adopt(self, nodes: Iterable[Node]) -> None:
         for node in nodes:
@@ -294,6 +290,8 @@ class Faults:
 
     def hear_keeper(self, role: Role, change: Changed) -> None:
         node = self.kept[role].get(change.node)
+        if node is None and role in self._rosters:  # It is started afresh once the store has named it.
+            self._rosters[role].processes.pop(change.node, None)
         if node is None or change.life != node.life or node.process is State.DEAD:
             return
         node.process, node.stalled = change.state, False
@@ -434,11 +432,3 @@ class Faults:
     def _blame(nodes: Iterable[Node], cause: Cause) -> None:
         for node in nodes:
             node.cause = cause
-
-
-def _as_in_the_file(mesh: Mesh, first: int = 0) -> list[Command]:
-    """For its links from this one on."""
-    links, ways = mesh.links[first:], defaultdict[float, list[Way]](list)
-    for way in (way for ends in links for way in (ends, ends[::-1])):
-        ways[mesh.way_loss.get(way, 0)].append(way)
-    return [Cut(links, False), *(Loss(rate, None, ways=tuple(some)) for rate, some in ways.items())]

@@ -7,6 +7,7 @@ outlast any restart, though no machine's folder changes.
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 
+from lanterncast.air.air_messages import Command, Cut, Grow, Loss
 from lanterncast.controller.installation import install
 from lanterncast.faults.desk import Desk
 from lanterncast.faults.nodes import Node
@@ -14,7 +15,7 @@ from lanterncast.machines.keeper_messages import Added
 from lanterncast.machines.roles import Role
 from lanterncast.model.errors import UserError
 from lanterncast.model.lineage import handed_down
-from lanterncast.model.mesh import Mesh
+from lanterncast.model.mesh import Mesh, Way
 from lanterncast.model.world import World
 from lanterncast.net.config import Cluster
 
@@ -29,6 +30,7 @@ class Roofs:
         self._groups = [cluster.group_of(relay) for relay in range(len(world.mesh.relays))]
         """The founders'."""
         self._sites: dict[int, bytes] = {}
+        self._grown = Grow((), ())
         world.admit = self._admit
 
     def place(self, first: int) -> list[Node]:
@@ -49,8 +51,21 @@ class Roofs:
         self._sites |= {relay: install(mesh).site(relay, self._desk.birth_of(relay)).pack() for relay in new}
         return [Added(mesh.revisions, dict(self._sites), dict(ports))] if new or starting is None else []
 
+    def growth(self) -> list[Command]:
+        """What the air has yet to be told."""
+        before, self._grown = self._grown, Grow(self._world.mesh.revisions, self._desk.births)
+        return [] if self._grown == before else [self._grown]
+
     def _admit(self, mesh: Mesh) -> Mesh:
         for relay in range(len(self._world.mesh.relays), len(mesh.relays)):
             if not self.port_of(relay - len(self._groups)):
                 raise UserError(f"no port is left for the viewers of relay {mesh.relays[relay].id!r}")
         return install(self._world.mesh).admit(mesh)
+
+
+def as_in_the_file(mesh: Mesh, first: int = 0) -> list[Command]:
+    """Mends its links from this one on, and gives them its losses."""
+    links, ways = mesh.links[first:], defaultdict[float, list[Way]](list)
+    for way in (way for ends in links for way in (ends, ends[::-1])):
+        ways[mesh.way_loss.get(way, 0)].append(way)
+    return [Cut(links, False), *(Loss(rate, None, ways=tuple(some)) for rate, some in ways.items())]

@@ -100,7 +100,8 @@ class Installation:
 
 
 def install(mesh: Mesh, turns: Turns | None = None) -> Installation:
-    """`turns` are the founders', from a plan that may have been made elsewhere."""
+    """`turns` are from a plan that may have been made elsewhere. Only the founders' count."""
+    turns = turns and turns._replace(of_relay=turns.of_relay[: len(founding(mesh).relays)])
     return _install(founding(mesh), turns or roomy_turns(founding(mesh))).revised(mesh)
 
 

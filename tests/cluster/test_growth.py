@@ -93,5 +93,6 @@ def test_a_new_gateway_feeds_all_machines_alone_through_any_restart(start, folde
 
     second, _ = start_all(start, folder)
     assert address_with_video(second, "at-mast") == address and address_with_video(second, "at-b0")
+    second.let_frames_pass(150)
     second.stop()
     assert second.plan().drained == {0} and second.plan().rows[6].slots

@@ -273,6 +273,8 @@ class RecordWriter:
             self._texts.replace("mesh.json", mesh_json(self._ever))
 
     def mesh_from(self, epoch: int, mesh: Mesh) -> None:
+        if len(mesh.revisions) > len(self._mesh.revisions):  # An earlier run has grown it.
+            self._take_mesh(mesh)
         self._texts.append(f"meshes/{epoch}.json", mesh_json(mesh))
 
     def real_viewers(self, frame: int, access_point: int | str, counts: Sequence[int]) -> None:
@@ -301,14 +303,11 @@ class RecordWriter:
         """The operator has put a source first, or with None has undone that."""
         self._append("sources", {"frame": frame, "source": self._source, "chosen": chosen})
 
-    def commit(self, frame: int, plan: Plan, mesh: Mesh | None = None) -> None:
+    def commit(self, frame: int, plan: Plan) -> None:
         """Call once for each plan written to the store, in the store's order.
 
         A second, different plan for one epoch is kept beside the first, for `audit` to find.
-        An earlier run's needs its `mesh`, which may have grown.
         """
-        if mesh and len(mesh.revisions) > len(self._mesh.revisions):
-            self._take_mesh(mesh)
         text, name = plan_json(plan, self._mesh), f"epochs/{plan.epoch}"
         if plan.epoch not in self._plans:
             self._plans[plan.epoch] = hash(text)

@@ -31,19 +31,21 @@ class Believed:
 
     def take_mesh(self, mesh: Mesh) -> None:
         """A new link is taken to lose what the file says."""
-        new = set(mesh.links[len(self._ways) // 2 :])
+        new, self._relays = set(mesh.links[len(self._ways) // 2 :]), len(mesh.relays)
         self.losses = {**self.losses, **{ends: loss for ends, loss in mesh.link_loss if ends in new}}
         self.way_losses = {**self.way_losses, **{w: p for w, p in mesh.way_loss.items() if link(*w) in new}}
         self._ways = [way for ends in sorted(mesh.links) for way in (ends, ends[::-1])]
         self._rates = np.array([self.way_losses.get(way, 0.0) for way in self._ways])
 
     def hear(self, survey: Survey) -> None:
+        ways = len(survey.verdicts.losses) if survey.verdicts else len(self._ways)
+        if ways != len(self._ways) or max(survey.dark, default=0) >= self._relays:
+            return  # An `apply` has reached only one of us so far.
         self.belief = self.belief._replace(dark=survey.dark)
         if verdicts := survey.verdicts:
             cut = frozenset(ends for ends in verdicts.cut if verdicts.dead.isdisjoint(ends))
             self.belief = Belief(verdicts.dead, cut, verdicts.unfed, survey.dark)
-            if len(verdicts.losses) == len(self._ways):  # Or an `apply` has reached only one of us so far.
-                self._follow_losses(np.array(verdicts.losses) / LOSS_STEPS)
+            self._follow_losses(np.array(verdicts.losses) / LOSS_STEPS)
 
     def _follow_losses(self, rates: np.ndarray) -> None:
         changed = np.flatnonzero(rates != self._rates).tolist()

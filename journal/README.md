@@ -70,6 +70,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [The page's credential](page-credential.md)
 - [Hiding the round trip](pipelined-air.md)
 - [Planning for loss](planning-for-loss.md)
+- [Plans that are signed, and packets that cannot be replayed](no-forgery.md)
 - [Pooled slots, and why delay was the limit](pooled-slots.md)
 - [The tests on real processes, behind a playout delay](process-tests-behind-a-delay.md)
 - [Holding each layer to its slots](rate-control.md)

@@ -12,7 +12,8 @@ from hypothesis import strategies as st
 from lanterncast.mac.authentication import tag_of
 from lanterncast.mac.codec import Stamped, Video, encode
 from lanterncast.mac.layout import EPOCH_BITS, FRAME_BITS, SEQ_BITS
-from lanterncast.mac.one_radio import OneRadio
+from lanterncast.mac.one_radio import ADDED_LINKS, OneRadio
+from lanterncast.mac.radio import INBOX
 from lanterncast.mac.state import state_of
 from lanterncast.model.mesh import DEFAULT_LAYERS
 from lanterncast.stream.packets import NO_RECORD, PREFIX
@@ -61,10 +62,12 @@ def test_no_bit_can_be_changed_added_or_cut_off():
     assert radio.dropped.total() == len(bad) and unpack(radio.begin_frame(FRAME_NS)).payloads == [b"v"]
 
 
-@pytest.mark.parametrize("sender", [1, 3, 4])
-def test_a_true_packet_from_itself_or_from_afar_is_dropped(sender):
-    (radio := booted()).hear(said(100, sender=sender), 0)
-    assert radio.dropped == {"no neighbour": 1}
+def test_roofs_that_were_added_later_are_heard_while_there_is_room_and_its_own_echo_is_not():
+    radio = booted()
+    for sender in [1, *range(3, ADDED_LINKS + 4), 0, 2]:
+        radio.hear(said(100, sender=sender), 0)
+    assert radio.dropped == {"no neighbour": 2}
+    assert INBOX.unpack_from(radio.begin_frame(FRAME_NS))[1] == ADDED_LINKS + 2
 
 
 @pytest.mark.parametrize("later_ns", [0, 1000, FRAME_NS, DAY_NS])

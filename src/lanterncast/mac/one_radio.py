@@ -3,8 +3,8 @@
 It runs the compiled code that the emulator runs for a whole district, on a district of one. Around that it
 does what the emulator spares itself: it checks and makes tags, and mixes and unmixes XORs.
 
-Invariant: a packet changes nothing but a count in `dropped`, unless it is sound, fresh, from a neighbour, and
-tagged with the network's key.
+Invariant: a packet changes nothing but a count in `dropped`, unless it is sound, fresh, and tagged with
+the network's key.
 """
 
 from collections import Counter
@@ -27,6 +27,9 @@ from lanterncast.mac.records import packet_of, record_of
 from lanterncast.mac.sending import fill_packet
 from lanterncast.mac.xors import take_video
 from lanterncast.model.mesh import Layer, Radio
+
+ADDED_LINKS = 64
+"""It hears so many roofs besides those that it was installed with, since the mesh may have grown."""
 
 
 class Slot(NamedTuple):
@@ -60,9 +63,10 @@ class OneRadio:
         """Bad packets, by reason."""
         self._radio, self._number = radio, number = config.radio, config.index
         self._links = {other: link for link, other in enumerate(config.neighbours)}
+        self._most_links = len(self._links) + ADDED_LINKS
         self._authenticator = Authenticator(radio, keys, not_before_frame, exact=config.gateway)
         self._radios = state.radios_for(
-            radio, config.layers, config.delay_s, np.array([number]), [len(self._links)], number + 1
+            radio, config.layers, config.delay_s, np.array([number]), [self._most_links], number + 1
         )
         self._inboxes = new_inboxes(self._radios, radio.frame_ns, np.array([0]))
         self._addresses = np.zeros(radio.frames(state.KEPT_S), np.int64)
@@ -71,6 +75,7 @@ class OneRadio:
         state.power_on(self._radios, 0)
         self._radios.each["live"], self._radios.each["boot"] = True, boot % state.BOOTS
         start_listening(self._inboxes, 0, booted=True)
+        self._radios.first_link[1] = len(self._links)
 
     @property
     def is_spent(self) -> bool:
@@ -124,19 +129,20 @@ class OneRadio:
         near = int(radios.each["heard_frame"][0]), int(radios.each["heard_epoch"][0])
         try:
             packet = decode(data, self._radio, radios.layer_count, *near)
-            if packet.sender not in self._links:
+            link = self._links.get(packet.sender, len(self._links))
+            if link == self._most_links or packet.sender == self._number not in self._links:
                 raise BadPacketError("no neighbour")
             self._authenticator.admit(packet, data, tag, arrival_ns, is_timely)
         except BadPacketError as error:
             self.dropped[str(error)] += 1
             return
+        self._links[packet.sender] = link
+        radios.first_link[1] = len(self._links)
         record = record_of(radios, packet, self._radio)
         self._ahead_ns = arrival_ns - packet.frame * self._radio.frame_ns - int(record["nominal_ns"])
         if packet.video:
             take_video(radios, packet.video, packet.frame)
-        hear(
-            radios, self._inboxes, record, np.array([(0, self._links[packet.sender], arrival_ns)], RECEPTION)
-        )
+        hear(radios, self._inboxes, record, np.array([(0, link, arrival_ns)], RECEPTION))
 
     def _split(self, order: bytes) -> tuple[Octets, list[Video]]:
         """A batch, which is empty if the order is unsound, and the video from a gateway's cable."""

@@ -42,6 +42,20 @@ when a repair served the newcomer, and 7 when the window did. I had expected the
 The larger cost was elsewhere. Each `apply` began a fresh policy, which forgot the search's lead and took the doubtful links for a failure. In the festival with ten changes the 13th slot was then
 lost from the first cut until the mend, for 44 s. The search now goes on where it was.
 
+`python -m benchmarks.growth` on lantern-bay's festival, one run each. The first figure is the worst-served rate of those there from launch, and the second counts the new access points too.
+
+| Version | Seed 0 | Seed 1 | Seed 2 |
+|---|---|---|---|
+| A fresh policy at each change | 4.83, 4.52 | | |
+| The window for newcomers, and the search keeps its lead | 4.81, 4.65 | 5.00, 5.00 | 4.94, 4.73 |
+| A search under way also ends, and its plan is widened | 5.00, 4.25 | | 4.88, 4.66 |
+| The final mesh, set up afresh | 5.18 (with the first line's code) | | 5.16 |
+
+**The aim of 2% is missed:** the cost is 3 to 5%, or 10 to 18% with the new access points. These runs cannot tell the versions apart. What they show is that the 13th slot now comes back after the first cut in both seeds, and did not before.
+The rest is about 1.5 s of a thinner ladder for each roof that needs a new sender, and slower searches after the failures that changes follow closely.
+
+The new access points' figure has another cause. A roof that has just booted plays with almost no delay, and takes 25 s to ease back. So a trunk failure that others ride out cost one such roof its upper layers for 3 s of its 19.
+
 ## Replacing the only path
 
 With removal and addition in one epoch, those behind the old roof waited while the new one booted. Holding the drain back inside the controller would make `meshes/N.json` untrue.

@@ -241,3 +241,13 @@ def test_the_record_of_a_growing_city_is_the_same_on_any_number_of_cores(tmp_pat
         return {path.relative_to(folder): path.read_bytes() for path in folder.rglob("*") if path.is_file()}
 
     assert record(1) == record(3) and not clauses(tmp_path / "3")
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="M4")
+def test_m4_an_apply_is_stored_or_refused_while_no_gateway_lives(tmp_path):
+    with running(DIAMOND, tmp_path) as city:
+        city.do("kill", relays=["g"])
+        city.wait(1)
+        city.do("apply", mesh=json.loads(mesh_json(sketch("gacd", "gbc", "dh", gateways="gh"))))
+        city.wait(4)
+    assert "apply in-force-in-3-s" not in clauses(tmp_path)

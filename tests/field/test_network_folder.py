@@ -17,6 +17,7 @@ from lanterncast.field.cabled import CabledNodes
 from lanterncast.field.network import Keys, load, load_site
 from lanterncast.model.mesh import load_mesh, mesh_json
 from lanterncast.trial.village import RADIO, village
+from lanterncast.web.front.entrance import Ways
 
 PLACES = ["--interface", "radio0", "--head-end", "studio", "--controllers", "a", "b", "c"]
 
@@ -51,6 +52,7 @@ def test_each_roof_gets_its_own_part_and_no_key_that_it_does_not_need(folder):
 
 def test_a_second_setup_keeps_keys_seats_and_edited_viewers(folder):
     set_up(folder)
+    assert not Ways.planned(CabledNodes(folder, village()).cluster, village()).addresses
     network = json.loads((folder / "network.json").read_text())
     network["viewers"]["r3"] = {"host": "roof", "port": 80}
     (folder / "network.json").write_text(json.dumps(network))
@@ -58,6 +60,7 @@ def test_a_second_setup_keeps_keys_seats_and_edited_viewers(folder):
     assert set_up(folder, "--controllers", "c", "a", "b") == 0
     assert {path.name for path, _ in contents(folder).items() ^ before.items()} == {"network.json", "r3.json"}
     assert str(load_site(folder / "sites/r3.json").viewers) == "roof:80"
+    assert Ways.planned(CabledNodes(folder, village()).cluster, village()).addresses == {3: ("roof", 80)}
 
 
 def test_a_new_key_begins_at_its_time_and_the_running_one_stays_until_then(folder):

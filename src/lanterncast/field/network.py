@@ -65,11 +65,11 @@ class Network(Struct, frozen=True, forbid_unknown_fields=True):
         """The page can reach only the viewer servers whose hosts are named."""
         named = {name: at for name, at in self.viewers.items() if at.host not in EVERY_HOST}
         relays = {site.id: RelayPlace(0, 0) for site in mesh.relays}
-        relays |= {name: RelayPlace(group, at.port) for group, (name, at) in enumerate(named.items())}
+        relays |= {name: RelayPlace(group, at.port) for group, (name, at) in enumerate(named.items(), 1)}
         groups = tuple(GroupPlace(NOWHERE, at.host, at.host) for at in named.values())
         cables = self.cables(mesh, keys)
         return msgspec.structs.replace(
-            cables, groups=groups, relays=relays, settings=self.settings, plan_key=keys.plans
+            cables, groups=cables.groups + groups, relays=relays, settings=self.settings, plan_key=keys.plans
         )
 
 

@@ -66,10 +66,10 @@ def run_rooftop(site: SiteFile, interface_name: str, state: Path, drift_ppm: flo
 class _WaryUplink(Uplink):
     """It takes nothing from a head-end until both that and the air agree with this gateway's clock."""
 
-    def __init__(self, cluster: Cluster, relay: Relay, time: OwnTime, timeliness: Timeliness) -> None:
+    def __init__(self, cluster: Cluster, relay: Relay, own: OwnTime, timeliness: Timeliness) -> None:
         super().__init__(cluster, relay)
-        self._time, self._timeliness = time, timeliness
-        self._warn_frame: float = time.frame + relay.config.radio.frames(TALLY_S)
+        self._time, self._timeliness = own, timeliness
+        self._warn_frame: float = own.frame + relay.config.radio.frames(TALLY_S)
 
     def hear(self, message: Message) -> None:
         may_lead = self._timeliness.may_lead(self._time.at(steady_ns()))

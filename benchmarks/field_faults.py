@@ -56,7 +56,8 @@ class Faults(Course):
             asyncio.get_running_loop().call_later(set_after_s, self.step, 0, *names)
 
     def pause(self, name: str, seconds: float) -> None:
-        for process in psutil.Process(self.nodes.running[name].pid).children():
+        keeper = psutil.Process(self.nodes.running[name].pid)
+        for process in (keeper, *keeper.children()):
             process.suspend()
             asyncio.get_running_loop().call_later(seconds, process.resume)
 

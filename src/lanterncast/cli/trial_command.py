@@ -76,7 +76,9 @@ def _compile_once(mesh: Mesh) -> None:
 
 def _in_words(outcome: Outcome) -> str:
     capture, before, after = outcome.capture, ", ".join(outcome.path_before), ", ".join(outcome.path_after)
-    kill = f"{outcome.killed} was killed, and the plan then led by {after}."
+    kill = f"{outcome.killed} was killed, and " + (
+        f"the plan then led by {after}." if after else "no plan led round it."
+    )
     gap = "" if capture.least_gap_us is None else f" The least gap was {capture.least_gap_us:.0f} µs."
     return (
         f"ffplay decoded {outcome.pictures:,} pictures at {outcome.access_point}, "

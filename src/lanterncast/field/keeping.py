@@ -9,6 +9,7 @@ from contextlib import suppress
 from typing import Any
 
 import msgspec
+import psutil
 
 from lanterncast.machines.restarts import BackOff
 from lanterncast.model.errors import UserError
@@ -23,7 +24,7 @@ from lanterncast.net.processes import (
 )
 from lanterncast.net.reporting import Failed, HeadEndWaits, Note, read_notes
 
-HUNG_S, LOOK_S = 6, 0.1
+HUNG_S, STOPPED_S, LOOK_S = 6, 1, 0.1
 LONGEST_WAIT_S = 0.5
 """Before a process that keeps ending is started again."""
 
@@ -67,13 +68,13 @@ async def _keep(
                 end_groups([child])
         if failed and not failed.may_pass:
             raise UserError(failed.reason)
-        log.warning("%s starts again: %s", name, failed.reason if failed else "it died")
+        log.warning("%s starts again: %s", name, failed.reason if failed else "it died or was stopped")
         await asyncio.sleep(back_off.next_wait_s())
 
 
 async def _last_words(child: int, line: socket.socket) -> Failed | None:
-    """Returns once it has ended. Its own children may still hold the line."""
-    failed = None
+    """Returns once it has ended, or has stayed stopped. Its own children may still hold the line."""
+    failed, stopped_s = None, 0.0
     while True:
         has_ended = status_if_dying(child) is not None
         for note in map(_decode, read_notes(line)[0]):
@@ -81,6 +82,7 @@ async def _last_words(child: int, line: socket.socket) -> Failed | None:
                 failed = note
             elif isinstance(note, HeadEndWaits) and note.why:
                 log.warning("the head-end waits: %s", note.why)
-        if has_ended:
+        stopped_s = stopped_s + LOOK_S if psutil.Process(child).status() == psutil.STATUS_STOPPED else 0
+        if has_ended or stopped_s > STOPPED_S:
             return failed
         await asyncio.sleep(LOOK_S)

@@ -106,6 +106,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Standby senders, or repair by the controller alone](standby-senders.md)
 - [Believing a link's loss slowly](standing-loss.md)
 - [Plans follow harm, and not drift](following-harm.md)
+- [A listener's repairs go again unasked](listeners-retries.md)
 - [Drains, guarantees and `apply`](standing-orders.md)
 - [New roofs in a running cluster, and room for them](added-roofs.md)
 - [Starting a relay over the air](starting-a-relay.md)

@@ -73,4 +73,4 @@ With `--delay 1`, old-town's clean festival had 4.56 Mbps, where 0.3.0 has 4.94.
 ## With patches and windows
 
 Those landed afterwards, and moved these figures, in single runs. lantern-bay in bursts of 50 ms fell from 4.18 to 3.69 at 10%, and from 2.46 to 1.80 at 20%. old-town-fair fell from 5.05 to 4.45, and lantern-bay-fair's plans rose from 26 to 53.
-lantern-bay-real rose to 2.71. None of this has been traced, and it is not known which change did it. A quiet night is within 0.25 Mbps of `plan` in three meshes of five. In leipzig and Ninux one access point loses its top layer once, which costs 0.4.
+lantern-bay-real rose to 2.71. [They were traced later.](listeners-retries.md) A quiet night is within 0.25 Mbps of `plan` in three meshes of five. In leipzig and Ninux one access point loses its top layer once, which costs 0.4.

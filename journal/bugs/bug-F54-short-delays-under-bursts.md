@@ -6,3 +6,5 @@ With frames of 50 ms, 10% single loss is enough at 0.5 s. In simulation, old-tow
 **Cause.** The bursts on a path add up to more than the delay, so no repair can be in time. Nothing says so beforehand.
 
 **Not tried.** Letting the base layer fall back to a longer lag than the run's, which the contract does not allow; and having `plan` and `run` estimate the least delay for a mesh's depth and loss.
+
+With [probes](bug-Y4-heavy-bursts.md) and [listeners' retries](../listeners-retries.md), that festival's starvation at 0.5 s is 3.47 s.

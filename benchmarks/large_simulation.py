@@ -20,6 +20,7 @@ from lanterncast.maps.generate import generate_city
 from lanterncast.maps.scenarios import generate_scenario
 from lanterncast.model.mesh import mesh_json
 from lanterncast.model.scenario import scenario_jsonl
+from lanterncast.record.record import LINGER_S
 from lanterncast.system.durable import whole_spans
 
 LOOK_S, MEMORY_EVERY = 0.5, 20
@@ -49,6 +50,7 @@ def main() -> int:
                     most_bytes = max(most_bytes, sum(sizes))
         all_s, report = time.monotonic() - began_s, json.loads((out / "report.json").read_text())
     (first, first_s), (last, last_s) = min(reached_s.items()), max(reached_s.items())
+    last = min(last, report["last_frame"] + mesh.radio.frames(LINGER_S))  # The last mark is for ever.
     frames_per_s = mesh.radio.frames(1)
     print(
         f"{all_s:.0f} s for {last / frames_per_s:.1f} s of air: {first_s:.0f} s to start, then for each "

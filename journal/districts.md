@@ -84,3 +84,17 @@ Reading the noise table and the links' sums in order before each frame, to warm 
 10,000 relays in 32 districts were simulated for 2 s on four processes, at a load of 90. They held 4.2 GB, and called one rescue. Each second of air took 73 s of CPU in the crews, of which the relays thought for 56 and the physics took 12,
 and 7.3 s in the one thread that has the controllers and joins the crews' answers. So 16 cores would leave that thread as the limit, above the aim of 5 s.
 
+## Simulating 10,000 relays
+
+The one thread that joins the crews spent 28% of its time in their pipes, since a frame's batch and rows are megabytes and a pipe holds 0.2. The audit took longer than that thread: 8 s for each second of air, on a busy machine.
+
+| Change | Share of the profile that it addresses |
+|---|---|
+| Messages go through shared memory, and a frame is recorded after the crews have begun the next | 28% of that thread |
+| Gateways are compiled too | 4% |
+| The leader looks only at the asks that have changed | 6%; some of it is left |
+| The audit moves its table of who heard what in runs, and not line by line | 27% of the audit |
+| It searches for collisions in threads | 17% of the audit |
+
+The audit's figures for a record of 10,000 relays stayed the same. None of these was timed alone, and the whole has not been timed on 16 quiet cores (`python -m benchmarks.large_simulation`).
+What is left in that thread is the controllers: each of three, and the head-end, hears every fact, and planning holds up the crews.

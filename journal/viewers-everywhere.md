@@ -29,3 +29,6 @@ The old path was far from that in three ways.
 ## What they gave
 
 They went in together, since the line's format ties the first two to each other, so I cannot say what each gains alone. The old path was not measured again either: the 9 cores are from the issue.
+
+**Whether they are enough is not shown.** The machine at hand lost up to half of its time to its host, and ran the city at a quarter of real time. The 24 servers then took 0.8 to 0.9 cores by the wall clock, for
+every viewer but only a quarter of the pictures. No copy differed, and no picture was missing. I first reported 0.85 cores for each second of air. That was wrong: the viewers leave by the wall clock, so they had seen only a quarter of the run.

@@ -14,8 +14,16 @@ The machine at hand lost a fifth of its time to its host, so wall times showed n
 | Leader | The survey for the page judged all 20,000 directions of links, twice a second. | 80 to 170 ms each time | Only those that were measured again are judged again. |
 | Head-end | Full collections of its beliefs about links | 50 to 70 ms | They are rarer. |
 
-The leader's pauses did not hold the air up, but delayed its repairs.
+The leader's pauses did not hold the air up. But on 21 machines the lead changed 19 times in 110 s with nothing wrong. So three more were shortened.
 
+| Cost before | Cure |
+|---|---|
+| Up to 127 ms to read a planner's result, which repeated its whole job | The controller keeps the job, and the result only refers to it. |
+| Every link was sorted again whenever one's standing loss moved | Only those that moved are worked out again. |
+| Up to 120 ms for one collection of 200,000 young objects | Small collections, and rows and facts are not tracked at all. |
+
+Afterwards a squall took the conductor 45 ms, in a rig without the page's thread. In 16 s of the festival the controllers had 22 turns of over 25 ms, and one, of 96 ms, was over 60. Before, 24 s with a leader's death had about 200.
+A simulated festival of old-town on real links gave the same record, byte for byte. The 6,000 events of a festival's first frame still take 0.2 s.
 
 ## Not built
 

@@ -22,7 +22,7 @@ The leader's pauses did not hold the air up. But on 21 machines the lead changed
 | Every link was sorted again whenever one's standing loss moved | Only those that moved are worked out again. |
 | Up to 120 ms for one collection of 200,000 young objects | Small collections, and rows and facts are not tracked at all. |
 
-Afterwards a squall took the conductor 45 ms, in a rig without the page's thread. In 16 s of the festival the controllers had 22 turns of over 25 ms, and one, of 96 ms, was over 60. Before, 24 s with a leader's death had about 200.
+Afterwards a squall took the conductor 45 ms, in a rig without the page's thread. In 16 s of the festival the controllers had 19 turns of over 25 ms, and one, of 96 ms, was over 60. Before, 24 s with a leader's death had about 200.
 A simulated festival of old-town on real links gave the same record, byte for byte. The 6,000 events of a festival's first frame still take 0.2 s.
 
 ## Not built

@@ -50,10 +50,10 @@ def check_applied(record: Record, world: World) -> Iterator[Breach]:
             newest = max((epoch for epoch in record.meshes if epoch <= last), default=None)
             if _contents(record.meshes.get(newest) or _at_launch(record)) != _contents(event["mesh"]):
                 yield Breach("apply in-force-in-3-s", f"that of frame {event['frame']} is not in meshes/")
-            elif has_air and due + record.second < until:
-                roofs = [record.index[relay["id"]] for relay in event["mesh"]["relays"]]
-                if world.unstarted[roofs, due + record.second].any():
-                    yield Breach("apply starts-its-roofs", f"that of frame {event['frame']} left one off")
+        if due < record.last and (world.majority & world.reachable.any(0))[event["frame"] : due].all():
+            kept = (_contents(each["mesh"])[0] for each in applies if event["frame"] <= each["frame"] <= due)
+            if world.unstarted[[record.index[name] for name in set.intersection(*kept)], due].any():
+                yield Breach("apply starts-its-roofs", f"that of frame {event['frame']} left one off")
 
 
 def _at_launch(record):

@@ -220,6 +220,16 @@ def test_both_judges_catch_a_roof_that_is_never_switched_on(tmp_path, monkeypatc
     assert "apply starts-its-roofs" in clauses(tmp_path)
 
 
+def test_both_judges_catch_it_after_3_s_though_more_changes_follow(tmp_path, monkeypatch):
+    monkeypatch.setattr(Desk, "works_due", lambda *_: [])
+    with running(DIAMOND, tmp_path, clean=False) as city:
+        for path in ("an", "bo"):
+            add(city, path)
+            city.wait(1.8)
+    assert city.report.breach_counts == {"apply-not-in-force": 1}
+    assert "apply starts-its-roofs" in clauses(tmp_path)
+
+
 def test_the_outside_judge_checks_the_figures_after_an_apply(tmp_path):
     with running(DIAMOND, tmp_path) as city:
         add(city, "an")

@@ -17,8 +17,6 @@ from lanterncast.model.alteration import differences
 from lanterncast.model.mesh import load_mesh
 from lanterncast.model.world import Why
 
-SWITCH_ON_S = 1.0
-
 
 class Maintenance:
     def __init__(self, history: History, commits: Commits, findings: Findings) -> None:
@@ -75,8 +73,15 @@ class Maintenance:
             newest = max((epoch for epoch in files if epoch <= value_at(running, due)), default=0)
             if left := differences(load_mesh(files[newest], recorded=True) if newest else first, wanted):
                 self._findings.add(Clause.NOT_APPLIED, due, None, f"an apply had yet to {'; '.join(left)}")
-            elif (due := due + mesh.radio.frames(SWITCH_ON_S)) < min(end, judged[1]):
-                for relay in sorted(self._history.situation_at(due).unstarted - wanted.retired):
+        self._check_started(running, judged)
+
+    def _check_started(self, running: Running, judged: Span) -> None:
+        """A later `apply` that keeps a roof does not put off its start."""
+        applied = self._history.applied
+        for number, (start, _) in enumerate(applied):
+            if start >= judged[0] and (due := self._deadline(start, running)) < judged[1]:
+                unwanted = (wanted.retired for frame, wanted in applied[number:] if frame <= due)
+                for relay in sorted(self._history.situation_at(due).unstarted.difference(*unwanted)):
                     self._findings.add(Clause.NOT_APPLIED, due, relay, "was added, but not switched on")
 
     def drains(self, running: Running, counted: Span) -> list[Drain]:

@@ -5,7 +5,8 @@ import threading
 import urllib.request
 from contextlib import contextmanager
 
-from tests.cluster.rig import LEAN, eventually
+from tests.cluster.rig import LEAN, Command, eventually, still_running
+from tests.cluster.test_machines import folder, start_air, start_all  # noqa: F401
 from tests.cluster.test_maintenance import watch
 
 
@@ -17,6 +18,17 @@ def grown(run, *roofs, links=(), gateway=False):
     mesh["links"] += links
     mesh["access_points"] += [{"id": f"at-{name}", "relay": name, "asks": 2} for name in roofs]
     return mesh
+
+
+def order(start, run, *words):
+    """On a slow machine a command may say that its order has not taken hold yet, and is given again."""
+
+    def has_held():
+        command = start(*words, "--url", run.url, kind=Command)
+        assert command.wait() == 0 or " yet" in command.stderr, command.stderr
+        return command.wait() == 0
+
+    eventually(has_held, words[0])
 
 
 def address_with_video(run, name):
@@ -59,3 +71,28 @@ def test_added_roofs_outlive_the_death_of_each_process_that_they_need(start, lad
     run.act(do="apply", mesh=json.loads(ladder.read_text()))
     eventually(lambda: not barn.is_running(), "the removed roof to be stopped")
     assert run.status()["access_points"] == 6 and run.stop()["collisions"] == 0
+
+
+def test_a_new_gateway_feeds_all_machines_alone_through_any_restart(start, folder, tmp_path):  # noqa: F811
+    first, machines = start_all(start, folder)
+    mesh = grown(first, "mast", links=[["mast", "a2"], ["mast", "b2"], ["b0", "b2"]], gateway=True)
+    (file := tmp_path / "new.json").write_text(json.dumps(mesh))
+    with never_disconnected(first, "at-b2"):
+        order(start, first, "apply", file)
+        address = address_with_video(first, "at-mast")
+        order(start, first, "drain", "a0")
+        with never_disconnected(first, "at-mast"):
+            family = first.family()
+            first.close()
+            eventually(lambda: not still_running(family), "the air's command to end")
+            joined = start_air(start, folder).until_ready()
+            joined.let_frames_pass(150)
+            assert (joined.status()["viewers"], joined.status()["dark_access_points"]) == (2, 0)
+    assert not joined.stop()["dark"]
+    assert {machine.wait() for machine in machines.values()} == {0}
+
+    second, _ = start_all(start, folder)
+    assert address_with_video(second, "at-mast") == address and address_with_video(second, "at-b0")
+    second.let_frames_pass(150)
+    second.stop()
+    assert second.plan().drained == {0} and second.plan().rows[6].slots

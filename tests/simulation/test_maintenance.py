@@ -2,6 +2,7 @@
 
 import dataclasses
 import json
+from itertools import pairwise
 
 import pytest
 from msgspec.structs import replace
@@ -14,7 +15,9 @@ from lanterncast.head_end.dispatch import Dispatch
 from lanterncast.model.mesh import AccessPoint, Radio, load_mesh, mesh_json
 from lanterncast.model.scenario import parse_scenario
 from lanterncast.planner.drains import silenced
+from lanterncast.relay.steadiness import Steadiness
 from lanterncast.relay.table_sync import TableSync
+from lanterncast.wire.cable import Notice
 from tests.outside.verdict import judge_folder
 from tests.simulation.stories import parent_of, running, sketch
 
@@ -174,6 +177,42 @@ def test_the_audit_fails_a_guarantee_that_is_ignored_though_it_fits(tmp_path, mo
         city.do("guarantee", ap="at-d", least_mbps=3.6)
         city.wait(15)
     assert set(city.report.breach_counts) == breaches and city.report.guarantees[0].short_s == 15
+
+
+@pytest.mark.parametrize("before, after, breaches", [(0, 3.6, {"guarantee-not-met"}), (3.6, 0, set())])
+def test_the_audit_follows_a_guarantee_that_an_apply_changes(tmp_path, monkeypatch, before, after, breaches):
+    def with_least(mbps):
+        mesh = sketch("gacd", "gbc", "gef", "ghi", asks=4, radio=Radio(slots=34))
+        points = (replace(point, least_mbps=mbps * (point.id == "at-d")) for point in mesh.access_points)
+        return dataclasses.replace(mesh, access_points=tuple(points))
+
+    if breaches:
+        monkeypatch.setattr(Obeying, "note_asks", lambda *_: None)
+    with running(with_least(before), tmp_path, clean=False, reserve=False) as city:
+        city.do("apply", mesh=json.loads(mesh_json(with_least(after))))
+        city.wait(15)
+    assert set(city.report.breach_counts) == breaches
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="M7")
+def test_m7_the_audit_fails_an_ignored_guarantee_though_another_link_is_lossy(tmp_path, monkeypatch):
+    monkeypatch.setattr(Obeying, "note_asks", lambda *_: None)
+    mesh = sketch("gacd", "gbc", "gef", "ghi", asks=4, radio=Radio(slots=34))
+    with running(mesh, tmp_path, clean=False, reserve=False) as city:
+        city.do("loss", rate=0.01, links=[["h", "i"]])
+        city.do("guarantee", ap="at-d", least_mbps=3.6)
+        city.wait(22)
+    assert "guarantee-not-met" in city.report.breach_counts
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="M1")
+def test_m1_orders_that_each_take_one_more_layer_leave_at_most_four_changes():
+    steadiness, served = Steadiness(Radio(), 2.5), []
+    steadiness.notice = Notice(is_ordered=True)
+    for order, offered in enumerate([5, 4, 5, 4, 3, 2]):
+        steadiness.follow(500 * order, offered, 5)
+        served.append(min(offered, steadiness.most))
+    assert sum(before != after for before, after in pairwise(served)) <= 4
 
 
 def test_both_judges_catch_a_drained_relay_that_sends_video(tmp_path, monkeypatch):

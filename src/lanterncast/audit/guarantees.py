@@ -26,11 +26,14 @@ class Guarantees:
     def __init__(self, history: History, stretches_of: Callable[[int], list[Stretch]]) -> None:
         self._history, self._mesh = history, history.mesh
         least: dict[int, list[tuple[int, float]]] = defaultdict(list)
-        for point, mbps in self._mesh.least_mbps:
-            least[point].append((0, mbps))
+        for point, stays in enumerate(history.housing.stays):
+            ended = {(end, at.least_mbps) for _, end, at in stays}  # What a file leaves as it was, stands.
+            least[point] = [(a, at.least_mbps) for a, _, at in stays if (a, at.least_mbps) not in ended]
         for frame, action in history.faults:
             if action.do == "guarantee":
                 least[action.access_point].append((frame, action.least_mbps))
+        for changes in least.values():
+            changes.sort(key=lambda change: change[0])
         spells = {point: [spell for spell in lasting(least[point]) if spell[2]] for point in sorted(least)}
         self._last_mbps = {point: some[-1][2] for point, some in spells.items() if some}
         self._debts = {p: list(self._owed(spells[p], stretches_of(p))) for p in self._last_mbps}

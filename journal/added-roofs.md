@@ -29,3 +29,15 @@ In grenoble a new roof brings old relays within two links of each other, and the
 
 I expected the last to fit every row. But the newcomers took turns that later newcomers made clash. Choosing theirs by the longer range too made all of ten rows fit at 1,010 m.
 The wider colouring is used only where it costs no slot. Its range is twice the reach that the benchmark draws links within, so longer links can still be refused there.
+
+## Ten changes in a minute
+
+`benchmarks/changes.py`, one simulation each. The aim was a cost under 2%, and both miss it.
+
+| | All access points, Mbps | Those there from launch | On the final mesh |
+|---|---|---|---|
+| old-town, before the search outlasted an `apply` | 5.36 | 5.55 | 5.82 |
+| lantern-bay | 4.77 | 4.91 | 5.06 |
+
+The worst-served is a new access point in both. In old-town its first 0.6 s without a picture count against only 15 s. In lantern-bay one was on three layers or fewer for 2 s after a trunk died, and another began with 2 s on one or two layers, which was not traced.
+Planning a new roof's upper layers before it is switched on is untried. One new roof also thinned the ladder by two slots for 1.5 s.

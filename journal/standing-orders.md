@@ -73,7 +73,7 @@ A removal is a drain, followed by an ordinary `kill` or `cut` once that plan run
 Access points change position at an `apply`, and everything that outlives it goes by id. Only within a relay do positions stay, with gaps, because counts of viewers are under way between three processes.
 Keeping retired access points in the list was the other way, but every count and mean in the planner, the page and the audit would have had to skip them.
 
-New roofs and links are refused. They need a revision in the air's compiled state, the keepers and the head-end's tables.
+[New roofs and links](added-roofs.md) came later.
 
 ## What the judges found
 

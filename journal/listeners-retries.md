@@ -36,7 +36,7 @@ but the radio mended that base layer before all else. Such repairs now take only
 Both cases turn on their first three seconds. In the better runs, bursts that were taken for cuts thinned the ladder by luck, before the weather was known. The retries are not to blame: without them the later build had 1.75 at 20%.
 What is missing is a quicker measure of bursts.
 
-The 2.88, and 3.00 with another seed, had one more cause. Reports now come sooner, and about an eighth of the city was short for a moment, which brought the margin for 30 s. Asking for a fifth (`paths/margin-at-a-fifth.patch`) gives 3.54 and 3.78, and the same 1.86 at 20%.
+The 2.88, and 3.00 with another seed, had one more cause. Reports now come sooner, and about an eighth of the city was short for a moment, which brought the margin for 30 s. It now takes a fifth, which gives 3.54 and 3.78, and the same 1.86 at 20%.
 
 lantern-bay-real refuses raises because it has no airtime for them. Its floor is four layers in seven slots, and a fifth for all would take a slot from those who ask for four.
 

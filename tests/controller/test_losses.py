@@ -191,7 +191,7 @@ def margins(weather, short, frames):
         yield losses.hardship.margin
 
 
-@pytest.mark.parametrize(("weather", "short", "margin"), [(0.16, 20, 0.12), (0.16, 3, 0), (0, 60, 0)])
+@pytest.mark.parametrize(("weather", "short", "margin"), [(0.16, 20, 0.12), (0.16, 8, 0), (0, 60, 0)])
 def test_only_a_city_that_stays_short_in_bad_weather_is_given_a_margin(weather, short, margin):
     assert [*margins(weather, short, (50, 100))] == [0, margin]
 

@@ -8,7 +8,7 @@ Invariant: there is a margin only while there is weather, so no failure or squal
 
 from lanterncast.model.mesh import Mesh
 
-WIDE_SHARE, STOOD_S = 0.1, 1.0
+WIDE_SHARE, STOOD_S = 0.2, 1.0
 """So many of the relays must have been short for so long."""
 MARGIN_SHARE, FIRST_HOLD_S = 0.75, 30.0
 """Of the weather, and for so long. Each time that it is needed again in the same weather, that doubles."""

@@ -16,6 +16,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Cheaper relays: fewer wakes, and mypyc](cheaper-relays.md)
 - [Weather held the air up](weather-in-the-conductor.md)
 - [Compiling at a cold start](cold-start.md)
+- [Checking growth and lost machines from outside](checking-growth-and-lost-machines-from-outside.md)
 - [Checking lossy cities from outside](checking-lossy-cities-from-outside.md)
 - [Checking the judges and fault tests behind a delay](checking-the-judges-behind-a-delay.md)
 - [Checking the judges of local failures](checking-the-judges-of-local-failures.md)

@@ -131,6 +131,7 @@ class Audit:
         self._outages = {relay: intersect(spans, judged) for relay, spans in outages.items()}
         self._excused: list[Excuse] = []
         self._check_outages(Clause.OUTAGE, self._outages)
+        self._doubt_the_edges()
         self._starved_frames = self._check_starvation([c for c in chains if isinstance(c, Viewed)])
         self._maintenance = self._check_maintenance(lossy, servers)
         self._blame = blame_of(self.history, self.commits, self.running, self.service, self.playout)
@@ -188,6 +189,14 @@ class Audit:
         )
         self._excused += excused
         return longest
+
+    def _doubt_the_edges(self) -> None:
+        """An outage may run on into the part of the show that a deputy carried, which no record has."""
+        info = self._extent.info
+        if info.left_at < FOREVER:
+            self._findings.doubt([4], "no record says how long the air stood still until a deputy went on")
+        if info.joined_at and any(covers(spans, info.joined_at) for spans in self._outages.values()):
+            self._findings.doubt([4], "no record says when the outage began with which this one opens")
 
     def _check_maintenance(self, lossy: list[Span], servers: Servers) -> Maintenance:
         history, extent = self.history, self._extent

@@ -1,0 +1,38 @@
+"""A record that a deputy's show ran before, or after."""
+
+import json
+
+import pytest
+
+from lanterncast.audit import run_audit
+from tests.audit.test_pacing import in_time
+from tests.audit.test_verdicts import set_info
+
+
+def audit(stage, samples, **edges):
+    directory = set_info(stage.write(), mode="run", **edges)
+    lines = (json.dumps({"frame": frame, "wall_s": wall_s}) + "\n" for frame, wall_s in samples)
+    (directory / "pacing.jsonl").write_text("".join(lines))
+    return run_audit(directory)
+
+
+def test_the_standstill_in_which_the_air_was_lost_is_not_shown_to_be_short(stage):
+    still = [(1400, 14 + s) for s in range(1, 21)]
+    assert audit(stage.play(), in_time(end=1400) + still, left_at=1400).verdicts[4] == "not shown"
+
+
+def test_an_earlier_standstill_is_a_breach(stage):
+    samples = in_time(end=800) + in_time(810, late_s=4)
+    assert audit(stage.play(), samples, left_at=1400).verdicts[4] == "broken"
+
+
+@pytest.mark.parametrize(("lit_at", "verdict"), [(700, "kept"), (1000, "not shown"), (1200, "broken")])
+def test_an_outage_that_was_under_way_at_the_join_is_not_shown_to_be_short(stage, lit_at, verdict):
+    stage.serve([3], (200, 0), (lit_at + 5, 2))
+    assert audit(stage.play(), in_time(), joined_at=800).verdicts[4] == verdict
+
+
+@pytest.mark.parametrize("frame", [800, 1250])
+def test_a_collision_between_the_two_is_a_breach(stage, frame):
+    stage.play().also_send(stage.packet(frame, relay=2), slot=0, seq=-1)
+    assert audit(stage, in_time(), joined_at=800, left_at=1400).verdicts[1] == "broken"

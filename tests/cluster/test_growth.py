@@ -5,6 +5,7 @@ import threading
 import urllib.request
 from contextlib import contextmanager
 
+from lanterncast.net.config import load_cluster
 from tests.cluster.rig import LEAN, Command, eventually, still_running
 from tests.cluster.test_machines import folder, start_air, start_all  # noqa: F401
 from tests.cluster.test_maintenance import watch
@@ -96,3 +97,20 @@ def test_a_new_gateway_feeds_all_machines_alone_through_any_restart(start, folde
     second.let_frames_pass(150)
     second.stop()
     assert second.plan().drained == {0} and second.plan().rows[6].slots
+
+
+def test_a_roof_whose_machine_is_down_is_started_once_when_that_is_back(start, folder, tmp_path):  # noqa: F811
+    run, machines = start_all(start, folder)
+    places = load_cluster(folder).relays
+    host = next(name for name, place in places.items() if place.group != places["a0"].group)
+    roles = "shard:{0} relays:{0}".format(places[host].group)
+    family = machines[roles].family()
+    machines[roles].close()
+    run.until_recorded("pause")
+    (file := tmp_path / "new.json").write_text(json.dumps(grown(run, "mill", links=[[host, "mill"]])))
+    order(start, run, "apply", file)
+    eventually(lambda: not still_running(family), "the machine's processes to end")
+    run.let_frames_pass(200)
+    assert not [event for event in run.events() if event["do"] == "restart"]
+    start("node", folder, *roles.split(), kind=Command)
+    assert address_with_video(run, "at-mill")

@@ -13,6 +13,8 @@ from lanterncast.planner.search.first_plan import find_plan
 from lanterncast.record.blame import Blame
 from lanterncast.web.operator.log import Log
 from lanterncast.web.operator.monitor import Monitor
+from tests.simulation.stories import sketch
+from tests.simulation.test_maintenance import document
 from tests.web.staged_run import StagedRun
 from tests.web.test_operator_monitor import BY_HILL, BY_LANE, GATE, MESH, plan, told, wait
 
@@ -138,3 +140,17 @@ def test_w76_a_cut_that_is_recorded_late_takes_over_the_darkness_of_its_district
     wait(monitor, 5, log)
     costs = {cost.failure.split()[0]: cost.dark_ap_s for cost in log.costs()}
     assert costs == pytest.approx({"Video": 3, "Cable": 5}, abs=0.3)
+
+
+def test_a_failure_is_still_charged_after_the_mesh_has_grown():
+    mesh = sketch("gac", "gbc")
+    monitor = Monitor(run := StagedRun(mesh, find_plan(mesh, method="greedy-backbone")))
+    wait(monitor, 2, log := Log(monitor))
+    lit = run.served
+    run.do("kill", relays=[parent := mesh.relays[run.commits[-1].rows[2].parent].id])
+    run.served = lit
+    wait(monitor, 0.3, log)
+    run.do("apply", mesh=document(sketch("gac", "gbc", "ge")))
+    run.served[2], run.late_frames = 0, 20
+    wait(monitor, 1, log)
+    assert any(f"{parent} down" in cost.failure and "at-c" in cost.worst_hit for cost in log.costs())

@@ -133,6 +133,8 @@ class Faults:
                 for node in self.roofs.place(len(self.relays)):
                     self.relays.append(self.kept[node.keeper].setdefault(node.number, node))
                 commands += self.roofs.growth()
+                gone = (relay for relay in action.mesh.retired if self.world.relays[relay] is State.DEAD)
+                self.keep_dead(Action("kill", relays=tuple(gone)))
                 orders += self._housings(r for r, now in self.world.seats.items() if now is not seats.get(r))
                 self.on_new_mesh()
             commands += self._commands(action, nodes)
@@ -227,7 +229,17 @@ class Faults:
             self._apply(growth, _Pending())
 
     def match_mesh(self, running_epoch: int) -> None:
-        if works := self.desk.works_due(running_epoch, self.at):
+        """A roof whose machine is away is ordered to start once, and goes on record when it has."""
+        works = []
+        for action in self.desk.works_due(running_epoch, self.at):
+            if action.do == "restart":
+                away = [node for node in self.named(action) if node.is_away(self.out_of_reach)]
+                new = [node for node in away if node.killed]
+                for role, order in self._order("restart", new, by_hand=True) if new else ():
+                    self.orders.give(role, order)
+                action = replace(action, relays=tuple(r for r in action.relays if self.relays[r] not in away))
+            works += [action] * (action.do != "restart" or bool(action.relays))
+        if works:
             self.carry_out(works)
 
     def lose(self, role: Role, why: str, cause: Cause = "outside") -> None:

@@ -251,7 +251,7 @@ class Blame:
         if relay in faults.cut_off:
             return faults.cut_off[relay]
         if layer not in moment.found:
-            rows = plan.rows if faults and (plan := moment.plan()) else ()
+            rows = padded(plan, self._mesh).rows if faults and (plan := moment.plan()) else ()
             hearers = [
                 near if len(row.slots) >= layer else () for near, row in zip(neighbours, rows, strict=False)
             ]

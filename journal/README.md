@@ -19,6 +19,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Checking growth and lost machines from outside](checking-growth-and-lost-machines-from-outside.md)
 - [Checking lossy cities from outside](checking-lossy-cities-from-outside.md)
 - [Checking the judges and fault tests behind a delay](checking-the-judges-behind-a-delay.md)
+- [Checking the judges of growth and deputies](checking-the-judges-of-growth-and-deputies.md)
 - [Checking the judges of local failures](checking-the-judges-of-local-failures.md)
 - [Choosing the ladder, and what the reserve may cost](choosing-the-ladder.md)
 - [Time: copy the best neighbour, and keep an honest bound](clock.md)

@@ -42,3 +42,21 @@ Now a link that fails alone, and is back within 3 s, is doubtful for 10 s. That 
 | The city of night 1 | 4.26; 4.08 | 2.89; 1.34 | 4.26; 4.08 |
 | Of night 2 | 3.17; 3.12 | 3.16; 3.10 | 3.17; 3.12 |
 | Of night 8 | 5.46; 5.23 | 4.58; 2.10 | 5.43; 5.23 |
+
+## Where it ended
+
+These nights played no part in the design, and each has 300 relays. They ran at 4dab5fa, with the day's other changes to the radio, and none was run before those.
+
+| Night | Worst-served Mbps | 0.2.0's fresh plans | Worst 5 s | Raises at p99, s |
+|---|---|---|---|---|
+| 14 | 2.48 | 2.61 | 0.34 | 13.2 |
+| 15 | 3.91 | 3.73 | 0.35 | 15.7 |
+| 18 | 4.90 | 4.38 | 0.64 | 4.5 |
+| 21 | 4.40 | 5.05 | 1.31 | 10.1 |
+
+So the episodes' gain in the worst 5 s did not carry over: it is 0.15 of the fresh rate, where 0.3.0 had 0.39 on other nights.
+
+**The storm got worse, and that is open.** It had 4.75 Mbps and an outage of 1.07 s at a7d7579, and has 3.59 and 1.62 s. After each restart, one relay was overdue with no report to explain it.
+Its whole branch then counted as dark, and the rescue was called. [A patch](paths/a-restart-explains-darkness.patch), with a test, lets a restart explain that. It gives 4.49 Mbps, 1.59 s and no rescue, and came too late to be tested whole.
+With it the ladder never falls below 10 slots, where it fell to 7, and what is lost goes to restarted relays that play too soon for their upper layers.
+The run of metropolis-4k with 40 deaths, and two of the six local failures in docs/benchmarks.md, had this patch.

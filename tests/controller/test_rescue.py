@@ -124,6 +124,17 @@ def test_a_district_too_deep_for_a_patch_to_cross_in_time_is_rescued_at_once(hop
     assert watch.after(1) == rescued
 
 
+@pytest.mark.parametrize("restarted", [False, True])
+def test_a_relay_that_is_slow_to_light_after_its_restart_says_nothing_of_its_path(restarted):
+    watch = Watch(led=True)
+    watch.darkness.many = 3
+    watch.after(400, watch.page(B, lost=[C] * restarted))
+    watch.after(100, watch.page(B), watch.page(C, Light.BLANK if restarted else Light.LIT))
+    watch.after(1, watch.page(C, Light.OVERDUE))
+    watch.darkness.begin_patch(watch.frame, watch.plan, LEASE)
+    assert watch.after(1) != restarted
+
+
 @pytest.mark.parametrize(("rebooted", "frames", "rescued"), [(4, 45, True), (4, 20, False), (3, 90, False)])
 def test_most_of_a_city_that_is_slow_to_light_after_a_reboot_is_rescued(rebooted, frames, rescued):
     watch = Watch(led=True)

@@ -120,7 +120,7 @@ class Darkness:
 
     def _is_too_slow(self, frame: int, new: Set[int], plan: Plan, lease_frames: int) -> bool:
         """Whether many need a patch that begins too late, or whose table has too far to go, hop by hop."""
-        frames, known = self._frames, new | self._dark | self._above_unexplained(new, plan)
+        frames, known = self._frames, new | self._dark | self._above_unexplained(frame, new, plan)
         district = new | (known | self._reach.behind(plan, known)) - self._patched_until.keys()
         if len(district) < self.many:
             return False
@@ -132,8 +132,10 @@ class Darkness:
         crossing = FRAMES_PER_ROW * len(district) + FRAMES_PER_HOP * self._reach.depth(district)
         return self._frames(DARK_S + CURE_S) + lease_frames + crossing > self._frames(LAST_RESCUE_S)
 
-    def _above_unexplained(self, new: Set[int], plan: Plan) -> set[int]:
-        """If no report and no loss explains why a relay is overdue, anything on its path may have failed."""
+    def _above_unexplained(self, frame: int, new: Set[int], plan: Plan) -> set[int]:
+        """If no report, loss or restart explains an overdue relay, anything on its path may have failed."""
+        if self._has_grown(frame) and frame >= self._rebooted_at + self._frames(PROMISE_S):
+            return set()
         above, losses = set(), self._beliefs.links.losses
         for relay in new - self._cut_off_at.keys():
             child, overdue = relay, self._beliefs.lights.get(relay) is Light.OVERDUE

@@ -73,5 +73,8 @@ It also found a false breach of promise 3 that needs no growth (seeds 128 and 13
 - An `apply` waits for the end of a rescue.
 - After a reboot a leaf uses its added rescue slots only once it has its row. While a restarted head-end has no commit, nobody may be able to give it that.
 - The birth epoch does not tell two lineages of one founding mesh apart, as could arise if the whole store were lost while added roofs stayed on.
-- The audit counts the access point of a roof that has yet to start as stranded by a drain. `paths/stranded-before-start.patch`, for 69c247e5, has the fix and its test.
-- An added gateway's line can start with the base layer alone, as after a head-end's restart, and takes 4.5 s to carry all layers (`swarm --growth`, seeds 506 and 510). `paths/new-gateway-line.patch` has the fix and its test, and applies after the other.
+
+## Found late, and fixed
+
+- The audit counted the access point of a roof that had yet to start as stranded by a drain.
+- An added gateway's line started with the base layer alone, as after a head-end's restart, and took 4.5 s to carry all layers (`swarm --growth`, seeds 506 and 510).

@@ -261,3 +261,22 @@ def test_m4_an_apply_is_stored_or_refused_while_no_gateway_lives(tmp_path):
         city.do("apply", mesh=json.loads(mesh_json(sketch("gacd", "gbc", "dh", gateways="gh"))))
         city.wait(4)
     assert "apply in-force-in-3-s" not in clauses(tmp_path)
+
+
+def test_a_drain_is_not_blamed_for_roofs_that_have_yet_to_start(tmp_path):
+    with running(DIAMOND, tmp_path) as city:
+        city.do("drain", relays=["a"])
+        add(city, "dn")
+        city.wait(1)
+        add(city, "no")
+        city.wait(1)
+    assert [drain.stranded_aps for drain in city.report.maintenance] == [0]
+
+
+@pytest.mark.parametrize("start_s", [0.1, 0.11, 0.12])
+def test_a_new_gateway_is_fed_every_layer_at_once(tmp_path, monkeypatch, start_s):
+    monkeypatch.setattr("lanterncast.simulation.costs.RELAY_START_S", start_s)
+    with running(DIAMOND, tmp_path) as city:
+        add(city, "h", gateways="h")
+        city.wait(1.5)
+        assert layers(city, "h") == 4

@@ -88,18 +88,27 @@ class Maintenance:
         return sorted(self._drains(running, counted), key=lambda drain: drain.frame)
 
     def _drains(self, running: Running, counted: Span) -> Iterator[Drain]:
-        history, points = self._history, self._mesh.access_points_at
-        for relay, spans in history.drained.items():
+        for relay, spans in self._history.drained.items():
             for start, end in intersect(spans, [(0, counted[1])]):
                 idle = (frame for frame, epoch in _from(running, start) if self._marks(epoch, relay))
-                safe, whys = next(idle, FOREVER), history.situation_at(start).why_unreachable
+                safe = next(idle, FOREVER)
                 yield Drain(
                     self._mesh.relays[relay].id,
                     start,
                     self._seconds(end - start),
                     self._seconds(safe - start) if safe < end else None,
-                    sum(len(points[other]) for other, why in whys.items() if why is Why.MAINTENANCE),
+                    self._stranded(start),
                 )
+
+    def _stranded(self, frame: int) -> int:
+        """The access points that would have no path even if all that has been added were on."""
+        history, mesh = self._history, self._mesh
+        now, ordered = history.situation_at(frame), history.growth.ordered_by(frame)
+        coming = history.growth.unbuilt_in(frame).intersection(mesh.links[: ordered.links])
+        off = now.amiss.relays - now.unstarted.intersection(range(ordered.relays))
+        joined = mesh.hops(now.amiss.links - coming, off, now.unfed, now.drained)
+        dark = (r for r, why in now.why_unreachable.items() if why is Why.MAINTENANCE and r not in joined)
+        return sum(len(history.housing.points_at(relay, frame)) for relay in dark)
 
     def _marks(self, epoch: int, relay: int) -> bool:
         plan = self._commits.plan(epoch) if epoch in self._commits else None

@@ -46,9 +46,9 @@ class Lines:
     def __init__(self, mesh: Mesh, *, restarted: bool = False) -> None:
         self._lines = {f"{GATEWAY} {gateway}": _Line(mesh, gateway, restarted) for gateway in mesh.gateways}
 
-    def take_mesh(self, mesh: Mesh) -> None:
+    def take_mesh(self, mesh: Mesh, *, restarted: bool) -> None:
         for gateway in mesh.gateways[len(self._lines) :]:
-            self._lines[f"{GATEWAY} {gateway}"] = _Line(mesh, gateway, restarted=True)
+            self._lines[f"{GATEWAY} {gateway}"] = _Line(mesh, gateway, restarted)
 
     def hear(self, report: Report) -> bool:
         """Whether a line has got its base layer back, and so needs a keyframe."""

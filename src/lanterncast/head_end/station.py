@@ -107,11 +107,12 @@ class Station:
         return requests
 
     def _follow_mesh(self, commit: Commit) -> None:
+        is_first = not self._newest_epoch  # Its gateways may then be old ones, with lines that are thin.
         self._newest_epoch, old = commit.plan.epoch, self._newest_mesh
         if (mesh := commit.mesh_in(old)) and mesh is not old and len(mesh.revisions) >= len(old.revisions):
             self._newest_mesh = mesh
             self._lookout.take_mesh(mesh)
-            self._lines.take_mesh(mesh)
+            self._lines.take_mesh(mesh, restarted=is_first)
 
     def _act(self, frame: int, pictures: Iterable[EncodedPicture]) -> Iterator[Mail]:
         if (head_end := self.head_end) is None:

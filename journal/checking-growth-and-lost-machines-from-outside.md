@@ -55,3 +55,7 @@ No viewer got a stamp that fell, or other bytes than another viewer got for the 
 ## Not tried
 
 Real time, large cities, districts and crowds; upper layers, HLS and bursts of loss; two head-ends; the page's own forms; stepped wall clocks, systemd units and replayed packets; interrupting `trial`.
+
+## Since then
+
+R1, R2, G1 and H1 (now T86) have fixes and tests. The tester has not checked those again.

@@ -94,6 +94,21 @@ def test_a_frozen_airs_machine_ends_its_record_where_it_froze_and_joins_again(st
     assert earlier["dark_ap_s"] == 0 and earlier["longest_stall_s"] < 3
 
 
+def test_a_deputy_switches_on_radios_that_the_lost_conductor_had_silenced(start, folder):  # noqa: F811
+    air, machines = start_all(start, folder)
+    group = load_cluster(folder).relays["b2"].group
+    (keeper := machines[f"shard:{group} relays:{group}"].named(f"lc relays:{group}")).parent().suspend()
+    keeper.suspend()
+    air.until_recorded("pause")
+    air.let_frames_pass(150)
+
+    air.close()
+    keeper.resume()
+    keeper.parent().resume()
+
+    eventually(lambda: Viewer(folder, "b2").watches(6), "more video than a buffer holds")
+
+
 def test_a_second_deputy_follows_the_first(start, folder):  # noqa: F811
     cluster = json.loads((folder / "cluster.json").read_text())
     for name, place in cluster["relays"].items():

@@ -128,7 +128,7 @@ class Takeover:
             raise
         if feed not in self._offers:
             return None
-        feed.channel.send(air.GoOn(not self._seat.number and not (self._recall and self._recall.began)))
+        feed.channel.send(air.GoOn(not (self._recall and self._recall.began)))
         return self._offers.pop(feed).missed
 
     def _newest(self) -> air.Resume:

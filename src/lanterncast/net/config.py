@@ -122,7 +122,7 @@ class Cluster(Struct, frozen=True, forbid_unknown_fields=True):
     standby: Address | None = None
     """Head-end 1, if there is one. It stands by at launch, and the two are equals from then on."""
     plan_key: bytes = b""
-    """With real radios, the private key that signs plans. Head-ends and controllers have it, and no roof."""
+    """With real radios, the key that guards the store. Head-ends and controllers have it, and no roof."""
 
     @property
     def store_secret(self) -> str:

@@ -60,3 +60,5 @@ So the episodes' gain in the worst 5 s did not carry over: it is 0.15 of the fre
 Its whole branch then counted as dark, and the rescue was called. A restart now explains that, which gives 4.49 Mbps, 1.59 s and no rescue. The rest of the fall is not traced.
 With it the ladder never falls below 10 slots, where it fell to 7, and what is lost goes to restarted relays that play too soon for their upper layers.
 The run of metropolis-4k with 40 deaths, and two of the six local failures in docs/benchmarks.md, had this patch.
+
+Letting a running patch stand also held back the longer lease that a slow cable needs, so the city stayed dark until a rescue had come and gone. Two tests of slow lines caught it. A change of the cable's allowance now ends the patch's standing.

@@ -9,8 +9,8 @@ The machine at hand lost a fifth of its time to its host, so wall times showed n
 
 | Where | What | Cost on that machine | Cure |
 |---|---|---|---|
-| Conductor | Each change of loss copied the loss of all 10,000 links. A squall is 1,000 changes in one frame. | 257 ms, of which the copies were about half | The copy is made when somebody asks for it. |
-| Conductor | Each change was a line of the log, and each line woke the thread that empties the log. | 229 ms with the record's lines | A frame's changes share one line. The record still has each. |
+| Conductor | Each change of loss copied the loss of all 10,000 links. A squall is 1,000 changes in one frame. | Not timed alone. The longest turn, 257 ms, was the festival's first frame. | The copy is made when somebody asks for it. |
+| Conductor | Each change was a line of the log, and each line woke the thread that empties the log. | Not timed alone | A frame's changes share one line. The record still has each. |
 | Leader | The survey for the page judged all 20,000 directions of links, twice a second. | 80 to 170 ms each time | Only those that were measured again are judged again. |
 | Head-end | Full collections of its beliefs about links | 50 to 70 ms | They are rarer. |
 

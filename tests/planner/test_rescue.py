@@ -2,9 +2,12 @@ import random
 
 import pytest
 
+from lanterncast.controller.effects import PlanJob
 from lanterncast.controller.installation import install
+from lanterncast.controller.jobs import PlannerOptions, run_job
 from lanterncast.maps.generate import SHAPES, generate_city
 from lanterncast.model.mesh import Layer, Radio
+from lanterncast.model.plan import Conditions
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import stranded
 from lanterncast.planner.search.first_plan import find_plan
@@ -20,8 +23,10 @@ def disasters(mesh, dead):
 def test_it_reaches_whoever_can_be_reached_after_failures_that_it_was_not_told_of(shape):
     mesh = generate_city(150, seed=4, shape=shape)
     plan, rescue = find_plan(mesh, steps=10), install(mesh).rescue
+    first = run_job(mesh, PlanJob("first", None, Conditions.of(mesh), 0), PlannerOptions(first_seconds=0.1))
     assert broken_rules(mesh, rescue) == []
-    assert Turns.of(rescue) == Turns.of(plan)
+    assert Turns.of(rescue) == Turns.of(first.plan)
+    assert Turns.of(install(mesh, Turns.of(plan)).rescue) == Turns.of(plan)
     assert not any(stranded(mesh, rescue, links) for links in disasters(mesh, 40))
     assert any(stranded(mesh, plan, links) for links in disasters(mesh, 40))
 

@@ -28,6 +28,7 @@ from lanterncast.record.record import RecordWriter
 from lanterncast.simulation.random_runs import draw_radio
 from lanterncast.simulation.simulation import Simulation
 from lanterncast.simulation.stories import Stories
+from lanterncast.stream.picture import DELAY_S
 
 KINDS = {
     "reboot": "everything reboots, and usually one blow follows",
@@ -40,13 +41,14 @@ KINDS = {
     "tight-calm": "the same with no failure; neither takes --radios",
 }
 AFTERMATH_S = 4.5
+"""Played after the last fault. The benchmark adds the delay, so that viewers are shown as much."""
 
 
 def later(by_s, events):
     return [replace(event, at=round(by_s + event.at, 2)) for event in events]
 
 
-def draw(kind, seed, radios=False):
+def draw(kind, seed, radios=False, aftermath_s=AFTERMATH_S):
     """A blow takes 5 to 30% of the relays, a district, all but one of its links, or up to 40 trunk relays."""
     if kind.startswith("tight-"):
         mesh = generate_city(900, seed, radio=Radio(slots=110 + seed % 11))
@@ -82,7 +84,7 @@ def draw(kind, seed, radios=False):
             at += chance.uniform(0, 1.5)
     events.sort(key=lambda event: event.at)
     return mesh, Scenario(
-        round(events[-1].at + AFTERMATH_S, 2), seed, drift_ppm=drift_ppm, events=tuple(events)
+        round(events[-1].at + aftermath_s, 2), seed, drift_ppm=drift_ppm, events=tuple(events)
     )
 
 
@@ -104,7 +106,7 @@ class Watch:
 
 
 def play(job):
-    kind, seed, _ = job
+    kind, seed, *_ = job
     mesh, scenario = draw(*job)
     with tempfile.TemporaryDirectory() as out:
         with RecordWriter(out, mesh, mode="simulate", controllers=scenario.controllers, seed=seed) as record:
@@ -140,7 +142,8 @@ def main():
     if unknown := set(args.kinds) - set(KINDS):
         parser.error(f"no kind {unknown.pop()!r}; there are {', '.join(KINDS)}")
     warm_up()
-    jobs = [(kind, args.seed + run, args.radios) for kind in args.kinds for run in range(args.runs)]
+    seeds = range(args.seed, args.seed + args.runs)
+    jobs = [(kind, seed, args.radios, AFTERMATH_S + DELAY_S) for kind in args.kinds for seed in seeds]
     runs = []
     with multiprocessing.Pool(args.workers, maxtasksperchild=8) as pool:
         for run in pool.imap_unordered(play, jobs):

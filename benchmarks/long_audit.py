@@ -2,7 +2,7 @@
 
 One simulated minute of changing asks is repeated for so many hours. As after a size cap, only the last minute
 has its transmissions and plans. It alone has the festival's failures on record, so the others' layer changes
-read as unasked.
+read as unasked. Each repeat of the launch reads as an outage.
 """
 
 import argparse
@@ -57,6 +57,11 @@ def write_table(record, name, table, number, **shifts):
     )
 
 
+def later_covers(sent, by):
+    covers = [row and [[layer, seq + by] for layer, seq in row] for row in sent["covers"].to_pylist()]
+    return sent.set_column(sent.column_names.index("covers"), "covers", pa.array(covers, sent["covers"].type))
+
+
 def lengthen(minute, record, hours):
     info, plans = json.loads((minute / "run.json").read_text()), list(minute.glob("epochs/*.json"))
     tables = {name: pq.read_table(minute / name) for name in ("sent", "lost", "pictures", "served")}
@@ -64,7 +69,7 @@ def lengthen(minute, record, hours):
     cycle, epochs = json.loads(plans[0].read_text())["cycle_frames"], len(commits)
     length = -(-(int(tables["sent"]["frame"].to_numpy().max()) + 1) // cycle) * cycle
     last, relays = round(hours * 360_000 / length), np.unique(tables["served"]["relay"].to_numpy())
-    launch = {"frame": 0 * relays, "relay": relays, "layers": 0 * relays}
+    launch = {"frame": 0 * relays, "relay": relays, "layers": 0 * relays, "picture": [None] * len(relays)}
     tables["served"] = pa.concat_tables([pa.table(launch, tables["served"].schema), tables["served"]])
     for name in ("epochs", *tables):
         (record / name).mkdir(parents=True)
@@ -79,12 +84,14 @@ def lengthen(minute, record, hours):
         write_table(
             record, "pictures", tables["pictures"], k, frame=frame, picture=frame, first_seq=seq, last_seq=seq
         )
-        write_table(record, "served", tables["served"], k, frame=frame)
+        write_table(record, "served", tables["served"], k, frame=frame, picture=frame)
         log("viewers", viewers, frame)
         log("commits", (row | {"epoch": row["epoch"] + k * epochs} for row in commits), frame)
         log("pacing", ({"frame": f, "wall_s": (frame + f) / 100} for f in range(0, length, 10)), frame)
     log("events", (event for event in events if event["do"] != "viewers"), frame)
-    write_table(record, "sent", tables["sent"], 0, frame=frame, epoch=last * epochs, seq=seq, seq_from=seq)
+    write_table(
+        record, "sent", later_covers(tables["sent"], seq), 0, frame=frame, epoch=last * epochs, seq=seq
+    )
     write_table(record, "lost", tables["lost"], 0, frame=frame)
     for plan in (json.loads(path.read_text()) for path in plans):
         plan["epoch"] += last * epochs

@@ -21,7 +21,6 @@ import msgspec
 
 from lanterncast.controller.effects import Head, ReadStore, StoreFailed, StoreRead, StoreSwapped, SwapStore
 from lanterncast.controller.store.binary import Binary, find_etcd
-from lanterncast.controller.store.disk import copy_disk
 from lanterncast.controller.store.store import Store
 from lanterncast.head_end.witness import bear_witness
 from lanterncast.model.plan import Plan, Row
@@ -35,6 +34,18 @@ from lanterncast.wire.cable import Commit
 Answer = StoreRead | StoreSwapped | StoreFailed
 NO_ANSWER = StoreFailed(refused=False)
 PATIENCE_S = 90
+
+
+def copy_disk(source: Path, destination: Path) -> None:
+    """Makes `destination` a copy of the folder of a controller that is stopped or dead."""
+
+    def passed_over(folder: str, names: list[str]) -> list[str]:
+        scratch = ["sockets", "member"] if Path(folder) == source else []
+        return scratch + [name for name in names if name.endswith(".tmp")]
+
+    shutil.rmtree(destination, ignore_errors=True)
+    if source.exists():
+        shutil.copytree(source, destination, ignore=passed_over)
 
 
 class Order(msgspec.Struct):

@@ -18,7 +18,9 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Compiling at a cold start](cold-start.md)
 - [Checking growth and lost machines from outside](checking-growth-and-lost-machines-from-outside.md)
 - [Checking lossy cities from outside](checking-lossy-cities-from-outside.md)
+- [Checking release 0.4.0 from outside](checking-release-0.4.0-from-outside.md)
 - [Checking the judges and fault tests behind a delay](checking-the-judges-behind-a-delay.md)
+- [Checking the judges for 0.4.0](checking-the-judges-for-0.4.0.md)
 - [Checking the judges of growth and deputies](checking-the-judges-of-growth-and-deputies.md)
 - [Checking the judges of local failures](checking-the-judges-of-local-failures.md)
 - [Choosing the ladder, and what the reserve may cost](choosing-the-ladder.md)
@@ -82,6 +84,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [What a relay costs, and how to wake it less](relay-cpu.md)
 - [What 0.2.0 gained, and what it cost](release-0.2.0.md)
 - [What 0.3.0 gained, and what it cost](release-0.3.0.md)
+- [What 0.4.0 gained, and what it cost](release-0.4.0.md)
 - [Relighting a dark district](relighting.md)
 - [The way that facts take to a gateway](routing-facts.md)
 - [100,000 viewers, and two lost machines](a-hundred-thousand-viewers.md)
@@ -89,6 +92,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [The rescue](rescue.md)
 - [Patching the dark](patching-the-dark.md)
 - [Districts that return, and links that flap](returning-districts.md)
+- [Why restarted relays had only the base layer](lateness-spreads.md)
 - [What to hold back for failures](reserve.md)
 - [Whether the judges had grown kinder](reviewing-the-judges.md)
 - [A mesh that grows while its relays stay installed](revisions.md)
@@ -109,6 +113,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Believing a link's loss slowly](standing-loss.md)
 - [Plans follow harm, and not drift](following-harm.md)
 - [A listener's repairs go again unasked](listeners-retries.md)
+- [Late video goes lowest layer first](late-layers.md), which is not in use
 - [Drains, guarantees and `apply`](standing-orders.md)
 - [New roofs in a running cluster, and room for them](added-roofs.md)
 - [Starting a relay over the air](starting-a-relay.md)

@@ -29,3 +29,9 @@ So the freezes are met, but the run does not count as real time:
 - The lead changed hands 19 times in two minutes, once by the scenario. On one machine the leader's longest turns took over 150 ms, which is when followers suspect it. Those turns have since been shortened, and this was not run again.
 
 Newcomers after the air's loss were not tried here, and the record was not audited.
+
+## The question, a second time
+
+Does the air now keep real time under a deputy, on the same 21 machines, and does the lead stay put? A replay on one machine says that it should ([deputy-hubs.md](deputy-hubs.md)). But there a byte costs no network anything, and the deputy's copy does not share eight cores with 6,250 viewers.
+
+The hub notes the time of every tenth frame. Another 3,000 viewers arrive half a minute after the air's machine is lost.

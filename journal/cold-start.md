@@ -10,3 +10,15 @@ A first run compiled the planner for 65 s and then the air for 52 s, on a busy m
 | **At the first miss in the cache, fork one process for each other part** | 51 s on six cores of a busy machine, the relay included. A warm start forks nothing. | Yes |
 
 The air is now the longest part, and over half of it is one function, `play`. numba optimises each helper again inside every caller above it.
+
+## It had grown to 76 s
+
+Each row is one run on four cores of a busy machine, with the changes above it.
+
+| Change | Seconds | The longest part |
+|---|---|---|
+| None | 76 | The air |
+| The radios' hearing and sending, 32 of the air's 71 s of CPU, are a part of their own | About 62 | The planner |
+| The repairs' compiler no longer dies ([S2](bugs/bug-S2-a-compiler-forked-inside-numba.md)), and patches are a part | 52 | The air |
+
+It is about 150 s of CPU in all, so two cores cannot do it in a minute.

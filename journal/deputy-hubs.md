@@ -33,7 +33,7 @@ Each conductor had kept its own note of who had booted. The air now keeps it, in
 ## The hub's own work
 
 Sixty frames of a simulated metropolis-2k had a batch of 116 kB and borders of 358 kB, or 42 and 71 deflated. With eight far shards the hub spent 1.15 ms a frame inflating borders, 2.66 deflating them again, 1.54 deflating the batch and 0.32 sealing.
-It now joins the borders as they come, still deflated, which saves the first two. A deputy deflates the batch while it waits for them. Each step was timed alone, and no whole run of that size.
+It now joins the borders as they come, still deflated, which saves the first two. A deputy deflates the batch while it waits for them. Each step was timed alone, and no whole run of that size. That hid [S1](bugs/bug-S1-borders-never-packed.md): nothing switched the deflating on.
 
 ## Figures
 
@@ -52,7 +52,36 @@ It now joins the borders as they come, still deflated, which saves the first two
 
 Six connections were made again in that run, which had the refusals above. In a second, with four districts on five machines, the longest freeze was 1.38 s (0.81 with no fault), nobody reconnected, and the slowest newcomer took 1.29 s.
 
-## What is left
+## Real time under a deputy
 
-The recorder plays a copy of every far district, so that no border waits for a network. A deputy has none, so each frame needs a round trip, a district's physics and the hub's own work. Past 10 ms the air slows in proportion.
-A copy beside the deputy would cure that, for about 2.5 cores at 2,000 relays.
+On 21 machines a frame took 12.5 ms. The guess was the round trip alone.
+
+A scratch rig replayed 200 simulated frames of metropolis-2k on fair links through a real hub and sixteen real replicas on loopback. Each slept for its district's measured physics, and for a round trip of 3 ms. The variants ran in turn, three times, on a busy machine.
+
+| Change, with those above it | A frame, ms | The hub's CPU, ms |
+|---|---|---|
+| None: borders of 358 kB, twice in and twice out | 8.6 to 9.0 | 6.8 to 7.7 |
+| Borders are packed, to 62 kB | 8.3 to 8.7 | 5.0 to 5.5 |
+| A frame goes first to the shard of each district whose borders came first | 7.4 to 7.9 | 4.6 to 5.5 |
+
+When the host took a sixth of the CPU, the first two both took 10 ms. So the rig shows a full hub and a long loop, but not all of the 12.5 ms. Loopback carries a byte almost for nothing.
+
+| A frame's borders | kB | ms to pack |
+|---|---|---|
+| zlib, as had been meant | 79 | 4.6 |
+| **zstd** | 62 | 1.6 |
+| lz4 | 105 | 0.6 |
+
+**The copy.** Only a copy of every district beside the deputy takes the round trip out of the loop. It is a process of its own that rests until the takeover, and then joins from the shards' snapshots as a new recorder does.
+The first word on a district counts, so the copy races the shards. The hub waits for it only where no shard plays a district, and lets it go if it falls 2 s behind.
+
+A copy that always ran would be ready at once, but costs two cores on each of four machines. Sending the batch ahead of the borders was not built: it is 14 kB in steady frames, and 42 only at launch.
+
+| Change | Before | After |
+|---|---|---|
+| Only the first donor sends the video: the snapshots of eight districts | About 40 MB | 7.3 MB |
+| zstd for a snapshot, in its shard's own loop | 245 ms | 19 ms |
+| Four threads overlap only in the physics: a frame of the copy, or of the recorder | 10.8 ms, and 22 of CPU | 8.3 ms, and 18 |
+| Each thread also unpacks and packs its own borders (not kept) | 8.3 ms | 8.7 ms |
+
+One thread takes 13.8 ms. I had expected four to take a quarter of that, but each short native call gave the interpreter away, and waking a thread on another virtual core is slow.

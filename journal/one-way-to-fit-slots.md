@@ -30,3 +30,9 @@ Every plan had the same rate as before. Over nights of 20 to 40 failures the med
 Those nights began from different plans and were run once, so the running planner may guard a little less than it did. A ring can now add at most two senders at a time.
 
 **Size.** With [the new price of loss](planning-for-loss.md), the planner went from 5,590 lines and 140 constants to 5,578 and 131. That leaves out users' own schedulers and utilities, which were added beside it.
+
+**The two callers.** The first plan and the repairs each cut their senders' interference out of the city's graph in their own way. `slots.rivals_among` now does that for both. In five cities, clean and lossy,
+the first plan, twelve repairs and three improvements came out the same, byte for byte.
+
+Each caller still has a few lines of its own for slots and for standbys, and those cannot be joined without changing the plans. The first plan takes the lowest free slot and may recolour the whole city,
+because no row is on the air yet. A repair takes the slot that the fewest neighbours could use, and pays for each row that it changes.

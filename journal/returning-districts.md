@@ -35,7 +35,7 @@ My wrong guess was that better plans would do. They kept the ladder, and the wor
 ## A link that flaps
 
 A trunk's link went down seven times, for 0.2 to 0.7 s each. The first time was repaired, and the search then went back to the link. Its ends had taken that for a burst, and so reported none of the others.
-Now a link that fails alone, and is back within 3 s, is doubtful for 10 s. That costs at most what the cut would have.
+Now a link that fails alone, and is back within 3 s, is doubtful for 10 s. That costs at most what the cut would have. The 10 s later became the 20 s for which its ends excuse silences, since until then they would not report the next flap.
 
 | Worst-served Mbps over 15 s; worst 5 s | It stays cut | It flaps, before | It flaps, now |
 |---|---|---|---|

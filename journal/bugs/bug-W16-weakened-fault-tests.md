@@ -2,7 +2,7 @@
 
 **Found by** the project's own review.
 
-**What the first build of 0.3.0 mended.** It put the weakened tests back ([the list](../reviewing-the-judges.md)), and [measured the simulator's costs again](../simulator-costs.md). They were not measured anew after this round's changes to the planner.
+**What the first build of 0.3.0 mended.** It put the weakened tests back ([the list](../reviewing-the-judges.md)), and [measured the simulator's costs again](../simulator-costs.md). They were not measured anew after that release's changes to the planner.
 
 **What it left.** The test of a reboot passed any failed audit, even a collision, wherever `plan` had warned.
 

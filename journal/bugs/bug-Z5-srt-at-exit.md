@@ -14,4 +14,4 @@ with `os._exit`, which would have hidden this.
 
 **Cost.** None measured.
 
-The test's first form listed the threads once, and failed in a rehearsal: the kernel lists a joined thread for a moment more. It now waits for them to go.
+The test's first form listed the threads once, and failed in CI: the kernel lists a joined thread for a moment more. It now waits for them to go.

@@ -47,7 +47,7 @@ def test_a_fact_climbs_across_borders_once_though_a_row_there_is_a_number_here(m
             r: order(air, [10 * r] * (frame % 2), *items.get(r, ()), next_hop=next_hops[r]) for r in path
         }
         arrived += play(air, orders)[path[-1]].notes
-    assert arrived == [fact]
+    assert arrived == [FACT_HEAD.pack(5, 0, 4)]  # Four radios passed it on.
     assert not any(air.radio_of(relay)[0].each["facts"].any() for relay in (0, 5))
 
 

@@ -88,7 +88,8 @@ def play(ladder, folder, story, *, far=False):
     with on_this_machine(mesh, 1, Settings(), LOOPBACK, 0) as cluster:
         cluster = replace(cluster, run_id="this run")
         if far:
-            cluster = replace(cluster, groups=(replace(cluster.groups[0], shard=Address("127.0.0.2", 1)),))
+            group = replace(cluster.groups[0], shard=Address("127.0.0.2", 1))
+            cluster = replace(cluster, groups=(group,), relay_groups=())
         warm_up(mesh)
         hub = run_hub(cluster, mesh, air.Physics("this run", mesh.digest, 1, 2, 20))
         asyncio.run(asyncio.wait_for(first_of(hub, conduct(cluster)), PATIENCE_S))

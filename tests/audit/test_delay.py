@@ -207,3 +207,12 @@ def test_a_relay_that_plays_sooner_is_not_charged_to_the_failure_that_it_came_ba
     stage.event(860, "mend", links=[["r2", "r3"]])
     report = rows_of_r3(stage, (250, 2, 0), (710, 2, 175), (850, 0, 207), (910, 2, 225)).play().audit()
     assert [(repair.frame, repair.dark_ap_s) for repair in report.repairs] == [(300, 4.1), (830, 0.6)]
+
+
+def test_a_restarted_head_end_whose_pictures_reach_anybody_waits_for_no_majority(stage):
+    """Viewers show that only the delay later. Until then r3, which hears none for 5 s, was excused."""
+    delayed(stage).event(500, "kill", controllers=[0, 1], head_end=True)
+    stage.event(600, "restart", head_end=True)
+    stage.served += [row for relay in range(6) for row in ((746, relay, 0, 124), (850, relay, 2, 150))]
+    rows_of_r3(lose(stage, range(600, 1100)), (250, 2, 0), (746, 0, 124), (1104, 2, 275))
+    assert stage.play().audit().breach_counts == {"outage": 1, "starvation": 1}

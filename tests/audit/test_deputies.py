@@ -36,3 +36,7 @@ def test_an_outage_that_was_under_way_at_the_join_is_not_shown_to_be_short(stage
 def test_a_collision_between_the_two_is_a_breach(stage, frame):
     stage.play().also_send(stage.packet(frame, relay=2), slot=0, seq=-1)
     assert audit(stage, in_time(), joined_at=800, left_at=1400).verdicts[1] == "broken"
+
+
+def test_a_record_that_joined_a_show_has_no_cold_start(stage):
+    assert audit(stage.play(), in_time(), joined_at=800).cold_start_s is None

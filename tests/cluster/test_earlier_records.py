@@ -55,7 +55,7 @@ def test_a_full_record_outlasts_quick_restarts_until_it_has_been_audited(tmp_pat
     assert {path.name for path in tmp_path.glob("record*")} == {"record", "record.2", "record.3"}
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0"])
 def test_the_cap_on_earlier_records_neither_counts_nor_deletes_the_users_files(tmp_path, ladder, release):
     """D27."""
     first = shutil.copytree(RELEASED / release / "record", out := tmp_path / "record").with_name("record.1")

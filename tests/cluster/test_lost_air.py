@@ -109,6 +109,43 @@ def test_a_deputy_switches_on_radios_that_the_lost_conductor_had_silenced(start,
     eventually(lambda: Viewer(folder, "b2").watches(6), "more video than a buffer holds")
 
 
+def test_x1_keepers_that_die_under_a_deputy_start_their_nodes_again(start, folder):  # noqa: F811
+    machines = start("node", folder, *" ".join(MACHINES).split(), kind=Command)
+    first = start_air(start, folder).until_ready()
+    first.close()
+    eventually(lambda: "keeps the air going" in machines.stderr, "a deputy")
+    relays = f"relays:{load_cluster(folder).relays['b2'].group}"
+    kept = {relays: "relay b2", "head-end": "head-end", "controller:1": "controller 1"}
+    old = [*map(machines.named, kept.values())]
+
+    for keeper in kept:
+        machines.named(f"lc {keeper}").kill()
+    eventually(lambda: not still_running(old), "their nodes to die with them")
+    new = [*map(machines.named, kept.values())]
+    eventually(lambda: Viewer(folder, "b2").watches(4), "more video than a buffer holds")
+
+    start_air(start, folder).until_ready()
+    assert still_running(new) == new
+
+
+def test_x3_a_deputy_waits_for_no_stopped_relay_and_x4_only_an_ordered_pause_is_undone(start, folder):  # noqa: F811
+    for_ever = "-c", "import lanterncast.air.shard as s; s.STALL_S = 1e9; import lanterncast.__main__"
+    machines = start("node", folder, *" ".join(MACHINES).split(), kind=Command, program=for_ever)
+    first = start_air(start, folder).until_ready()
+    ordered, signalled = machines.named("relay a1"), machines.named("relay a2")
+    assert (viewer := Viewer(folder, "b2")).watches(0.1)
+    first.act(do="pause", relays=["a1"])
+    eventually(lambda: ordered.status() == psutil.STATUS_STOPPED, "the pause")
+
+    first.close()
+    assert viewer.watches(2)
+    signalled.suspend()
+    assert viewer.watches(2)
+
+    start_air(start, folder).until_ready()
+    assert ordered.status() != signalled.status() == psutil.STATUS_STOPPED
+
+
 def test_a_second_deputy_follows_the_first(start, folder):  # noqa: F811
     cluster = json.loads((folder / "cluster.json").read_text())
     for name, place in cluster["relays"].items():

@@ -24,7 +24,7 @@ def test_a_folder_that_only_resembles_a_record_is_not_moved(tmp_path, files):
     assert all(path.exists() for path in paths)
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0"])
 def test_a_released_record_makes_way(tmp_path, release):
     out = shutil.copytree(RELEASED / release / "record", tmp_path / "record")
     assert not make_way_for_record(out).exists()

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from lanterncast.controller.beliefs import Beliefs
 from lanterncast.controller.losses import DRIFT_S, STANDING_S
 from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Mesh, Radio, Site
+from lanterncast.relay.neighbours import PATIENCE_S
 from lanterncast.wire.cable import AskFact, LinksFact, LinkState, Report
 from tests.controller.facts import CLEAR, DOWN, about, page
 
@@ -83,7 +84,34 @@ def test_a_link_that_may_be_flapping_is_left_out_for_a_while(pairs, back, doubte
     beliefs = Beliefs(CITY)
     down_after(beliefs, 500, *(lost(*pair, 500) for pair in pairs))
     assert down_after(beliefs, back, *(hears(*pair, back) for pair in pairs)) == set(pairs * doubted)
-    assert not down_after(beliefs, back + 1000)
+    assert not down_after(beliefs, back + CITY.radio.frames(PATIENCE_S))
+
+
+def with_a_flapping_bypass():
+    beliefs = Beliefs(BYPASSED)
+    down_after(beliefs, 2, page(BYPASSED, 1, 1), page(BYPASSED, 2, 1))
+    down_after(beliefs, 500, about(BYPASSED, 3, 5, 500, DOWN))
+    assert down_after(beliefs, 600, about(BYPASSED, 3, 5, 600, CLEAR)) == {(3, 5)}
+    return beliefs
+
+
+def test_l1_a_flapping_link_is_a_better_way_than_a_relay_just_lost_and_worse_than_one_still_heard():
+    beliefs = with_a_flapping_bypass()
+    assert (3, 5) not in down_after(beliefs, 710, lost(1, 4, 708), lost(2, 4, 708))
+    assert down_after(beliefs, 820) == {(1, 4), (2, 4), (3, 5)}
+
+
+def test_a_flapping_link_is_a_better_way_than_one_that_may_still_be_down():
+    beliefs = with_a_flapping_bypass()
+    beliefs.links.inherit([(0, 3), (3, 4)])
+    assert down_after(beliefs, 610) == {(0, 3), (3, 4)}
+
+
+def test_l1_a_flapping_link_is_a_better_way_than_an_unusable_one():
+    mesh = dataclasses.replace(BYPASSED, link_loss=(((4, 5), 0.85),))
+    beliefs = Beliefs(mesh)
+    down_after(beliefs, 500, about(mesh, 3, 5, 500, DOWN))
+    assert down_after(beliefs, 600, about(mesh, 3, 5, 600, CLEAR)) == {(4, 5)}
 
 
 def test_a_relay_that_has_rebooted_takes_back_what_it_said():

@@ -5,15 +5,17 @@ from random import Random
 
 import pytest
 
-from lanterncast.controller.losses import DRIFT_S, STANDING_S, LinkLosses
+from lanterncast.controller.links import Links
+from lanterncast.controller.losses import ANSWER_S, DRIFT_S, STANDING_S, LinkLosses
 from lanterncast.maps.generate import generate_city
+from lanterncast.model.mesh import link
 from lanterncast.model.plan import Plan, Row
 from lanterncast.wire.cable import LinkState
 
 MESH = generate_city(60)
 LINK, OTHER = MESH.links[0], MESH.links[-1]
 WAYS = [way for pair in MESH.links for way in (pair, pair[::-1])]
-STANDING, DRIFT = map(MESH.radio.frames, (STANDING_S, DRIFT_S))
+ANSWER, STANDING, DRIFT = map(MESH.radio.frames, (ANSWER_S, STANDING_S, DRIFT_S))
 
 
 def lose(losses, ways, rate, frame, packets=1000, hurried=False):
@@ -179,6 +181,40 @@ def test_a_rise_that_harms_its_listener_counts_at_once_and_is_forgotten_when_it_
     losses.hardship.note(way[1], False)
     lose(losses, [way], 0.12, 2000)
     assert [*after(losses, 2000 + DRIFT).values()] == [0.12]
+
+
+def test_further_harm_is_answered_only_when_the_last_answer_has_had_time_to_show():
+    losses, way = squalled(1)
+    other = next(near for near in MESH.neighbours[way[1]] if near != way[0]), way[1]
+    assert link(*other) not in lose(losses, [other], 0.1, 1000 + ANSWER - 30)
+    assert after(losses, 1000 + ANSWER)[link(*other)] == 0.1
+
+
+def behind_bursts(others_lose, short=True):
+    """A listener's link was surveyed at 15%, and now reads as the most that bursts ever do."""
+    way = MESH.gateways[0], MESH.neighbours[MESH.gateways[0]][0]
+    surveyed = dict.fromkeys(MESH.links_at({way[1]}), others_lose) | {link(*way): 0.15}
+    links = Links(replace(MESH, link_loss=tuple(sorted(surveyed.items()))))
+    links.losses.rely_on(Plan(1, 8, tuple(Row(way[0] if r == way[1] else None) for r in range(60))))
+    links.losses.hardship.note(way[1], short)
+    links.losses.measure(way, LinkState(0.18, 1000), 0)
+    for frame in range(ANSWER + 1):
+        assert not links.down
+        links.judge(frame, set())
+    return links, way
+
+
+@pytest.mark.parametrize(("others_lose", "short"), [(0.15, True), (0.02, False)])
+def test_a_bursty_link_stays_in_use_if_it_does_no_harm_or_its_listener_has_none_better(others_lose, short):
+    assert not behind_bursts(others_lose, short)[0].down
+
+
+def test_a_listener_that_bursts_keep_short_is_planned_round_them_until_they_ease():
+    links, way = behind_bursts(0.02)
+    assert links.down == {link(*way)} and not links.losses.unusable and not links.broken
+    links.losses.measure(way, LinkState(0.08, 1000), 1000)
+    links.judge(1000, set())
+    assert not links.down
 
 
 def margins(weather, short, frames):

@@ -81,6 +81,31 @@ def test_a_break_in_an_upper_layer_is_fetched_only_if_the_relay_could_still_play
     assert len(tree.sent[0]) == sent
 
 
+def test_l3_a_new_sender_does_not_pass_on_what_it_overhears_from_a_later_one():
+    tree = Tree(0, 1, 0, 3, other_links=[(1, 3)])
+    tree.air.silence(3)
+    tree.slots[1] = []
+    tree.stream(range(40))
+    tree.air.boot(3)
+    tree.stream(range(40, 45))
+    tree.slots[1] = [12]
+    tree.stream(range(45, 60))
+    assert tree.sent[1] == [[(1, seq)] for seq in range(15)]
+    assert tree.sent[3] == [[(1, seq)] for seq in range(40, 60)]
+
+
+@pytest.mark.parametrize(("layer", "ripeness", "first"), [(2, 30, 50), (2, DELAY_FRAMES - 30, 0), (1, 30, 0)])
+def test_a_sender_that_plays_early_skips_a_long_queue_of_an_upper_layer(layer, ripeness, first):
+    tree = Tree(0, 1)
+    tree.orders[0]["layers"], tree.slots[1] = 2, []
+    tree.orders[1] |= {"layers": 2, "ripeness": ripeness}
+    for seq in range(60):
+        tree.stream([seq], layer=layer, keyframe=seq == 50)
+    tree.slots[1] = [12]
+    tree.wait(1)
+    assert tree.sent[1] == [[(layer, first)]]
+
+
 def test_a_packet_from_before_the_ring_is_not_taken_for_the_one_in_its_place():
     tree = Tree(0)
     tree.stream([1024, 0, 512, 1025])

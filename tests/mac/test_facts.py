@@ -2,13 +2,19 @@
 
 import pytest
 
-from lanterncast.mac.radio import ALERT, FACT, NOBODY, item
+from lanterncast.mac.radio import ALERT, FACT, FACT_HEAD, FOREMOST, NOBODY, item
 from lanterncast.wire.facts import head
 from tests.air.rig import Tree, line, order, play
 
 
-def fact(origin, frame=0, says=b"news"):
-    return head(origin, frame, 0, 0, 0) + says
+def fact(origin, frame=0, says=b"news", **flags):
+    return head(origin, frame, 0, 0, 0, **flags) + says
+
+
+def as_said(heard):
+    """Without the bits of the tag that are for radios."""
+    origin, frame, tag = FACT_HEAD.unpack_from(heard)
+    return FACT_HEAD.pack(origin, frame, tag - tag % (2 * FOREMOST)) + heard[FACT_HEAD.size :]
 
 
 def carry(air, hops, frames, said, next_hop=lambda relay, frame: max(0, relay - 1)):
@@ -20,7 +26,7 @@ def carry(air, hops, frames, said, next_hop=lambda relay, frame: max(0, relay - 
             for relay in range(hops + 1)
             for hop in [next_hop(relay, frame)]
         }
-        heard += play(air, orders)[0].notes
+        heard += map(as_said, play(air, orders)[0].notes)
     return heard
 
 
@@ -84,3 +90,18 @@ def test_f61_a_crowd_of_facts_passes_a_sender_whose_one_slot_has_a_backlog(route
     said = [*map(tree.packet, range(100)), *(item(route, 0, 0, each) for each in facts)]
     heard = [note for frame in range(80) for note in tree.play(*said * (not frame))[1].notes]
     assert sorted(heard) == sorted(facts) and len(tree.seqs(1)) >= 0.85 * 80
+
+
+@pytest.mark.parametrize("later", [[], [fact(500, 1, b"still")]], ids=["as it was", "once replaced"])
+def test_f61_news_of_a_link_overtakes_alerts_that_fill_every_radio_on_its_way(later):
+    said = {5 * k: [item(ALERT, 0, 0, fact(10 * k + n)) for n in range(10)] for k in range(45)}
+    said[240] = [item(ALERT, 0, 0, fact(500, 0, b"down", foremost=True))]
+    said[240] += [item(FACT, 0, 0, each) for each in later]
+    blocked = lambda relay, frame: NOBODY if relay == 1 and frame < 250 else max(0, relay - 1)  # noqa: E731
+    assert carry(line(4), 3, 255, said, blocked)[:1] == (later or [fact(500, 0, b"down")])
+
+
+@pytest.mark.parametrize("frames", [5, 14, 40])
+def test_f61_a_fact_outlasts_a_loop_of_next_hops(frames):
+    looped = lambda relay, frame: 2 if relay == 1 and frame < frames else max(0, relay - 1)  # noqa: E731
+    assert carry(line(4), 3, frames + 10, {0: [item(ALERT, 0, 0, fact(3))]}, looped) == [fact(3)]

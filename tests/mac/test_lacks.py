@@ -2,7 +2,7 @@
 
 import pytest
 
-from lanterncast.mac.radio import HEADER_BYTES, NO_TURN, NOBODY, STAMP_BYTES, STRAINED
+from lanterncast.mac.radio import HEADER_BYTES, NO_TURN, NOBODY, SPARE, STAMP_BYTES, STRAINED, WATCHED
 from tests.air.rig import DELAY_FRAMES, Tree
 
 
@@ -132,6 +132,19 @@ def test_a_new_parent_fetches_for_its_child_what_came_before_it_had_the_layer():
     tree.stream(range(40, 90))
     assert tree.seqs(2) == [*range(90)]
     assert [tree.copies(0, seq) for seq in (4, 5, 39, 40)] == [1, 2, 2, 1]
+
+
+@pytest.mark.parametrize(("need", "copies"), [(WATCHED, 2), (SPARE, 1)])
+def test_l3_it_fetches_nothing_that_nobody_waits_for(need, copies):
+    tree = Tree(0, 1, other_links=[(0, 2)])
+    tree.orders[2]["need"] = need
+    tree.air.silence(1)
+    tree.stream(range(5))
+    tree.air.set_cut([(0, 2)], True)
+    tree.stream(range(5, 40))
+    tree.air.boot(1)
+    tree.stream(range(40, 90))
+    assert tree.copies(0, 5) == copies
 
 
 def test_packets_that_came_while_a_relay_had_no_row_are_sent_to_a_child_that_lacks_them():

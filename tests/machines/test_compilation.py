@@ -15,7 +15,7 @@ def one():
 
 @native
 def two():
-    return 2
+    return one() + 1
 
 def second():
     assert os.getpid() == own or "failing" not in sys.argv

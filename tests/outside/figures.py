@@ -1,4 +1,4 @@
-"""report.json's figures, worked out again from the definitions in docs/formats.md."""
+"""report.json's figures, worked out again from the definitions in docs/audit.md."""
 
 from collections.abc import Iterator
 from itertools import pairwise

@@ -17,6 +17,7 @@ QUEUE_S = 0.4  # the longest that a picture waits at a running head-end
 HEADER_BYTES = 40
 FORWARD_SLOTS = 2  # a whole slot lies between hearing a packet and passing it on
 THINK_FRAMES = 2
+BOOT_S = 3  # at most, by promise 4
 
 
 class Hearing:
@@ -221,7 +222,11 @@ class Hearing:
         rows, mine = rows[in_reach], self._lost_by[relay]
         lost_tick = lost["frame"][mine] * record.radio["slots"] + lost["slot"][mine]
         missed = np.isin(self._tick[rows], lost_tick)  # two neighbours in one slot would both be lost
-        self._losses.add(*record.way(record.sent["relay"][rows], relay), frame[in_reach], missed)
+        booting, spoke = np.zeros(record.frames, bool), record.sent["frame"][self._sent_by[relay]]
+        for restart in self._world.frames_of("restart", relay):
+            booting[restart : spoke[spoke > restart].min(initial=restart + BOOT_S * record.second)] = True
+        way, frame = record.way(record.sent["relay"][rows], relay), frame[in_reach]
+        self._losses.add(*way, frame, missed, booting[frame])
         return rows[~missed]
 
     def _decodable(self, arrival):

@@ -17,11 +17,16 @@ class LossTally:
         self._expected = self._variance = 0.0
         self._pairs = self._lost_again = self._lost_again_by_chance = 0
 
-    def add(self, way: np.ndarray, link: np.ndarray, frame: np.ndarray, lost: np.ndarray) -> None:
-        """One relay's chances to receive, by link and then in time order."""
+    def add(
+        self, way: np.ndarray, link: np.ndarray, frame: np.ndarray, lost: np.ndarray, booting: np.ndarray
+    ) -> None:
+        """One relay's chances to receive, by link and then in time order.
+
+        While it is `booting`, its radio may still be off, and then it neither hears nor loses anything.
+        """
         rate = self._world.way_loss[way, link, frame]
         burst_frames = self._world.way_burst_frames[way, link, frame]
-        self._expected += rate.sum(dtype=float)
+        self._expected += np.where(booting, lost, rate).sum(dtype=float)
         self._variance += rate.sum(dtype=float)
         if burst_frames.any():
             same_frame = (np.diff(link) == 0) & (np.diff(frame) == 0)

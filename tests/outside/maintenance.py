@@ -42,16 +42,17 @@ def check_drains(record: Record, world: World, service: Service) -> Iterator[Bre
 
 def check_applied(record: Record, world: World) -> Iterator[Breach]:
     applies, running = [event for event in world.faults if event["do"] == "apply"], running_epoch(record)
-    for event, until in zip(applies, [*(later["frame"] for later in applies[1:]), record.last], strict=False):
+    for event in applies:
         due = event["frame"] + OUTAGE_S * record.second
-        if due < until and world.majority[event["frame"] : due].all():
+        wanted = [_contents(each["mesh"]) for each in applies if event["frame"] <= each["frame"] <= due]
+        if due < record.last and world.majority[event["frame"] : due].all():
             has_air = world.reachable[:, event["frame"] : due].any(0).all()  # Or it can only be stored.
             last = running[due] if has_air else max(c["epoch"] for c in record.commits if c["frame"] <= due)
             newest = max((epoch for epoch in record.meshes if epoch <= last), default=None)
-            if _contents(record.meshes.get(newest) or _at_launch(record)) != _contents(event["mesh"]):
+            if _contents(record.meshes.get(newest) or _at_launch(record)) not in wanted:
                 yield Breach("apply in-force-in-3-s", f"that of frame {event['frame']} is not in meshes/")
         if due < record.last and (world.majority & world.reachable.any(0))[event["frame"] : due].all():
-            kept = (_contents(each["mesh"])[0] for each in applies if event["frame"] <= each["frame"] <= due)
+            kept = (set(roofs) for roofs, _, _ in wanted)
             if world.unstarted[[record.index[name] for name in set.intersection(*kept)], due].any():
                 yield Breach("apply starts-its-roofs", f"that of frame {event['frame']} left one off")
 
@@ -74,8 +75,11 @@ def house_everywhere(record: Record) -> None:
 
 
 def _contents(mesh):
-    spots = {(spot["id"], spot["relay"], spot["asks"]) for spot in mesh["access_points"]}
-    return {relay["id"] for relay in mesh["relays"]}, set(map(frozenset, mesh["links"])), spots
+    spots = {
+        (spot["id"], spot["relay"], spot["asks"], spot.get("least_mbps", 0)) for spot in mesh["access_points"]
+    }
+    roofs = {relay["id"]: bool(relay.get("gateway")) for relay in mesh["relays"]}
+    return roofs, set(map(frozenset, mesh["links"])), spots
 
 
 def with_maintenance(seed: int, mesh: dict, schedule: Schedule) -> Schedule:

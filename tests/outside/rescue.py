@@ -18,8 +18,10 @@ def base_only(record: Record) -> np.ndarray:
     """By frame, whether the running plan gives nobody a second layer, though some plan does."""
     layered = [epoch for epoch, plan in record.plans.items() if record.layers_sent(plan).max() > 1]
     drained = [epoch for epoch in record.plans if record.marked(epoch).any()]  # Nobody may be left to send.
-    running = running_epoch(record)
-    return (running > 0) & ~np.isin(running, layered + drained) & bool(layered)
+    running, meshes = running_epoch(record), sorted(record.meshes)
+    mesh_now, with_layers = (np.searchsorted(meshes, epochs, side="right") for epochs in (running, layered))
+    could_do_better = np.isin(mesh_now, with_layers) | (running % 2 == 0)  # Another mesh may need more.
+    return (running > 0) & ~np.isin(running, layered + drained) & could_do_better & bool(layered)
 
 
 def check_rescue(record: Record, world: World, dark: np.ndarray) -> Iterator[Breach]:

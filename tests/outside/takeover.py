@@ -45,7 +45,7 @@ def takeover_figures(record: Record, world: World, dark: np.ndarray) -> dict:
 
 def _freeze_s(record, takeover, frozen):
     start, end = (takeover.frame + seconds * record.second for seconds in (-BACKDATED_S, TAKEOVER_S))
-    spells, end = stretches(frozen), end + record.delay
+    spells, start, end = stretches(frozen), max(start, record.first), end + record.delay
     return np.diff(spells[(spells[:, 1] > start) & (spells[:, 0] < end)]).max(initial=0) / record.second
 
 

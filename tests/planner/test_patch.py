@@ -1,22 +1,25 @@
+import math
 import random
 from functools import cache
 
 import pytest
+from msgspec.structs import replace
 
 from lanterncast.maps.generate import SHAPES, generate_city
 from lanterncast.model.mesh import Layer, Radio
 from lanterncast.model.plan import Conditions
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import heard_layers, stranded
+from lanterncast.planner.local.repair import repair
 from lanterncast.planner.patch import patch
 from lanterncast.planner.search.first_plan import find_plan
 from lanterncast.planner.turns import Turns
 
 
 @cache
-def city(shape):
+def city(shape, slots=120):
     """With the relays that one sender and its children feed."""
-    mesh = generate_city(200, seed=4, shape=shape)
+    mesh = generate_city(200, seed=4, shape=shape, radio=Radio(slots=slots))
     plan = find_plan(mesh, steps=10, reserve=False)
     senders = [r for r, row in enumerate(plan.rows) if row.slots and not mesh.relays[r].gateway]
     branches = {sender: set(stranded(mesh, plan, mesh.links_at({sender}))) for sender in senders}
@@ -40,6 +43,20 @@ def test_f11_it_takes_the_base_from_nobody_and_an_upper_layer_from_few_others(sh
     had, has = (heard_layers(mesh, p, ()) for p in (plan, patch(mesh, plan, Conditions.of(mesh), {root})))
     assert all(now for now, then in zip(has, had, strict=True) if then)
     assert sum(has[relay] < had[relay] for relay in range(200) if relay not in branch) <= 3
+
+
+@pytest.mark.parametrize("shape", SHAPES)
+def test_l2_a_district_that_may_still_be_dead_is_brought_within_earshot_and_costs_few_others_a_layer(shape):
+    mesh, plan, root, _ = city(shape, slots=70)
+    places = {r: (site.x, site.y) for r, site in enumerate(mesh.relays) if not site.gateway}
+    district = set(sorted(places, key=lambda r: math.dist(places[r], places[root]))[:25])
+    down, conditions = frozenset(mesh.links_at(district)), Conditions.of(mesh)
+    plan = repair(mesh, plan, replace(conditions, down_links=down), hurried=True)
+    patched = patch(mesh, plan, conditions, district, unheard=district)
+    had, has = (heard_layers(mesh, each, down) for each in (plan, patched))
+    assert sum(now < then for now, then in zip(has, had, strict=True)) <= 3
+    lit = heard_layers(mesh, patched, ())
+    assert all(any(lit[near] for near in mesh.neighbours[relay]) for relay in district)
 
 
 def test_in_a_frame_that_the_base_layer_fills_it_adds_the_senders_that_fit():

@@ -6,7 +6,7 @@ from itertools import pairwise
 import pytest
 
 from lanterncast.controller.losses import LinkLosses
-from lanterncast.mac.radio import ALERT, FACT, HEARD, NOBODY
+from lanterncast.mac.radio import ALERT, FACT, FACT_HEAD, FOREMOST, HEARD, NOBODY
 from lanterncast.maps.generate import generate_city
 from lanterncast.model.mesh import Radio
 from lanterncast.model.world import USABLE_LOSS
@@ -214,3 +214,21 @@ def test_facts_soon_turn_round_when_stamps_come_only_by_a_detour():
     heard = lambda frame: [(0, 0, frame < 100), (1, 0, frame >= 100)]  # noqa: E731
     hops = next_hops(Neighbours(Radio(), [0, 1]), range(200), heard)
     assert set(hops[:100]) == {0} and set(hops[115:]) == {1}
+
+
+def test_f61_the_start_of_a_rescue_forgives_no_silence():
+    neighbours = Neighbours(Radio(), [5])
+    listen(neighbours, range(120), lambda frame: frame < 100 and frame % CYCLE == 0, promised=0)
+    neighbours.summon(120)
+    assert listen(neighbours, range(120, 300), lambda frame: 0) == [(96 + SILENT_BEATS * CYCLE, 1)]
+
+
+def test_f61_only_the_first_word_of_a_broken_link_overtakes_other_alerts():
+    neighbours = Neighbours(Radio(), [5])
+    reports, foremost = Reports(Radio(), 0, neighbours, (), 5), []
+    for frame in range(400):
+        neighbours.hear(HEARD.pack(5, 1, 0, frame, 15, 1, 0, 0) * (frame < 100), frame + 1)
+        neighbours.judge(frame + 1, CYCLE, True, lambda relay: 0)
+        reports.look(frame, dark=frame > 140, serving=frame < 140, blank=False)
+        foremost += [frame for *_, body in reports.take(frame) if FACT_HEAD.unpack_from(body)[2] & FOREMOST]
+    assert foremost == [103]

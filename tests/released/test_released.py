@@ -65,6 +65,7 @@ def test_its_record_of_a_run_gives_the_same_figures():
     Path("record/report.json").unlink()
     assert main(["audit", "record"]) == main(["report", "record"]) == 0
     assert then["repairs"] and within(then, read("record/report.json"))
+    assert read("record/report.json")["delay_s"] == 1
 
 
 def test_its_commands_keep_their_options(capsys):

@@ -1,11 +1,13 @@
 """Roofs, links and gateways that `apply` adds while the show runs, and both judges' checks of them."""
 
 import json
+import shutil
 
 import pyarrow.parquet as pq
 import pytest
 
 from lanterncast.air import air
+from lanterncast.audit import examine
 from lanterncast.controller import jobs
 from lanterncast.controller.installation import Installation
 from lanterncast.controller.rescue import Rescue
@@ -253,7 +255,6 @@ def test_the_record_of_a_growing_city_is_the_same_on_any_number_of_cores(tmp_pat
     assert record(1) == record(3) and not clauses(tmp_path / "3")
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="M4")
 def test_m4_an_apply_is_stored_or_refused_while_no_gateway_lives(tmp_path):
     with running(DIAMOND, tmp_path) as city:
         city.do("kill", relays=["g"])
@@ -261,6 +262,33 @@ def test_m4_an_apply_is_stored_or_refused_while_no_gateway_lives(tmp_path):
         city.do("apply", mesh=json.loads(mesh_json(sketch("gacd", "gbc", "dh", gateways="gh"))))
         city.wait(4)
     assert "apply in-force-in-3-s" not in clauses(tmp_path)
+    assert "no gateway is running" in (tmp_path / "events.jsonl").read_text()
+
+
+def test_m4_an_apply_can_bring_back_a_removed_gateway_while_no_other_lives(tmp_path):
+    with running(mesh := sketch("gabh", gateways="gh"), tmp_path) as city:
+        add(city, without="h")
+        city.wait(2)
+        city.do("kill", relays=["g"])
+        city.wait(1)
+        assert not city.do("apply", mesh=json.loads(mesh_json(mesh))).refusal
+        city.wait(4)
+        assert layers(city, "abh") >= 1
+
+
+def test_m4_a_rescue_that_goes_on_ends_in_time_for_an_apply(tmp_path, monkeypatch):
+    monkeypatch.setattr(Rescue, "is_over", lambda *_: False)
+    with running(DIAMOND, tmp_path) as city:
+        city.do("kill", head_end=True)
+        city.do("restart", head_end=True)
+        city.wait(2)
+        add(city, "dn")
+        city.wait(1.5)
+        assert city.rescuing
+        add(city, "no")
+        city.wait(3.5)
+        assert layers(city, "no") >= 1
+    assert not [clause for clause in clauses(tmp_path) if clause.startswith("apply")]
 
 
 def test_a_drain_is_not_blamed_for_roofs_that_have_yet_to_start(tmp_path):
@@ -280,3 +308,25 @@ def test_a_new_gateway_is_fed_every_layer_at_once(tmp_path, monkeypatch, start_s
         add(city, "h", gateways="h")
         city.wait(1.5)
         assert layers(city, "h") == 4
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="M4")
+def test_m4_an_apply_is_stored_or_refused_though_the_last_gateway_dies_with_the_leader(tmp_path):
+    with running(DIAMOND, tmp_path) as city:
+        add(city, "dn")
+        city.do("kill", relays=["g"], controllers=["leader"])
+        city.wait(4)
+    assert "apply in-force-in-3-s" not in clauses(tmp_path)
+
+
+def test_x2_a_record_that_is_killed_just_after_an_apply_can_be_judged(tmp_path, monkeypatch):
+    monkeypatch.setattr("lanterncast.system.durable.SAVE_S", 3600)
+    with running(DIAMOND, tmp_path / "live") as city:
+        city.wait(8)
+        city.record._saver.save()
+        city.record._air._saver.save()
+        add(city, "dn")
+        city.wait(0.5)
+        city.record._texts._write()  # As in a run, whose lines do not wait for the next save.
+        shutil.copytree(tmp_path / "live", tmp_path / "killed")
+    assert not examine(tmp_path / "killed").report.breaches

@@ -10,6 +10,7 @@ from lanterncast.model.mesh import DEFAULT_LAYERS
 from lanterncast.planner.search.first_plan import find_plan
 from lanterncast.simulation.random_runs import draw_run
 from lanterncast.simulation.swarm import run_seed
+from lanterncast.stream.picture import DELAY_S
 from tests.simulation.lossy import Line
 from tests.simulation.stories import running, sketch, unaudited
 from tests.simulation.test_known_breaches import KnownBreachError, open_bug, raise_if_late
@@ -24,10 +25,11 @@ from tests.simulation.watching import held_at, layers_at, layers_of, play_out
     ],
 )
 def test_a_run_of_the_swarm(seed, relays, lossy):
+    """The starvation lasts as long as the loss, which outlasts the run. The ceiling bounds only its start."""
     mesh, _, _ = draw_run(seed, relays, lossy=lossy)
     assert recovery_warning(mesh, find_plan(mesh, steps=5))
     run = run_seed(seed, relays, lossy=lossy)
-    raise_if_late(run.problems, run.longest_outage_s, at_most_s=7.3)
+    raise_if_late(run.problems, run.longest_outage_s, at_most_s=7.3 + DELAY_S)
 
 
 def under_bursts(line, directory, rate, seconds, seed=1, **options):
@@ -63,6 +65,11 @@ def test_f9_rare_bursts_at_a_hub_make_at_most_four_changes_a_minute(tmp_path):
 @pytest.mark.parametrize("seed", [23, 2])
 def test_heavy_bursts_20_hops_deep_break_no_rule(seed, tmp_path):
     assert not under_bursts(Line(hops=20, leaves=4), tmp_path, 0.2, 30, seed=seed).breaches
+
+
+@pytest.mark.parametrize("seed", [4, 6])
+def test_f64_the_lease_grows_before_those_whom_bursts_darken_have_reported_their_loss(seed, tmp_path):
+    assert not under_bursts(Line(hops=20, leaves=4), tmp_path, 0.2, 4, seed=seed).breaches
 
 
 def test_f28_nobody_is_held_on_the_base_layer_long_after_heavy_loss(tmp_path):

@@ -194,17 +194,6 @@ def test_the_audit_follows_a_guarantee_that_an_apply_changes(tmp_path, monkeypat
     assert set(city.report.breach_counts) == breaches
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="M7")
-def test_m7_the_audit_fails_an_ignored_guarantee_though_another_link_is_lossy(tmp_path, monkeypatch):
-    monkeypatch.setattr(Obeying, "note_asks", lambda *_: None)
-    mesh = sketch("gacd", "gbc", "gef", "ghi", asks=4, radio=Radio(slots=34))
-    with running(mesh, tmp_path, clean=False, reserve=False) as city:
-        city.do("loss", rate=0.01, links=[["h", "i"]])
-        city.do("guarantee", ap="at-d", least_mbps=3.6)
-        city.wait(22)
-    assert "guarantee-not-met" in city.report.breach_counts
-
-
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="M1")
 def test_m1_orders_that_each_take_one_more_layer_leave_at_most_four_changes():
     steadiness, served = Steadiness(Radio(), 2.5), []

@@ -120,7 +120,7 @@ def test_what_a_forerunner_leaves_while_a_keeper_starts_does_not_outlive_that_ke
             keeper(REACHED)
             self.watermark = watermark
 
-        async def run(self):
+        async def run(self, briefing):
             self.watermark.rise(Level(78, 3))
             self.watermark.trust()
 

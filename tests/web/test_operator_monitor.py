@@ -131,6 +131,13 @@ def test_launch_is_allowed_ten_seconds(run, monitor):
     assert broken(monitor) == ["Base layer in 3 s"]
 
 
+@pytest.mark.parametrize(("dark_s", "breaches"), [(1, []), (4, ["Base layer in 3 s"])])
+def test_x1_the_show_before_a_run_joins_it_is_no_part_of_an_outage(run, monitor, dark_s, breaches):
+    run.first_frame, run.frame, run.served[2] = None, 6000, 0
+    wait(monitor, dark_s)
+    assert broken(monitor) == breaches
+
+
 def test_a_planted_breach_of_each_other_promise_shows_and_stays(run, monitor):
     wait(monitor, 1)
     run.collisions = 1

@@ -10,6 +10,7 @@ the answers into this replica's batch for frame f + 2.
 import io
 from bisect import bisect_right
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from functools import partial
 from itertools import chain
 from typing import Any
 
@@ -25,7 +26,10 @@ from lanterncast.air.growth import Growth
 from lanterncast.air.physics import LOST, SENT
 from lanterncast.mac import state
 from lanterncast.mac.fields import ENVELOPE_BYTES
+from lanterncast.mac.hearing import RECEPTION, hear
+from lanterncast.mac.inboxes import new_inboxes
 from lanterncast.mac.orders import make_batch
+from lanterncast.mac.sending import fill_packet
 from lanterncast.model.districts import districts_of, districts_with
 from lanterncast.model.lineage import Revisions
 from lanterncast.model.mesh import Link, Mesh, Way
@@ -185,6 +189,10 @@ class Air:
         arrays |= {name: getattr(self._radios, name) for name in _VIDEO} | self._clocks.state()
         arrays["lives"] = np.array(list(self._lives.items()), np.int64)
         arrays["growth"] = np.frombuffer(msgpack.encode(self._growth), np.uint8)
+        return self.supplement(districts, **arrays)
+
+    def supplement(self, districts: Iterable[int], **arrays: Any) -> bytes:
+        """What these districts add to another replica's snapshot of the same frame."""
         for number in districts:
             own = self._districts[number].state().items()
             arrays |= {f"{number} {name}": array for name, array in own if name not in _VIDEO}
@@ -270,6 +278,17 @@ def sent_rows(played: Iterable[Played]) -> NDArray[np.void]:
 def lost_rows(played: Iterable[Played]) -> NDArray[np.void]:
     """The losses that became known in a frame. Those of its last slots, or across a border, come later."""
     return np.frombuffer(b"".join([each.lost for each in played]), LOST)
+
+
+def airs_parts(mesh: Mesh) -> dict[str, Callable[[], object]]:
+    """For `Compilation`. The first includes the second, which it comes to last and so finds done."""
+    return {"air": partial(warm_up, mesh), "radios": partial(_warm_up_radios, mesh)}
+
+
+def _warm_up_radios(mesh: Mesh) -> None:
+    radios, packet = state.new_radios(mesh, DELAY_S, np.arange(1)), np.zeros(1, state.PACKET)[0]
+    hear(radios, new_inboxes(radios, mesh.radio.frame_ns, np.arange(1)), packet, np.zeros(0, RECEPTION))
+    fill_packet(radios, packet)
 
 
 def warm_up(mesh: Mesh) -> None:

@@ -14,6 +14,8 @@ CONDUCTOR = "conductor"
 CONDUCTOR_AGAIN = "conductor again"
 """What it dials as if the air is running already. It then begins with a `Recall`."""
 RECORDER = "recorder"
+COPY = "copy"
+"""A deputy's own replica."""
 EVERY_DISTRICT = -1
 
 
@@ -70,7 +72,7 @@ class Physics(_Message, frozen=True):
     """The recorder has the rows of these, and is sent those of the rest."""
     far: bool = False
     """Batches then travel deflated."""
-    deflates_borders: bool = False
+    packs_borders: bool = False
     """All replicas do if any is far, so that the hub only passes them on."""
 
 
@@ -80,12 +82,14 @@ class AskSnapshot(_Message, frozen=True):
     districts: Sequence[int] = ()
     not_before: int = 0
     """A frame that the shard's relays have lived through. Their time must not run back."""
+    is_supplement: bool = False
+    """Another replica has been asked for what all districts share."""
 
 
 class Snapshot(_Message, frozen=True):
     """One piece of the answer. The hub passes them on, and then every `Advance` since."""
 
-    deflated: bytes
+    packed: bytes
     first: bool
     last: bool
     donor: int = 0

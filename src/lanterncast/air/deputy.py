@@ -1,19 +1,25 @@
 """A hub in waiting on a shard's machine. It keeps the air going while the air's own machine is away.
 
 It stands in for the conductor only so far as to keep each radio on while its relay answers. It records
-nothing, and plays no scenario.
+nothing, and plays no scenario. In the recorder's place it has a copy of every district beside it, so that no
+frame waits for its borders to cross the network.
 """
 
 import asyncio
+import gc
 import logging
 import socket
 from collections.abc import Collection
+from concurrent.futures import ThreadPoolExecutor
 
 from msgspec.structs import replace
 
 from lanterncast.air import air_messages as air
-from lanterncast.air.hub import Hub
+from lanterncast.air.hub import COPY_LAG_FRAMES, Hub
+from lanterncast.air.replica import Replica
 from lanterncast.air.seat import Seat
+from lanterncast.machines.machine import usable_cores
+from lanterncast.machines.restarts import BackOff
 from lanterncast.model.districts import districts_of
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
@@ -25,6 +31,7 @@ from lanterncast.net.transport import Channel
 from lanterncast.system.durable import FOREVER
 
 REBIND_S = 5
+_REPORT_EVERY_FRAMES = COPY_LAG_FRAMES // 10
 
 log = logging.getLogger(__name__)
 
@@ -39,6 +46,29 @@ async def run_deputy(cluster: Cluster, mesh: Mesh, number: int) -> None:
     districts_of(mesh)  # So that no takeover waits for it.
     deputy = _Deputy(cluster, mesh, seat := Seat(cluster, number))
     await first_of(deputy.serve(hub_seats(cluster)[number]), seat.run(), deputy.stand_by())
+
+
+async def run_copy(cluster: Cluster, mesh: Mesh, number: int) -> None:
+    """It rests on its line until its deputy takes over."""
+    host, spread, back_off = (
+        hub_seats(cluster)[number].host,
+        ThreadPoolExecutor(usable_cores()).map,
+        BackOff(),
+    )
+    beside = replace(cluster, hub=replace(cluster.hub, host=host))
+    while True:
+        await _Copy(mesh, [], spread).follow(beside, air.COPY, host)
+        gc.collect()
+        await asyncio.sleep(back_off.next_wait_s())
+
+
+class _Copy(Replica):
+    def restored(self) -> None:
+        log.info("this machine now plays a copy of every district")
+
+    def played(self) -> None:
+        if self.air.frame % _REPORT_EVERY_FRAMES == 0:
+            self.hub.send(air.Recorded(self.air.frame, 0, 0))
 
 
 class _Deputy:
@@ -67,6 +97,10 @@ class _Deputy:
             await (line := Channel[None](None, lambda _: None)).open(connection)
             line.send(self._show())
             await line.until_closed()
+        elif name == air.COPY:
+            while not (self._hub and self._hub.has_begun):
+                await asyncio.sleep(BEAT_S)
+            await first_of(self._hub.welcome(name, connection), self._over.wait())
         elif self._hub:
             await first_of(self._hub.welcome(name, connection), self._over.wait())
         else:

@@ -1,5 +1,6 @@
 """One district's radios, played frame by frame from the city's orders and its neighbours' borders."""
 
+import threading
 from collections.abc import Iterator, Mapping
 from typing import Any
 
@@ -19,6 +20,9 @@ from lanterncast.mac.orders import take_batch
 from lanterncast.model.districts import districts_of
 from lanterncast.model.lineage import founding
 from lanterncast.model.mesh import Mesh
+
+_IN_TURN = threading.Lock()
+"""Threads overlap only in `play`. Changing thread at each short call made a frame 30% longer."""
 
 
 class District:
@@ -80,16 +84,17 @@ class District:
 
     def step(self, frame: int, batch: Octets, crossing: Mapping[int, bytes]) -> Played:
         channel, radios, vicinity = self._channel, self.radios, self._vicinity
-        state.expire_notes(radios, self._addresses, frame)
-        take_batch(radios, batch, frame)
-        keys = self._room("keys", np.int64, len(vicinity.numbers) * (radios.slots.shape[1] + 1))
-        own, count, receptions, earliest_ns = list_slots(channel, radios, vicinity, frame, keys)
-        keys[:own].sort()
-        rival_keys = np.sort(np.concatenate([self._rival_keys, keys[own:count]]))
-        self._rival_keys = keys[own:count] - (channel.frame_ns << TIME_SHIFT)
-        packets, late, begun = self._take_over(crossing, room=own)
-        sent = self._room("sent", SENT, own)
-        lost = self._room("lost", LOST, receptions + begun * len(vicinity.receptions))
+        with _IN_TURN:
+            state.expire_notes(radios, self._addresses, frame)
+            take_batch(radios, batch, frame)
+            keys = self._room("keys", np.int64, len(vicinity.numbers) * (radios.slots.shape[1] + 1))
+            own, count, receptions, earliest_ns = list_slots(channel, radios, vicinity, frame, keys)
+            keys[:own].sort()
+            rival_keys = np.sort(np.concatenate([self._rival_keys, keys[own:count]]))
+            self._rival_keys = keys[own:count] - (channel.frame_ns << TIME_SHIFT)
+            packets, late, begun = self._take_over(crossing, room=own)
+            sent = self._room("sent", SENT, own)
+            lost = self._room("lost", LOST, receptions + begun * len(vicinity.receptions))
         sends, losses, collisions, ended = play(
             channel,
             radios,
@@ -105,13 +110,14 @@ class District:
             sent,
             lost,
         )
-        self.packets = packets[begun : begun + sends]
-        self._held = packets[ended : begun + sends].view(np.uint8).copy()
-        told = {}
-        if self._has_borders:
-            told = self._borders(packets[late : begun + sends], ended - late)
-            aired = np.empty(ended * MOST_COVERED, borders.AIRED)
-            self._aired = aired[: borders.list_video(radios, packets[:ended], aired, 0)]
+        with _IN_TURN:
+            self.packets = packets[begun : begun + sends]
+            self._held = packets[ended : begun + sends].view(np.uint8).copy()
+            told = {}
+            if self._has_borders:
+                told = self._borders(packets[late : begun + sends], ended - late)
+                aired = np.empty(ended * MOST_COVERED, borders.AIRED)
+                self._aired = aired[: borders.list_video(radios, packets[:ended], aired, 0)]
         return Played(self.number, frame, told, sent[:sends].tobytes(), lost[:losses].tobytes(), collisions)
 
     def fall_silent(self) -> None:

@@ -41,10 +41,17 @@ class Exchange:
         self._silent: set[int] = set()
         self._to_forget: set[int] = set()
 
+    def awaits(self, played: Played) -> bool:
+        return played.frame == self._frame and played.district in self.missing
+
     def hear(self, played: Played) -> None:
-        if played.frame == self._frame and played.district in self.missing:
+        if self.awaits(played):
             self.missing.remove(played.district)
             self._told.append(played)
+
+    def would_silence(self, districts: Iterable[int]) -> bool:
+        """Whether closing the frame now would silence any of these that was not silent before."""
+        return not (self.missing - self._silent).isdisjoint(districts)
 
     def close_frame(self) -> None:
         """Call once nobody is left who could tell of those that are missing."""

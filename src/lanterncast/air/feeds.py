@@ -5,9 +5,8 @@ as the line takes them, and the frames wait behind it.
 """
 
 import asyncio
-import zlib
 from collections import deque
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Sequence
 from typing import Any
 
 from lanterncast.air.air_messages import AskSnapshot, Snapshot
@@ -22,21 +21,6 @@ async def until_drained(channel: Channel[Any]) -> None:
     await asyncio.sleep(0)
     while channel.unsent_bytes > PIECE_BYTES:
         await asyncio.sleep(_LOOK_S)
-
-
-def deflated(borders: Mapping[int, bytes]) -> dict[int, bytes]:
-    return {to: zlib.compress(data, 1) for to, data in borders.items()}
-
-
-def inflated(borders: Mapping[int, bytes]) -> dict[int, bytes]:
-    """Each may have been joined from several that were `deflated`."""
-
-    def parts(data: bytes) -> Iterator[bytes]:
-        while data:
-            yield (stream := zlib.decompressobj()).decompress(data)
-            data = stream.unused_data
-
-    return {to: b"".join(parts(data)) for to, data in borders.items()}
 
 
 class Feed:
@@ -84,7 +68,7 @@ class Feed:
             if (districts := wanted.intersection(donor.districts)) or not self._donors:
                 self._donors[donor] = len(self._donors)
                 donor._takers.append((self, self._tries))
-                donor.channel.send(AskSnapshot(sorted(districts)))
+                donor.channel.send(AskSnapshot(sorted(districts), is_supplement=len(self._donors) > 1))
                 wanted -= districts
         return wanted
 
@@ -98,9 +82,7 @@ class Feed:
     def _take_piece(self, donor: "Feed", piece: Snapshot) -> None:
         number = self._donors.pop(donor) if piece.last else self._donors[donor]
         self._piece_count, self._has_all_pieces = self._piece_count + 1, not self._donors
-        self._pieces.append(
-            packed(Snapshot(piece.deflated, self._piece_count == 1, not self._donors, number))
-        )
+        self._pieces.append(packed(Snapshot(piece.packed, self._piece_count == 1, not self._donors, number)))
         self._woken.set()
 
     def send_frame(self, advance: bytes) -> None:

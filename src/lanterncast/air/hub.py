@@ -44,6 +44,8 @@ from lanterncast.wire.cable import HEAD_END
 from lanterncast.wire.leases import SENDER_ORDER_FRAMES
 
 RECORDER_LAG_FRAMES = 100
+COPY_LAG_FRAMES = 2 * RECORDER_LAG_FRAMES
+"""The air goes on while a deputy's copy takes in its snapshots."""
 MAX_DEBT_S = 0.5
 """How much of a hiccup is caught up afterwards."""
 CATCH_UP_SPEED, CATCH_UP_FRAMES = 2, SENDER_ORDER_FRAMES
@@ -81,13 +83,19 @@ class _Shard:
     """The frame in which its lead last changed."""
     needed_lead: int = 0
     """The last frame in which it had none to spare."""
+    told_first: int = -1
+    """The last frame in which its word on a district was the one that counted."""
 
 
 class Hub:
     def __init__(self, cluster: Cluster, mesh: Mesh, physics: air.Physics, seat: Seat, term: int) -> None:
         """One that takes over goes by the replicas' `physics`."""
         self._cluster, self._mesh, self._seat, self._term = cluster, mesh, seat, term or SEATS
-        self.physics = replace(physics, recorders_districts=recorders_districts(cluster, mesh))
+        self.physics = replace(
+            physics,
+            recorders_districts=recorders_districts(cluster, mesh),
+            packs_borders=any(is_far(cluster, shard) for shard in range(len(cluster.groups))),
+        )
         self._exchange = Exchange(district_count(mesh))
         self._frame_s = mesh.radio.frame_ms / 1000
         self._frame = 0
@@ -98,6 +106,7 @@ class Hub:
 
         self._shards: dict[int, _Shard] = {}
         self._recorder = Feed(Braid[air.FromRecorder](air.FromRecorder, lambda _: None), ())
+        """For a deputy it is its copy of the air, which records nothing."""
         self._recorded, self._recorder_from = air.Recorded(0, 0, 0), 0
         """A new recorder is not behind by the frames that it was never sent."""
 
@@ -145,10 +154,11 @@ class Hub:
             await self._wait_for(
                 lambda: None if self.followers.keep_up_with(self._frame, self._frame_s) else HEAD_END
             )
-            await self._wait_for_the_record()
+            await (self._wait_for_the_copy() if self._seat.number else self._wait_for_the_record())
             self._exchange.close_frame()
             self._find_donors()
-            if not any(feed.can_give for feed in (self._recorder, *self._feeds())):
+            has_recorder = self._recorder.can_give and not self._seat.number
+            if not (has_recorder or any(feed.can_give for feed in self._feeds())):
                 raise UserError(
                     "the recorder has died while no shard was in step, so the air's state is lost"
                 )
@@ -208,7 +218,7 @@ class Hub:
         role, _, number = name.partition(" ")
         if role == "shard" and number.isdecimal() and int(number) < len(self._cluster.groups):
             await self._serve_shard(int(number), connection)
-        elif self._cluster.name_in_run(name) == air.RECORDER:
+        elif (name == air.COPY) if self._seat.number else (self._cluster.name_in_run(name) == air.RECORDER):
             await self._serve_recorder(connection)
         elif role == VOTER:
             await self._seat.admit(number, connection)
@@ -239,13 +249,20 @@ class Hub:
         if applies and not self._applies:
             # Not before: the conductor wakes a paused head-end only once this frame has begun.
             self.followers.rest(applies[-1].resting, and_no_others=True)
-        for shard in sorted(self._shards.values(), key=lambda shard: -shard.needed_lead):  # slowest first
+        if self._recorder.districts:  # The next frame waits for its borders.
+            self._advance_recorder(handout)
+        for shard in sorted(self._shards.values(), key=self._urgency, reverse=True):
             if shard.feed.takes_frames:
                 self._advance(shard.feed, handout, far=shard.far)
         self.followers.tick(self._frame)
-        self._advance_recorder(handout)
+        if not self._recorder.districts:
+            self._advance_recorder(handout)
         if is_news:
             self._conductor.send(air.Began(self._frame, wall_s, len(applies), self._recorded))
+
+    def _urgency(self, shard: _Shard) -> tuple[bool, int]:
+        """The next frame waits for the same shards' borders, and then for the slowest one's batch."""
+        return shard.told_first == self._frame - 1, shard.needed_lead
 
     def _handout(self, batch: bytes, commands: list[air.Command]) -> Handout:
         advance = air.Advance(self._frame, batch, commands, {}, self._term, self._applied, self._joined())
@@ -321,6 +338,22 @@ class Hub:
             is_silent = progress == before and self._late_for_the_record() == air.RECORDER
             if silent_s := (silent_s + _PATIENCE_STEP_S) * is_silent:
                 self._conductor.send(air.RecorderLate(silent_s))
+
+    async def _wait_for_the_copy(self) -> None:
+        """It is there only to save time. So one that would cost time is let go, and joins again later."""
+        copy = self._recorder
+
+        def late() -> str | None:
+            return air.COPY if copy.can_give and self._exchange.would_silence(copy.districts) else None
+
+        lags = self._frame >= max(self._recorded.frame, self._recorder_from) + COPY_LAG_FRAMES
+        if (
+            (lags and copy.takes_frames)
+            or copy.is_swamped
+            or not await self._wait_for(late, _PATIENCE_STEP_S)
+        ):
+            log.warning("this machine's copy of the air has fallen behind, so borders wait for the network")
+            copy.channel.close()
 
     def _late_for_the_record(self) -> str | None:
         if self._halting:
@@ -401,7 +434,7 @@ class Hub:
         donors = [feed for feed in (self._recorder, *(shard.feed for shard in near_first)) if feed.can_give]
         frame = self._frame + 1 + MAX_LEAD_FRAMES
         due = (shard.feed for shard in self._shards.values() if shard.joins_from <= frame)
-        for feed in due if self._recorder.can_give or self._seat.number else [self._recorder]:
+        for feed in (self._recorder, *(due if self._recorder.can_give or self._seat.number else ())):
             if feed.needs_donor and donors:
                 lacking = feed.take_from(donors)
                 self._exchange.forget(lacking if self.has_begun else ())
@@ -426,6 +459,7 @@ class Hub:
                     self._deflate_ahead(frame)
                     self._changed.set()
             case air.Played():
+                shard.told_first = self._frame if self._exchange.awaits(message) else shard.told_first
                 self._hear_played(message)
             case air.RadioNews():
                 self._conductor.send(message)

@@ -9,7 +9,8 @@ from msgspec.structs import replace
 
 from lanterncast.air import air_messages as messages
 from lanterncast.air.air import Air, Spread
-from lanterncast.air.feeds import PIECE_BYTES, deflated, inflated, until_drained
+from lanterncast.air.feeds import PIECE_BYTES, until_drained
+from lanterncast.air.packing import pack, unpack
 from lanterncast.model.districts import district_count
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
@@ -96,14 +97,14 @@ class Replica:
     async def _send_snapshots(self) -> None:
         while snapshot := memoryview(await self._snapshots.get()):
             for start in range(0, len(snapshot), PIECE_BYTES):
-                piece = zlib.compress(snapshot[start : start + PIECE_BYTES], 1)
+                piece = pack(snapshot[start : start + PIECE_BYTES])
                 self.hub.send(messages.Snapshot(piece, start == 0, start + PIECE_BYTES >= len(snapshot)))
                 await until_drained(self.hub)
 
     def _take_piece(self, piece: messages.Snapshot) -> None:
         if piece.first:
             self._pieces.clear()
-        self._pieces[piece.donor].append(zlib.decompress(piece.deflated))
+        self._pieces[piece.donor].append(unpack(piece.packed))
         if piece.last:
             self.air.restore([b"".join(pieces) for pieces in self._pieces.values()])
             self._pieces.clear()
@@ -113,7 +114,9 @@ class Replica:
         """The hub is told before any relay is, so no relay knows of a frame that the record lacks."""
         physics = self._physics
         batch = zlib.decompress(batch) if physics.far else batch
-        self.air.step(batch, inflated(borders) if physics.deflates_borders else borders)
+        if physics.packs_borders:
+            borders = {to: unpack(data) for to, data in borders.items()}
+        self.air.step(batch, borders)
         for played in self._spread(self._as_told, self.air.played) if self.district_count > 1 else ():
             self.tell(played)
         self.played()
@@ -121,7 +124,9 @@ class Replica:
     def _as_told(self, played: messages.Played) -> messages.Played:
         if played.district in self._physics.recorders_districts:
             played = replace(played, sent=b"", lost=b"")
-        return replace(played, borders=deflated(played.borders)) if self._physics.deflates_borders else played
+        if self._physics.packs_borders:
+            played = replace(played, borders={to: pack(data) for to, data in played.borders.items()})
+        return played
 
     def _hear(self, message: messages.ToReplica) -> None:
         match message:
@@ -150,7 +155,8 @@ class Replica:
             case messages.Halt():
                 self.halt()
             case messages.AskSnapshot():
-                self._snapshots.put_nowait(self.air.snapshot(message.districts))
+                take = self.air.supplement if message.is_supplement else self.air.snapshot
+                self._snapshots.put_nowait(take(message.districts))
             case messages.Snapshot():
                 self._take_piece(message)
             case messages.Physics(run_id, fingerprint, seed, offset_ms, drift_ppm, delay_s):

@@ -22,7 +22,7 @@ from lanterncast.air.air_messages import AskSnapshot, Batch, RadioNews, Switch
 from lanterncast.air.replica import Replica
 from lanterncast.machines.tether import TETHER, Tether
 from lanterncast.model.mesh import MAX_RELAYS, Mesh
-from lanterncast.net.allegiance import Allegiance
+from lanterncast.net.allegiance import SEATS, Allegiance
 from lanterncast.net.config import Cluster
 from lanterncast.net.connections import REDIAL_S, listen, serve
 from lanterncast.net.processes import first_of
@@ -91,6 +91,7 @@ class Shard(Replica):
         """The newest for which the relays have been asked."""
         self._gathering = False
         self._awaited: set[int] = set()
+        self._stopped = frozenset[int]()
         self._orders: dict[int, bytes] = {}
         self._loop = asyncio.get_running_loop()
         self._nap: asyncio.TimerHandle | None = None
@@ -98,7 +99,7 @@ class Shard(Replica):
 
     async def attach(self, name: str, connection: socket.socket) -> None:
         if name == TETHER:
-            await self.tether.admit(connection)
+            await self.tether.admit(connection, self._hear_keeper)
             return
         name, _, life = (self._cluster.name_in_run(name) or "").rpartition(" ")
         number = name.removeprefix("relay ")
@@ -122,10 +123,24 @@ class Shard(Replica):
             before, progress = progress, (self._asked_frame, len(self._awaited))
             idle_s = idle_s + _WATCH_STEP_S if progress == before and self._awaited else 0
             if idle_s >= STALL_S:
-                for relay in self._awaited:
-                    self._radios[relay].stalled = True
-                    self._tell(self._radios[relay], "stalled")
-                self.excuse(tuple(self._awaited))
+                self._give_up_on(self._awaited)
+                self._move_on()
+
+    def _hear_keeper(self, stopped: frozenset[int]) -> None:
+        self._stopped = stopped
+        self._move_on()
+
+    def _give_up_on(self, relays: set[int]) -> None:
+        for radio in [self._radios[relay] for relay in relays]:
+            radio.on, radio.stalled = False, True
+            self._awaited.remove(radio.relay)
+            self._tell(radio, "stalled")
+
+    def _awaits_any(self) -> bool:
+        """A conductor excuses those that are stopped. A deputy does not hear of them."""
+        if self._stopped and self.reached and self.reached.term % SEATS:
+            self._give_up_on(self._awaited & self._stopped)
+        return bool(self._awaited)
 
     def made(self, run_id: str) -> None:
         self.fall_out()
@@ -175,7 +190,7 @@ class Shard(Replica):
 
     def _move_on(self) -> None:
         """Sends the batch once it is whole, and then wakes the relays if the next is due."""
-        while self._in_step and not self._awaited:
+        while self._in_step and not self._awaits_any():
             if self._gathering:
                 self.tell(Batch(self._asked_frame, self.air.compact(list(self._orders.items()))))
                 self._gathering = False

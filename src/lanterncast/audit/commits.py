@@ -48,6 +48,14 @@ class _Commit(NamedTuple):
     """A position among the different ladders."""
 
 
+def path_up(plan: Plan, relay: int) -> list[int]:
+    """A relay and those above it in the tree. An invalid plan may have a cycle."""
+    path = [relay]
+    while relay < len(plan.rows) > len(path) and (parent := plan.rows[path[-1]].parent) is not None:
+        path.append(parent)
+    return path
+
+
 class Commits:
     def __init__(self, extent: Extent, mesh: Mesh, findings: Findings, growth: Growth) -> None:
         self._folder, self._mesh, self._findings = extent.directory / "epochs", mesh, findings

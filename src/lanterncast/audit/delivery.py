@@ -53,14 +53,23 @@ class Holdings(NamedTuple):
         )
 
     def moved(self, lines: Ints, to: Ints, packets: int) -> "Holdings":
-        """For so many packets, with these lines in their new places. Nobody has heard the others."""
+        """For so many packets, with these lines in their new places. Nobody has heard the others.
+
+        It uses these tables up, since fresh memory costs more than the moving. The lines keep their order.
+        So if those that move back go first to last, and the rest last to first, none is overwritten.
+        """
         unheard, tables = np.setdiff1d(np.arange(packets), to), []
         cuts = (np.flatnonzero((np.diff(lines) != 1) | (np.diff(to) != 1)) + 1).tolist()
+        runs = [(lines[a], to[a], b - a) for a, b in pairwise([0, *cuts, len(lines)] if len(lines) else [])]
+        runs = [run for run in runs if run[1] <= run[0]] + [run for run in runs[::-1] if run[1] > run[0]]
         for old, nothing in ((self.heard, FOREVER), (self.wait, 0), (self.equation, 0)):
-            tables.append(new := np.empty((packets, old.shape[1]), old.dtype))
+            width, room = old.shape[1], (old if old.base is None else old.base).reshape(-1)
+            if len(room) < packets * width:
+                room = np.empty(2 * packets * width, old.dtype)
+            for line, place, count in runs:  # A memoryview moves overlapping bytes faster than numpy.
+                room.data[place * width :][: count * width] = old[line : line + count].reshape(-1).data
+            tables.append(new := room[: packets * width].reshape(packets, width))
             new[unheard] = nothing
-            for first, end in pairwise([0, *cuts, len(lines)] if len(lines) else []):
-                new[to[first] :][: end - first] = old[lines[first] :][: end - first]
         return Holdings._make(tables)
 
 

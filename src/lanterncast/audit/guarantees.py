@@ -2,24 +2,41 @@
 
 Whether a guarantee can be met is as hard to decide as a plan is to find. So a shortfall is a breach only with
 a witness: slots for every guarantee down the running plan's own tree, beside its base layer and its turns.
+
+Loss elsewhere excuses nothing. A sender with a lossy link needs room for repairs in the witness. Behind one,
+bad luck can cost a layer under any plan, so a shortfall counts only while the plan itself gives too little.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Callable, Iterator
-from itertools import islice
+from itertools import islice, pairwise
+from typing import NamedTuple
 
-from lanterncast.audit.commits import Commits
-from lanterncast.audit.history import History
+from lanterncast.audit.commits import Commits, path_up
+from lanterncast.audit.history import SETTLE_S, History
 from lanterncast.audit.outages import MAX_OUTAGE_S
 from lanterncast.audit.quality import Stretch
 from lanterncast.audit.report import Clause, Findings, Guarantee
 from lanterncast.audit.shelf import Running
 from lanterncast.audit.spans import Span, intersect, lasting, union, value_at
-from lanterncast.model.mesh import Mesh, link
-from lanterncast.model.plan import Plan
+from lanterncast.model.mesh import link
+from lanterncast.model.plan import Plan, ladder_of
+from lanterncast.model.score import heard_layers
 
 PATIENCE_S = 2 * MAX_OUTAGE_S
 """For the order or the ask to reach the leader, and for its plan to start. The delay comes on top."""
+
+
+class _Debt(NamedTuple):
+    """A span in which an access point was reachable and had a guarantee."""
+
+    start: int
+    end: int
+    mbps: float
+    layers: int
+    """The whole ones that would do."""
+    unpaid: bool
 
 
 class Guarantees:
@@ -40,18 +57,19 @@ class Guarantees:
 
     def figures(self) -> Iterator[Guarantee]:
         for point, debts in self._debts.items():
-            owed, short = (sum(b - a for a, b, _, lacks in debts if lacks >= only) for only in (False, True))
+            owed, short = (sum(d.end - d.start for d in debts if d.unpaid >= only) for only in (False, True))
             name = self._mesh.access_points[point].id
             yield Guarantee(name, self._last_mbps[point], self._seconds(owed), self._seconds(short))
 
-    def check(self, commits: Commits, running: Running, calm: list[Span], findings: Findings) -> None:
-        """`calm` is when nothing has lately failed or been lost."""
+    def check(self, commits: Commits, running: Running, quiet: list[Span], findings: Findings) -> None:
+        """`quiet` is when nothing has lately failed."""
         patience = self._mesh.radio.frames(PATIENCE_S) + self._history.delay_frames
         for point, debts in self._debts.items():
-            for start, end in intersect(union((a, b) for a, b, _, lacks in debts if lacks), calm):
+            short = intersect(union((debt.start, debt.end) for debt in debts if debt.unpaid), quiet)
+            for start, end in (span for span in short if span[1] - span[0] > patience):
                 looks = range(start, end, self._mesh.radio.frames(1))
                 plans = ((frame, commits.plan(value_at(running, frame))) for frame in looks)
-                able = (f for f, plan in plans if plan and has_room(self._mesh, plan, self._layers_at(f)))
+                able = (frame for frame, plan in plans if plan and self._is_needless(point, plan, frame))
                 for since, until in union((frame, min(frame + looks.step, end)) for frame in able):
                     if until - since > patience:
                         name, lasted_s = self._mesh.access_points[point].id, self._seconds(until - since)
@@ -60,43 +78,54 @@ class Guarantees:
                         )
                         findings.add(Clause.UNMET, since + patience, None, what)
 
-    def _owed(
-        self, spells: list[tuple[int, int, float]], stretches: list[Stretch]
-    ) -> Iterator[tuple[int, int, int, bool]]:
-        """Each span in which it was reachable, the whole layers that would do, and whether it had less."""
+    def _is_needless(self, point: int, plan: Plan, frame: int) -> bool:
+        """Whether its shortfall in this frame is neither for want of room nor, perhaps, bad luck."""
+        history, mesh, owed = self._history, self._mesh, self._owed_at(frame)
+        relay, debt = owed[point]
+        lately = frame - history.delay_frames - mesh.radio.frames(SETTLE_S), frame
+        if any(history.loss_around(sender, lately) for sender in path_up(plan, relay)[1:]):
+            planned_mbps = mesh.rates_mbps(ladder_of(mesh, plan))[heard_layers(mesh, plan)[relay]]
+            if planned_mbps >= debt.mbps:
+                return False
+        return has_room(history, plan, [(relay, debt.layers) for relay, debt in owed.values()], lately)
+
+    def _owed(self, spells: list[tuple[int, int, float]], stretches: list[Stretch]) -> Iterator[_Debt]:
         whole = self._mesh.rates_mbps(self._mesh.whole_ladder)
         for start, end, least in spells:
             for each in stretches:
                 if each.reachable and (since := max(start, each.start)) < (until := min(end, each.end)):
                     mbps = min(least, whole[each.asks])
                     layers = next(count for count, rate in enumerate(whole) if rate >= mbps)
-                    yield since, until, layers, each.worth.rates_mbps[each.gets] < mbps
+                    yield _Debt(since, until, mbps, layers, each.worth.rates_mbps[each.gets] < mbps)
 
-    def _layers_at(self, frame: int) -> list[tuple[int, int]]:
-        return [
-            (at.relay, layers)
+    def _owed_at(self, frame: int) -> dict[int, tuple[int, _Debt]]:
+        """By access point, its relay and what it is owed."""
+        return {
+            point: (at.relay, debt)
             for point, debts in self._debts.items()
-            for since, until, layers, _ in debts
+            for debt in debts
             for start, end, at in self._history.housing.stays[point]
-            if max(since, start) <= frame < min(until, end)
-        ]
+            if max(debt.start, start) <= frame < min(debt.end, end)
+        }
 
     def _seconds(self, frames: int) -> float:
         return round(frames * self._mesh.radio.frame_ms / 1000, 3)
 
 
-def has_room(mesh: Mesh, plan: Plan, owed: list[tuple[int, int]]) -> bool:
-    """Whether first fit brings each of these relays so many whole layers, over links that lose nothing."""
-    sent: dict[int, int] = defaultdict(int)
-    lossy = dict(mesh.link_loss)
+def has_room(history: History, plan: Plan, owed: list[tuple[int, int]], lately: Span) -> bool:
+    """Whether first fit brings each of these relays so many whole layers, over usable links.
+
+    A sender has slots enough if its packets, and the reports of them, are lost twice as often as of late.
+    """
+    mesh, sent = history.mesh, defaultdict[int, int](int)
     for relay, layers in owed:
-        for _ in plan.rows if relay < len(plan.rows) else ():  # An invalid plan may have a cycle.
-            if (parent := plan.rows[relay].parent) is None:
-                break
-            if not plan.rows[parent].slots or link(relay, parent) in lossy:
+        path = path_up(plan, relay)
+        for child, parent in pairwise(path):
+            is_usable = history.worst_loss(link(child, parent), lately) <= history.usable_loss
+            if not (plan.rows[parent].slots and is_usable):
                 return False
-            relay, sent[parent] = parent, max(sent[parent], layers)
-        if not mesh.relays[relay].gateway:
+            sent[parent] = max(sent[parent], layers)
+        if not mesh.relays[path[-1]].gateway:
             return False
     held: dict[int, set[int]] = defaultdict(set)
     for relay, row in enumerate(plan.rows):
@@ -104,7 +133,9 @@ def has_room(mesh: Mesh, plan: Plan, owed: list[tuple[int, int]]) -> bool:
     clash = mesh.interference
     for sender, layers in sent.items():
         near = clash.indices[clash.indptr[sender] : clash.indptr[sender + 1]].tolist()
-        taken, count = held[sender].union(*(held[other] for other in near)), sum(mesh.whole_ladder[1:layers])
+        taken = held[sender].union(*(held[other] for other in near))
+        loss = min(history.loss_around(sender, lately), history.usable_loss)
+        count = math.ceil(sum(mesh.whole_ladder[:layers]) / (1 - 2 * loss) ** 2) - mesh.whole_ladder[0]
         free = list(islice((slot for slot in range(mesh.radio.slots) if slot not in taken), count))
         if len(free) < count:
             return False

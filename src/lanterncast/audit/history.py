@@ -16,7 +16,7 @@ from lanterncast.audit.report import Clause, Findings
 from lanterncast.audit.spans import FOREVER, Span, lasting, only_changes, touches, union
 from lanterncast.audit.spool import Spool
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import Link, Mesh
+from lanterncast.model.mesh import Link, Mesh, link
 from lanterncast.model.plan import Plan
 from lanterncast.model.scenario import FIELDS, MAX_CONTROLLERS, ORDERS, Event, applied_mesh, parse_event
 from lanterncast.model.world import WEAK_LOSS, Action, Why, World
@@ -207,8 +207,21 @@ class History:
             return self._launch_loss.get(ends, 0)
         return max(changes[before - 1][1].up, changes[before - 1][1].down)
 
-    def unsettled(self) -> list[Span]:
-        """Each event but maintenance, the launch of a lossy mesh, and while a mesh cannot settle."""
+    def worst_loss(self, ends: Link, span: Span) -> float:
+        changes = self._weather.get(ends, [])
+        first, end = (bisect_right(changes, frame, key=lambda change: change[0]) for frame in span)
+        return max([self.loss_of(ends, span[0]), *(max(loss[:2]) for _, loss in changes[first:end])])
+
+    def loss_around(self, relay: int, span: Span) -> float:
+        """On the worst of its links, since any neighbour may ask it for repairs."""
+        losses = (self.worst_loss(link(relay, other), span) for other in self.mesh.neighbours[relay])
+        return max(losses, default=0)
+
+    def unsettled(self, *, by_weather: bool = True) -> list[Span]:
+        """Each event but maintenance, the launch of a lossy mesh, and while a mesh cannot settle.
+
+        Unless `by_weather`, a change of loss counts only if it made a link unusable.
+        """
         lasts = [
             (start, end)
             for start, end, now in lasting(self.situations)
@@ -217,8 +230,9 @@ class History:
         launch = [(0, 1)] if self.mesh.link_loss else []
         events = [
             (frame, frame + 1)
-            for number, (frame, _) in enumerate(self.faults)
+            for number, (frame, action) in enumerate(self.faults)
             if number not in self.maintenance
+            and (by_weather or action.do != "loss" or number in self.links_failed)
         ]
         return union(launch + lasts + events)
 

@@ -3,11 +3,12 @@
 import dataclasses
 from bisect import bisect_left
 from collections.abc import Iterator
+from itertools import takewhile
 
 import numpy as np
 
-from lanterncast.audit.commits import Commits
-from lanterncast.audit.history import History
+from lanterncast.audit.commits import Commits, path_up
+from lanterncast.audit.history import SETTLE_S, History
 from lanterncast.audit.outages import MAX_OUTAGE_S
 from lanterncast.audit.report import Clause, Drain, Findings
 from lanterncast.audit.shelf import Running
@@ -48,41 +49,46 @@ class Maintenance:
                 self._findings, Clause.DRAINED, rows[late], lambda _: "sent video, though it was drained"
             )
 
-    def check_harm(self, outages: dict[int, list[Span]], quiet: list[Span]) -> None:
-        """`quiet` is when nothing has lately failed or been lost. An outage is then the order's doing."""
+    def check_harm(self, outages: dict[int, list[Span]], running: Running, quiet: list[Span]) -> None:
+        """`quiet` is when nothing has lately failed. An outage on clean paths is then the order's doing."""
         history, reach = self._history, self._limit + self._history.delay_frames
         ordered = (history.faults[number][0] for number in history.maintenance)
         judged = intersect(union((frame, frame + reach) for frame in ordered), quiet)
         for relay, spans in outages.items() if judged else ():
             relighting = union((end, end + reach) for _, end in history.unreachable[relay])
             for start, end in spans:
-                if covers(judged, start) and not covers(relighting, start):
+                is_suspect = covers(judged, start) and not covers(relighting, start)
+                if is_suspect and not self._was_lossy(relay, start, running):
                     what = f"lost the base layer for {self._seconds(end - start):g} s to an operator's order"
                     self._findings.add(Clause.ORDER_HARMS, start, relay, what)
 
+    def _was_lossy(self, relay: int, frame: int, running: Running) -> bool:
+        """Whether a link lost anything of late, at any relay on any path that this one had."""
+        history = self._history
+        lately = frame - history.delay_frames - self._mesh.radio.frames(SETTLE_S), frame
+        epochs = takewhile(lambda step: step[0] <= frame, _from(running, lately[0]))
+        plans = filter(None, (self._commits.plan(epoch) for _, epoch in epochs))
+        return any(history.loss_around(other, lately) for plan in plans for other in path_up(plan, relay))
+
     def check_applied(self, at_launch: int | None, running: Running, judged: Span) -> None:
-        """Each mesh that stays ordered for as long as a drain may take is in force by then."""
+        """As long after an `apply` as a drain may take, its mesh or a later one is in force."""
         growth, files, mesh = self._history.growth, self._history.growth.files, self._mesh
         later = frozenset(range(growth.at_launch.relays, len(mesh.relays)))
         first = dataclasses.replace(
             growth.mesh_of(0), access_points=mesh.access_points[:at_launch], retired=later
         )
-        for start, end, wanted in lasting(self._history.applied):
-            if start < judged[0] or (due := self._deadline(start, running)) >= min(end, judged[1]):
-                continue
-            newest = max((epoch for epoch in files if epoch <= value_at(running, due)), default=0)
-            if left := differences(load_mesh(files[newest], recorded=True) if newest else first, wanted):
-                self._findings.add(Clause.NOT_APPLIED, due, None, f"an apply had yet to {'; '.join(left)}")
-        self._check_started(running, judged)
-
-    def _check_started(self, running: Running, judged: Span) -> None:
-        """A later `apply` that keeps a roof does not put off its start."""
         applied = self._history.applied
         for number, (start, _) in enumerate(applied):
-            if start >= judged[0] and (due := self._deadline(start, running)) < judged[1]:
-                unwanted = (wanted.retired for frame, wanted in applied[number:] if frame <= due)
-                for relay in sorted(self._history.situation_at(due).unstarted.difference(*unwanted)):
-                    self._findings.add(Clause.NOT_APPLIED, due, relay, "was added, but not switched on")
+            if start < judged[0] or (due := self._deadline(start, running)) >= judged[1]:
+                continue
+            wanted = [each for frame, each in applied[number:] if frame <= due]
+            newest = max((epoch for epoch in files if epoch <= value_at(running, due)), default=0)
+            in_force = load_mesh(files[newest], recorded=True) if newest else first
+            if all(left := [differences(in_force, each) for each in wanted]):
+                self._findings.add(Clause.NOT_APPLIED, due, None, f"an apply had yet to {'; '.join(left[0])}")
+            unstarted = self._history.situation_at(due).unstarted
+            for relay in sorted(unstarted.difference(*(each.retired for each in wanted))):
+                self._findings.add(Clause.NOT_APPLIED, due, relay, "was added, but not switched on")
 
     def drains(self, running: Running, counted: Span) -> list[Drain]:
         return sorted(self._drains(running, counted), key=lambda drain: drain.frame)

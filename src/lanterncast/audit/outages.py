@@ -42,6 +42,7 @@ def find_outages(history: History, service: Service, end_frame: int) -> dict[int
 def check_outages(
     clause: Clause,
     outages: dict[int, list[Span]],
+    for_all: list[Span],
     service: Service,
     first_frame: int,
     extent: Extent,
@@ -51,7 +52,7 @@ def check_outages(
     findings: Findings,
 ) -> tuple[list[Excuse], int]:
     """Checks starvations too. Returns why others over the limit are no breach, and the longest that is left
-    of any in the counted span after what is allowed for.
+    of any in the counted span after what is allowed for. `for_all` is when everybody is excused.
     """
     mesh, frame_s = history.mesh, history.mesh.radio.frame_ms / 1000
     limit, launch = mesh.radio.frames(MAX_OUTAGE_S), mesh.radio.frames(LAUNCH_S)
@@ -68,7 +69,6 @@ def check_outages(
     long = sorted((a, b, relay) for relay, spans in outages.items() for a, b in spans if b - a > limit)
     if not any(outages.values()):
         return [], 0
-    for_all = _head_end_excuses(extent, history, service, limit)
     by_relay = _plan_excuses(mesh, lasting(history.situations), running, commits)
     unknown = _unknown_plans(extent, running, commits)
     perhaps = intersect(_without_majority(history), unknown) + extent.lacking("events.jsonl")
@@ -136,13 +136,15 @@ def _without_majority(history: History) -> list[Span]:
     )
 
 
-def _head_end_excuses(extent: Extent, history: History, service: Service, limit: int) -> list[Span]:
+def head_end_excuses(extent: Extent, history: History, service: Service, fresh: list[Span]) -> list[Span]:
     """A restarted head-end may wait for the majority, unless it has already had its 3 s with one.
 
-    Of two, each that works must be waiting. None is once a relay serves what can only be its video.
+    Of two, each that works must be waiting. None is once a relay serves what can only be its video,
+    or once pictures leave it that some relay completes, which they do in `fresh`.
     Since 0.3.0 a lone one needs no controller while all the gateways can tell it their newest stamp.
     """
     waits: dict[int, list[Span]] = defaultdict(list)
+    limit, in_flight = map(history.mesh.radio.frames, (MAX_OUTAGE_S, LATE_S + GAP_S))
     for start, end in _without_majority(history):
         for restart, action in history.faults:
             for seat in action.head_ends if action.do == "restart" and start - limit <= restart < end else ():
@@ -157,7 +159,8 @@ def _head_end_excuses(extent: Extent, history: History, service: Service, limit:
     for start, end, situation in lasting(history.situations) if waits else ():
         seats = situation.head_ends or waits
         since = max((frame for frame in changes if frame <= start), default=0)
-        aired = min([end, *(first for first, _ in intersect(served, [(since + stale, end)]))])
+        signs = intersect(served, [(since + stale, end)]) + intersect(fresh, [(since + in_flight, end)])
+        aired = min([end, *(first for first, _ in signs)])
         excuses += reduce(intersect, (union(waits[seat]) for seat in seats), [(start, aired)])
     if excuses and history.head_ends == 1 and extent.info.version >= 3:
         return intersect(union(excuses), _without_vouchers(extent, history, service))

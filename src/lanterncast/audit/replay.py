@@ -1,6 +1,11 @@
-"""One pass over `sent` and `lost`, a window at a time."""
+"""One pass over `sent` and `lost`, a window at a time.
+
+Threads read the next window and search this one for collisions. No other check finds a collision, so the
+report does not depend on their timing.
+"""
 
 from collections.abc import Callable, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise
 
 import numpy as np
@@ -13,8 +18,9 @@ from lanterncast.audit.history import History
 from lanterncast.audit.report import Findings
 from lanterncast.audit.schedule import ScheduleCheck
 from lanterncast.audit.spans import Span
+from lanterncast.audit.tables import Rows
 from lanterncast.audit.viewing import Viewing
-from lanterncast.audit.window import Sent
+from lanterncast.audit.window import Sent, in_order
 
 Progress = Callable[[float], None]
 """Told the share of the air's record that has been checked."""
@@ -42,16 +48,24 @@ class Replay:
         edges = sorted({edge for window in table.windows(*span) for edge in window})
         changes = (*kills, *(stage.frame for stage in self._growth.stages))
         edges = sorted({*edges, *(frame for frame in changes if edges and edges[0] < frame < edges[-1])})
-        for start, end in pairwise(edges):
-            if start in kills and isinstance(decoding, Viewing):
-                decoding.kill(np.array(kills[start]), start)
-            sent = Sent.of(rows := table.read(start, end), self._mesh, self._findings)
-            self.transmissions += len(rows["frame"])
-            if len(sent.frame):
-                decoding.advance(sent.frame[0])
-                self._schedule.check(sent)
-                self._collisions.take_mesh(self._growth.mesh_in(start))
-                self._collisions.check(sent)
-                hearing.check(sent, self._extent.tables["lost"].read(start, end))
-                decoding.advance(end)
-            self._progress((end - first) / (table.end - first))
+
+        def read(at: int) -> Rows:
+            return in_order(table.read(edges[at], edges[at + 1]), self._mesh) if at + 1 < len(edges) else {}
+
+        with ThreadPoolExecutor(2) as threads:
+            reading = threads.submit(read, 0)
+            for at, (start, end) in enumerate(pairwise(edges)):
+                if start in kills and isinstance(decoding, Viewing):
+                    decoding.kill(np.array(kills[start]), start)
+                sent = Sent.of(rows := reading.result(), self._mesh, self._findings)
+                reading = threads.submit(read, at + 1)
+                self.transmissions += len(rows["frame"])
+                if len(sent.frame):
+                    self._collisions.take_mesh(self._growth.mesh_in(start))
+                    colliding = threads.submit(self._collisions.check, sent)
+                    decoding.advance(sent.frame[0])
+                    self._schedule.check(sent)
+                    hearing.check(sent, self._extent.tables["lost"].read(start, end))
+                    decoding.advance(end)
+                    colliding.result()
+                self._progress((end - first) / (table.end - first))

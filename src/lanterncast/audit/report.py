@@ -233,7 +233,7 @@ class Repair(Struct, frozen=True):
 
 
 class Report(Struct, kw_only=True):
-    """docs/formats.md defines each figure. None means that the run gave nothing to measure."""
+    """docs/audit.md defines each figure. None means that the run gave nothing to measure."""
 
     ok: bool
     """No breach was found. That is less than every promise kept: see `verdicts`."""

@@ -24,7 +24,7 @@ from lanterncast.audit.hearing import Hearing
 from lanterncast.audit.history import SETTLE_S, History
 from lanterncast.audit.ladders import worth_over_time
 from lanterncast.audit.maintenance import Maintenance
-from lanterncast.audit.outages import check_outages, find_outages
+from lanterncast.audit.outages import check_outages, find_outages, head_end_excuses
 from lanterncast.audit.pictures import LATE_S, Footage
 from lanterncast.audit.playout import Playout
 from lanterncast.audit.repairs import Repairs, blame_of, near_failures
@@ -36,7 +36,7 @@ from lanterncast.audit.shelf import Running
 from lanterncast.audit.snapshot import may_be_growing, snapshot
 from lanterncast.audit.spans import FOREVER, Span, covers, intersect, subtract, union, value_at
 from lanterncast.audit.spool import Service
-from lanterncast.audit.starvation import find_starvations
+from lanterncast.audit.starvation import find_starvations, pictures_aired
 from lanterncast.audit.steadiness import Steadiness
 from lanterncast.audit.unrecorded import Unrecorded
 from lanterncast.audit.video import Video
@@ -130,10 +130,12 @@ class Audit:
         judged = [(extent.info.joined_at if extent.info.keeps_outages else extent.start, end)]
         self._outages = {relay: intersect(spans, judged) for relay, spans in outages.items()}
         self._excused: list[Excuse] = []
+        viewed = [each for each in chains if isinstance(each, Viewed)]
+        self._aired = pictures_aired(mesh, viewed)
         self._check_outages(Clause.OUTAGE, self._outages)
         self._doubt_the_edges()
-        self._starved_frames = self._check_starvation([c for c in chains if isinstance(c, Viewed)])
-        self._maintenance = self._check_maintenance(lossy, servers)
+        self._starved_frames = self._check_starvation(viewed)
+        self._maintenance = self._check_maintenance(servers)
         self._blame = blame_of(self.history, self.commits, self.running, self.service, self.playout)
         self.darkness = Darkness(self.history, self.service, self._blame, self.counted, servers.down)
         self.worth = worth_over_time(mesh, self._footage, self.commits, self.running)
@@ -151,7 +153,7 @@ class Audit:
             self.crowd.add(stretches)
             self._waits.update(quality.raise_waits(stretches))
         guarantees = Guarantees(self.history, self.stretches_of)
-        guarantees.check(self.commits, self.running, self._quiet(lossy, servers), findings)
+        guarantees.check(self.commits, self.running, self._quiet(servers), findings)
         self._guarantees = list(guarantees.figures())
         self._pacing = timing.Pacing(extent, mesh.radio, self.counted, findings)
         self.clock = self._pacing.clock
@@ -166,6 +168,8 @@ class Audit:
         stays, found = self.history.housing.stays[point], []
         if [stay[:2] for stay in stays] == [(0, FOREVER)]:
             return self._stretches_at(point, stays[0][2], self.counted)
+        if self.counted[0] == self.counted[1]:
+            return self._stretches_at(point, self.mesh.access_points[point], self.counted)
         for start, end, at in stays:
             for span in intersect([(start, end)], [self.counted]):
                 found += self._stretches_at(point, at, span)
@@ -184,8 +188,9 @@ class Audit:
     def _check_outages(self, clause: Clause, spans: dict[int, list[Span]]) -> int:
         extent, history, running, commits = self._extent, self.history, self.running, self.commits
         first = extent.end if self._first_frame is None else min(self._first_frame, extent.end)
+        waits = head_end_excuses(extent, history, self._received, self._aired)
         excused, longest = check_outages(
-            clause, spans, self._received, first, extent, history, running, commits, self._findings
+            clause, spans, waits, self._received, first, extent, history, running, commits, self._findings
         )
         self._excused += excused
         return longest
@@ -198,19 +203,19 @@ class Audit:
         if info.joined_at and any(covers(spans, info.joined_at) for spans in self._outages.values()):
             self._findings.doubt([4], "no record says when the outage began with which this one opens")
 
-    def _check_maintenance(self, lossy: list[Span], servers: Servers) -> Maintenance:
+    def _check_maintenance(self, servers: Servers) -> Maintenance:
         history, extent = self.history, self._extent
         history.note_idle(lambda frame: self.commits.plan(value_at(self.running, frame)))
         maintenance = Maintenance(history, self.commits, self._findings)
         if history.maintenance:
-            maintenance.check_harm(self._outages, self._quiet(lossy, servers))
+            maintenance.check_harm(self._outages, self.running, self._quiet(servers))
             judged = max(extent.start, extent.trimmed_before), extent.end
             maintenance.check_applied(extent.info.access_points, self.running, judged)
         return maintenance
 
-    def _quiet(self, lossy: list[Span], servers: Servers) -> list[Span]:
-        """When nothing has lately failed or been lost."""
-        troubled = self.history.unsettled() + lossy + self._lines.unsettled
+    def _quiet(self, servers: Servers) -> list[Span]:
+        """When nothing has lately failed. Usable links may lose packets, and change their loss."""
+        troubled = self.history.unsettled(by_weather=False) + self._lines.unsettled
         troubled += chain(*servers.down, *map(self._extent.lacking, ("events.jsonl", "served")))
         return intersect(self._clear_of(troubled, self._extent.delay_frames), [self.counted])
 
@@ -318,7 +323,9 @@ class Audit:
             whole=extent.finished and not (extent.gaps or extent.trimmed_before or extent.cut_at),
             first_frame=None if self._first_frame is None else max(self._first_frame, extent.start),
             last_frame=self.counted[1] - 1,
-            cold_start_s=None if self._first_frame is None else round(self._first_frame * frame_s, 3),
+            cold_start_s=None
+            if self._first_frame is None or extent.info.joined_at
+            else round(self._first_frame * frame_s, 3),
             access_points=len(rates),
             worst_served_mbps=_rounded(worst),
             worst_served_ap=None if worst is None else mesh.access_points[rates.index(worst)].id,

@@ -12,8 +12,18 @@ from lanterncast.audit.pictures import Footage
 from lanterncast.audit.spans import FOREVER, Span, subtract, touches, union
 from lanterncast.audit.unrecorded import Unrecorded
 from lanterncast.audit.viewing import Meal, Viewed
+from lanterncast.model.mesh import Mesh
 
 UNBROKEN_S = 1.0
+
+
+def pictures_aired(mesh: Mesh, viewed: list[Viewed]) -> list[Span]:
+    """When base pictures left the encoder that some relay completed by radio."""
+    found: list[Span] = []
+    for relay in (relay for relay, site in enumerate(mesh.relays) if not site.gateway):
+        meals = (Meal._make(row) for part in viewed for row in part.meals[relay])
+        found = union([*found, *((meal.first_left, meal.last_left + 1) for meal in meals)])
+    return found
 
 
 def find_starvations(

@@ -28,9 +28,7 @@ class Sent(NamedTuple):
     @staticmethod
     def of(rows: Rows, mesh: Mesh, findings: Findings) -> "Sent":
         limits = {"relay": len(mesh.relays), "slot": mesh.radio.slots, "layer": len(mesh.layers) + 1}
-        rows = within(rows, limits, "sent", findings)
-        when = rows["frame"] * mesh.radio.slots + rows["slot"]
-        return Sent(**pick(rows, np.argsort(when, kind="stable")) if np.any(when[1:] < when[:-1]) else rows)
+        return Sent(**in_order(within(rows, limits, "sent", findings), mesh))
 
     def report(self, findings: Findings, clause: Clause, rows: Ints, what: Callable[[int], str]) -> None:
         """Counts each of these rows as a breach, and describes the first few."""
@@ -39,6 +37,11 @@ class Sent(NamedTuple):
             findings.add(clause, self.frame[row], self.relay[row], what(row))
         if len(rows):
             findings.counts[clause] += len(rows) - len(described)
+
+
+def in_order(rows: Rows, mesh: Mesh) -> Rows:
+    when = rows["frame"] * mesh.radio.slots + rows["slot"]
+    return pick(rows, np.argsort(when, kind="stable")) if np.any(when[1:] < when[:-1]) else rows
 
 
 def within(rows: Rows, limits: dict[str, int], table: str, findings: Findings) -> Rows:

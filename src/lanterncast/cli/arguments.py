@@ -31,13 +31,15 @@ def add_delay(parser: argparse.ArgumentParser) -> None:
     )
 
 
-def add_method(parser: argparse.ArgumentParser) -> None:
+def add_planning(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--method",
         type=_method,
         default="search",
         help=f"how to plan: {', '.join(METHODS)}, or your own MODULE:FUNCTION (default: search)",
     )
+    parser.add_argument("--no-reserve", action="store_true", help="hold back no airtime for failures")
+    parser.add_argument("--whole-layers", action="store_true", help="thin no layer")
 
 
 def _method(text: str) -> str:

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from lanterncast.cli.arguments import add_delay, add_method, between
+from lanterncast.cli.arguments import add_delay, add_planning, between
 from lanterncast.cluster.job import Job
 from lanterncast.cluster.launcher import Ending
 from lanterncast.model.errors import UserError
@@ -41,9 +41,7 @@ def add_settings(parser: argparse.ArgumentParser, plan_seconds: float | None = N
         help="keep the show in this .webm file, on the head-end's machine; an earlier one is never replaced",
     )
     add_delay(parser)
-    add_method(parser)
-    parser.add_argument("--no-reserve", action="store_true", help="hold back no standbys or spare slots")
-    parser.add_argument("--whole-layers", action="store_true", help="thin no layer")
+    add_planning(parser)
     parser.add_argument(
         "--plan-seconds",
         type=between(float, 0.01, 3600),

@@ -8,7 +8,7 @@ from pathlib import Path
 from msgspec import structs, to_builtins
 
 from lanterncast.cli import guarantee_costs
-from lanterncast.cli.arguments import add_method
+from lanterncast.cli.arguments import add_planning
 from lanterncast.cli.progress import progress_bar
 from lanterncast.controller.recovery import longest_recovery_s
 from lanterncast.model.errors import UserError
@@ -38,9 +38,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--steps", type=int, metavar="N", help="search for N steps instead: a seed then always gives one plan"
     )
     parser.add_argument("--seed", type=int, default=0, help="for the search's random choices (default: 0)")
-    parser.add_argument("--no-reserve", action="store_true", help="hold back no airtime for failures")
-    parser.add_argument("--whole-layers", action="store_true", help="thin no layer")
-    add_method(parser)
+    add_planning(parser)
     parser.add_argument("--unordered", action="store_true", help="do not order slots, to see the delay")
     parser.add_argument(
         "--bound-seconds",

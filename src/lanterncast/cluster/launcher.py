@@ -16,8 +16,9 @@ from typing import TYPE_CHECKING, NamedTuple
 
 from msgspec.structs import replace
 
-from lanterncast.air.air_messages import RECORDER, Physics
+from lanterncast.air.air_messages import COPY, RECORDER, Physics
 from lanterncast.cluster.job import Job
+from lanterncast.machines.briefing import Briefing
 from lanterncast.machines.compilation import Compilation, planners_parts
 from lanterncast.machines.log_pipe import log_never_waits
 from lanterncast.machines.machine import check_memory, claim_file_descriptors
@@ -43,8 +44,8 @@ if TYPE_CHECKING:
 SAVING_S = 20
 """For the recorder's last rows, from when the disk has taken the rest of the record."""
 HUB, FRONT, SIDE_FRONT = "hub", "front", "side-front"
-_PAUSES_S = {HUB: 0.25, "deputy": 0.25, RECORDER: 0, "head-end": 0, "controller": 0, "relays": 0}
-"""The air waits for the first three. The rest are keepers, whose nodes would run on and count as paused."""
+_PAUSES_S = {HUB: 0.25, "deputy": 0.25, COPY: 0, RECORDER: 0, "head-end": 0, "controller": 0, "relays": 0}
+"""The air waits for the first four. The rest are keepers, whose nodes would run on and count as paused."""
 _TERMS_AHEAD = 1000
 """More than deputies can use up while the air's command starts."""
 
@@ -191,10 +192,10 @@ def _mains(
     for role in roles:
         if role.kind == "head-end":
             apart = len(controllers) < len(cluster.controllers)
-            yield str(role), partial(run_keeper, cluster, mesh, role, state_dir, apart=apart)
+            yield str(role), partial(run_keeper, cluster, mesh, role, state_dir, Briefing(), apart=apart)
         elif role.kind == "relays":
             addresses = viewer_addresses(cluster, mesh, role.number, held)
-            yield str(role), partial(run_relays, cluster, mesh, role, addresses)
+            yield str(role), partial(run_relays, cluster, mesh, role, addresses, Briefing())
             for number, server in enumerate(viewer_servers(cluster, mesh, addresses, held)):
                 servers[f"viewers:{role.number}.{number}"] = server
     if servers:
@@ -213,12 +214,13 @@ def _mains(
         yield HUB, partial(run_hub, replace(cluster, run_id=job.run_id), mesh, physics, job.term)
     place = find_place()  # It loads pyarrow, and may refuse, which should not wait for the compiler.
     if controllers or job or shards:
-        from lanterncast.air.air import warm_up
-        from lanterncast.air.deputy import run_deputy, seats_beside
+        from lanterncast.air.air import airs_parts
+        from lanterncast.air.deputy import run_copy, run_deputy, seats_beside
         from lanterncast.air.shard import run_shard
+        from lanterncast.model.districts import district_count
 
         parts = planners_parts() if controllers else {}
-        parts |= {"air": partial(warm_up, mesh)} if job or shards else {}
+        parts |= airs_parts(mesh) if job or shards else {}
         compilation = held.enter_context(closing(Compilation(parts)))
     if controllers:
         from lanterncast.controller.process import preload
@@ -228,13 +230,15 @@ def _mains(
         compilation.load(*planners_parts())
         preload(mesh)
         for role in controllers:
-            yield str(role), partial(run_keeper, cluster, mesh, role, state_dir)
+            yield str(role), partial(run_keeper, cluster, mesh, role, state_dir, Briefing())
     if job or shards:
-        compilation.load("air")
+        compilation.load(*airs_parts(mesh))
         for role in shards:
             yield str(role), partial(run_shard, cluster, mesh, role.number)
         for seat in seats_beside(cluster, [role.number for role in shards]):
             yield f"deputy:{seat}", partial(run_deputy, cluster, mesh, seat)
+            if district_count(mesh) > 1:
+                yield f"{COPY}:{seat}", partial(run_copy, cluster, mesh, seat)
     if job and place:
         from lanterncast.air.recorder import run_recorder
 

@@ -9,11 +9,11 @@ Invariant: while no link fails or returns, they take a layer in use from a relay
 """
 
 import math
-import operator
 from collections.abc import Sequence, Set
-from itertools import compress, count
 
+import numpy as np
 from msgspec import structs
+from numpy.typing import NDArray
 
 from lanterncast.controller.effects import JobKind, PlanDone, PlanFailed, PlanJob
 from lanterncast.model.mesh import Link, Mesh
@@ -61,7 +61,7 @@ class _Failure:
 class Improving:
     def __init__(self, mesh: Mesh) -> None:
         self._mesh, self._frames = mesh, mesh.radio.frames
-        self._asks = Conditions.of(mesh).asks
+        self._asks, self._relays = Conditions.of(mesh).asks, _relays_of_points(mesh)
         self._down_links: frozenset[Link] = frozenset()
         self._broken = self._down_links
         self._returned = False
@@ -88,7 +88,7 @@ class Improving:
 
     def take_mesh(self, mesh: Mesh) -> None:
         self._added |= dict.fromkeys(mesh.links[len(self._mesh.links) :])
-        self._mesh, self._asks = mesh, Conditions.of(mesh).asks
+        self._mesh, self._asks, self._relays = mesh, Conditions.of(mesh).asks, _relays_of_points(mesh)
 
     def remember(self, commit: Commit) -> None:
         """Followers call this too, so that any leader can go back to an earlier plan."""
@@ -230,12 +230,11 @@ class Improving:
 
     def _notice_asks(self, frame: int, asks: tuple[int, ...], received: Sequence[int]) -> None:
         if received and frame >= self._improved_at + self._frames(SHORTEST_WAIT_S) and asks != self._asks:
-            points, before, self._asks = self._mesh.access_points, self._asks, asks
-            changed = compress(count(), map(operator.ne, asks, before))
-            self._raised = self._raised or any(
-                0 < received[points[n].relay] < asks[n] > before[n] for n in changed
-            )
-            if self._idle_frames and any(asks[n] > received[point.relay] for n, point in enumerate(points)):
+            before, self._asks = _as_array(self._asks), asks
+            added = max(len(self._mesh.relays) - len(received), 0)  # A repair may be older than they are.
+            now, given = _as_array(asks), np.pad(_as_array(received), (0, added))[self._relays]
+            self._raised = self._raised or bool(np.any((given > 0) & (now > given) & (now > before)))
+            if np.any(now > given):
                 self._idle_frames = 0
 
     def _due(self, frame: int, busy: Set[JobKind], mending: bool) -> JobKind | None:
@@ -264,3 +263,11 @@ class Improving:
         fitting = [each for each in reversed(self._earlier) if each.down_links <= self._down_links]
         best = max(fitting, key=lambda each: each.floor_mbps, default=newest)
         return best if best.plan.epoch < newest.plan.epoch else None
+
+
+def _relays_of_points(mesh: Mesh) -> NDArray[np.int64]:
+    return np.array([point.relay for point in mesh.access_points], np.int64)
+
+
+def _as_array(layers: Sequence[int]) -> NDArray[np.uint8]:
+    return np.frombuffer(bytearray(layers), np.uint8)

@@ -134,12 +134,16 @@ def _spliced(splice: np.void, true_seq: int, least_jump: int) -> int:
 
 @native_borrowing
 def take(radios: Radios, relay: int, place: int) -> None:
-    """A packet that the radio did not have. It is to be passed on if the radio sends its layer."""
+    """A packet that the radio did not have. It is to be passed on if the radio sends its layer.
+
+    An old one that it had given up is not, or a sender would become as late as the latest that it overhears.
+    """
     packet = radios.video[place]
     layer, seq = wide(packet["layer"]), wide(packet["seq"])
     track = radios.tracks[relay, layer]
     if seq >= track["top"]:
-        broken_off = packet["born"] - track["top_born"] > _bridged_frames(radios, relay, layer)
+        born = wide(packet["born"])
+        broken_off = born - track["top_born"] > _bridged_frames(radios, relay, layer, born)
         shift = packet["true_seq"] - seq
         if (
             not track["top"]
@@ -158,18 +162,26 @@ def take(radios: Radios, relay: int, place: int) -> None:
     ):
         return
     radios.has[place // WORD, relay] |= 1 << place % WORD
+    is_fresh = track["top_born"] - packet["born"] <= SHORT_SHARE * radios.delay_frames
+    is_awaited = is_fresh or seq >= track["wanted"] or seq < track["top_before"]
     track["wanted"] += track["wanted"] == seq
-    if layer <= radios.each[relay]["layers"] and seq >= track["skipped"]:
+    if is_awaited and layer <= radios.each[relay]["layers"] and seq >= track["skipped"]:
         radios.unsent[place // WORD, relay] |= 1 << place % WORD
         track["next"] = min(track["next"], seq) if track["waiting"] else seq
         track["waiting"] += 1
 
 
 @native_borrowing
-def _bridged_frames(radios: Radios, relay: int, layer: int) -> float:
-    """A relay that plays sooner than the delay, as after a restart, bridges less of an upper layer."""
+def _bridged_frames(radios: Radios, relay: int, layer: int, born: int) -> float:
+    """A relay that plays sooner than the delay, as after a restart, bridges less of an upper layer.
+
+    A rescue may have no slot to catch up in, so there the age of the packet that ends the break counts too.
+    """
     delay, ripeness = radios.delay_frames, radios.each[relay]["order"]["ripeness"] * (layer > 1)
-    return float(min(BRIDGED_SHARE * delay, max(ripeness, SHORT_SHARE * delay) if ripeness else delay))
+    epoch = radios.each[relay]["order"]["epoch"]
+    age = radios.each[relay]["heard_frame"] - born if epoch and epoch % 2 == 0 else 0
+    longest = max(BRIDGED_SHARE * delay - age, LONG_SHARE * delay)
+    return float(min(longest, max(ripeness, SHORT_SHARE * delay) if ripeness else delay))
 
 
 @native_borrowing
@@ -204,11 +216,19 @@ def next_unsent(radios: Radios, relay: int, layer: int, frame: int) -> int:
 
 @native_borrowing
 def _is_too_late(radios: Radios, relay: int, packet: np.void, frame: int) -> bool:
-    """A sender with no slot to spare would stay as late for good, and nothing beyond it would be in time."""
+    """A sender with no slot to spare would stay as late for good, and nothing beyond it would be in time.
+
+    One that has lately restarted skips upper layers that it could not play, as its district could not either.
+    """
     layer, age = wide(packet["layer"]), frame - packet["born"]
     track, slots = radios.tracks[relay, layer], radios.each[relay]["order"]["slot_count"]
     is_long = track["waiting"] > LONG_SHARE * radios.delay_frames * slots > 0
-    if is_long and age > LATE_SHARE * radios.delay_frames and packet["seq"] >= track["skipped"]:
+    ripeness = radios.each[relay]["order"]["ripeness"] * (layer > 1) or radios.delay_frames
+    if (
+        is_long
+        and age > min(LATE_SHARE * radios.delay_frames, ripeness)
+        and packet["seq"] >= track["skipped"]
+    ):
         for seq in range(packet["seq"] + 1, track["top"]):
             if holds(radios, relay, layer, seq) and radios.video[place_of(radios, layer, seq)]["keyframe"]:
                 track["skipped"] = seq

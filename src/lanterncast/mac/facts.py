@@ -3,52 +3,69 @@
 A radio holds only the latest fact on each subject, and one that is full acknowledges no more. So a crowd of
 facts waits where it arose, and never outgrows the number of subjects.
 
-Invariant: a fact leaves a radio only when the next hop has it, or a later one on its subject. Only a radio's
-death or a passing loop loses one, and its relay says it again by and by.
+A crowd can take seconds to pass, so facts have three ranks. A higher is sent first, and has room of its own.
+
+Invariant: a fact leaves a radio only when the next hop has it, or a later one on its subject, at no lower a
+rank. Only a radio's death or a loop of just `PASSES` hops loses one, and its relay says it again by and by.
 """
 
 import numpy as np
 
-from lanterncast.mac.fields import FACT_HEAD, ITEM, ITEM_BYTES, Octets, copy, record_at, wide
-from lanterncast.mac.radio import ACK, ACK_BYTES, ALERT, MOST_NOTES, NOBODY, NOTE_HEADER_BYTES, SUBJECT_SHIFT
-from lanterncast.mac.state import MOST_FACTS, RECENT_FACTS, Radios, new_item, push, store_item
+from lanterncast.mac.fields import FACT_HEAD, FACT_HEAD_BYTES, ITEM, ITEM_BYTES, Octets, copy, record_at, wide
+from lanterncast.mac.radio import (
+    ACK,
+    ACK_BYTES,
+    ALERT,
+    FOREMOST,
+    MOST_NOTES,
+    NOBODY,
+    NOTE_HEADER_BYTES,
+    PASSES,
+    SUBJECT_SHIFT,
+)
+from lanterncast.mac.state import FEW_NOTES, MOST_FACTS, RECENT_FACTS, Radios, new_item, push, store_item
 from lanterncast.system.native import native_borrowing
 
-ROOM_FOR_FACTS, ROOM_FOR_ALERTS = MOST_FACTS // 4, 3 * MOST_FACTS // 4
-"""A radio that holds so many takes no more from a neighbour. The rest is for its own relay's."""
+ORDINARY, URGENT, FIRST = range(3)
+ROOM_PER_RANK = MOST_FACTS // 4
+"""A radio takes a neighbour's fact while it holds fewer than this for that rank and each below it. The rest
+is for its own relay's."""
 FIRST_WAIT_FRAMES, MOST_DOUBLINGS = 3, 2
 """For an acknowledgement. The wait doubles with each try."""
 
 
 @native_borrowing
-def hold_fact(radios: Radios, relay: int, data: Octets, room: int) -> bool:
-    """`data` is an item. Says whether the radio now has it, or a later one."""
-    radio, held = radios.each[relay], radios.facts[relay]
-    head, urgent = record_at(data, ITEM_BYTES, FACT_HEAD), record_at(data, 0, ITEM)["route"] == ALERT
-    subject, place = wide(head["origin"]) << 16 | head["tag"] >> SUBJECT_SHIFT, 0
+def hold_fact(radios: Radios, relay: int, data: Octets, hops: int) -> bool:
+    """`data` is an item that has come 1 hop, or 0. Says whether the radio now has it, or a later one."""
+    radio, held, head = radios.each[relay], radios.facts[relay], record_at(data, ITEM_BYTES, FACT_HEAD)
+    tag, is_alert = wide(head["tag"]), record_at(data, 0, ITEM)["route"] == ALERT
+    rank = FIRST if tag & FOREMOST else URGENT if is_alert else ORDINARY
+    subject, place = wide(head["origin"]) << 16 | tag >> SUBJECT_SHIFT, 0
     while place < radio["facts"] and held[place]["subject"] != subject:
         place += 1
-    if place == radio["facts"]:
-        if place >= room:
-            return False
-        radio["facts"] += 1
-    elif (wide(head["frame"]) - held[place]["frame"]) & 0x8000:
-        return True
-    else:
-        urgent |= held[place]["urgent"]
+    is_new = place == radio["facts"]
+    if is_new and place >= ((rank + 1) * ROOM_PER_RANK if hops else MOST_FACTS):
+        return False
+    radio["facts"] += is_new
     fact = held[place]
-    fact["subject"], fact["frame"], fact["urgent"] = subject, head["frame"], urgent
-    fact["size"], fact["tries"], fact["due_frame"] = len(data), 0, 0
-    copy(fact["item"], 0, data, 0, len(data))
+    kept = record_at(fact["item"], ITEM_BYTES, FACT_HEAD)
+    if is_new or not (wide(head["frame"]) - fact["frame"]) & 0x8000:
+        fact["subject"], fact["frame"] = subject, head["frame"]
+        fact["size"], fact["tries"], fact["due_frame"] = len(data), 0, 0
+        copy(fact["item"], 0, data, 0, len(data))
+        kept["tag"] = tag - tag % FOREMOST + (tag % FOREMOST + hops) % PASSES
+    fact["rank"] = rank if is_new else max(rank, wide(fact["rank"]))
+    kept["tag"] |= FOREMOST * (fact["rank"] == FIRST)
     return True
 
 
 @native_borrowing
 def count_due(radios: Radios, relay: int, route: int, frame: int) -> int:
-    """How many wait to be sent, or sent again."""
+    """How many wait to be sent, or sent again. One of the first rank is a crowd, and so is worth a slot."""
     radio, count = radios.each[relay], 0
     for fact in radios.facts[relay, : _sendable(radio)]:
-        count += _is_due(radio, fact, route, frame)
+        if (fact["rank"] > ORDINARY) == (route == ALERT) and _is_due(radio, fact, frame):
+            count += 1 + FEW_NOTES * (fact["rank"] == FIRST)
     return count
 
 
@@ -56,19 +73,21 @@ def count_due(radios: Radios, relay: int, route: int, frame: int) -> int:
 def add_facts(radios: Radios, packet: np.void, route: int, room: int) -> int:
     """Returns the bytes that they take."""
     radio, used = radios.each[packet["relay"]], 0
-    for fact in radios.facts[packet["relay"], : _sendable(radio)]:
-        if not _is_due(radio, fact, route, packet["frame"]):
-            continue
-        size = NOTE_HEADER_BYTES + fact["size"] - ITEM_BYTES
-        if used + size > room or packet["note_count"] == MOST_NOTES:
-            break
-        record_at(fact["item"], 0, ITEM)["route"] = route
-        packet["notes"][packet["note_count"]] = store_item(radios, fact["item"][: fact["size"]])
-        fact["packet"], fact["place"] = radio["packets"] + 1, packet["note_count"]
-        fact["hop"], fact["due_frame"] = radio["order"]["next_hop"], packet["frame"] + _wait_frames(fact)
-        fact["tries"] = min(fact["tries"] + 1, MOST_DOUBLINGS)
-        packet["note_count"] += 1
-        used += size
+    highest, lowest = (FIRST, URGENT) if route == ALERT else (ORDINARY, ORDINARY)
+    for rank in range(highest, lowest - 1, -1):
+        for fact in radios.facts[packet["relay"], : _sendable(radio)]:
+            if fact["rank"] != rank or not _is_due(radio, fact, packet["frame"]):
+                continue
+            size = NOTE_HEADER_BYTES + fact["size"] - ITEM_BYTES
+            if used + size > room or packet["note_count"] == MOST_NOTES:
+                return used
+            record_at(fact["item"], 0, ITEM)["route"] = route
+            packet["notes"][packet["note_count"]] = store_item(radios, fact["item"][: fact["size"]])
+            fact["packet"], fact["place"] = radio["packets"] + 1, packet["note_count"]
+            fact["hop"], fact["due_frame"] = radio["order"]["next_hop"], packet["frame"] + _wait_frames(fact)
+            fact["tries"] = min(fact["tries"] + 1, MOST_DOUBLINGS)
+            packet["note_count"] += 1
+            used += size
     return used
 
 
@@ -76,18 +95,21 @@ def add_facts(radios: Radios, packet: np.void, route: int, room: int) -> int:
 def take_fact(radios: Radios, relay: int, sender: int, data: Octets) -> tuple[bool, bool]:
     """Says whether the next hop may acknowledge it, and whether that is a gateway to which it is news.
 
-    A fact that comes again from the same neighbour is one whose acknowledgement was lost.
+    A fact that comes from a neighbour just as it last did is one whose acknowledgement was lost. One that has
+    been round a loop has another count of passes. Next hops form loops for a moment after any cut.
     """
-    radio, digest = radios.each[relay], _mix(0x811C9DC5, sender)
-    for byte in data[ITEM_BYTES:]:
+    radio, head = radios.each[relay], record_at(data, ITEM_BYTES, FACT_HEAD)
+    digest = _mix(_mix(0x811C9DC5, sender), wide(head["origin"]))
+    digest = _mix(_mix(digest, wide(head["frame"])), wide(head["tag"]) // FOREMOST)
+    for byte in data[ITEM_BYTES + FACT_HEAD_BYTES :]:
         digest = _mix(digest, wide(byte))
-    if radio["recent_facts"][digest % RECENT_FACTS] == digest:
+    place, digest = digest % RECENT_FACTS, _mix(digest, wide(head["tag"]))
+    if radio["recent_facts"][place] == digest:
         return True, False
     arrived = radio["order"]["next_hop"] == radios.numbers[relay]
-    room = ROOM_FOR_ALERTS if record_at(data, 0, ITEM)["route"] == ALERT else ROOM_FOR_FACTS
-    if not (arrived or hold_fact(radios, relay, data, room)):
+    if not (arrived or hold_fact(radios, relay, data, 1)):
         return False, False
-    radio["recent_facts"][digest % RECENT_FACTS] = digest
+    radio["recent_facts"][place] = digest
     return True, bool(arrived)
 
 
@@ -120,9 +142,8 @@ def _sendable(radio: np.void) -> int:
 
 
 @native_borrowing
-def _is_due(radio: np.void, fact: np.void, route: int, frame: int) -> bool:
-    waited = fact["due_frame"] <= frame or fact["hop"] != radio["order"]["next_hop"]
-    return bool(waited and fact["urgent"] == (route == ALERT))
+def _is_due(radio: np.void, fact: np.void, frame: int) -> bool:
+    return bool(fact["due_frame"] <= frame or fact["hop"] != radio["order"]["next_hop"])
 
 
 @native_borrowing

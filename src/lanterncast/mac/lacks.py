@@ -21,6 +21,7 @@ from lanterncast.mac.radio import (
     NEED_BITS,
     NOBODY,
     NOTE_HEADER_BYTES,
+    SPARE,
 )
 from lanterncast.mac.state import WORD, Radios, new_item, slot_number
 from lanterncast.model.plan import FORWARD_SLOTS
@@ -111,7 +112,8 @@ def hear_lacks(radios: Radios, relay: int, link: int, packet: np.void, body: Oct
             continue
         lacked[word] |= bit
         if not holds(radios, relay, layer, first + k):
-            track["wanted"] = min(track["wanted"], first + k)
+            if child["need"] != SPARE:
+                track["wanted"] = min(track["wanted"], first + k)
         elif not (radios.unsent[word, relay] & bit or _has_just_sent(radios, radio, packet, place)):
             owed[word] |= bit
             child["owed"] = radio["owes"] = True

@@ -22,11 +22,16 @@ log = logging.getLogger(__name__)
 
 
 def planners_parts() -> Parts:
-    """The first includes the second, which it so finds done."""
+    """The first includes the others, which it so finds done."""
     from lanterncast.controller import jobs
+    from lanterncast.planner import patch
     from lanterncast.planner.local import repair
 
-    return {"planner": jobs.warm_up, "repairs": repair.warm_up}
+    return {"planner": jobs.warm_up, "repairs": repair.warm_up, "patches": patch.warm_up}
+
+
+class _Cold(BaseException):
+    """Leaves numba at the first miss. A process forked inside it could compile no caller of that function."""
 
 
 class Compilation:
@@ -46,7 +51,11 @@ class Compilation:
                 time.sleep(_LOOK_S)
                 self._go_on(name)
             with calling_at_misses(lambda: self._go_on(name)):  # noqa: B023
-                self._parts[name]()
+                try:
+                    self._parts[name]()
+                except _Cold:
+                    self._fork_all_but(name)
+                    self._parts[name]()
             del self._parts[name]
 
     def close(self) -> None:
@@ -54,19 +63,22 @@ class Compilation:
             os.kill(pid := self._others.popitem()[1], signal.SIGKILL)
             os.waitpid(pid, 0)
 
+    def _fork_all_but(self, own: str) -> None:
+        self._began_s = time.monotonic()
+        for name in self._parts.keys() - {own} if usable_cores() > 1 else ():
+            with suppress(OSError):
+                self._others[name] = _fork(self._parts[name])
+
     def _go_on(self, own: str) -> None:
         if self._began_s is None:
-            self._began_s = time.monotonic()
-            for name in self._parts.keys() - {own} if usable_cores() > 1 else ():
-                with suppress(OSError):
-                    self._others[name] = _fork(self._parts[name])
+            raise _Cold
         for name in [name for name, pid in self._others.items() if os.waitpid(pid, os.WNOHANG)[0]]:
             del self._others[name]
         if (now_s := time.monotonic()) - self._said_s >= SAY_EVERY_S:
             self._said_s, left = now_s, [name for name in self._parts if name == own or name in self._others]
             log.info(
                 "compiling the %s: %d of %d parts are done after %.0f s; later runs will not need to",
-                " and the ".join(left),
+                ", ".join(left),
                 self._count - len(left),
                 self._count,
                 now_s - self._began_s,

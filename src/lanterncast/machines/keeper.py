@@ -3,7 +3,8 @@
 It has done the slow imports once, so a node starts in the time of a fork. It carries out the conductor's
 orders with real signals, and waits until each has taken effect, so that any other change that the system
 reports must have come from outside. Its nodes carry on while the conductor is out of reach, and only then
-does it restart one unasked. One that cannot be started is reported dead, and the others carry on.
+does it restart one unasked, or all of them if its predecessor has died. One that cannot be started is
+reported dead, and the others carry on.
 """
 
 import asyncio
@@ -12,6 +13,7 @@ import os
 import secrets
 import signal
 import socket
+import time
 from collections import deque
 from collections.abc import Collection, Iterable, Sequence
 from contextlib import ExitStack, suppress
@@ -21,6 +23,7 @@ from functools import partial
 import msgspec
 
 from lanterncast.machines import keeper_messages as messages
+from lanterncast.machines.briefing import Briefing
 from lanterncast.machines.restarts import cause_of_end
 from lanterncast.machines.stuck import watch_main_threads
 from lanterncast.model.errors import Unavailable, UserError
@@ -28,8 +31,9 @@ from lanterncast.model.mesh import Mesh
 from lanterncast.model.scenario import Disk
 from lanterncast.model.world import State
 from lanterncast.net import names
+from lanterncast.net.allegiance import running_show
 from lanterncast.net.config import Cluster
-from lanterncast.net.connections import REDIAL_S, dial
+from lanterncast.net.connections import CONNECT_S, REDIAL_S, dial
 from lanterncast.net.processes import (
     adopt_orphans,
     end_groups,
@@ -65,6 +69,7 @@ class _Child:
     life: int
     line: socket.socket
     state: State = State.LIVE
+    is_paused_by_order: bool = False
     last_notes: dict[object, bytes] = field(default_factory=dict)
 
 
@@ -98,6 +103,10 @@ class Keeper:
         """The last notes told, since those on their way are lost with a line."""
         self._told = 0
         self._scripted: dict[int, dict[int, Scripted | Housed | Chosen | Ordered]] = {}
+        self._added: list[messages.Added] = []
+        """The last, which includes those before."""
+        self._briefing: Briefing | None = None
+        self._saving: asyncio.Handle | None = None
 
     def main(self, node: int, life: int, welcome: messages.Welcome, line: socket.socket) -> None:
         """One life of one node, in its own process."""
@@ -125,8 +134,12 @@ class Keeper:
     def swap_disk(self, disk: Disk) -> None:
         """Called while the nodes are dead."""
 
-    async def run(self) -> None:
+    def stopped(self) -> frozenset[int]:
+        return frozenset(node for node, child in self._children.items() if child.state is State.PAUSED)
+
+    async def run(self, briefing: Briefing | None = None) -> None:
         """Returns on SIGINT or SIGTERM."""
+        self._briefing = briefing
         adopt_orphans(True)
         loop = asyncio.get_running_loop()
         loop.add_signal_handler(signal.SIGCHLD, self._notice_changes)
@@ -137,7 +150,11 @@ class Keeper:
                 self._with_a_disk, lambda _, status: self._notice(self._nodes[0], status)
             )
             await first_of(
-                self._stay_in_touch(), self._wind_up(), stuck, names.keep_learning(self.cluster.hosts)
+                self._stay_in_touch(),
+                self._succeed_alone(),
+                self._wind_up(),
+                stuck,
+                names.keep_learning(self.cluster.hosts),
             )
         finally:
             self._kill(self._nodes)
@@ -155,6 +172,32 @@ class Keeper:
             self._welcomed = False
             await asyncio.sleep(REDIAL_S)
 
+    async def _succeed_alone(self) -> None:
+        """A deputy gives no orders, so this goes by those of the last keeper. Never returns."""
+        match self._briefing.load() if self._briefing else None:
+            case [messages.Welcome() as welcome, *rest]:
+                while not self._welcome:
+                    show = await running_show(self.cluster, self.mesh)
+                    if show and show.reign.run_id == welcome.run_id and not self._welcome:
+                        self._start_as_told(welcome, rest)
+                    await asyncio.sleep(CONNECT_S)
+        await asyncio.Event().wait()
+
+    def _start_as_told(self, welcome: messages.Welcome, rest: Iterable[messages.ToKeeper]) -> None:
+        founders = self._nodes
+        self._begin_run(welcome)
+        for message in rest:
+            self._obey(message)
+        issued = (node for added in self._added for node in added.sites)
+        life = time.time_ns() // 1_000_000  # It need only be new.
+        self._carry_out(messages.Order("restart", (*founders, *issued), life=life))
+
+    def _save_briefing(self) -> None:
+        self._saving = None
+        if self._briefing and self._welcome:
+            passed = (message for node in self._scripted.values() for message in node.values())
+            self._briefing.save([self._welcome, *self._added, *passed])
+
     async def _wind_up(self) -> None:
         await self._stopping.wait()
         with suppress(TimeoutError):
@@ -170,6 +213,8 @@ class Keeper:
                     await asyncio.sleep(0.01)
 
     def _obey(self, message: messages.ToKeeper) -> None:
+        if not (self._saving or isinstance(message, Scripted | messages.Order)):
+            self._saving = asyncio.get_running_loop().call_soon(self._save_briefing)
         try:
             match message:
                 case Scripted():
@@ -190,6 +235,7 @@ class Keeper:
                     self._join(message)
                 case messages.Added():
                     self._nodes = sorted({*self._nodes, *message.viewer_ports})
+                    self._added = [message]
                     self.add(message)
                 case messages.Taken():
                     raise UserError("another process already has this role in the run")
@@ -242,11 +288,7 @@ class Keeper:
         self.check(welcome)
         self._unheard_deaths.clear()
         if welcome.run_id != self.cluster.run_id:
-            self._kill(self._nodes)
-            self._kept.clear()
-            self._scripted.clear()
-            self._welcome, self._told, self._obeyed = welcome, 0, 0
-            self.cluster = msgspec.structs.replace(self.cluster, run_id=welcome.run_id)
+            self._begin_run(welcome)
         elif self._welcome and welcome.term != self._welcome.term:
             self._brief_a_new_conductor(welcome)
         unheard = list(self._kept)[max(len(self._kept) - (self._told - welcome.heard), 0) :]
@@ -260,8 +302,16 @@ class Keeper:
             self._conductor.send_packed(b"".join([*unheard, roster]))
         self._welcomed = True
 
+    def _begin_run(self, welcome: messages.Welcome) -> None:
+        self._kill(self._nodes)
+        self._kept.clear()
+        self._scripted.clear()
+        self._welcome, self._added, self._told, self._obeyed = welcome, [], 0, 0
+        self.cluster = msgspec.structs.replace(self.cluster, run_id=welcome.run_id)
+
     def _brief_a_new_conductor(self, welcome: messages.Welcome) -> None:
-        """It hears each node's last words. The viewers of the last one's scenario leave."""
+        """It hears each node's last words. The last one's pauses end, and its scenario's viewers leave."""
+        self._resume([*self._held, *(n for n, child in self._children.items() if child.is_paused_by_order)])
         self._kept.clear()
         self._welcome, self._told, self._obeyed = welcome, 0, 0
         for child in self._children.values():
@@ -348,6 +398,7 @@ class Keeper:
             signal_group(
                 child.pid, signal.SIGSTOP
             )  # One that was stopped from outside has its group running.
+            child.is_paused_by_order |= child.state is State.LIVE
             child.state = State.PAUSED
 
     def _resume(self, nodes: Iterable[int]) -> None:
@@ -357,7 +408,7 @@ class Keeper:
                 self._start_in_turn()
             elif child := self._children.get(node):
                 signal_group(child.pid, signal.SIGCONT)
-                child.state = State.LIVE
+                child.state, child.is_paused_by_order = State.LIVE, False
                 self._pass_on(node, self._scripted.get(node, {}).values())
 
     def _notice_changes(self) -> None:
@@ -379,7 +430,7 @@ class Keeper:
         if os.WIFSTOPPED(status) or os.WIFCONTINUED(status):
             child, state = self._children[node], State.PAUSED if os.WIFSTOPPED(status) else State.LIVE
             if child.state is not state:
-                child.state = state
+                child.state, child.is_paused_by_order = state, False
                 self._tell(packed(messages.Changed(node, child.life, state)))
                 self._pass_on(node, self._scripted.get(node, {}).values())
         else:

@@ -13,6 +13,7 @@ from typing import Literal, NamedTuple, get_args
 
 import msgspec
 
+from lanterncast.machines.briefing import Briefing
 from lanterncast.machines.keeper import Keeper
 from lanterncast.machines.keeper_messages import Added, Welcome
 from lanterncast.machines.machine import usable_cores
@@ -76,20 +77,29 @@ def with_encoding(cluster: Cluster) -> Cluster:
 
 
 async def run_keeper(
-    cluster: Cluster, mesh: Mesh, role: Role, state_dir: Path, *, apart: bool = False
+    cluster: Cluster,
+    mesh: Mesh,
+    role: Role,
+    state_dir: Path,
+    briefing: Briefing | None = None,
+    *,
+    apart: bool = False,
 ) -> None:
     """`apart`: some controller is another launcher's, so the next start may have to do without it."""
     if role.kind == "controller":
         with closing((controller := _ControllerKeeper(cluster, mesh, role, state_dir)).folder):
-            await controller.run()
+            await controller.run(briefing)
     else:
         keeper = _HeadEndKeeper(cluster, mesh, role, state_dir, watermark := Watermark())
         with handed_on(watermark, cluster, str(role), leave=apart):  # While the keeper has its claim.
-            await keeper.run()
+            await keeper.run(briefing)
 
 
-async def run_relays(cluster: Cluster, mesh: Mesh, role: Role, viewers_at: Mapping[int, Address]) -> None:
-    await first_of(_RelayKeeper(cluster, mesh, role, viewers_at).run(), stay_tethered(cluster, role.number))
+async def run_relays(
+    cluster: Cluster, mesh: Mesh, role: Role, viewers_at: Mapping[int, Address], briefing: Briefing
+) -> None:
+    keeper = _RelayKeeper(cluster, mesh, role, viewers_at)
+    await first_of(keeper.run(briefing), stay_tethered(cluster, role.number, keeper.stopped))
 
 
 class _RelayKeeper(Keeper):

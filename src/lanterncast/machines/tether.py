@@ -3,6 +3,8 @@
 An empty message is sent at every beat, and that machine's kernel acknowledges it however busy it is. The
 launchers' beats test only the paths to the air's machine, and also pass as datagrams. So a shard holds a line
 from the keeper of its relays in this way, and the hub each far shard's connection.
+
+The keeper also says on its line which relays are stopped.
 """
 
 import asyncio
@@ -13,6 +15,7 @@ from typing import Any
 from lanterncast.machines.keeper_messages import BEAT_S, SILENT_BEATS
 from lanterncast.net.config import Cluster
 from lanterncast.net.connections import REDIAL_S, dial
+from lanterncast.net.processes import first_of
 from lanterncast.net.transport import Channel, framed
 
 TETHER = "tether"
@@ -24,9 +27,9 @@ class Tether:
         """Set it when anything comes from that machine. Each beat clears it."""
         self._acknowledged: dict[Channel[Any], int | None] = {}
 
-    async def admit(self, connection: socket.socket) -> None:
+    async def admit(self, connection: socket.socket, on_stopped: Callable[[frozenset[int]], None]) -> None:
         """The shard's end of `stay_tethered`."""
-        await (line := _bare_line()).open(connection)
+        await (line := Channel[frozenset[int]](frozenset[int], on_stopped)).open(connection)
         await self.hold(line)
 
     async def hold(self, line: Channel[Any]) -> None:
@@ -58,15 +61,19 @@ class Tether:
         return answered
 
 
-async def stay_tethered(cluster: Cluster, group: int) -> None:
+async def stay_tethered(cluster: Cluster, group: int, stopped: Callable[[], frozenset[int]]) -> None:
     """For the keeper of a group's relays. Never returns."""
+
+    async def tell_changes(line: Channel[None]) -> None:
+        told = None
+        while True:
+            if (now := stopped()) != told:
+                line.send(told := now)
+            await asyncio.sleep(BEAT_S)
+
     place = cluster.groups[group]
     while True:
-        line = _bare_line()
+        line = Channel[None](None, lambda _: None)
         await line.open(await dial(place.shard, cluster.secret, TETHER, near=place.host == place.shard.host))
-        await line.until_closed()
+        await first_of(line.until_closed(), tell_changes(line))
         await asyncio.sleep(REDIAL_S)
-
-
-def _bare_line() -> Channel[None]:
-    return Channel[None](None, lambda _: None)

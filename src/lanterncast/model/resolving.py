@@ -80,6 +80,9 @@ def _resolve_mesh(world: "World", event: Event) -> Action:
         return Action("apply", event.at, refusal=(event, str(error)))
     if not world.has_majority():
         return Action("apply", event.at, refusal=(event, "there is no controller majority to store it"))
+    back = world.mesh.retired - mesh.retired - world.unstarted
+    if (world.down_relays() - back).issuperset(world.mesh.gateways):
+        return Action("apply", event.at, refusal=(event, "no gateway is running to put it on the air"))
     return Action("apply", event.at, mesh=mesh)
 
 

@@ -11,21 +11,22 @@ from typing import NamedTuple
 
 import numpy as np
 
-from lanterncast.model.mesh import Mesh
-from lanterncast.model.plan import Conditions, Plan
+from lanterncast.model.mesh import Layer, Mesh, Radio, Site
+from lanterncast.model.plan import Conditions, Plan, Row
 from lanterncast.planner.drains import as_leaves, silenced
 from lanterncast.planner.graphs import Flags, Ints
 from lanterncast.planner.local.airtime import TURN, Airtime, put
 from lanterncast.planner.local.dependence import dependants
 from lanterncast.planner.local.draft import Draft
 from lanterncast.planner.local.reach import Links, flood
+from lanterncast.planner.local.table import without
 from lanterncast.system.native import native
 
 SPARE, HEADROOM, LIT_RELAY = 0.01, 0.1, 10
 """The price of a slot that its sender does not need, or needs only for loss, and of a lit relay that would
 lose a layer. A dark one costs 1."""
-TOO_DEAR = 3.0
-"""For a slot, while the plan beneath may well light everybody."""
+PRICES = 3.0, 30.0, 100.0, np.inf
+"""Limits for a slot. The next is tried only while somebody would stay dark, or is overdue."""
 
 
 class _City(NamedTuple):
@@ -39,8 +40,20 @@ class _City(NamedTuple):
     """By layer and relay."""
 
 
-def patch(mesh: Mesh, plan: Plan, conditions: Conditions, dark: Set[int], *, urgent: bool = False) -> Plan:
-    """A valid plan with the same turns and epoch. A relay for which there is no room stays a listener."""
+def patch(
+    mesh: Mesh,
+    plan: Plan,
+    conditions: Conditions,
+    dark: Set[int],
+    *,
+    urgent: bool = False,
+    unheard: Set[int] = frozenset(),
+) -> Plan:
+    """A valid plan with the same turns and epoch. A relay for which there is no room stays a listener.
+
+    The `unheard` may be dead, so nobody counts on them for an upper layer. Nor are dear slots taken for one
+    that has a lit neighbour, through which it will soon be heard.
+    """
     draft = Draft(mesh, plan, as_leaves(mesh, conditions, plan))
     named = np.isin(np.arange(len(mesh.relays)), list(dark))
     unlit = draft.live & (named | (flood(draft.network.links, draft.level * ~named, 1) == 0))
@@ -48,10 +61,15 @@ def patch(mesh: Mesh, plan: Plan, conditions: Conditions, dark: Set[int], *, urg
     zone = np.flatnonzero(forwards & (unlit | mesh.adjacency @ unlit))
     zone, base = zone[np.argsort(unlit[zone], kind="stable")], int(draft.ladder[1])
     worth = np.where(unlit, 1, LIT_RELAY) * (draft.heard() >= np.arange(draft.top + 1)[:, None])
-    city = _City(draft.air, draft.links, draft.level, draft.live, np.cumsum(draft.ladder), worth)
-    _widen(city, zone, base, TOO_DEAR)
-    if urgent or not draft.heard()[draft.live].all():
-        _widen(city, zone, base, np.inf)
+    sure = without(draft.links, frozenset(mesh.links_at(unheard)))
+    may_wait = np.isin(np.arange(len(mesh.relays)), list(unheard))
+    city = _City(draft.air, sure, draft.level, draft.live, np.cumsum(draft.ladder), worth)
+    for most in PRICES:
+        _widen(city, zone, base, most)
+        lit = draft.heard() > 0
+        beside = flood(draft.network.links, lit.astype(draft.level.dtype), 1) > 0
+        if not urgent and (lit | (may_wait & beside))[draft.live].all():
+            break
     _widen(city, zone, base + 1, 1.0)  # For the table, the reports and what the dark have missed.
     draft.grow_tree()
     return silenced(mesh, draft.finish(), conditions.drained)
@@ -96,3 +114,9 @@ def _give_up(air: Airtime, level: Ints, ends: Ints, sender: int, slot: int) -> N
     level[sender], air.touched[sender] = min(level[sender], (ends[1:] <= len(kept)).sum()), True
     for place, each in enumerate(kept[np.argsort(air.layer[sender][kept], kind="mergesort")]):
         put(air, sender, each, min(level[sender], (ends <= place).sum()))
+
+
+def warm_up() -> None:
+    sites = Site("a", 0, 0, gateway=True), Site("b", 0, 0)
+    mesh = Mesh("pair", Radio(slots=3), (Layer(1, 1),), sites, ((0, 1),), ())
+    patch(mesh, Plan(1, 2, (Row(None, ((0,),), ((0, 2),)), Row(0, (), ((1, 2),)))), Conditions.of(mesh), {1})

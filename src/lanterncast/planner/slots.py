@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lanterncast.planner import work
-from lanterncast.planner.graphs import Dice, Flags, Graph, Ints, among, roll
+from lanterncast.planner.graphs import Dice, Flags, Graph, Ints, roll
 from lanterncast.system.native import native, native_borrowing
 
 Prices = NDArray[np.int32]
@@ -48,9 +48,7 @@ def fill_slots(
     senders = np.flatnonzero(sending)
     if evictions is None:
         evictions = EVICTIONS_PER_SENDER * (len(senders) + 20)
-    rivals, place = among(clash, sending), (np.cumsum(sending) - 1).astype(np.uint32)
-    rivals = Graph(np.append(rivals.start[senders], rivals.start[-1]), place[rivals.to])
-    table = held[senders] & ~barred[senders]
+    rivals, table = rivals_among(clash.start, clash.to, senders), held[senders] & ~barred[senders]
     if worth is None:
         table &= table.cumsum(axis=1, dtype=np.int16) <= need[senders, None]
     asked = np.full(table.shape, WORTH if worth is None else worth[senders], np.int32)
@@ -61,6 +59,22 @@ def fill_slots(
     lacking = need.copy()
     lacking[senders] -= np.count_nonzero(table, axis=1)
     return lacking
+
+
+@native
+def rivals_among(start: NDArray[np.integer], to: NDArray[np.integer], senders: Ints) -> Graph:
+    """The interference between these senders alone, each numbered by its place among them."""
+    place, most = np.full(len(start) - 1, -1), 0
+    for index, sender in enumerate(senders):
+        place[sender] = index
+        most += len(to[start[sender] : start[sender + 1]])
+    starts, rivals, count = np.zeros(len(senders) + 1, np.uint32), np.empty(most, np.uint32), 0
+    for index, sender in enumerate(senders):
+        for edge in range(start[sender], start[sender + 1]):
+            rivals[count] = place[to[edge]]
+            count += place[to[edge]] >= 0
+        starts[index + 1] = count
+    return Graph(starts, rivals[:count])
 
 
 @native

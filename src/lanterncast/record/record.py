@@ -270,7 +270,8 @@ class RecordWriter:
         if new or mesh.revisions != ever.revisions:
             whole = revised(mesh, mesh.revisions)
             self._ever = dataclasses.replace(whole, access_points=ever.access_points + new)
-            self._texts.replace("mesh.json", mesh_json(self._ever))
+            replace = self._texts.replace_first if self._is_claimed else self._texts.replace
+            replace("mesh.json", mesh_json(self._ever))
 
     def mesh_from(self, epoch: int, mesh: Mesh) -> None:
         if len(mesh.revisions) > len(self._mesh.revisions):  # An earlier run has grown it.

@@ -25,6 +25,7 @@ class TextFiles:
         self._lock = threading.Lock()
         self._waiting: dict[str, bytearray] = {}
         self._replacements: dict[str, bytes] = {}
+        self._firsts: dict[str, bytes] = {}
         self.unsaved_rows = 0
 
         self._writing = threading.Lock()
@@ -66,6 +67,12 @@ class TextFiles:
         """Takes effect at the next `save`, since the old content must last until the new is safe."""
         with self._lock:
             self._replacements[name] = content
+
+    def replace_first(self, name: str, content: bytes) -> None:
+        """It is safe before any line that is appended from now on is written, since those may refer to it."""
+        with self._lock:
+            self._firsts[name] = content
+            self._replacements.pop(name, None)
 
     def shorten(self, name: str, shortened: Callable[[Iterable[bytes]], Iterable[bytes]]) -> None:
         """Replaces the first lines of a file: as many as `shortened` reads. It is for the saving thread."""
@@ -114,6 +121,11 @@ class TextFiles:
             self._write_in_hand()
 
     def _write_in_hand(self) -> None:
+        for name, first in self._firsts.copy().items():
+            write_durably(self._directory / name, first)
+            with self._lock:
+                if self._firsts[name] is first:
+                    del self._firsts[name]
         for name, content in list(self._in_hand.items()):
             make_folder((path := self._directory / name).parent)
             with path.open("ab", buffering=0) as file:

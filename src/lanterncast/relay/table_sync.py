@@ -19,6 +19,7 @@ from lanterncast.mac.radio import (
     FACT_HEAD,
     FLOOD,
     FLOOD_HEAD,
+    FOREMOST,
     NOBODY,
     SUBJECT_SHIFT,
     TABLE,
@@ -34,8 +35,8 @@ WANT = Struct("<III")
 """The epoch that is held, for a first key and up to an end. With no keys it is only for the head-end."""
 WARD_WANT = Struct(FACT_HEAD.format + "I")
 """A fact whose origin is a ward, with the epoch that is held."""
-WARD_SUBJECTS = 1 << 10
-"""Its subject is from here on, where no relay's own is, and tells epochs apart."""
+WARD_SUBJECTS = 32
+"""Its subject is among the last so many, where no relay's own is, and tells epochs apart."""
 MOST_WANTS, MOST_OFFERS = 8, 12
 """In one order."""
 MOST_KEPT = 32
@@ -152,8 +153,8 @@ class TableSync:
         if frame < self._ask_frames.get(ward, 0):
             return False
         self._ask_frames[ward] = frame + ASK_EVERY_FRAMES
-        subject = WARD_SUBJECTS + held % WARD_SUBJECTS
-        body = WARD_WANT.pack(ward, frame & 0xFFFF, subject << SUBJECT_SHIFT, held)
+        subject = (0xFFFF >> SUBJECT_SHIFT) - held % WARD_SUBJECTS
+        body = WARD_WANT.pack(ward, frame & 0xFFFF, subject << SUBJECT_SHIFT | FOREMOST, held)
         if self._gateway:
             self.hear_want(frame, body, set())
         else:

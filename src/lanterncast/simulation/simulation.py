@@ -5,7 +5,7 @@ Nothing here reads the wall clock or an unseeded source of chance, so a seed fix
 
 import logging
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import replace
 from functools import partial
 
@@ -140,8 +140,11 @@ class Simulation:
 
     def dark(self) -> list[int]:
         """The relays that have a reachable access point but no base layer."""
+        return sorted(self._dark())
+
+    def _dark(self) -> Iterator[int]:
         at = self.world.mesh.access_points_at
-        return sorted(relay for relay in self.world.reachable() if at[relay] and not self.layers(relay))
+        return (relay for relay in self.world.reachable() if at[relay] and not self.layers(relay))
 
     def play(
         self,
@@ -166,7 +169,9 @@ class Simulation:
         while not self.commits:
             self._tick_cables()
         limit = self.mesh.radio.frames(WARM_UP_LIMIT_S)
-        while (self.dark() or self.frame < self._roofs.due_frame) and self.frame < limit:
+        while self.frame < limit and (
+            self.frame < self._roofs.due_frame or next(self._dark(), None) is not None
+        ):
             self.step()
         self.first_frame = self.frame
         self._store.save_disks()

@@ -8,7 +8,7 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from lanterncast.audit import examine
 from lanterncast.audit.run import save_report
@@ -21,6 +21,7 @@ from lanterncast.simulation.growth import with_growth
 from lanterncast.simulation.maintenance import with_maintenance
 from lanterncast.simulation.random_runs import draw_run
 from lanterncast.simulation.simulation import Options, Simulation
+from lanterncast.stream.picture import DELAY_S
 
 MOST_RELAYS = 60
 
@@ -57,6 +58,7 @@ def run_seed(
     scenario = with_maintenance(mesh, scenario) if maintenance else scenario
     scenario = with_growth(mesh, scenario) if growth else scenario
     scenario, skip = with_absence(mesh, scenario) if absences else (scenario, None)
+    scenario = structs.replace(scenario, seconds=scenario.seconds + DELAY_S)  # Viewers see the end too.
     outcome = partial(Outcome, seed, len(mesh.relays), scenario.seconds)
     with tempfile.TemporaryDirectory(prefix="lanterncast-swarm-") as scratch:
         directory = keep_in or Path(scratch)

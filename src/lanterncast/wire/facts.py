@@ -6,13 +6,12 @@ A fact is state, not an event: a later one on the same subject replaces it.
 import math
 from collections.abc import Sequence
 
-from lanterncast.mac.radio import FACT_HEAD, SUBJECT_SHIFT, nearest
+from lanterncast.mac.radio import FACT_HEAD, FOREMOST, PASSES, SUBJECT_SHIFT, nearest
 from lanterncast.wire.cable import AskFact, Fact, Light, LinksFact, LinkState
 from lanterncast.wire.notes import ASKS, LINKS
 
-REPEATS = SHORT = 4
-"""A fact's tag is its page, above the `Light`, the `SHORT` bit and a count of repeats, which radios would
-take for copies."""
+SHORT = 2 * FOREMOST
+"""A fact's tag is its page, above the `Light`, this bit and those that radios read."""
 PAGE_LINKS = 6
 
 UNJUDGED, DOWN = 31, 30
@@ -22,8 +21,10 @@ MAX_ASKING = 15
 VIEWER_STEPS_PER_DOUBLING = 8
 
 
-def head(origin: int, frame: int, page: int, light: Light, repeat: int, short: bool = False) -> bytes:
-    tag = page << SUBJECT_SHIFT | (2 * light + short) * SHORT | repeat % REPEATS
+def head(
+    origin: int, frame: int, page: int, light: Light, repeat: int, short: bool = False, foremost: bool = False
+) -> bytes:
+    tag = page << SUBJECT_SHIFT | (2 * light + short) * SHORT | foremost * FOREMOST | repeat % PASSES
     return FACT_HEAD.pack(origin, frame & 0xFFFF, tag)
 
 

@@ -178,15 +178,3 @@ def _copy_tree(source: Path, destination: Path) -> None:
             _copy_tree(path, destination / path.name)
         elif path.suffix != ".tmp":
             shutil.copyfile(path, destination / path.name)
-
-
-def copy_disk(source: Path, destination: Path) -> None:
-    """Makes `destination` a copy of the folder of a controller that is stopped or dead."""
-
-    def passed_over(folder: str, names: list[str]) -> list[str]:
-        scratch = ["sockets", "member"] if Path(folder) == source else []
-        return scratch + [name for name in names if name.endswith(".tmp")]
-
-    shutil.rmtree(destination, ignore_errors=True)
-    if source.exists():
-        shutil.copytree(source, destination, ignore=passed_over)

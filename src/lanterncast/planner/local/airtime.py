@@ -12,8 +12,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lanterncast.model.plan import Slots
-from lanterncast.planner.graphs import Dice, Flags, Graph, Ints
-from lanterncast.planner.slots import WORTH, fit_slots
+from lanterncast.planner.graphs import Dice, Flags, Ints
+from lanterncast.planner.slots import WORTH, fit_slots, rivals_among
 from lanterncast.system.native import native
 
 TURN = 1 << 14
@@ -139,17 +139,11 @@ def _displace(air: Airtime, relay: int, layers: int, tries: int, dice: Dice) -> 
     """
     around = air.to[air.start[relay] : air.start[relay + 1]]
     near = np.append(around[air.held[around] > 0], relay)
-    place, held, blocked = np.full(len(air.held), -1), air.layer[near] > 0, air.blocked[near]
-    place[near] = np.arange(len(near))
-    start, to = np.zeros(len(near) + 1, np.uint32), np.empty(len(near) ** 2, np.uint32)
-    for index, sender in enumerate(near):
-        start[index + 1] = start[index]
-        for other in place[air.to[air.start[sender] : air.start[sender + 1]]]:
-            if other >= 0:
-                to[start[index + 1]] = other
-                start[index + 1] += 1
-                for slot in range(held.shape[1]):
-                    blocked[index, slot] -= held[other, slot]
+    rivals, held, blocked = rivals_among(air.start, air.to, near), air.layer[near] > 0, air.blocked[near]
+    for index in range(len(near)):
+        for other in rivals.to[rivals.start[index] : rivals.start[index + 1]]:
+            for slot in range(held.shape[1]):
+                blocked[index, slot] -= held[other, slot]
     shares = np.minimum(air.need[near], air.holds[near])
     shares[-1, : layers + 1] = air.need[relay, : layers + 1]
     need, worth = shares.sum(axis=1), np.ones(held.shape, np.int32)
@@ -159,7 +153,7 @@ def _displace(air: Airtime, relay: int, layers: int, tries: int, dice: Dice) -> 
             if air.holds[sender, layer] <= air.need[sender, layer]:
                 worth[index, slot] = moving + (0 if air.touched[sender] else WORTH // 2 - 1)
     evictions = (need[-1] - air.held[relay]) * (1 + tries * EVICTIONS)
-    if not fit_slots(Graph(start, to), blocked > held, need, worth, held, dice, evictions)[0]:
+    if not fit_slots(rivals, blocked > held, need, worth, held, dice, evictions)[0]:
         return False
     write(air, near, air.layer[near] * held)
     for index, sender in enumerate(near):

@@ -254,7 +254,8 @@ class Monitor:
             self._take_mesh(world.mesh)
         launching = not self.saw_ready and self.now_s <= LAUNCH_S
         self.saw_ready = run.first_frame is not None
-        passed_s, self.frame = self.seconds(run.frame - self.frame), run.frame
+        joins_a_show = not (self.frame or self.saw_ready) and self.seconds(run.frame) > MAX_OUTAGE_S
+        passed_s, self.frame = 0 if joins_a_show else self.seconds(run.frame - self.frame), run.frame
         self.still_s = self.still_s + waited_s if self.frame and not passed_s else 0
         if run.first_frame is not None:
             self.counted_s = min(passed_s, self.seconds(max(0, self.frame - run.first_frame)))

@@ -1,0 +1,86 @@
+"""Orders that a planted bug ignores or botches, while something else goes on that is no excuse."""
+
+import dataclasses
+
+import pytest
+
+from lanterncast.controller import jobs
+from lanterncast.controller.obeying import Obeying
+from lanterncast.model.mesh import Radio
+from lanterncast.planner.drains import silenced
+from tests.simulation.stories import parent_of, running, sketch
+from tests.simulation.test_growth import add
+from tests.simulation.test_maintenance import DIAMOND, clauses, document
+
+
+@pytest.mark.parametrize(
+    ("lossy", "rate", "slots", "breaches"),
+    [
+        pytest.param({"links": [["h", "i"]]}, 0.01, 34, {"guarantee-not-met"}, id="on another branch"),
+        pytest.param({}, 0.02, 38, {"guarantee-not-met"}, id="everywhere"),
+        pytest.param({}, 0.15, 38, set(), id="with no room for repairs"),
+    ],
+)
+def test_m7_a_changing_loss_hides_no_ignored_guarantee(tmp_path, monkeypatch, lossy, rate, slots, breaches):
+    monkeypatch.setattr(Obeying, "note_asks", lambda *_: None)
+    mesh = sketch("gacd", "gbc", "gef", "ghi", "gjk", asks=4, radio=Radio(slots=slots))
+    with running(mesh, tmp_path, clean=False, reserve=False) as city:
+        city.do("guarantee", ap="at-d", least_mbps=3.6)
+        for change in range(4):
+            city.do("loss", rate=rate + change / 1000, **lossy)
+            city.wait(2.5)
+    assert set(city.report.breach_counts) == breaches and city.report.guarantees[0].short_s == 10
+
+
+def test_a_loss_on_another_branch_hides_no_base_picture_that_a_drain_costs(tmp_path, monkeypatch):
+    def only_silence(mesh, job, options):
+        if not job.conditions.drained or job.ends_rescue:
+            return jobs.run_job(mesh, job, options)
+        return jobs.vet(mesh, job, silenced(mesh, job.plan, job.conditions.drained))
+
+    monkeypatch.setattr("lanterncast.simulation.simulation.run_job", only_silence)
+    mesh = dataclasses.replace(sketch("gacd", "gbc", "gef"), link_loss=(((5, 6), 0.05),))
+    with running(mesh, tmp_path, clean=False, reserve=False, delay_s=0.5) as city:
+        city.wait(5)
+        city.do("drain", relays=[parent_of(city, "c")])
+        city.wait(4)
+    assert "order-cost-the-base" in city.report.breach_counts
+
+
+def test_both_judges_catch_ignored_applies_that_follow_each_other_within_3_s(tmp_path, monkeypatch):
+    monkeypatch.setattr(Obeying, "hear", lambda *_: None)
+    with running(DIAMOND, tmp_path, clean=False) as city:
+        for ends in ("ac", "bc"):
+            city.do("apply", mesh=document(DIAMOND, cut=[ends]))
+            city.wait(2)
+    assert city.report.breach_counts == {"apply-not-in-force": 1}
+    assert "apply in-force-in-3-s" in clauses(tmp_path)
+
+
+def test_the_outside_judge_compares_the_guarantees_of_an_applied_mesh(tmp_path, monkeypatch):
+    monkeypatch.setattr(Obeying, "hear", lambda *_: None)
+    with running(DIAMOND, tmp_path, clean=False) as city:
+        (file := document(DIAMOND))["access_points"][0]["least_mbps"] = 1.2
+        city.do("apply", mesh=file)
+        city.wait(3.1)
+    assert "apply-not-in-force" in city.report.breach_counts
+    assert "apply in-force-in-3-s" in clauses(tmp_path)
+
+
+def test_the_outside_judge_takes_no_plan_of_a_mesh_that_needs_one_layer_for_a_rescue(tmp_path):
+    with running(
+        dataclasses.replace(sketch("gd"), access_points=DIAMOND.access_points[:1]), tmp_path
+    ) as city:
+        add(city, "gn")
+        city.wait(1)
+    assert not clauses(tmp_path)
+
+
+def test_the_outside_judge_expects_no_loss_at_a_radio_that_has_yet_to_boot(tmp_path, monkeypatch):
+    monkeypatch.setattr("lanterncast.simulation.costs.RELAY_START_S", 1)
+    with running(sketch("ga"), tmp_path) as city:
+        city.do("loss", rate=0.2)
+        city.do("kill", relays=["a"])
+        city.do("restart", relays=["a"])
+        city.wait(0.1)
+    assert not clauses(tmp_path)

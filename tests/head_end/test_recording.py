@@ -111,11 +111,62 @@ def test_no_earlier_file_is_touched_nor_a_link_followed(show, tmp_path):
     assert [len(ticks_in(tmp_path / f"show.{n}.webm")) for n in (3, 4, 5)] == [40, 10, 20]
 
 
-def test_a_file_that_is_deleted_is_followed_by_another(show):
+@pytest.mark.parametrize(
+    ("spoil", "what", "goes_on_in"),
+    [(os.unlink, "deleted", "show.webm"), (lambda path: os.truncate(path, 0), "cut short", "show.2.webm")],
+)
+def test_d112_a_file_that_is_deleted_is_reported_and_followed_by_another(show, spoil, what, goes_on_in):
     files = film(RecordingFiles(show, SIZE), range(40))
-    show.unlink()
-    film(files, range(40, 70))
-    assert ticks_in(show) == list(range(10))
+    spoil(show)
+    assert f"show.webm was {what}" in film(files, range(40, 130)).standing.trouble
+    assert film(files, range(130, 390)).standing.trouble is None
+    assert ticks_in(show.with_name(goes_on_in)) == list(range(30)) * 12
+
+
+def limit_files(monkeypatch, most_bytes):
+    write = os.pwrite
+
+    def limited(descriptor, data, at):
+        if at >= most_bytes:
+            raise OSError(errno.EFBIG, os.strerror(errno.EFBIG))
+        return write(descriptor, data[: most_bytes - at], at)
+
+    monkeypatch.setattr(os, "pwrite", limited)
+
+
+def size_of(pictures, folder):
+    film(RecordingFiles(path := folder / "measured.webm", SIZE), range(pictures)).end_file()
+    return path.stat().st_size
+
+
+@pytest.mark.parametrize("fitting", [59, 60, 61, 75])
+def test_d112_at_a_limit_of_size_each_picture_is_in_one_part(show, tmp_path, monkeypatch, fitting):
+    limit_files(monkeypatch, size_of(fitting, tmp_path) + 1)
+    files = RecordingFiles(show, SIZE)
+    assert not any(film(files, [tick]).standing.trouble for tick in range(150))
+    parts = [show, *sorted(tmp_path.glob("show.*.webm"))]
+    assert len(parts) > 2 and [tick for part in parts for tick in ticks_in(part)] == list(range(30)) * 5
+    assert sum(len(times_in(part, "audio")) for part in parts) == 250
+    whole = tmp_path / "whole.webm"
+    film(RecordingFiles(whole, SIZE), range(len(ticks_in(show))))
+    with av.open(show) as cut, av.open(whole) as uncut:
+        assert cut.duration == uncut.duration and show.read_bytes()[512:] == whole.read_bytes()[512:]
+
+
+def test_d112_a_limit_that_no_group_of_pictures_fits_is_reported(show, tmp_path, monkeypatch):
+    limit_files(monkeypatch, size_of(20, tmp_path))
+    assert film(RecordingFiles(show, SIZE), range(25)).standing.trouble == os.strerror(errno.EFBIG)
+    assert [len(ticks_in(part)) for part in tmp_path.glob("show*")] == [20]
+
+
+def test_d112_a_last_sync_that_fails_is_reported(show, monkeypatch):
+    def failing(_):
+        raise OSError(errno.EIO, os.strerror(errno.EIO))
+
+    files = film(RecordingFiles(show, SIZE), range(20))
+    monkeypatch.setattr(os, "fsync", failing)
+    files.end_file()
+    assert files.standing.trouble == os.strerror(errno.EIO)
 
 
 @pytest.mark.parametrize("code", [errno.ENOSPC, errno.EDQUOT, errno.EIO, errno.EROFS])

@@ -7,7 +7,7 @@ import errno
 import itertools
 import os
 from collections.abc import Sequence
-from concurrent.futures import Future, ThreadPoolExecutor, wait
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import Path
@@ -15,12 +15,16 @@ from pathlib import Path
 from msgspec import Struct
 
 from lanterncast.stream import slices
+from lanterncast.stream.picture import PICTURES_PER_S
 from lanterncast.stream.sizes import Size
-from lanterncast.stream.webm_file import WebmFile
+from lanterncast.stream.slices import Playable
+from lanterncast.stream.webm_file import Place, WebmFile
 from lanterncast.system.durable import sync
 
 SPARED_BYTES, SPARED_SHARE = 1_000_000_000, 0.05
 """The lesser is left free, since the same disk may hold a controller's store and the run's record."""
+LOSS_TOLD_S = 10
+"""A file that is deleted is replaced at once, but counts as trouble for long enough to be seen."""
 
 
 class Standing(Struct, frozen=True):
@@ -37,49 +41,92 @@ class RecordingFiles:
         self._name, self._path, self._size = name, name, size
         self._file: WebmFile | None = None
         self._trouble: str | None = None
+        self._group: list[Playable] = []
+        self._group_at = Place(0, 0)
+        """The pictures since the last keyframe, and where in the file they begin."""
+        self._loss, self._loss_told_until = "", 0
         self._taken = self._settled = 0
         self._syncer = ThreadPoolExecutor(1)
         self._syncing: Future[None] | None = None
 
     @property
     def standing(self) -> Standing:
-        return Standing(self._settled, str(self._path) if self._file else None, self._trouble)
+        loss = self._loss if self._taken < self._loss_told_until else None
+        return Standing(self._settled, str(self._path) if self._file else None, self._trouble or loss)
 
     def add(self, layers: Sequence[bytes], keyframe: bool) -> None:
-        self._taken += 1
         try:
+            self._replace_if_spoilt()
             if keyframe:
                 self._prepare()
             if self._file and not self._trouble:
-                self._file.add(slices.playable(layers), keyframe)
-                if keyframe and not self._syncing:
-                    self._syncing = self._syncer.submit(self._sync, self._file.descriptor, self._taken)
-            elif not self._syncing:
-                self._settled = self._taken
+                self._write(self._file, slices.playable(layers))
         except OSError as error:
-            is_just_large = error.errno == errno.EFBIG and self._file and self._file.length_ms
             self.end_file()
-            self._trouble = None if is_just_large else error.strerror
+            self._trouble = error.strerror
+        self._taken += 1
+        if self._syncing:
+            return
+        if self._trouble or not self._file:
+            self._settled = self._taken
+        elif keyframe:
+            self._syncing = self._syncer.submit(self._sync, self._file.descriptor, self._taken)
 
     def end_file(self) -> None:
         """The next keyframe begins another."""
         file, self._file, self._trouble = self._file, None, None
-        wait(filter(None, [self._syncing]))
-        if file:
+        try:
+            if file:
+                self._close(file)
+        except OSError as error:
+            self._trouble = error.strerror
+        if file and not file.length_ms:
             with suppress(OSError):
-                os.fsync(file.descriptor)
-            with suppress(OSError):
-                os.close(file.descriptor)
-                if not file.length_ms:
-                    self._path.unlink()
-        self._syncing, self._settled = None, self._taken
+                self._path.unlink()
+        self._settled = self._taken
+
+    def _write(self, file: WebmFile, picture: Playable) -> None:
+        """A file must begin with a keyframe, so at a limit of size the whole group moves to the next."""
+        if not self._group:
+            self._group_at = file.end
+        self._group.append(picture)
+        try:
+            file.add(picture, len(self._group) == 1)
+        except OSError as error:
+            if error.errno != errno.EFBIG or not (began := self._group_at).time_ms:
+                raise
+            try:
+                self._begin_file()
+                file.end_before(began)
+            finally:
+                self._close(file)
+
+    def _replace_if_spoilt(self) -> None:
+        if not (file := self._file):
+            return
+        status = os.fstat(file.descriptor)
+        if not status.st_nlink or status.st_size < file.end.byte:
+            self._loss = f"{self._path.name} was {'cut short' if status.st_nlink else 'deleted'}"
+            self._loss += ", so the show until now is missing"
+            self._loss_told_until = self._taken + LOSS_TOLD_S * PICTURES_PER_S
+            self._file = None
+            self._close(file)
+            self._begin_file()
+
+    def _close(self, file: WebmFile) -> None:
+        syncing, self._syncing = self._syncing, None
+        try:
+            if syncing:
+                syncing.result()
+            os.fsync(file.descriptor)
+        finally:
+            os.close(file.descriptor)
 
     def _prepare(self) -> None:
+        self._group = []
         if self._syncing and self._syncing.done():
             self._syncing.result()
             self._syncing = None
-        if self._file and not os.fstat(self._file.descriptor).st_nlink:
-            self.end_file()
         disk = os.statvfs(self._file.descriptor if self._file else self._name.parent)
         free, spared = disk.f_bavail * disk.f_frsize, disk.f_blocks * disk.f_frsize * SPARED_SHARE
         is_full = free < min(spared, SPARED_BYTES)
@@ -88,13 +135,16 @@ class RecordingFiles:
             self._begin_file()
 
     def _begin_file(self) -> None:
-        name = self._name
+        """With the pictures since the last keyframe."""
+        name, self._file, self._group_at = self._name, None, Place(0, 0)
         for number in itertools.count(1):
             path = name if number == 1 else name.with_suffix(f".{number}{name.suffix}")
             with suppress(FileExistsError):
                 descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o666)
                 self._file, self._path = WebmFile(descriptor, self._size, datetime.now(UTC)), path
                 self._syncer.submit(sync, name.parent)
+                for at, picture in enumerate(self._group):
+                    self._file.add(picture, not at)
                 return
 
     def _sync(self, descriptor: int, pictures: int) -> None:

@@ -9,6 +9,7 @@ import os
 import struct
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta
+from typing import NamedTuple
 
 from lanterncast.stream import webm
 from lanterncast.stream.sizes import Size
@@ -24,6 +25,11 @@ _SEGMENT_AT = len(webm.opening())
 _YEAR_ZERO = datetime(2001, 1, 1, tzinfo=UTC)
 
 
+class Place(NamedTuple):
+    byte: int
+    time_ms: int
+
+
 class WebmFile:
     """Time in which it is given no pictures is left out, from picture and sound alike."""
 
@@ -37,6 +43,10 @@ class WebmFile:
         self._cluster_ms = self._clusters = 0
         self._index: list[bytes] = []
         self._clusters_an_entry = 1
+
+    @property
+    def end(self) -> Place:
+        return Place(self._end, self.length_ms)
 
     def add(self, picture: Playable, keyframe: bool) -> None:
         """The first must be a keyframe. After an `OSError` the file is whole, and takes no more."""
@@ -61,6 +71,14 @@ class WebmFile:
         self._write(webm.open_element("Cluster", inside), self._cluster_at)
         if keyframe:
             self._note_cluster(picture.time_ms - left_out_ms)
+
+    def end_before(self, place: Place) -> None:
+        """Takes back all from a keyframe on, given the place at which that was added. It takes no more."""
+        self._end, self.length_ms = place
+        self._index = [entry for entry in self._index if _ENTRY.unpack(entry)[-1] < self._end - _SEGMENT_AT]
+        self._write_index()
+        self._write(self._front(), 0)
+        os.ftruncate(self.descriptor, self._end)
 
     def _front(self) -> bytes:
         """All that comes before the index's first entry."""

@@ -9,7 +9,7 @@ import os
 import ssl
 from dataclasses import dataclass
 from typing import cast
-from urllib.parse import urlsplit
+from urllib.parse import SplitResult, urlsplit
 
 import av
 from av.container import InputContainer
@@ -41,6 +41,15 @@ def is_live_mp4(container: InputContainer) -> bool:
     return "mp4" in container.format.name.split(",") and (container.size or 0) <= 0
 
 
+def _split(url: str) -> SplitResult:
+    try:
+        place = urlsplit(url)
+        _ = "@" in url and place.port
+    except ValueError:  # Its text repeats a part of the address.
+        raise ValueError("its address is malformed; in a password, write / as %2F, and so on") from None
+    return place
+
+
 class Fetcher:
     """One URL's connections, one after another."""
 
@@ -51,7 +60,7 @@ class Fetcher:
         self._hls: Hls | None = None
 
     def open(self) -> InputContainer:
-        place = urlsplit(self._url)
+        place = _split(self._url)
         path, on_the_web = place.path.lower(), place.scheme in ("http", "https")
         if path.endswith(".mpd"):
             raise ValueError("DASH is not read; give the stream's HLS address")

@@ -121,11 +121,16 @@ def is_live(video: str | None) -> bool:
 
 
 def name_of(video: str) -> str:
-    """For the log: without a URL's password, query or stream key."""
-    if "://" not in video:
+    """For the log. A URL's path may hold a password, unless it is only a film's name. So may what stands in
+    the place of its host, if a password has a slash in it."""
+    if not (url := re.fullmatch(r"(.*?://)([^/?#]*)(.*)", video, re.DOTALL)):
         return video
-    video = re.sub(r"(?<=://)[^/]*@|\?.*", "", video)
-    return "/".join(video.split("/")[:4]) if video.startswith((LISTEN, "rtmp")) else video
+    scheme, authority, rest = url.groups()
+    host = re.fullmatch(r"(\[.*\]|[\w.-]*)(:\d*)?", authority.rpartition("@")[2])
+    if not host or (":" in authority and "@" in rest):
+        return f"{scheme}..."
+    path = re.match(r"/\w+" if video.startswith(LISTEN) else r"/[\w-]+\.(mp4|mkv|mov|webm)(?=$|\?)", rest)
+    return scheme + host[0] + (path[0] if path else "")
 
 
 def public_name(video: str | None) -> str:

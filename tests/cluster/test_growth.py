@@ -22,14 +22,8 @@ def grown(run, *roofs, links=(), gateway=False):
 
 
 def order(start, run, *words):
-    """On a slow machine a command may say that its order has not taken hold yet, and is given again."""
-
-    def has_held():
-        command = start(*words, "--url", run.url, kind=Command)
-        assert command.wait() == 0 or " yet" in command.stderr, command.stderr
-        return command.wait() == 0
-
-    eventually(has_held, words[0])
+    command = start(*words, "--url", run.url, kind=Command)
+    assert command.wait() == 0, command.stderr
 
 
 def address_with_video(run, name):

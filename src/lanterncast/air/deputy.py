@@ -23,7 +23,7 @@ from lanterncast.machines.restarts import BackOff
 from lanterncast.model.districts import districts_of
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
-from lanterncast.net.allegiance import BEAT_S, INQUIRER, VOTER, Show, hub_seats
+from lanterncast.net.allegiance import BEAT_S, INQUIRER, VOTER, Outlook, Show, hub_seats
 from lanterncast.net.config import Address, Cluster
 from lanterncast.net.connections import listen, serve
 from lanterncast.net.processes import first_of
@@ -95,7 +95,7 @@ class _Deputy:
             await self._seat.admit(voter, connection)
         elif name == INQUIRER:
             await (line := Channel[None](None, lambda _: None)).open(connection)
-            line.send(self._show())
+            line.send(Outlook(self._show(), self._seat.can_go_on))
             await line.until_closed()
         elif name == air.COPY:
             while not (self._hub and self._hub.has_begun):

@@ -25,7 +25,8 @@ class Seat:
         kinds = {"shard": cluster.groups, HEAD_END: cluster.head_ends, CONTROLLER: cluster.controllers}
         self._silent_beats = {f"{kind} {n}": 0 for kind, places in kinds.items() for n in range(len(places))}
         self._votes: dict[str, Vote] = {}
-        self._lines: set[Braid[Vote]] = set()
+        self._lines: dict[Braid[Vote], Vote | None] = {}
+        """With the last vote on each, however old: a voter that is only held up is still there."""
         self._voted = asyncio.Event()
 
     def claim(self, reign: Reign | None) -> None:
@@ -43,7 +44,15 @@ class Seat:
     @property
     def is_backed(self) -> bool:
         """Most voters follow it, so no other has taken over."""
-        return self.reign is not None and self._is_most([*self._votes.values()].count(Vote(self.reign)))
+        loyal = [vote for vote in self._votes.values() if (vote.follows, vote.wish) == (self.reign, None)]
+        return self.reign is not None and self._is_most(len(loyal))
+
+    @property
+    def can_go_on(self) -> bool:
+        """Some shard holds the air of a run, and enough voters are in that run to elect a hub for it."""
+        begun = [vote for vote in self._lines.values() if vote and vote.follows.term]
+        runs = Counter(vote.follows.run_id for vote in begun)
+        return any(vote.holds_air and self._is_most(runs[vote.follows.run_id]) for vote in begun)
 
     def elected(self) -> Reign | None:
         """What it may claim now. A wish that was made before its last claim has been granted."""
@@ -74,11 +83,17 @@ class Seat:
         if voter not in self._silent_beats:
             connection.close()
             return
-        await (line := Braid[Vote](Vote, lambda vote: self.hear(voter, vote))).open(connection)
-        self._lines.add(line)
+
+        def hear(vote: Vote) -> None:
+            if line in self._lines:
+                self._lines[line] = vote
+            self.hear(voter, vote)
+
+        await (line := Braid[Vote](Vote, hear)).open(connection)
+        self._lines[line] = None
         line.send(self.reign)
         await line.until_closed()
-        self._lines.remove(line)
+        del self._lines[line]
 
     def hear(self, voter: str, vote: Vote) -> None:
         self._votes[voter], self._silent_beats[voter] = vote, 0

@@ -41,7 +41,7 @@ async def run_shard(cluster: Cluster, mesh: Mesh, group: int) -> None:
     """Serves one run after another, until it is ended."""
     address, relays_host = cluster.groups[group].shard, cluster.groups[group].host
     shard = Shard(cluster, mesh, cluster.relays_of(group, len(mesh.relays)))
-    allegiance = Allegiance(cluster, f"shard {group}", address.host)
+    allegiance = Allegiance(cluster, f"shard {group}", address.host, lambda: shard.reached is not None)
 
     async def stay_in_step() -> None:
         while True:

@@ -7,6 +7,7 @@ Invariant: a voter has a line to one hub at a time, and within a run its term ne
 """
 
 import asyncio
+from collections.abc import Callable
 from contextlib import closing, suppress
 from functools import partial
 from typing import Any
@@ -23,6 +24,8 @@ from lanterncast.net.transport import Channel, receive
 SEATS = 5
 VOTER, INQUIRER = "voter", "inquirer"
 INQUIRY_S = 2
+TAKEOVER_S = 30
+"""For a deputy to go on with a show whose hub is lost. It takes about a second on an idle machine."""
 BEAT_S, LOST_BEATS = 0.1, 6
 """Longer than a hub takes to be replaced on its own machine, which keeps the record going."""
 
@@ -48,6 +51,8 @@ class Vote(Struct, frozen=True, array_like=True):
 
     follows: Reign
     wish: int | None = None
+    holds_air: bool = False
+    """It is a shard from which a new hub could go on."""
 
 
 class Show(Struct, frozen=True, array_like=True):
@@ -60,20 +65,38 @@ class Show(Struct, frozen=True, array_like=True):
     """Those that it hears."""
 
 
-async def running_show(cluster: Cluster, mesh: Mesh) -> Show | None:
-    """One that this cluster could join."""
+class Outlook(Struct, frozen=True, array_like=True):
+    """A deputy's answer to an inquirer."""
 
-    async def ask(address: Address) -> Show | None:
+    show: Show | None = None
+    can_go_on: bool = False
+    """Its voters have a show, whichever hub they follow or have yet to miss."""
+
+
+async def running_show(cluster: Cluster, mesh: Mesh) -> Show | None:
+    """One that this cluster could join. A show that is between two hubs still runs, so it is waited for."""
+    own, *deputies = hub_seats(cluster)
+
+    async def ask(address: Address) -> Outlook | None:
+        """None if nobody is there."""
+        outlook: Outlook | None = None
         with suppress(OSError):
             async with asyncio.timeout(INQUIRY_S):
                 connection = await dial_once(address, cluster.secret, INQUIRER)
+                outlook = Outlook()
                 reader, writer = await asyncio.open_connection(sock=connection)
                 with closing(writer):
-                    show: Show | None = await receive(reader, Show | None)
-                    return show
-        return None
+                    outlook = await receive(reader, Outlook)
+        return outlook
 
-    shows = filter(None, await asyncio.gather(*map(ask, hub_seats(cluster)[1:])))
+    give_up_s = asyncio.get_running_loop().time() + TAKEOVER_S
+    while True:
+        outlooks = [*filter(None, await asyncio.gather(*map(ask, deputies)))]
+        shows = [outlook.show for outlook in outlooks if outlook.show]
+        is_due = not shows and any(outlook.can_go_on for outlook in outlooks) and not await ask(own)
+        if not is_due or asyncio.get_running_loop().time() > give_up_s:
+            break
+        await asyncio.sleep(BEAT_S)
     ours = cluster.agreement(mesh), cluster.settings.delay_s
     fitting = (show for show in shows if (show.agreement, show.delay_s) == ours)
     return max(fitting, key=lambda show: show.reign.term, default=None)
@@ -85,8 +108,10 @@ def hub_seats(cluster: Cluster) -> list[Address]:
 
 
 class Allegiance:
-    def __init__(self, cluster: Cluster, name: str, host: str = "") -> None:
-        self.reign = Reign(cluster.run_id)
+    def __init__(
+        self, cluster: Cluster, name: str, host: str = "", holds_air: Callable[[], bool] = lambda: False
+    ) -> None:
+        self.reign, self._holds_air = Reign(cluster.run_id), holds_air
         self._secret, self._name, self._host, self._seats = cluster.secret, name, host, hub_seats(cluster)
         self._lines: dict[int, Channel[Reign | None]] = {}
         self._beats = self._ruled_at = 0
@@ -136,7 +161,7 @@ class Allegiance:
         self._beats += 1
         heard = (seat for seat, at in self._heard_at.items() if seat and self._beats - at < LOST_BEATS)
         is_lost = self.reign.term and self._beats - self._ruled_at > LOST_BEATS
-        return Vote(self.reign, min(heard, default=None) if is_lost else None)
+        return Vote(self.reign, min(heard, default=None) if is_lost else None, self._holds_air())
 
     async def _beat(self) -> None:
         while vote := self.vote():

@@ -68,3 +68,15 @@ def test_w81_a_source_that_the_operator_chose_is_no_backup(stage):
     stands_in = {"frame": 400, "source": 3}, {"frame": 500, "source": 2}
     undone = {"frame": 900, "source": 2, "chosen": None}, {"frame": 905, "source": 1}
     assert audit_with(stage, "sources.jsonl", *chosen, *stands_in, *undone).backup_source_s == 1
+
+
+@pytest.mark.parametrize(("verb", "words"), [("kill", "died"), ("pause", "was stopped")])
+def test_w116_what_a_viewer_server_cost_is_charged_to_its_failure(stage, verb, words):
+    audit_with(stage, "unserved.jsonl", unserved(600, "r2", "r3"), unserved(700, "r2", "r3", over=True))
+    event = {"frame": 620, "do": verb, "relays": [], "controllers": [], "cause": "outside"}
+    (stage.directory / "events.jsonl").write_text(json.dumps(event) + "\n")
+    report = run_audit(stage.directory)
+    assert [(each.failure, each.dark_ap_s) for each in report.failures] == [
+        (f"a viewer server or front port {words}", 2)
+    ]
+    assert not report.dark_ap_s_without_failure

@@ -5,6 +5,7 @@ import json
 import pytest
 
 from lanterncast.audit import run_audit
+from tests.audit.test_delay import UNHEARD, delayed, rows_of_r3
 from tests.audit.test_pacing import in_time
 from tests.audit.test_verdicts import set_info
 
@@ -40,3 +41,17 @@ def test_a_collision_between_the_two_is_a_breach(stage, frame):
 
 def test_a_record_that_joined_a_show_has_no_cold_start(stage):
     assert audit(stage.play(), in_time(), joined_at=800).cold_start_s is None
+
+
+@pytest.mark.parametrize(("last_row", "counts"), [((1324, 2, 300), {}), ((1304, 2, 300), UNHEARD)])
+def test_w109_a_relay_may_still_be_easing_at_the_join_but_may_not_skip_later(stage, last_row, counts):
+    rows_of_r3(delayed(stage), (4, 2, 0), (1104, 1, 250), last_row).play()
+    stage.pictures = [row for row in stage.pictures if row[0] >= 400]
+    assert audit(stage, in_time(), joined_at=800).breach_counts == counts
+
+
+def test_w116_a_run_that_is_stopped_at_once_has_a_date_and_no_mean_of_video(stage):
+    span = {"first_frame": 403, "last_frame": 403, "wall_zero": "2026-01-01T00:00:00Z"}
+    report = audit(stage.play(), [(400, 4.0), (410, 4.1)], **span)
+    assert (report.video_mbps, report.new_pictures_per_s) == (None, None)
+    assert report.began_at == "2026-01-01T00:00:04.030+00:00"

@@ -117,6 +117,7 @@ class Record:
             self.link_number[tuple(ends)] = np.arange(len(self.links))
         self.home = {spot["id"]: self.index[spot["relay"]] for spot in self.mesh["access_points"]}
         self.founders = run.get("relays") or len(self.names), run.get("links", len(self.links))
+        self.first_grown = run.get("first_grown") or self.founders
         self.stays = _stays(self.mesh["access_points"][: run.get("access_points")], self.events, self.frames)
         self.whole_slots = np.array([layer["slots"] for layer in self.mesh["layers"]])
         self.own_mbps = np.diff([0, *(layer["mbps"] for layer in self.mesh["layers"])])
@@ -163,6 +164,7 @@ class Record:
             np.arange(len(all_)) < n for all_, n in zip((self.names, self.links), self.founders, strict=True)
         )
         for mesh in (mesh for number, mesh in self.meshes.items() if number <= epoch):
+            relays[: self.first_grown[0]] = links[: self.first_grown[1]] = True
             relays[[self.index[relay["id"]] for relay in mesh["relays"]]] = True
             links[[self.link_number[self.index[a], self.index[b]] for a, b in mesh["links"]]] = True
         return relays, links

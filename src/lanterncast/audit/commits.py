@@ -1,6 +1,6 @@
 """The committed plans: they only rise, never change, and each keeps the rules."""
 
-from bisect import bisect_left
+from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Iterator
 from functools import lru_cache
 from heapq import merge
@@ -76,6 +76,8 @@ class Commits:
         # One rescue plan is committed again and again, and turns seldom move.
         self._broken_rules, self._growth = lru_cache(2)(broken_rules), growth
         self._turns: list[tuple[Turn, ...]] = []
+        self._drains: list[tuple[int, frozenset[int]]] = [(0, frozenset())]
+        """From each epoch on. Under a size cap the log says so, since the plans may go."""
         for place, fields in extent.lines("commits.jsonl"):
             epoch, frame = fields.get("epoch"), frame_of(fields, place)
             if frame >= extent.whole_end:
@@ -83,6 +85,8 @@ class Commits:
             if not isinstance(epoch, int | float) or epoch != int(epoch) or abs(epoch) >= FOREVER**2:
                 raise UserError(f"{place}: 'epoch' is missing, or not a whole number")
             self._take(int(epoch), frame)
+            if isinstance(drained := fields.get("drained"), list):
+                self._drains.append((int(epoch), frozenset(r for r in drained if isinstance(r, int))))
 
     def __len__(self) -> int:
         return len(self._in_order) + len(self._others)
@@ -112,6 +116,13 @@ class Commits:
         old, new = self.plan(before), self.plan(after)
         among = range(len(self._mesh.relays)) if among is None else among
         return changed_rows(self._mesh, old, new, among) if old and new else frozenset()
+
+    def drained(self, epoch: int) -> frozenset[int]:
+        """The relays that its plan marks."""
+        if self.is_trimmed(epoch) and not self.is_rescue(epoch):
+            return self._drains[bisect_right(self._drains, epoch, key=lambda step: step[0]) - 1][1]
+        plan = self.plan(epoch) if epoch in self else None
+        return plan.drained if plan else frozenset()
 
     def is_trimmed(self, epoch: int) -> bool:
         """Whether a size cap has removed its plan."""

@@ -1,5 +1,6 @@
 """Who was without the base layer, reachable or not: for how long, why, and after which failure."""
 
+from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from itertools import accumulate
@@ -10,7 +11,7 @@ from lanterncast.audit.report import DarkAccessPoint
 from lanterncast.audit.spans import Span, at_least, intersect, lasting, only_changes, subtract
 from lanterncast.audit.spool import Service
 from lanterncast.model.world import Why
-from lanterncast.record.blame import NOBODY, Blame
+from lanterncast.record.blame import LEAD_S, NOBODY, Blame
 
 
 class Spell(NamedTuple):
@@ -23,6 +24,8 @@ class Spell(NamedTuple):
     failure: int
     """The position in `History.faults` of the one to blame, or `NOBODY`."""
     points: tuple[int, ...] = ()
+    order: int = NOBODY
+    """If no failure is to blame, the position of the maintenance that is."""
 
 
 class Darkness:
@@ -30,7 +33,8 @@ class Darkness:
         self, history: History, service: Service, blame: Blame, counted: Span, unserved: list[list[Span]]
     ) -> None:
         """What a viewer server costs a reachable relay is no doing of any failure in the mesh."""
-        self._mesh = history.mesh
+        self._mesh, self._history = history.mesh, history
+        self._lead = history.mesh.radio.frames(LEAD_S)
         self.spells: list[Spell] = []
         unreachable = only_changes((frame, now.why_unreachable) for frame, now in history.situations)
         for relay in history.housing.vacant:
@@ -38,25 +42,51 @@ class Darkness:
             whys = [(f, s.get(relay, Why.OUTAGE)) for f, s in unreachable if dark]
             reasons = list(lasting(only_changes(whys)))
             own = intersect(dark, subtract(unserved[relay], history.unreachable[relay]))
-            self.spells += [Spell(relay, start, end, Why.OUTAGE, NOBODY) for start, end in own]
-            self.spells += [
-                Spell(
-                    relay,
-                    max(start, since),
-                    min(end, until),
-                    why,
-                    NOBODY if why is Why.MAINTENANCE else failure,
-                )
-                for span in subtract(dark, own)
-                for start, end, failure in blame.for_darkness(relay, *span)
-                for since, until, why in reasons
-                if since < end and start < until
-            ]
+            for down in unserved[relay]:
+                failure = self._server_fault(down)
+                self.spells += [Spell(relay, *span, Why.OUTAGE, failure) for span in intersect(own, [down])]
+            for span in subtract(dark, own):
+                for start, end, failure in blame.for_darkness(relay, *span):
+                    self.spells += [
+                        self._less_orders(
+                            Spell(relay, max(start, a), min(end, b), why, failure), span, reasons
+                        )
+                        for a, b, why in reasons
+                        if a < end and start < b
+                    ]
         self.spells = [
             spell._replace(start=start, end=end, points=points)
             for spell in self.spells
             for start, end, points in history.housing.divide(spell.relay, (spell.start, spell.end))
         ]
+
+    def _server_fault(self, down: Span) -> int:
+        faults = self._history.faults
+        first, end = (
+            bisect_left(faults, f, key=lambda fault: fault[0]) for f in (down[0] - self._lead, down[1])
+        )
+        return next((n for n in range(first, end) if self._history.is_server_fault(*faults[n])), NOBODY)
+
+    def _less_orders(self, spell: Spell, dark: Span, reasons: list[tuple[int, int, Why]]) -> Spell:
+        """Maintenance is no failure, and nor is the wait for a picture once it is over."""
+        history = self._history
+        if spell.failure in history.maintenance:
+            return spell._replace(failure=NOBODY, order=spell.failure)
+        if spell.why is not Why.MAINTENANCE and spell.failure != NOBODY:
+            return spell
+        lately = dark[0] - history.delay_frames - self._lead
+        begun = [a for a, b, why in reasons if why is Why.MAINTENANCE and a < spell.end and b > lately]
+        housed = [end for _, end in history.housing.vacant[spell.relay] if end < spell.end]
+        order = history.last_order(0, max(begun + housed)) if begun else NOBODY
+        return spell._replace(failure=NOBODY, order=order)
+
+    def seconds_by_order(self) -> dict[int, float]:
+        """The access-point seconds for which no failure is to blame. `NOBODY` has those of no order."""
+        frames: Counter[int] = Counter()
+        for spell in self.spells:
+            if spell.failure == NOBODY:
+                frames[spell.order] += (spell.end - spell.start) * len(spell.points)
+        return {order: round(self._mesh.radio.frame_ms * count / 1000, 3) for order, count in frames.items()}
 
     def seconds_by_reason(self, spells: Iterable[Spell]) -> dict[str, float]:
         """Access-point seconds, the most first."""

@@ -16,6 +16,7 @@ from lanterncast.audit.spans import FOREVER, covers
 from lanterncast.model.alteration import alteration, altered, differences
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Link, Mesh, load_mesh
+from lanterncast.record.meshes import mesh_files
 
 
 class Size(NamedTuple):
@@ -38,20 +39,26 @@ class Growth:
         self.at_launch = size = Size(len(mesh.relays[: info.relays]), len(mesh.links[: info.links]))
         self.applied: list[tuple[int, Mesh]] = []
         """The same, with the positions of mesh.json."""
-        self._ordered = [(0, size)]
         for frame, document in wanted:
             new = altered(mesh, alteration(mesh, document))
             if new.revisions:
                 raise UserError(f"mesh.json lacks relays or links that the apply of frame {frame} added")
-            size = Size(*map(max, size, _size_of(new)))
             self.applied.append((frame, new))
-            self._ordered.append((frame, size))
-        self.files = {int(p.stem): p for p in extent.directory.glob("meshes/*.json") if p.stem.isdecimal()}
+        first = info.first_grown or _unnamed(mesh, [new for _, new in self.applied], extent)
+        self._least = Size(*map(max, size, first))
+        """Of any mesh but the one at launch."""
+        self._ordered = [(0, size)]
+        for frame, new in self.applied:
+            self._ordered.append((frame, size := Size(*map(max, size, self._least, _size_of(new)))))
+        self.files = mesh_files(extent.directory)
         self.stages = [Stage(0, 0, self.at_launch)]
         self._of_size = lru_cache(2)(self._cut_down)
-        for _, fields in extent.lines("commits.jsonl") if size > self.at_launch else ():
-            if (epoch := fields.get("epoch")) in tuple(self.files) and isinstance(fields.get("frame"), int):
-                self._note_commit(extent, int(epoch or 0), fields["frame"])
+        awaited = sorted(self.files) if max(size, self._least) > self.at_launch else []
+        for _, fields in extent.lines("commits.jsonl") if awaited else ():
+            epoch, seen = fields.get("epoch"), fields.get("frame")
+            # A size cap may have taken a mesh's own line.
+            while isinstance(epoch, int) and isinstance(seen, int) and awaited and awaited[0] <= epoch:
+                self._note_commit(extent, awaited.pop(0), seen)
 
     def ordered_by(self, frame: int) -> Size:
         return self._ordered[bisect_right(self._ordered, frame, key=lambda each: each[0]) - 1][1]
@@ -80,7 +87,8 @@ class Growth:
         enough = (
             at for at, size in self._ordered if size.relays >= named.relays and size.links >= named.links
         )
-        if (size := self.ordered_by(max(next(same, 0), next(enough, 0)))) > self.stages[-1].size:
+        size = max(self._least, self.ordered_by(max(next(same, 0), next(enough, 0))))
+        if size > self.stages[-1].size:
             self.stages.append(Stage(_first_frame(extent, epoch, frame), epoch, size))
 
     def _cut_down(self, size: Size) -> Mesh:
@@ -98,6 +106,16 @@ def _size_of(mesh: Mesh) -> Size:
         1 + max(relay for relay in range(len(mesh.relays)) if relay not in mesh.retired),
         max((count for count, ends in enumerate(mesh.links, 1) if ends in standing), default=0),
     )
+
+
+def _unnamed(mesh: Mesh, applied: list[Mesh], extent: Extent) -> Size:
+    """Up to the last that no `apply` names. If none is lost, an earlier run has added and removed those."""
+    if not applied or not extent.finished or extent.lost_ends:
+        return Size(0, 0)
+    relays = frozenset.intersection(*(new.retired for new in applied))
+    links = set(mesh.links).difference(*(new.standing_links for new in applied))
+    counts = (count for count, ends in enumerate(mesh.links, 1) if ends in links)
+    return Size(1 + max(relays, default=-1), max(counts, default=0))
 
 
 def _first_frame(extent: Extent, epoch: int, committed: int) -> int:

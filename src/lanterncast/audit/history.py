@@ -17,10 +17,9 @@ from lanterncast.audit.spans import FOREVER, Span, lasting, only_changes, touche
 from lanterncast.audit.spool import Spool
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Link, Mesh, link
-from lanterncast.model.plan import Plan
 from lanterncast.model.scenario import FIELDS, MAX_CONTROLLERS, ORDERS, Event, applied_mesh, parse_event
 from lanterncast.model.world import WEAK_LOSS, Action, Why, World
-from lanterncast.record.blame import Amiss
+from lanterncast.record.blame import NOBODY, Amiss
 
 SETTLE_S = 5.0
 """How long after the last event or loss a run counts as one in which nothing fails."""
@@ -114,7 +113,7 @@ class History:
             if fields.get("cause")
             and not any(map(fields.get, ("relays", "controllers", "head_end", "links")))
         }
-        """An event that nobody ordered, and that names no node, is the death of one that served viewers."""
+        """An event that nobody ordered, and that names no node, befell one that served viewers."""
         controllers = max(info.controllers or 0, _controllers_needed(events, info.controllers is None))
         world = World(mesh, controllers, info.usable_loss, info.head_ends)
         added = range(self.growth.at_launch.relays, len(mesh.relays))
@@ -174,17 +173,28 @@ class History:
             start <= frame < end + soon and links.issuperset(action.links) for start, end, links in spells
         )
 
-    def note_idle(self, plan_at: Callable[[int], Plan | None]) -> None:
+    def note_idle(self, marked_in: Callable[[int], frozenset[int]]) -> None:
         """Switching a relay off or on is maintenance once the running plan marks it as drained."""
         for number, (frame, action) in enumerate(self.faults) if self.drained else ():
             only_relays = action.relays and not (action.controllers or action.head_ends)
             if only_relays and self.situation_at(frame).drained.issuperset(action.relays):
-                plan = plan_at(frame)
-                self.maintenance.update([number] if plan and plan.drained.issuperset(action.relays) else [])
+                self.maintenance.update([number] if marked_in(frame).issuperset(action.relays) else [])
+
+    def is_server_fault(self, frame: int, action: Action) -> bool:
+        return frame in self._servers_lost and action in (
+            Action("kill", action.at),
+            Action("pause", action.at),
+        )
+
+    def last_order(self, since: int, frame: int) -> int:
+        """The position of the last maintenance in these frames, both included, or `NOBODY`."""
+        first, end = (bisect_right(self.faults, f, key=lambda fault: fault[0]) for f in (since - 1, frame))
+        return next((n for n in reversed(range(first, end)) if n in self.maintenance), NOBODY)
 
     def in_words(self, frame: int, action: Action) -> str:
-        if action == Action("kill", action.at) and frame in self._servers_lost:
-            return "a viewer server or front port died"
+        if frame in self._servers_lost and action == Action(action.do, action.at):
+            what = {"kill": "died", "pause": "was stopped"}.get(action.do, "came back")
+            return f"a viewer server or front port {what}"
         return action.in_words(self.mesh, self.head_ends)
 
     def viewers_at(self, point: int) -> list[tuple[int, Counts]]:

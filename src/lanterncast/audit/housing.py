@@ -20,6 +20,7 @@ class Housing:
                 own += [(frame, now.get(point.id))] * (now.get(point.id) != own[-1][1])
         self.stays: list[list[Stay]] = [[(a, b, at) for a, b, at in lasting(own) if at] for own in changes]
         """For each access point, each span in which it stood unchanged."""
+        self._first_relays = [point.relay for point in mesh.access_points]
         self.removals = [[frame for frame, at in own[1:] if not at] for own in changes]
         """When each left the mesh, and so lost its viewers."""
         self._by_relay: list[list[tuple[int, int, int]]] = [[] for _ in mesh.relays]
@@ -32,6 +33,12 @@ class Housing:
         """For each relay that ever had an access point, when it had none."""
         housed = ((relay, union(stay[:2] for stay in own)) for relay, own in enumerate(self._by_relay) if own)
         return {relay: subtract([(0, FOREVER)], spans) for relay, spans in housed}
+
+    def relay_of(self, point: int, frame: int) -> int:
+        """Where it stood then, or had last stood, or else would first stand."""
+        stays = self.stays[point]
+        begun = (at.relay for start, _, at in reversed(stays) if start <= frame)
+        return next(begun, self._first_relays[point])
 
     def points_at(self, relay: int, frame: int) -> tuple[int, ...]:
         return tuple(point for start, end, point in self._by_relay[relay] if start <= frame < end)

@@ -117,8 +117,7 @@ class Maintenance:
         return sum(len(history.housing.points_at(relay, frame)) for relay in dark)
 
     def _marks(self, epoch: int, relay: int) -> bool:
-        plan = self._commits.plan(epoch) if epoch in self._commits else None
-        return plan is not None and plan.rows[relay].drained
+        return relay in self._commits.drained(epoch)
 
     def _deadline(self, ordered: int, running: Running) -> int:
         rescues = [

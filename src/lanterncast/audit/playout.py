@@ -96,6 +96,7 @@ class Playout:
         Last, whether its relay has had no break in this life that is long enough to skip after.
         """
         footage, delay, last = self._footage, self.delay_frames, dict[int, tuple[int, int]]()
+        undated: set[int] = set()  # Their last row's picture is older than the record's, so any lag may hold.
         for start, end in table.windows(0, FOREVER):
             rows = table.read(start, end)
             rows = pick(rows, (rows["relay"] >= 0) & (rows["relay"] < len(self._lives)))
@@ -115,10 +116,12 @@ class Playout:
                 killed = before is None or any(
                     before - delay < kill <= frame for kill in self._lives[relay][1:]
                 )
-                was_lit = not killed and frame - since < self._skip_frames
+                was_lit = not killed and frame - since < self._skip_frames and relay not in undated
+                undated.discard(relay)
                 left = max((left for left in lefts.get(picture, ()) if left <= frame), default=-FOREVER)
                 if frame - left > delay + ROUNDING_FRAMES:
                     why = f"picture {picture}, which had not left the encoder within the delay"
                     self.false_rows.append((frame, relay, why if picture >= 0 else "no picture"))
                     left, picture = frame - delay, 0
+                    undated.add(relay)
                 yield relay, frame, left, picture, was_lit

@@ -29,6 +29,12 @@ class Stretch(NamedTuple):
     reachable: bool
     viewers: Counts
     worth: Worth
+    is_absent: bool = False
+    """From the mesh, so that it is neither served nor dark."""
+
+    @property
+    def is_dark(self) -> bool:
+        return not (self.receives or self.is_absent)
 
     @property
     def gets(self) -> int:

@@ -175,7 +175,7 @@ class Audit:
                 found += self._stretches_at(point, at, span)
         for span in subtract([self.counted], union(stay[:2] for stay in stays)):
             absent = self._stretches_at(point, self.mesh.access_points[point], span)
-            found += (stretch._replace(reachable=False, viewers=()) for stretch in absent)
+            found += (stretch._replace(reachable=False, viewers=(), is_absent=True) for stretch in absent)
         return sorted(found, key=lambda stretch: stretch[:2])
 
     def _stretches_at(self, point: int, at: AccessPoint, span: Span) -> list[quality.Stretch]:
@@ -205,7 +205,7 @@ class Audit:
 
     def _check_maintenance(self, servers: Servers) -> Maintenance:
         history, extent = self.history, self._extent
-        history.note_idle(lambda frame: self.commits.plan(value_at(self.running, frame)))
+        history.note_idle(lambda frame: self.commits.drained(value_at(self.running, frame)))
         maintenance = Maintenance(history, self.commits, self._findings)
         if history.maintenance:
             maintenance.check_harm(self._outages, self.running, self._quiet(servers))

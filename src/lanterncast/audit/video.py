@@ -14,6 +14,9 @@ from lanterncast.audit.report import SourceOutage
 from lanterncast.audit.spans import Span, intersect, lasting, subtract, union
 from lanterncast.record.shows import SOURCE_DOWN_S, Shows
 
+LEAST_S = 1.0
+"""A mean needs a keyframe's whole period. Over less it says only which pictures fell in it."""
+
 
 class Video:
     """Of the pictures that left the encoder in the counted span. Means leave out a head-end's downtime."""
@@ -37,7 +40,7 @@ class Video:
     def per_s(self, shows: Shows) -> float | None:
         """None if the record does not say what its pictures show."""
         seconds = self._seconds(sum(end - start for start, end in self._live))
-        if not (seconds and self._shown) or min(self._shown) < 0:
+        if seconds < LEAST_S or not self._shown or min(self._shown) < 0:
             return None
         return round(self._shown[shows] / seconds, 2)
 
@@ -86,7 +89,7 @@ class Video:
             before = np.pad(pictures.bytes.cumsum(axis=0).cumsum(axis=1), ((1, 0), (1, 0)))
             first, end = (np.searchsorted(pictures.frame, edges - delay) for edges in (starts, ends))
             total += int((before[end, layers] - before[first, layers]).sum())
-        return round(total * 8e-6 / seconds, 4) if seconds else None
+        return round(total * 8e-6 / seconds, 4) if seconds >= LEAST_S else None
 
     def _seconds(self, frames: int) -> float:
         return round(frames * self._frame_s, 3)

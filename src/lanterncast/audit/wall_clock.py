@@ -26,6 +26,9 @@ class WallClock:
             if len(self._kept) > 1 and self._kept[-1][0] < self._kept[-2][0] + SAMPLE_S:
                 self._kept.pop()
             self._kept.append((wall_s, frame))
+        if not self._kept:  # A very short span may lie between two samples.
+            later = samples[samples[:, 1] >= end][:1].tolist()
+            self._kept = [(wall_s - (frame - start) * self._frame_s, start) for wall_s, frame in later]
 
     @property
     def began_at(self) -> datetime | None:

@@ -10,11 +10,12 @@ from rich.table import Table
 
 from lanterncast.cli.progress import progress_bar
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import Mesh, load_mesh
-from lanterncast.model.plan import Plan, load_plan
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.plan import Plan
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.terms import TERMS
 from lanterncast.planner.what_if import Loss, Prospect, prospect, score_under_loss, worst_losses
+from lanterncast.record.meshes import load_mesh_and_plan
 from lanterncast.web.report.page import check_replaceable
 from lanterncast.web.report.plan import WORDS, answers, plan_figures, plan_page, warnings
 
@@ -54,8 +55,7 @@ def run(args: argparse.Namespace) -> int:
         raise UserError(f"--seconds must be above 0 and at most {MAX_SECONDS}")
     if args.gateway and args.no_gateway:
         raise UserError("give --gateway or --no-gateway, not both")
-    mesh = load_mesh(args.mesh)
-    plan = load_plan(args.plan, mesh)
+    mesh, plan = load_mesh_and_plan(args.mesh, args.plan)
     roofs = [_roof(mesh, name) for name in dict.fromkeys(args.gateway)]
     out = args.out or Path(f"{args.plan.stem}.html")
     check_replaceable(out)

@@ -9,9 +9,9 @@ from lanterncast.cli.map_options import write_output
 from lanterncast.maps.emane import SLOT_MS, emane_curve, emane_events, emane_schedule
 from lanterncast.maps.exports import geojson
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import Origin, load_mesh
-from lanterncast.model.plan import load_plan
+from lanterncast.model.mesh import Origin
 from lanterncast.model.rules import broken_rules
+from lanterncast.record.meshes import load_mesh_and_plan
 
 _FORMAT_OF_SUFFIX = {".geojson": "geojson", ".json": "geojson", ".xml": "emane"}
 
@@ -46,8 +46,7 @@ def run(args: argparse.Namespace) -> int:
         raise UserError(f"{args.out}: end the name in .geojson or .xml, or give --format")
     if args.origin and abs(args.origin[0]) > 90:
         raise UserError(f"--origin: {args.origin[0]:g} is no latitude")
-    mesh = load_mesh(args.mesh)
-    plan = load_plan(args.plan, mesh)
+    mesh, plan = load_mesh_and_plan(args.mesh, args.plan)
     if broken := broken_rules(mesh, plan):
         raise UserError(f"{args.plan}: not a valid plan for {args.mesh}: {broken[0]}")
     origin = Origin(*args.origin) if args.origin else mesh.origin

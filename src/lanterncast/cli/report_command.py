@@ -38,12 +38,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> int:
     out = args.out or (Path("night.html") if args.records[1:] else args.records[0] / "report.html")
-    _check_records(args.records)
+    emptied = [record for record in args.records if args.records[1:] and _is_emptied(record)]
+    records = [record for record in args.records if record not in emptied] or args.records
+    _check_records(records)
     check_replaceable(out)
     if args.csv:
         sheets.check_folder(args.csv)
-    chapters, left_out = [], []
-    for record in args.records:
+    chapters, left_out = [], [f"{record} no longer holds a record" for record in emptied]
+    for record in records:
         try:
             chapters.append(Chapter(str(record), examine_with_progress(record)))
         except UserError as error:  # A night of restarts leaves records of runs that never began.
@@ -69,6 +71,11 @@ def run(args: argparse.Namespace) -> int:
     }
     print(json.dumps(found) if args.json else "\n".join(_lines(night, out, written, left_out)))
     return 0 if found["ok"] else 1
+
+
+def _is_emptied(record: Path) -> bool:
+    """The size cap leaves the folder of a record that it deletes, if that holds a page or other files."""
+    return record.suffix[1:].isdecimal() and record.is_dir() and not (record / "mesh.json").exists()
 
 
 def _check_records(records: list[Path]) -> None:

@@ -53,7 +53,7 @@ def as_carried(mesh: Mesh, plan: Plan, conditions: Conditions | None = None) -> 
     A layer above the base stops at a sender that lacks the slots to make good its listeners' losses, and
     every layer at one that the time does not reach.
     """
-    now, rows = conditions or Conditions.of(mesh), []
+    now, rows = conditions or conditions_of(mesh, plan), []
     needs = slots_needed(mesh, plan, now)
     for row, need, share in zip(plan.rows, needs, guard_shares(mesh, plan, now), strict=True):
         lacking = (layer for layer in range(1, len(row.slots)) if len(row.slots[layer]) < need[layer])
@@ -67,12 +67,12 @@ def slots_needed(mesh: Mesh, plan: Plan, conditions: Conditions) -> Ints:
 
 
 def score_under_loss(mesh: Mesh, plan: Plan) -> Score:
-    return score(mesh, as_carried(mesh, plan))
+    return score(mesh, as_carried(mesh, plan), conditions_of(mesh, plan))
 
 
 def layers_under_loss(mesh: Mesh, plan: Plan) -> list[int]:
     """For each relay, the layers that `score_under_loss` counts."""
-    return served_layers(mesh, as_carried(mesh, plan), Conditions.of(mesh))
+    return served_layers(mesh, as_carried(mesh, plan), conditions_of(mesh, plan))
 
 
 def worst_losses(mesh: Mesh, plan: Plan, count: int, *, whole_layers: bool = False) -> list[Loss]:
@@ -87,13 +87,13 @@ def worst_losses(mesh: Mesh, plan: Plan, count: int, *, whole_layers: bool = Fal
     lost_mbps = np.diff(mesh.rates_mbps(ladder_of(mesh, plan))) @ losing
     # Whoever loses any layer loses the top one that it had, so this counts each access point once.
     hurt = np.sum([_depending(mesh, level >= layer, gets[layer]) for layer in layers], axis=0)
-    no_base, no_path = losing[0], _depending(mesh, level >= 0, gets[1:].sum(axis=0))
+    no_base, no_path = losing[0], _depending(mesh, _undrained(mesh, plan.drained), gets[1:].sum(axis=0))
     by_base = np.lexsort((-lost_mbps, -no_base))[: min(-(-count // 2), np.count_nonzero(no_base))]
     by_video = np.argsort(-lost_mbps, kind="stable")[: np.count_nonzero(hurt)]
     losses = []
     for relay in list(dict.fromkeys(by_base.tolist() + by_video.tolist()))[:count]:
         down, dead = mesh.links_at([relay]), frozenset({relay})
-        conditions = structs.replace(Conditions.of(mesh), down_links=down, dead_relays=dead)
+        conditions = structs.replace(conditions_of(mesh, plan), down_links=down, dead_relays=dead)
         repaired = repair(mesh, plan, conditions, whole_layers=whole_layers)
         after = score(mesh, repaired, conditions)
         losses.append(
@@ -131,10 +131,10 @@ def prospect(
     )
 
 
-def most_cut_off(mesh: Mesh) -> int:
+def most_cut_off(mesh: Mesh, drained: frozenset[int] = frozenset()) -> int:
     """Gateways count too: the loss of the only one cuts off everybody else."""
     points = np.array([len(points) for points in mesh.access_points_at], np.int64)
-    return int(_depending(mesh, np.ones(len(points), np.bool_), points).max())
+    return int(_depending(mesh, _undrained(mesh, drained), points).max())
 
 
 def cut_off_by_each(start: Ints, to: Ints, source: int, worth: Ints) -> Ints:
@@ -144,6 +144,15 @@ def cut_off_by_each(start: Ints, to: Ints, source: int, worth: Ints) -> Ints:
     """
     everyone = np.ones(len(worth), np.bool_)
     return dependants(Links(start, to, np.array([source], np.int64)), everyone, ~everyone, worth)
+
+
+def conditions_of(mesh: Mesh, plan: Plan) -> Conditions:
+    """Nothing has failed, but what the plan has drained stays so."""
+    return structs.replace(Conditions.of(mesh), drained=plan.drained)
+
+
+def _undrained(mesh: Mesh, drained: frozenset[int]) -> Flags:
+    return np.isin(np.arange(len(mesh.relays)), list(drained), invert=True)
 
 
 def _depending(mesh: Mesh, sends: Flags, worth: Ints) -> Ints:

@@ -1,8 +1,9 @@
 """Keeping the main share of a long record within its half of the size cap.
 
 Invariant: from the frame that the mark names, the record says all that it would have said uncut. Of what
-came before, it keeps each failure, all that it takes to judge a long outage, and the last word on each relay
-and access point. The mark is made first, so a crash at any point leaves only more than it promises.
+came before, it keeps each failure, each order and the commit that obeyed it, all that it takes to judge a
+long outage, and the last word on each relay, access point and choice of source. The mark is made first, so a
+crash at any point leaves only more than it promises.
 """
 
 import io
@@ -14,10 +15,11 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
-from msgspec import DecodeError, Struct, json
+from msgspec import UNSET, DecodeError, Struct, UnsetType, json
 from numpy.typing import NDArray
 
 from lanterncast.model.world import Action, World
+from lanterncast.record.meshes import mesh_files
 from lanterncast.record.tables import (
     FOLDED_LOGS,
     FORGOTTEN,
@@ -47,6 +49,8 @@ class _Line(Struct):
     do: str | None = None
     ap: str | None = None
     epoch: int | None = None
+    drained: list[int] | None = None
+    chosen: int | UnsetType | None = UNSET
 
 
 class HistoryCap:
@@ -68,7 +72,7 @@ class HistoryCap:
         for relay in action.relays:
             self._faults[relay].append(frame)
         if action.controllers:
-            self._world.apply(action)
+            self._world.apply(Action(action.do, controllers=action.controllers))  # It knows no added roof.
             if not self._world.has_majority():
                 self._spare(self._last_epochs)
                 self._to_spare = PLANS_OF_A_COMMIT  # The next commit shows that none came between.
@@ -110,10 +114,15 @@ class HistoryCap:
         limit = self._world.mesh.radio.frames(MAX_OUTAGE_S)
         _fold_served(_ended_before(directory, "served", frame), self._faults, limit)
 
+        needed = self._spared | mesh_files(directory).keys()
+
         def subject(line: _Line) -> Hashable | None:
             """An old line gives way to a later one on the same subject. One without a subject stays."""
             if line.epoch is not None:  # The last few say which plan ran in that frame.
-                return line.epoch % 4 if line.epoch < plans_from and line.epoch not in self._spared else None
+                stays = line.epoch >= plans_from or line.epoch in needed or line.drained is not None
+                return None if stays else line.epoch % 4
+            if line.chosen is not UNSET:
+                return ("chosen",)
             return (line.ap or "") if line.do in (None, "viewers") else None
 
         for name in FOLDED_LOGS:

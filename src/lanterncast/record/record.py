@@ -64,6 +64,9 @@ class RunInfo(Struct, omit_defaults=True):
     relays: Annotated[int, Meta(ge=1)] | None = None
     links: Annotated[int, Meta(ge=0)] | None = None
     """The same for each."""
+    first_grown: tuple[int, int] | None = None
+    """How many relays and links there were after the first change of mesh. One that is taken over from an
+    earlier run brings those that it has removed again, which no event names."""
     joined_at: Annotated[int, Meta(ge=0, lt=FOREVER)] = 0
     """If the show was running already, the first frame that this record can answer for."""
     left_at: Annotated[int, Meta(ge=0, le=FOREVER)] = FOREVER
@@ -139,7 +142,7 @@ class RecordWriter:
 
         `was_writable`: a read-only disk is then a fault to wait out, as a full one is, and no mistake.
         """
-        self.directory, self._mesh = Path(directory), mesh
+        self.directory, self._mesh, self._is_altered = Path(directory), mesh, False
         self.info = RunInfo(
             mode, controllers, seed, usable_loss=USABLE_LOSS, version=VERSION, head_ends=head_ends
         )
@@ -151,7 +154,7 @@ class RecordWriter:
         """A hash of the first plan of each epoch."""
         self._last_served = defaultdict[int, deque[tuple[int, ...]]](lambda: deque(maxlen=len(mesh.layers)))
         self._log_ends: dict[str, End] = {}
-        self._source = 1
+        self._source, self._drained = 1, frozenset[int]()
         self._paced_s = float("-inf")
         self._unwritten_pace: dict[str, float] | None = None
         self._take_folder = take_folder or (lambda: None)
@@ -265,6 +268,7 @@ class RecordWriter:
             self._last_served[row[1]].append(row)
 
     def _take_mesh(self, mesh: Mesh) -> None:
+        is_first, self._is_altered = not self._is_altered, True
         self._mesh, ever = mesh, self._ever
         new = tuple(point for point in mesh.access_points if point.id not in ever.access_point_index)
         if new or mesh.revisions != ever.revisions:
@@ -272,6 +276,9 @@ class RecordWriter:
             self._ever = dataclasses.replace(whole, access_points=ever.access_points + new)
             replace = self._texts.replace_first if self._is_claimed else self._texts.replace
             replace("mesh.json", mesh_json(self._ever))
+            if is_first and mesh.revisions:
+                self.info.first_grown = len(whole.relays), len(whole.links)
+                self._save_info()
 
     def mesh_from(self, epoch: int, mesh: Mesh) -> None:
         if len(mesh.revisions) > len(self._mesh.revisions):  # An earlier run has grown it.
@@ -315,7 +322,10 @@ class RecordWriter:
             self._texts.append(f"{name}.json", text)
         elif self._plans[plan.epoch] != hash(text):
             self._texts.append(f"{name}.again-in-frame-{frame}.json", text)
-        self._append("commits", {"epoch": plan.epoch, "frame": frame})
+        fields: dict[str, Any] = {"epoch": plan.epoch, "frame": frame}
+        if self._cap and plan.epoch % 2 and (drained := plan.drained) != self._drained:
+            self._drained, fields["drained"] = drained, sorted(drained)
+        self._append("commits", fields)
         if self._cap:
             self._cap.note_commit(plan.epoch)
 

@@ -1,7 +1,7 @@
 """What loss and lost layers cost, short of darkness.
 
 An access point is *owed* what it had until a fall, for as long as it asks for that and gets less. Each fall
-is charged to one failure, or to `NOBODY`, so the parts add up to the whole.
+is charged to one failure or order, or to `NOBODY`, so the parts add up to the whole.
 """
 
 from bisect import bisect_right
@@ -21,7 +21,7 @@ from lanterncast.audit.repairs import REBUILD_S, blame_of
 from lanterncast.audit.spans import intersect, lasting, union, value_at
 from lanterncast.model.mesh import link
 from lanterncast.model.plan import ladder_of
-from lanterncast.record.blame import LEAD_S, NOBODY
+from lanterncast.record.blame import LEAD_S, NOBODY, WINDOW_S
 from lanterncast.web.report.map import tree_order
 from lanterncast.web.report.page import counted
 
@@ -56,15 +56,20 @@ def lost_layers(audit: Audit) -> dict[int, Lost]:
         audit.history, audit.commits, audit.running, audit.service, audit.playout, [audit.counted]
     )
     lead, thinned_by = audit.mesh.radio.frames(LEAD_S), cache(lambda frame: _thinned_by(audit, frame))
-    for point, relay in enumerate(point.relay for point in audit.mesh.access_points):
+    history = audit.history
+    reach = audit.mesh.radio.frames(WINDOW_S) + history.delay_frames
+    for point in range(len(audit.mesh.access_points)):
         stretches, frames = audit.stretches_of(point), Counter[int]()
 
-        def failure_at(at: int, relay: int = relay, stretches: list[Stretch] = stretches) -> int:
+        def failure_at(at: int, point: int = point, stretches: list[Stretch] = stretches) -> int:
             before, now = stretches[at - 1], stretches[at]
             if now.gets >= min(before.gets, now.asks):
-                return thinned_by(now.start)
-            back = (s.start for s in stretches[at : at + lead] if s.receives > now.receives)
-            return blame.for_loss(relay, now.gets + 1, now.start, next(back, now.start + lead + 1))
+                failure = thinned_by(now.start)
+            else:
+                back = (s.start for s in stretches[at : at + lead] if s.receives > now.receives)
+                relay = history.housing.relay_of(point, now.start)
+                failure = blame.for_loss(relay, now.gets + 1, now.start, next(back, now.start + lead + 1))
+            return history.last_order(now.start - reach, now.start) if failure == NOBODY else failure
 
         for stretch, owed in _owed(stretches, failure_at):
             for failure, mbps in owed.items():
@@ -89,7 +94,7 @@ def _owed(
         if now.asks < before.asks:
             falls = [fall._replace(layers=min(fall.layers, now.asks)) for fall in falls]
         falls = [fall for fall in falls if fall.worth.rates_mbps[fall.layers] > mbps]
-        if falls and now.gets:
+        if falls and now.gets and not now.is_absent:
             owed = defaultdict[int, float](float)
             for layers, worth, failure in reversed(falls):
                 if (had := worth.rates_mbps[layers]) > mbps:
@@ -137,11 +142,13 @@ def lossy_links(audit: Audit) -> list[LossyLink]:
     frames = (places + (ends - passed)[np.searchsorted(passed, places, "right")]).astype(int).tolist()
     behind = np.zeros((MOMENTS, len(mesh.relays), 4))
     """How many access points, and the sum of their rates; the same of those that are reachable."""
-    for point, relay in enumerate(point.relay for point in mesh.access_points):
+    for point in range(len(mesh.access_points)):
         stretches = audit.stretches_of(point)
         for at, frame in enumerate(frames):
             now = stretches[bisect_right(stretches, frame, key=lambda stretch: stretch.start) - 1]
-            behind[at, relay] += 1, (mbps := rate_mbps(mesh, now)), now.reachable, mbps * now.reachable
+            if not now.is_absent:
+                relay, mbps = history.housing.relay_of(point, frame), rate_mbps(mesh, now)
+                behind[at, relay] += 1, mbps, now.reachable, mbps * now.reachable
     seen: dict[tuple[int, int], list[tuple[float, ...]]] = defaultdict(list)
     for frame, sums in zip(frames, behind, strict=True):
         plan = audit.commits.plan(value_at(audit.running, frame))

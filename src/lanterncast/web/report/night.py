@@ -84,8 +84,8 @@ class Run:
         """By period, for each access point that had a viewer."""
         for point, site in enumerate(audit.mesh.access_points):
             stretches = audit.stretches_of(point)[1:]
-            dark.add([stretch for stretch in stretches if not stretch.receives])
-            relay = audit.mesh.relays[site.relay].id
+            dark.add([stretch for stretch in stretches if stretch.is_dark])
+            relay = audit.mesh.relays[audit.history.housing.relay_of(point, audit.counted[1] - 1)].id
             self.places[site.id], hours = _sum_up(relay, stretches, self.top, edges, frame_s)
             if hours.any():
                 self.hours_at[site.id] = hours
@@ -106,7 +106,7 @@ def _sum_up(
     got *= hours[:, None]
     so_far = np.concatenate([np.zeros((1, top + 1)), got.cumsum(axis=0)])
     by_period = np.diff([np.interp(edges, [edges[0], *ends], each) for each in so_far.T]).T
-    dark = np.flatnonzero(receives == 0)
+    dark = np.flatnonzero([stretch.is_dark for stretch in stretches])
     since = np.searchsorted(ends, starts[dark] - LEAVING_S / frame_s, "right")
     place = Place(
         relay,

@@ -8,10 +8,17 @@ import numpy as np
 from lanterncast.controller.recovery import longest_recovery_s, recovery_warning
 from lanterncast.model.left_out import leaves_out
 from lanterncast.model.mesh import Mesh
-from lanterncast.model.plan import Conditions, Ladder, Plan
+from lanterncast.model.plan import Ladder, Plan
 from lanterncast.model.score import control_share, left_out_words, mean_rate_mbps, reachable
 from lanterncast.planner.time_reach import guard_warning
-from lanterncast.planner.what_if import Loss, Prospect, layers_under_loss, most_cut_off, score_under_loss
+from lanterncast.planner.what_if import (
+    Loss,
+    Prospect,
+    conditions_of,
+    layers_under_loss,
+    most_cut_off,
+    score_under_loss,
+)
 from lanterncast.web.report.charts import Chart
 from lanterncast.web.report.map import draw_map, tree_order
 from lanterncast.web.report.page import (
@@ -100,7 +107,9 @@ def answers(mesh: Mesh, plan: Plan, losses: list[Loss], prospects: list[Prospect
         ],
     )
     if prospects:
-        named = [("this plan", Prospect(None, score_under_loss(mesh, plan), most_cut_off(mesh)))]
+        named = [
+            ("this plan", Prospect(None, score_under_loss(mesh, plan), most_cut_off(mesh, plan.drained)))
+        ]
         named += [("planned again" if p.gateway is None else f"gateway at {p.gateway}", p) for p in prospects]
         yield Answer(
             "What one more gateway would gain",
@@ -122,7 +131,7 @@ def answers(mesh: Mesh, plan: Plan, losses: list[Loss], prospects: list[Prospect
 
 
 def plan_page(mesh: Mesh, plan: Plan, losses: list[Loss], prospects: list[Prospect]) -> str:
-    joined, received = reachable(mesh, Conditions.of(mesh)), layers_under_loss(mesh, plan)
+    joined, received = reachable(mesh, conditions_of(mesh, plan)), layers_under_loss(mesh, plan)
     hints = [
         f"{site.id}: layers in {layers}, out {len(row.slots)}; {counted(len(points), 'access point')}"
         for site, layers, row, points in zip(

@@ -36,6 +36,7 @@ MAX_COLUMNS = 500
 MAX_RELAY_ROWS = 240
 MAX_TABLE_ROWS = 200
 WORST_SHOWN = 8
+ABSENT = -2
 WORST, MEAN, COMMIT = "#ffb547", "#7f9cff", "#4cd9a4"
 BADGES = {"kept": ("✓ {}", "kept"), "broken": ("✗ {}", "broken"), "not shown": ("? {}: not shown", "warned")}
 WHY_COLOURS = {
@@ -79,7 +80,7 @@ class _RecordPage:
         self._audit, self._mesh, self._report = audit, audit.mesh, audit.report
         self._start, self._end = audit.counted
         self._columns = min(MAX_COLUMNS, self._end - self._start)
-        self._top = len(self._mesh.layers)
+        self._top, self._housing = len(self._mesh.layers), audit.history.housing
         self._first_plan = audit.commits.plan(value_at(audit.running, self._start))
         self._events = [
             (self._seconds(frame), str(number), audit.history.in_words(frame, action))
@@ -134,13 +135,12 @@ class _RecordPage:
             yield from self._source()
         if any(worth.whole_layers < self._top for _, worth in self._audit.worth):
             yield from self._ladders()
-        at_points = served[[point.relay for point in self._mesh.access_points]]
+        at_points = self._at_points(served, absent=ABSENT)
+        present = (at_points != ABSENT).sum(axis=0).clip(1)
         shares = self._chart(130, 100)
         shares.y_axis("%")
         levels = [0, -1, *range(1, self._top + 1)]
-        shares.stack(
-            ((at_points == k).sum(axis=0) * 100 / max(1, len(at_points)), self._colour(k)) for k in levels
-        )
+        shares.stack(((at_points == k).sum(axis=0) * 100 / present, self._colour(k)) for k in levels)
         yield self._finish(shares, "Access points, by the layers that their relay serves")
 
         in_order = served[tree_order(self._mesh, self._first_plan)]
@@ -191,7 +191,7 @@ class _RecordPage:
         grid = np.full((len(self._mesh.relays), self._columns), len(reasons), np.int8)
         for spell in self._audit.darkness.spells:
             self._lower(grid[spell.relay], (spell.start, spell.end), reasons.index(spell.why))
-        at_points = grid[[point.relay for point in self._mesh.access_points]]
+        at_points = self._at_points(grid, absent=len(reasons))
         counts = {why: (at_points == at).sum(axis=0) for at, why in enumerate(reasons)}
         chart = self._chart(90, int((at_points < len(reasons)).sum(axis=0).max()))
         chart.y_axis(whole=True)
@@ -227,6 +227,15 @@ class _RecordPage:
                 self._lower(row, span, layers)
         return np.where(grid > self._top, -1, grid)
 
+    def _at_points(self, by_relay: NDArray[Any], absent: int) -> NDArray[Any]:
+        """Each access point's row is that of the relay at which it stood at the time."""
+        grid = np.full((len(self._mesh.access_points), self._columns), absent, by_relay.dtype)
+        for row, stays in zip(grid, self._housing.stays, strict=True):
+            for start, end, at in stays:
+                for columns in map(self._columns_of, intersect([(start, end)], [self._audit.counted])):
+                    row[columns] = by_relay[at.relay, columns]
+        return grid
+
     def _served(self, relay: int) -> Iterator[tuple[Span, int]]:
         reachable = subtract([self._audit.counted], self._audit.history.unreachable[relay])
         for start, end, layers in lasting([(0, 0), *self._audit.service[relay]]):
@@ -234,6 +243,7 @@ class _RecordPage:
 
     def _events_section(self, lost: dict[int, Lost]) -> Html:
         repairs, rows, faults = defaultdict(list), [], self._audit.history.faults
+        ordered_s = self._audit.darkness.seconds_by_order()
         for failure in reversed(self._report.failures):  # two events of one frame can read the same
             repairs[failure.frame, failure.failure].append(failure)
         for number, ((frame, action), (at, mark, what)) in enumerate(zip(faults, self._events, strict=True)):
@@ -249,15 +259,16 @@ class _RecordPage:
                     repair.relays_changed,
                     repair.bystanders,
                 )
+            if number in ordered_s:
+                dark = "; ".join(filter(None, (dark, f"{ordered_s[number]:,.10g} access-point seconds")))
             rows.append((mark, f"{at:g} s", what, dark, layers, *cost))
-        note = "Each second of darkness is charged to one failure, or to none, and so is each lost layer."
+        note = "Each second of darkness is charged to one event, or to none, and so is each lost layer."
         note += " The outage, the floor and the bystanders are about those that were still reachable."
         note += (
             f" These are the first {MAX_TABLE_ROWS} of {len(rows):,}." if len(rows) > MAX_TABLE_ROWS else ""
         )
         rows = rows[:MAX_TABLE_ROWS]
-        if NOBODY in lost or self._report.dark_ap_s_without_failure:
-            dark_s = self._report.dark_ap_s_without_failure
+        if (dark_s := ordered_s.get(NOBODY)) or NOBODY in lost:
             dark = f"{dark_s:,.10g} access-point seconds" if dark_s else ""
             layers = lost[NOBODY].in_words() if NOBODY in lost else ""
             what = "no event" + ", such as the mesh's own lossy links" * bool(self._mesh.link_loss)
@@ -314,8 +325,8 @@ class _RecordPage:
         rates = ((tally.mean_mbps, point) for point, tally in enumerate(tallies))
         rows, labels = [], dict[int, str]()
         for mbps, point in sorted((mbps, point) for mbps, point in rates if mbps is not None)[:WORST_SHOWN]:
-            name, relay = mesh.access_points[point].id, mesh.access_points[point].relay
-            dark = sum(s.end - s.start for s in self._audit.stretches_of(point) if not s.receives)
+            name, relay = mesh.access_points[point].id, self._housing.relay_of(point, self._end - 1)
+            dark = sum(s.end - s.start for s in self._audit.stretches_of(point) if s.is_dark)
             dark_s, switches = dark * mesh.radio.frame_ms / 1000, tallies[point].switches
             rows.append((name, mesh.relays[relay].id, f"{mbps:.2f} Mbps", f"{dark_s:g} s", switches))
             labels.setdefault(relay, name)
@@ -331,11 +342,15 @@ class _RecordPage:
 
     def _lower(self, row: NDArray[Any], span: Span, value: float) -> None:
         """Lowers to `value` each column that the span touches."""
+        if span[0] < span[1]:
+            columns = self._columns_of(span)
+            row[columns] = np.minimum(row[columns], value)
+
+    def _columns_of(self, span: Span) -> slice:
         first, last = (
             (f - self._start) * self._columns // (self._end - self._start) for f in (span[0], span[1] - 1)
         )
-        if span[0] < span[1]:
-            row[first : last + 1] = np.minimum(row[first : last + 1], value)
+        return slice(first, last + 1)
 
     def _chart(self, height: int, y_end: float = 1) -> Chart:
         return Chart(height, self._seconds(self._end), y_end)

@@ -1,0 +1,84 @@
+"""The mesh that was in force in an epoch of a record.
+
+A record's mesh.json has all that ever was, and its plans keep a row for each relay that has been removed.
+"""
+
+import dataclasses
+from pathlib import Path
+
+from msgspec import Struct, structs
+
+from lanterncast.model.alteration import differences
+from lanterncast.model.files import decode_json, read_text
+from lanterncast.model.mesh import Mesh, load_mesh
+from lanterncast.model.plan import Plan, Row, load_plan
+
+
+class _AtLaunch(Struct):
+    """Of run.json."""
+
+    relays: int | None = None
+    links: int | None = None
+    access_points: int | None = None
+
+
+def mesh_files(record: Path) -> dict[int, Path]:
+    """By the epoch from which each was in force."""
+    return {int(path.stem): path for path in record.glob("meshes/*.json") if path.stem.isdecimal()}
+
+
+def load_mesh_and_plan(mesh_path: Path, plan_path: Path) -> tuple[Mesh, Plan]:
+    """An epoch of a record whose mesh was changed comes with the mesh then in force, and has only its rows.
+
+    That holds if the mesh that is named is any of the record's.
+    """
+    mesh, folder = load_mesh(mesh_path), plan_path.resolve().parent
+    if folder.name == "epochs" and (files := mesh_files(folder.parent)):
+        ever = load_mesh(folder.parent / "mesh.json")
+        meshes = {0: _at_launch(folder.parent, ever)} | {n: load_mesh(path) for n, path in files.items()}
+        if any(_is_same(mesh, each) for each in (ever, *meshes.values())):
+            plan = load_plan(plan_path, ever)
+            mesh = meshes[max((n for n in meshes if n <= plan.epoch), default=0)]
+            return mesh, _within(mesh, ever, plan)
+    return mesh, load_plan(plan_path, mesh)
+
+
+def _is_same(mesh: Mesh, other: Mesh) -> bool:
+    """An edited copy asks what the plan would do there."""
+
+    def physics(each: Mesh) -> tuple[object, ...]:
+        losses = {(each.relays[a].id, each.relays[b].id, loss) for (a, b), loss in each.way_loss.items()}
+        return each.radio, each.layers, set(each.relays), losses
+
+    return physics(mesh) == physics(other) and not differences(mesh, other)
+
+
+def _at_launch(record: Path, ever: Mesh) -> Mesh:
+    count = decode_json(read_text(record / "run.json"), _AtLaunch, record / "run.json")
+    first = dataclasses.replace(
+        ever,
+        relays=ever.relays[: count.relays],
+        links=ever.links[: count.links],
+        access_points=ever.access_points[: count.access_points],
+    )
+    links = set(first.links)
+    return first.with_way_loss({way: q for way, q in ever.way_loss.items() if (min(way), max(way)) in links})
+
+
+def _within(mesh: Mesh, ever: Mesh, plan: Plan) -> Plan:
+    """A rescue's tree may lead through what has been removed. It floods, so it is hung anew by its flood."""
+    rows, has_orphans = list[Row](), False
+    for relay, site in enumerate(mesh.relays):
+        row = plan.rows[was := ever.relay_index[site.id]]
+        parent = None if row.parent is None else mesh.relay_index.get(ever.relays[row.parent].id)
+        if row.parent in ever.neighbours[was] and parent not in mesh.neighbours[relay]:
+            parent, has_orphans = None, True
+        rows.append(structs.replace(row, parent=parent))
+    if has_orphans and plan.epoch % 2 == 0:
+        hops = mesh.hops(drained={relay for relay, row in enumerate(rows) if not row.slots})
+        for relay, row in enumerate(rows):
+            nearer = (
+                r for r in mesh.neighbours[relay] if rows[r].slots and hops.get(r) == hops.get(relay, 0) - 1
+            )
+            rows[relay] = structs.replace(row, parent=next(nearer, None), slots=row.slots * (relay in hops))
+    return structs.replace(plan, rows=tuple(rows))

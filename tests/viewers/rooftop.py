@@ -35,6 +35,7 @@ def shoot_in_a_loop(tick, clip=None):
 class Rooftop:
     delay_s = LEAST_DELAY_S
     """So that no test waits long for its first picture."""
+    vault = None
 
     def __init__(self, speed=1, radio=SLOW_RADIO, layers=SMALL_LAYERS, shoot=shoot_in_a_loop, front=None):
         self.ladder = tuple(layer.slots for layer in layers)
@@ -52,7 +53,7 @@ class Rooftop:
         self.port, self._secret = self._listener.getsockname()[1], secrets.token_hex()
         self._post = Post(Address("127.0.0.1", self.port), ACCESS_POINTS, self._front, self._note_full)
         self._loop = asyncio.new_event_loop()
-        serving = serve_viewers([self._post], [self._listener], self._layers, self._secret)
+        serving = serve_viewers([self._post], [self._listener], self._layers, self._secret, self.vault)
         self._serving = self._loop.create_task(serving)
         self._server = threading.Thread(target=self._serve)
         self._server.start()
@@ -94,7 +95,9 @@ class Rooftop:
         """On the server's thread, since all of a process's lines are read through one buffer."""
         connect = partial(connect_near, self._post.address, self._secret)
         poller = Poller(lambda peer: self._loop.add_reader(peer, line.read), self._loop.remove_reader)
-        line = ViewerLine(self, run_id, len(ACCESS_POINTS), connect, poller, self.counts.__setitem__)
+        line = self.line = ViewerLine(
+            self, run_id, len(ACCESS_POINTS), connect, poller, self.counts.__setitem__
+        )
         packetizer = Packetizer(self._radio, self._layers, self._frame)
         due_s = time.monotonic()
         while self._running:

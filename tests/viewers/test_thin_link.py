@@ -8,16 +8,22 @@ from pathlib import Path
 
 import pytest
 
+from lanterncast.relay.viewers.door import BYTES_PER_S, REQUEST_BYTES
+
 pytestmark = pytest.mark.skipif(not shutil.which("node"), reason="needs Node.js")
 
 
-def watch(mbps, burst_bytes=0, round_trip_ms=10, seconds=300, relay_backs_off=False):
-    """The layers, and the longest that a picture waited for the link, in each second."""
+def by_second(mbps, burst_bytes=0, round_trip_ms=10, seconds=300, relay_backs_off=False):
     script = (files("lanterncast.web") / "static" / "viewer-link.js").read_text()
     link = {"mbps": list(mbps.items()), "burstBytes": burst_bytes, "roundTripMs": round_trip_ms}
     argument = json.dumps(link | {"script": script, "seconds": seconds, "relayBacksOff": relay_backs_off})
     printed = subprocess.check_output(["node", Path(__file__).with_name("thin_link.mjs"), argument])
-    seconds = json.loads(printed)["bySecond"]
+    return json.loads(printed)["bySecond"]
+
+
+def watch(*link, **more):
+    """The layers, and the longest that a picture waited for the link, in each second."""
+    seconds = by_second(*link, **more)
     return [second["layers"] for second in seconds], [second["delayMs"] for second in seconds]
 
 
@@ -39,6 +45,19 @@ def test_it_falls_only_as_far_as_it_must_and_climbs_back():
 def test_w83_a_link_that_was_slow_for_long_is_soon_found_to_have_recovered(recovers_at):
     layers, _ = watch({0: 1.6, recovers_at: 20}, seconds=recovers_at + 20)
     assert layers[recovers_at - 1] == 2 and set(layers[recovers_at + 15 :]) == {5}
+
+
+@pytest.mark.parametrize("round_trip_ms", [2, 100])
+@pytest.mark.parametrize(("mbps", "fits"), [(0.8, 1), (1.6, 2), (4.5, 4)])
+def test_l111_on_a_slow_link_it_never_sends_more_than_the_relay_allows(mbps, fits, round_trip_ms):
+    seconds = by_second({0: mbps, 1500: 20}, round_trip_ms=round_trip_ms, seconds=1520)
+    allowance = REQUEST_BYTES - 1000
+    for second in seconds:
+        allowance = min(allowance + BYTES_PER_S, REQUEST_BYTES) - second["sentBytes"]
+        assert allowance > 0
+    layers = [second["layers"] for second in seconds]
+    assert set(layers[15:1500]) == {fits} and set(layers[1515:]) == {5}
+    assert max(second["delayMs"] for second in seconds) < 400
 
 
 def test_a_hiccup_costs_no_layer():

@@ -15,9 +15,10 @@ const trusted = () => Math.max(1, RATES.filter((rate) => rate <= link.mbps).leng
 let [nowMs, credit, asked, wants, layers, tick, paddingBytes] = [0, 0, 1, 1, 1, 0, 0];
 
 for (; nowMs < seconds * 1000; nowMs++) {
-  const second = (bySecond[Math.floor(nowMs / 1000)] ??= { layers: 0, delayMs: 0 });
+  const second = (bySecond[Math.floor(nowMs / 1000)] ??= { layers: 0, delayMs: 0, sentBytes: 0 });
   while (toRelay[0]?.atMs <= nowMs) {
     const order = toRelay.shift();
+    second.sentBytes += 6 + (order.kilobytes ? `pad ${order.kilobytes}`.length : 1);
     if (order.kilobytes) queue.push({ bytes: 1000 * order.kilobytes });
     else wants = order.layers;
   }

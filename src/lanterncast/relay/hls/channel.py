@@ -1,7 +1,7 @@
 """One relay's HLS: its players, and the last segments, which one transcoder makes for them all.
 
 Invariant: the transcoder runs only while somebody asks, and each player counts as a viewer of every layer at
-its access point until it has stopped asking. The server keeps nothing that a player needs to go on.
+its access point until it has stopped asking. A server's successor goes on with the same playlist.
 """
 
 import asyncio
@@ -11,6 +11,7 @@ import secrets
 import socket
 import time
 from collections import OrderedDict
+from collections.abc import Container
 from contextlib import suppress
 
 from aiohttp import hdrs, web
@@ -18,17 +19,20 @@ from aiohttp import hdrs, web
 from lanterncast.net.config import Address
 from lanterncast.relay.hls import playlists
 from lanterncast.relay.hls.transcoder import Transcoder, most_transcoders, take_seat
+from lanterncast.relay.hls.window import Player, Segment, Window
 from lanterncast.relay.viewers import pages
 from lanterncast.relay.viewers.audience import Audience
 from lanterncast.relay.viewers.door import MAX_CONNECTIONS, REQUEST_S, Connection
+from lanterncast.relay.viewers.links import ANY_SITE
 from lanterncast.relay.viewers.showing import Muxer
+from lanterncast.relay.viewers.vault import Memory
 
 FIRST_SEGMENTS, LISTED_SEGMENTS = 3, 12
 """Players begin three from the end. Each is kept for as long again after it has left the list."""
 GONE_S = 10
 """A player that has not asked for its playlist for so long has left."""
 STARTING_S = REQUEST_S - 1
-TEND_EVERY_S = 0.5
+TEND_EVERY_S = 0.2
 TOKEN_BYTES = 8
 
 _SEGMENT_HEAD = (
@@ -40,21 +44,25 @@ log = logging.getLogger(__name__)
 
 
 class HlsChannel:
-    def __init__(self, audience: Audience, muxer: Muxer, front: Address | None) -> None:
+    def __init__(
+        self, audience: Audience, muxer: Muxer, front: Address | None, memory: Memory | None
+    ) -> None:
         """Those with the same `front` share the limit on a machine's transcoders."""
         self._loop, self._cluster = asyncio.get_running_loop(), str(front or os.getpid())
         self._audience, self._muxer = audience, muxer
-        self._players: OrderedDict[tuple[int, str], float] = OrderedDict()
-        """When each last asked, by its access point and token, the longest ago first."""
-        self._segments: dict[int, bytes] = {}
-        """Whole answers, with their heads."""
+        self._players: OrderedDict[Player, float] = OrderedDict()
+        """When each last asked, the longest ago first."""
+        self._window = Window(memory, GONE_S)
         self._next_number, self._asked_s = 0, 0.0
+        self._era, self._last_era = 0, -1
+        """The present transcoder's, and the newest segment's."""
         self._has_enough, self._is_wanted = asyncio.Event(), asyncio.Event()
         self._seat: socket.socket | None = None
         self._transcoder: Transcoder | None = None
 
     async def keep_tending(self) -> None:
         try:
+            self._resume()
             while await self._is_wanted.wait():
                 await asyncio.sleep(TEND_EVERY_S)
                 self._tend()
@@ -66,11 +74,23 @@ class HlsChannel:
         if self._transcoder:
             self._transcoder.close()
 
+    def forget(self, access_points: Container[int]) -> None:
+        """They have moved, and their new relay may need this one's place among the transcoders."""
+        for player in [player for player in self._players if player[0] in access_points]:
+            self._drop(player)
+            if not self._players:
+                self._stop()
+                self._window.clear()
+
+    def is_new(self, request: web.BaseRequest, access_point: int, file: str) -> bool:
+        is_known = _player(request, access_point) in self._players
+        return file == playlists.INDEX or (file == playlists.LIVE and not is_known)
+
     async def answer(
         self, request: web.BaseRequest, connection: Connection, access_point: int, file: str
     ) -> web.Response:
-        response = await self._answer(request, connection, access_point, file.removeprefix("/").lower())
-        response.headers[hdrs.ACCESS_CONTROL_ALLOW_ORIGIN] = "*"
+        response = await self._answer(request, connection, access_point, file)
+        response.headers.update(ANY_SITE)
         if response.content_type == playlists.PLAYLIST_TYPE:
             response.charset = None
         if response.status == 503:
@@ -87,25 +107,25 @@ class HlsChannel:
             return web.Response(status=307, headers={hdrs.LOCATION: whole})
         if file not in (playlists.INDEX, playlists.LIVE):
             return await self._segment(request, connection, file)
-        if request.method == hdrs.METH_HEAD:
-            return pages.response(200, b"", playlists.PLAYLIST_TYPE)
-        if not self._start():
+        if not (self._could_start() if request.method == hdrs.METH_HEAD else self._start()):
             full = f"This machine already makes HLS for as many relays as it can ({most_transcoders()})."
             return pages.plain(503, f"{full} Try again later, or watch in a browser that plays VP9.")
+        if request.method == hdrs.METH_HEAD:
+            return pages.response(200, b"", playlists.PLAYLIST_TYPE)
         if file == playlists.INDEX:
             text = playlists.index(self._muxer.size, secrets.token_hex(TOKEN_BYTES))
             return pages.response(200, text.encode(), playlists.PLAYLIST_TYPE)
-        self._see(access_point, request.query.get("viewer", "")[: 2 * TOKEN_BYTES])
+        self._see(_player(request, access_point))
         with suppress(TimeoutError):
             await asyncio.wait_for(self._has_enough.wait(), STARTING_S)
-        if not self._segments:
+        if not (listed := self._window.segments[-LISTED_SEGMENTS:]):
             return pages.plain(503, "This machine is too busy to make HLS. Try again.")
-        text = playlists.live(list(self._segments)[-LISTED_SEGMENTS:])
+        text = playlists.live(listed[0].number, [each.era for each in listed])
         return pages.response(200, text.encode(), playlists.PLAYLIST_TYPE)
 
     async def _segment(self, request: web.BaseRequest, connection: Connection, file: str) -> web.Response:
         """It goes through the outlet, so that a slow player costs no copy of it."""
-        names = {f"{number}{playlists.SEGMENT_SUFFIX}": answer for number, answer in self._segments.items()}
+        names = {f"{each.number}{playlists.SEGMENT_SUFFIX}": each.answer for each in self._window.segments}
         if file not in names:
             return pages.plain(404, f"No such file. The stream is {playlists.INDEX}.")
         if request.method == hdrs.METH_HEAD:
@@ -117,9 +137,24 @@ class HlsChannel:
         connection.cut()
         return web.Response()  # to nobody
 
+    def _resume(self) -> None:
+        """Without waiting for the last server's players to ask again. Its relay sends only to a viewer."""
+        if self._window.segments:
+            self._note(newest := self._window.segments[-1])
+            if self._start() and newest.player:
+                self._see(newest.player)
+
+    def _could_start(self) -> bool:
+        if not self._seat and (seat := take_seat(self._cluster)):
+            seat.close()
+            return True
+        return self._seat is not None
+
     def _start(self) -> bool:
         if not self._seat and (seat := take_seat(self._cluster)):
-            self._seat, self._next_number = seat, max(self._next_number, int(time.time()))
+            self._seat = seat
+            if not self._window.segments:
+                self._next_number = max(self._next_number, int(time.time()))
             self._replace_transcoder()
         self._asked_s = self._loop.time()
         self._is_wanted.set()
@@ -130,38 +165,50 @@ class HlsChannel:
             self._seat.close()
         self.begin_again()
         self._seat = self._transcoder = None
-        self._segments.clear()
         self._has_enough.clear()
 
     def _replace_transcoder(self) -> None:
         self.begin_again()
+        self._era = self._last_era + 1
         try:
             self._transcoder = Transcoder(self._audience, self._muxer, self._next_number, self._keep)
         except OSError as error:
             log.warning("cannot start a transcoder for HLS: %s", error.strerror)
 
-    def _keep(self, segment: bytes) -> None:
-        self._segments[self._next_number] = _SEGMENT_HEAD % len(segment) + segment
-        self._segments.pop(self._next_number - 2 * LISTED_SEGMENTS, None)
-        self._next_number += 1
-        if len(self._segments) >= FIRST_SEGMENTS:
+    def _keep(self, data: bytes) -> None:
+        answer, player = _SEGMENT_HEAD % len(data) + data, next(reversed(self._players), None)
+        segment = Segment(self._next_number, self._era, answer, time.monotonic(), player)
+        self._window.add(segment, 2 * LISTED_SEGMENTS)
+        self._note(segment)
+
+    def _note(self, newest: Segment) -> None:
+        self._next_number, self._last_era = newest.number + 1, newest.era
+        if len(self._window.segments) >= FIRST_SEGMENTS:
             self._has_enough.set()
 
-    def _see(self, access_point: int, token: str) -> None:
-        if self._players.pop((access_point, token), None) is None:
+    def _see(self, player: Player) -> None:
+        if self._players.pop(player, None) is None:
             if len(self._players) >= MAX_CONNECTIONS:
                 return
-            self._audience.count(access_point, self._muxer.layer_count, 1)
-        self._players[access_point, token] = self._loop.time()
+            self._audience.count(player[0], self._muxer.layer_count, 1)
+        self._players[player] = self._loop.time()
+
+    def _drop(self, player: Player) -> None:
+        del self._players[player]
+        self._audience.count(player[0], self._muxer.layer_count, -1)
 
     def _tend(self) -> None:
         gone_s = self._loop.time() - GONE_S
         while self._players and next(iter(self._players.values())) < gone_s:
-            (access_point, _), _ = self._players.popitem(last=False)
-            self._audience.count(access_point, self._muxer.layer_count, -1)
+            self._drop(next(iter(self._players)))
         if self._asked_s < gone_s:
             self._stop()
+            self._window.clear()
             if not self._players:
                 self._is_wanted.clear()
         elif self._seat and not (self._transcoder and self._transcoder.works):
             self._replace_transcoder()
+
+
+def _player(request: web.BaseRequest, access_point: int) -> Player:
+    return access_point, request.query.get("viewer", "")[: 2 * TOKEN_BYTES]

@@ -5,6 +5,7 @@ clock. So numbers and timestamps only rise, even when the transcoder or the view
 """
 
 from collections.abc import Sequence
+from itertools import pairwise
 
 from lanterncast.stream.sizes import Size
 
@@ -36,6 +37,10 @@ def index(size: Size, viewer: str) -> str:
     )
 
 
-def live(numbers: Sequence[int]) -> str:
-    head = f"#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:1\n#EXT-X-MEDIA-SEQUENCE:{numbers[0]}\n"
-    return head + "".join(f"#EXTINF:1.000,\n{number}{SEGMENT_SUFFIX}\n" for number in numbers)
+def live(first_number: int, eras: Sequence[int]) -> str:
+    """Each era is one transcoder's, whose MPEG-TS counters and sound begin afresh."""
+    text = f"#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:1\n#EXT-X-MEDIA-SEQUENCE:{first_number}\n"
+    text += f"#EXT-X-DISCONTINUITY-SEQUENCE:{eras[0]}\n"
+    for number, (before, era) in enumerate(pairwise([eras[0], *eras]), first_number):
+        text += "#EXT-X-DISCONTINUITY\n" * (era != before) + f"#EXTINF:1.000,\n{number}{SEGMENT_SUFFIX}\n"
+    return text

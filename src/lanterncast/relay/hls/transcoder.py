@@ -12,6 +12,7 @@ import threading
 from collections.abc import Callable
 
 import msgspec
+import psutil
 
 from lanterncast.model.errors import UserError
 from lanterncast.net.config import Address
@@ -24,7 +25,7 @@ from lanterncast.relay.viewers.showing import Muxer, Place
 CORES_EACH = 2
 """A transcoder uses up to one, and the rest are the cluster's."""
 STUCK_S = 10
-"""With no segment for so long, it is replaced."""
+"""With no segment for so long, it is replaced. One that a signal has stopped is not waited for."""
 
 
 def most_transcoders() -> int:
@@ -70,7 +71,14 @@ class Transcoder:
 
     @property
     def works(self) -> bool:
-        return not self._is_closed and self._loop.time() - self._heard_s < STUCK_S
+        if self._is_closed or self._loop.time() - self._heard_s >= STUCK_S:
+            return False
+        try:
+            return bool(psutil.Process(self._process.pid).status() != psutil.STATUS_STOPPED)
+        except psutil.NoSuchProcess:
+            return False
+        except (OSError, psutil.AccessDenied):  # A crowd may have taken every descriptor.
+            return True
 
     def close(self) -> None:
         if not self._is_closed:
@@ -90,7 +98,6 @@ class Transcoder:
                 if segment := msgspec.msgpack.decode(message, type=bytes):
                     self._give(segment)
                 else:
-                    self._viewer.clear_at_s = self._heard_s
-                    self._audience.viewers.add(self._viewer)
+                    self._audience.admit(self._viewer, self._heard_s)
         except OSError:
             self.close()

@@ -110,7 +110,7 @@ def decode(webm: BinaryIO, give: Callable[[Decoded], None]) -> None:
     ) as stream:
         stream.streams.video[0].codec_context.thread_count = 1
         for packet in stream.demux():
-            with suppress(av.InvalidDataError):  # The next keyframe mends it.
+            with suppress(av.FFmpegError):  # The next keyframe mends it.
                 for frame in packet.decode():
                     if isinstance(frame, av.AudioFrame):
                         samples = frame.to_ndarray().astype(np.float32, copy=False)
@@ -135,6 +135,7 @@ def transcode(line: socket.socket, size: Size, first_number: int) -> None:
         except Exception:
             if line.recv(1):
                 traceback.print_exc()
+                os._exit(1)
         finally:
             os._exit(0)
 

@@ -83,9 +83,13 @@ class Audience:
         self._welcome: Showing | None = None
 
     def join(self, viewer: Viewer, now_s: float) -> None:
+        self._count(viewer, 1)
+        self.admit(viewer, now_s)
+
+    def admit(self, viewer: Viewer, now_s: float) -> None:
+        """Without counting it."""
         viewer.clear_at_s = now_s
         self.viewers.add(viewer)
-        self._count(viewer, 1)
         if now_s <= self._fresh_until_s:
             self._welcome = self._welcome or Showing(self._fresh, self._muxer, now_s)
             viewer.send(self._welcome, viewer.wants if len(self._fresh) <= FRESH_PICTURES else 1)

@@ -41,6 +41,7 @@ _TCP_NOTSENT_LOWAT = 25  # conda's Python does not name it
 _ESTABLISHED = 1
 _FULL = (
     b"HTTP/1.1 503 Service Unavailable\r\nRetry-After: 5\r\nRefresh: 5\r\nConnection: close\r\n"
+    b"Access-Control-Allow-Origin: *\r\n"
     b'Content-Type: text/html\r\n\r\n<meta name="viewport" content="width=device-width">'
     b'<body bgcolor="white">This access point is full. Trying again.\n'
 )

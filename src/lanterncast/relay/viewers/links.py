@@ -17,6 +17,8 @@ LONGEST_GUESS = 64
 """No more of a wrong name than this is compared or shown."""
 TRAILING = "/.,;:!) "
 """What a link picks up from the sentence around it."""
+ANY_SITE = {"Access-Control-Allow-Origin": "*"}
+"""Lets other sites' pages read an answer. A refusal or a redirect needs it as much as the stream does."""
 
 _STYLE = (
     "body{margin:0 auto;padding:4vmin 20px;max-width:30em;background:#0d1220;color:#eef1f8;"
@@ -70,11 +72,28 @@ def wrong_link(typed: str, nearest: Iterable[str]) -> web.Response:
 
 def elsewhere(front: Address | None, asked_host: str, path: str) -> web.Response | None:
     """Sends a name that a relay does not serve to the front port, which knows all, if it is in reach."""
-    if front is None or not asked_host or (is_loopback(front.host) and not is_loopback(asked_host)):
+    if not (url := front_url(front, asked_host)):
         return None
-    host = asked_host if front.host in EVERY_HOST else front.host
-    headers = {"Location": f"http://{Address(host, front.port)}{path}", "Cache-Control": "no-store"}
-    return web.Response(status=307, headers=headers)
+    return web.Response(status=307, headers={"Location": url + path, "Cache-Control": "no-store"} | ANY_SITE)
+
+
+def front_url(front: Address | None, asked_host: str) -> str:
+    """Empty if it is out of the viewer's reach."""
+    if front is None or not asked_host or (is_loopback(front.host) and not is_loopback(asked_host)):
+        return ""
+    return f"http://{Address(asked_host if front.host in EVERY_HOST else front.host, front.port)}"
+
+
+def preflight(request: web.BaseRequest) -> web.Response | None:
+    """The answer, if a browser asks whether another site's page may read HLS. Nothing else is granted."""
+    if request.method != "OPTIONS" or not request.rel_url.raw_path.lower().startswith("/hls/"):
+        return None
+    allowed = {"Allow-Methods": "GET, HEAD", "Allow-Headers": "*, Authorization", "Max-Age": "7200"}
+    response = web.Response(
+        status=204, headers={f"Access-Control-{key}": value for key, value in allowed.items()} | ANY_SITE
+    )
+    response.force_close()
+    return response
 
 
 def relay_down() -> web.Response:
@@ -90,5 +109,5 @@ def _page(status: int, title: str, body: str) -> web.Response:
         '<!doctype html><html lang="en"><meta name="viewport" content="width=device-width, initial-scale=1">'
         f'<link rel="icon" href="data:,"><title>{title}</title><style>{_STYLE}</style><h1>{title}</h1>{body}'
     )
-    headers = {"Content-Security-Policy": _POLICY, "Cache-Control": "no-store"}
+    headers = {"Content-Security-Policy": _POLICY, "Cache-Control": "no-store"} | ANY_SITE
     return web.Response(status=status, text=text, content_type="text/html", headers=headers)

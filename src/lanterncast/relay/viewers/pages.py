@@ -2,16 +2,19 @@
 
 import re
 from functools import cache
+from html import escape
 from importlib.resources import files
 
 from aiohttp import web
+
+from lanterncast.relay.viewers.links import ANY_SITE
 
 STATIC = {"viewer.html": "text/html", "viewer.css": "text/css", "viewer.js": "text/javascript"}
 _HEADERS = {
     "Cache-Control": "no-store",
     "X-Content-Type-Options": "nosniff",
     "Content-Security-Policy": (
-        "default-src 'self'; connect-src 'self' ws: wss:; media-src 'self' blob:; img-src data:"
+        "default-src 'self'; connect-src 'self' ws: wss: http:; media-src 'self' blob:; img-src data:"
     ),
 }
 
@@ -19,6 +22,16 @@ _HEADERS = {
 def static(name: str) -> web.Response:
     answer = response(200, read(name), STATIC[name])
     answer.enable_compression()
+    return answer
+
+
+def view(front_url: str) -> web.Response:
+    """The page that an access point's last relay served may ask whether this one is there."""
+    answer = static("viewer.html")
+    answer.body = read("viewer.html").replace(
+        b'data-front=""', f'data-front="{escape(front_url)}"'.encode(errors="replace")
+    )
+    answer.headers.update(ANY_SITE)
     return answer
 
 

@@ -23,7 +23,7 @@ from lanterncast.relay.viewers.news import Service
 from lanterncast.relay.viewers.server import ViewerServer
 from lanterncast.relay.viewers.showing import Muxer
 from lanterncast.relay.viewers.switchboard import Switchboard
-from lanterncast.relay.viewers.vault import Vault
+from lanterncast.relay.viewers.vault import Memory, Vault
 from lanterncast.system.garbage import collect_in_short_pauses
 
 REBIND_S = 1
@@ -83,7 +83,10 @@ async def serve_viewers(
             listener = _listen_unless_taken(post.address)
         if vault:
             vault.keep(listener)
-        server = ViewerServer(post.access_points, layers, muxer, door.connections, post.front, services)
+        memory = Memory(vault, post.address.port) if vault else None
+        server = ViewerServer(
+            post.access_points, layers, muxer, door.connections, post.front, services, memory
+        )
         servers[post.address.port] = server
         relay = serve_near(post.address, secret, partial(server.follow, board))
         chores = server.keep_telling(), server.hls.keep_tending()

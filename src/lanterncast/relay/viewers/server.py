@@ -20,16 +20,25 @@ from lanterncast.model.mesh import Layer, Mesh, Radio
 from lanterncast.net.config import Address
 from lanterncast.net.transport import Channel
 from lanterncast.relay.hls.channel import HlsChannel
-from lanterncast.relay.hls.playlists import split_file
+from lanterncast.relay.hls.playlists import INDEX, split_file
 from lanterncast.relay.viewers import pages
 from lanterncast.relay.viewers.audience import Audience, Viewer
 from lanterncast.relay.viewers.door import Connection
 from lanterncast.relay.viewers.gallery import Picture
-from lanterncast.relay.viewers.links import TRAILING, Names, elsewhere, relay_down, wrong_link
+from lanterncast.relay.viewers.links import (
+    TRAILING,
+    Names,
+    elsewhere,
+    front_url,
+    preflight,
+    relay_down,
+    wrong_link,
+)
 from lanterncast.relay.viewers.news import MAX_WAITING_PICTURES, SERVED_PATH, Counts, News, Service
 from lanterncast.relay.viewers.pacer import Pacer
 from lanterncast.relay.viewers.showing import BINARY, PADDING, PONG, TEXT, Muxer, Place, message
 from lanterncast.relay.viewers.switchboard import RelayLine, Switchboard, nearest_beat_s
+from lanterncast.relay.viewers.vault import Memory
 from lanterncast.stream.sizes import picture_size
 from lanterncast.system.hosts import host_name
 from lanterncast.system.proxies import asked_host
@@ -69,6 +78,7 @@ class ViewerServer:
         crowd: Callable[[], int],
         front: Address | None,
         services: Callable[[], dict[int, Service]] = dict,
+        memory: Memory | None = None,
     ) -> None:
         """For the whole process, `crowd` gives the number of connections, and `services` each port's."""
         self._services = services
@@ -77,9 +87,9 @@ class ViewerServer:
         self._installed, self._front = tuple(access_points), front
         self._positions: dict[str, int] = {}
         self._connections: dict[Viewer, Connection] = {}
-        self._reseat(self._installed)
         self._muxer, self._audience = muxer, Audience(muxer, self._count)
-        self.hls = HlsChannel(self._audience, muxer, front)
+        self.hls = HlsChannel(self._audience, muxer, front, memory)
+        self._reseat(self._installed)
         self._ladder: Sequence[int] = ()
         """The slots of each layer in the latest picture."""
         self._line = Channel[News](News, lambda _: None)
@@ -159,6 +169,7 @@ class ViewerServer:
         before = self._positions
         self._positions = {name: position for position, name in enumerate(seats) if name is not None}
         self._names, left = Names(self._positions), dict(before.items() - self._positions.items()).values()
+        self.hls.forget(left)
         for viewer, connection in self._connections.items():
             if viewer.access_point in left:
                 connection.dismiss(self._parting_s(viewer))
@@ -197,6 +208,8 @@ class ViewerServer:
         door, _, typed = request.rel_url.raw_path.removeprefix("/").partition("/")
         typed, file = split_file(door, typed)
         door, typed = door.lower(), unquote(typed)
+        if (granted := preflight(request)) is not None:
+            return granted
         if request.method not in (hdrs.METH_GET, hdrs.METH_HEAD):
             return pages.plain(405, "viewers can only watch")
         if request.rel_url.raw_path == SERVED_PATH:
@@ -212,16 +225,11 @@ class ViewerServer:
             response.force_close()
             return response
         if door == "hls":
-            return await self.hls.answer(request, _connection(request), self._positions[name], file)
-        if self._is_abandoned():
-            try:
-                await asyncio.wait_for(self._relay_is_here.wait(), STARTING_S)
-            except TimeoutError:
-                return relay_down()
-            if name not in self._positions:
-                return relay_down()
+            return await self._hls(request, name, file.removeprefix("/").lower())
+        if self._is_abandoned() and not await self._comes_back(name):
+            return relay_down()
         if door == "view":
-            return pages.static("viewer.html")
+            return pages.view(front_url(self._front, host_name(asked_host(request.headers))))
         wants = self._parse_layers(request.query.get("layers", str(len(self._layers))).rstrip(TRAILING))
         if not wants:
             return pages.plain(400, "layers must be a whole number from 1 up")
@@ -234,6 +242,23 @@ class ViewerServer:
         return await (self._stream if door == "watch" else self._socket)(
             request, self._positions[name], wants
         )
+
+    async def _comes_back(self, name: str) -> bool:
+        try:
+            await asyncio.wait_for(self._relay_is_here.wait(), STARTING_S)
+        except TimeoutError:
+            return False
+        return name in self._positions
+
+    async def _hls(self, request: web.BaseRequest, name: str, file: str) -> web.Response:
+        """Those who are playing go on through the relay's death. A new player would get only black."""
+        is_away = not self._relay_is_here.is_set() if file == INDEX else self._is_abandoned()
+        waits = is_away and self.hls.is_new(request, self._positions[name], file)
+        if waits and (request.method == hdrs.METH_HEAD or not await self._comes_back(name)):
+            return relay_down()
+        response = await self.hls.answer(request, _connection(request), self._positions[name], file)
+        response.headers["Lanterncast-Layers"] = str(self.service().layers)
+        return response
 
     def _parse_layers(self, text: str) -> int:
         """It is an upper limit, so more than the mesh has means all."""

@@ -5,6 +5,8 @@ from http import HTTPStatus
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from lanterncast.relay.viewers.links import ANY_SITE
+
 MAX_QUICK_BYTES = 96 << 10
 """A new connection takes so much in one write."""
 
@@ -17,7 +19,9 @@ def as_bytes(response: web.Response) -> bytes:
 
 
 def busy() -> web.Response:
-    return web.Response(status=503, text="Too many requests. Try again.\n", headers={"Retry-After": "1"})
+    return web.Response(
+        status=503, text="Too many requests. Try again.\n", headers={"Retry-After": "1"} | ANY_SITE
+    )
 
 
 BUSY = as_bytes(busy())

@@ -4,7 +4,7 @@ Invariant: an action is carried out only for the holder of the page's credential
 listens on loopback alone, for a program on this machine or for the operator's page itself. The credential is
 neither asked for nor accepted where it would cross a network in the clear.
 
-A page from another site fails three ways. It cannot send JSON without a preflight, which is never granted.
+A page from another site fails three ways. It cannot send JSON without a preflight, which only HLS is given.
 Its browser names it in `Origin`. And if it points its own name at loopback, that name is in `Host`, with this
 very port, which a proxy's public address does not have. Posing as a proxy only makes it need the credential.
 """
@@ -14,6 +14,7 @@ import hmac
 from aiohttp import web
 from aiohttp.typedefs import Handler, Middleware
 
+from lanterncast.relay.viewers.links import preflight
 from lanterncast.system.hosts import host_name, is_loopback
 
 MAX_ACTION_BYTES = 16 << 20
@@ -37,6 +38,8 @@ def guard(*, on_loopback: bool, credential: str) -> Middleware:
         foreign = not is_loopback(host_name(request.host))
         if on_loopback and foreign and (not proxied or _names_this_port(request)):
             raise web.HTTPForbidden(text="This port answers only to localhost and loopback addresses.\n")
+        if (granted := preflight(request)) is not None:
+            return granted
         if request.method not in ("GET", "HEAD"):
             origin = request.headers.get("Origin")
             if not proxied and origin not in (None, f"http://{request.host}", f"https://{request.host}"):

@@ -1,6 +1,8 @@
 // For a browser that does not play VP9: the access point's HLS, in the browser's own player.
 
 import { element, offerFullScreen, offerSound, write } from "./viewer-controls.js";
+import { followMove } from "./viewer-moves.js";
+import { NOT_REACHING } from "./viewer-words.js";
 
 const HLS_RETRY_MS = 2000;
 const HLS_STUCK_MS = 15000; // longer than the relay takes to make its first segments
@@ -12,6 +14,7 @@ export function playHls() {
   }
   const address = `/hls/${location.pathname.slice("/view/".length).replace(/\/+$/, "")}/index.m3u8`;
   let retry = 0;
+  let darkLooks = 0;
   let silenced = null;
   const tell = (notice) => {
     write("notice", notice);
@@ -38,9 +41,17 @@ export function playHls() {
     tell(isPlain ? await answer.text() : "Reconnecting…");
     retryIn(HLS_RETRY_MS);
   }
+  // The stream itself shows neither a move nor an outage, through which it holds its last picture.
+  async function keepLooking() {
+    const answer = await fetch(address, { method: "HEAD", redirect: "manual" }).catch(() => null);
+    const layers = answer && answer.headers.get("Lanterncast-Layers");
+    if (!layers) followMove();
+    darkLooks = Number(layers) ? 0 : darkLooks + 1;
+    setTimeout(keepLooking, HLS_RETRY_MS);
+  }
   Object.assign(video, {
     hidden: false,
-    ontimeupdate: () => !video.paused && video.currentTime > 0 && (tell(""), retryIn(HLS_STUCK_MS)),
+    ontimeupdate: () => !video.paused && video.currentTime > 0 && (tell(darkLooks > 1 ? NOT_REACHING : ""), retryIn(HLS_STUCK_MS)),
     onwaiting: () => tell("Waiting for the picture…"),
     onerror: () => (tell("Reconnecting…"), retryIn(HLS_RETRY_MS)),
   });
@@ -56,4 +67,5 @@ export function playHls() {
   silenced = offerSound(player);
   offerFullScreen();
   start();
+  keepLooking();
 }

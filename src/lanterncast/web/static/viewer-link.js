@@ -21,6 +21,9 @@ const LATER_MS = 100;
 const WEIGH_MS = 250;
 const BELOW_MS = 10000;
 const CLOCK_CREEP = 0.005;
+// The relay cuts off a peer that sends over 16 KiB and 100 bytes a second, and a request takes up to 12 bytes.
+const MOST_REQUESTS = 1200;
+const REQUESTS_PER_MS = 0.008;
 
 const mbpsOf = (bytes, ms) => bytes / ms / 125;
 const bytesOf = (mbps, ms) => mbps * ms * 125;
@@ -39,6 +42,7 @@ export class Link {
 
   connect() {
     this.test = this.late = this.least = null;
+    this.repaidAtMs = -Infinity;
     this.roundTripMs = Infinity; // the least of all tests, since one test's padding may all have met a queue
   }
 
@@ -46,7 +50,7 @@ export class Link {
   hearPicture(nowMs, bytes, sentMs, sendingMbps, wantedMbps) {
     this.bytes += bytes;
     const clear = this.followDelay(nowMs, nowMs - sentMs, sendingMbps) < CLEAR_MS;
-    if (!this.test && clear && this.mbps < wantedMbps && nowMs >= this.testAtMs) {
+    if (!this.test && clear && this.mbps < wantedMbps && nowMs >= this.testAtMs && this.shareLeft(nowMs) > 1 / 2) {
       const marks = [{ atMs: nowMs, bytes: this.bytes, padding: this.padding }];
       this.test = { wantedMbps, marks, owed: 0, askedAtMs: 0 };
     }
@@ -123,15 +127,23 @@ export class Link {
       const mbps = Math.max(this.mbps, this.rateOver(nowMs, TEST_MS / 2) / HEADROOM);
       return mbps < wantedMbps ? this.settle(nowMs, mbps) : Object.assign(this, { mbps, full: false, test: null });
     }
+    const isNoFaster = this.full && spentMs > RECENT_MS && recentMbps < this.mbps * HEADROOM ** 2;
+    if (isNoFaster && this.shareLeft(nowMs) < 3 / 4) return this.settle(nowMs, this.mbps);
     const spareMbps = Math.max(this.rateOver(nowMs, RECENT_MS / 2, "padding"), LEAST_SPARE * recentMbps);
     const room = bytesOf(spareMbps, QUEUE_MS + (roundTripMs < Infinity ? GROWTH * roundTripMs : 0));
     const lacking = bytesOf(1.3 * wantedMbps, spentMs) - (this.bytes - marks[0].bytes);
     const kilobytes = Math.min(Math.ceil(room / PIECES / 1000), MOST_PADDING_KB) || 1;
-    while (this.test.owed < Math.min(lacking, room || 1)) {
+    while (this.test.owed < Math.min(lacking, room || 1) && this.shareLeft(nowMs) > 0) {
+      this.repaidAtMs = Math.max(this.repaidAtMs, nowMs) + 1 / REQUESTS_PER_MS;
       if (!this.test.owed) this.test.askedAtMs = nowMs;
       this.test.owed += 1000 * kilobytes;
       this.askForPadding(kilobytes);
     }
+  }
+
+  // Of the requests that the relay allows.
+  shareLeft(nowMs) {
+    return 1 - (Math.max(this.repaidAtMs - nowMs, 0) * REQUESTS_PER_MS) / MOST_REQUESTS;
   }
 
   rateOver(nowMs, spanMs, counted = "bytes") {

@@ -14,6 +14,7 @@ export function usefulLayers({ ladder, limits: { chosen, saver, screen, device }
 
 export const wantedLayers = (view) => Math.min(usefulLayers(view), view.limits.link);
 
+export const NOT_REACHING = "The stream is not reaching this access point.";
 const TOO_SLOW = "Your connection is too slow even for the lowest quality.";
 
 function limit(view) {
@@ -44,6 +45,6 @@ export function notice(view) {
   if (!view.limits.device) return "This device could not decode the picture. It will try again.";
   if (!view.status) return view.ladder.length ? "Reconnecting…" : "Connecting…";
   if (view.blocked) return "Tap to play";
-  if (!view.status.available) return "The stream is not reaching this access point.";
+  if (!view.status.available) return NOT_REACHING;
   return view.linkIsBelowBase ? TOO_SLOW : "Waiting for a picture…";
 }

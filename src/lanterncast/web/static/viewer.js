@@ -4,6 +4,7 @@
 import { element, embedded, fill, keepInAddress, offerFullScreen, offerSound, remembered, write } from "./viewer-controls.js";
 import { playHls } from "./viewer-hls.js";
 import { Link } from "./viewer-link.js";
+import { followMove } from "./viewer-moves.js";
 import { Playback } from "./viewer-playback.js";
 import { readPicture } from "./viewer-webm.js";
 import { describe, mbpsAt, notice, reason, usefulLayers, wantedLayers } from "./viewer-words.js";
@@ -111,6 +112,7 @@ function reconnect() {
   if (!state.opening) return;
   Object.assign(state.opening, { onopen: null, onmessage: null, onclose: null }).close();
   socket = state.opening = view.status = null;
+  if (state.failures) followMove();
   const waitMs = RETRY_MS[Math.min(state.failures++, RETRY_MS.length - 1)];
   setTimeout(connect, waitMs * (0.5 + Math.random())); // so that a crowd does not return all at once
   update();

@@ -1,0 +1,12 @@
+# T101: HLS players stalled when a viewer server died, or a transcoder was stopped
+
+**Found by** the developers of HLS and independent testers, all models, on real processes. The gap between two segments was 4.4 to 6.1 s, or 12 s for a stopped transcoder.
+
+**Cause.** A new server had no segments. It started a transcoder only when a player asked, that waited for a keyframe, and the playlist waited for three segments. A stopped transcoder was given the 10 s that a starved one needs.
+
+**Fix.** The listed segments are also in a file in memory, which is handed on with the listening socket. The next server answers from it, and starts a transcoder unasked. That begins from the last keyframe, as any viewer does. A stopped transcoder is replaced within 0.2 s.
+On a real run of two relays at 640x360, polled ten times a second, the longest gap between segments (normally 1 s) was 1.6, 2.0 and 3.0 s for a killed server, 4.0 s for a stopped one, and 2.0 s three times for a stopped or killed transcoder. Players begin three segments behind, so a stopped server can still cost them about a second.
+
+**Test.** `test_t101_…` in tests/hls/test_faults.py.
+
+**Cost.** Up to 13 more segments in memory, about 7 MB, for each relay that makes HLS.

@@ -123,5 +123,5 @@ class Playout:
                     why = f"picture {picture}, which had not left the encoder within the delay"
                     self.false_rows.append((frame, relay, why if picture >= 0 else "no picture"))
                     left, picture = frame - delay, 0
-                    undated.add(relay)
+                    undated.update([] if picture < 0 or picture in lefts else [relay])
                 yield relay, frame, left, picture, was_lit

@@ -15,6 +15,7 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh, load_mesh, mesh_json, parse_mesh
 from lanterncast.model.plan import Conditions
 from lanterncast.model.score import left_out_words, score
+from lanterncast.model.stranding import Hindrances
 from lanterncast.model.world import Action, World
 
 DEFAULT_SECONDS = 3
@@ -41,12 +42,16 @@ def run(args: argparse.Namespace) -> int:
     installed = parse_mesh(json.dumps(cluster.get("/mesh?installed")))
     before = altered(installed, msgspec.convert(cluster.get("/mesh?alteration"), Alteration | None))
     after = altered(before, alteration(before, file))
-    changes, stranded = differences(before, after), sorted(_without_path(after) - _without_path(before))
+    now = msgspec.convert(cluster.get("/mesh?hindrances"), Hindrances)
+    changes, stranded = differences(before, after), sorted(now.stranded_by_apply(before, after))
+    changes += (
+        f"keep {after.relays[r].id} drained" for r in sorted(now.drained & before.retired - after.retired)
+    )
     result: dict[str, object] = {"changes": changes, "stranded": stranded, "applied": not args.dry_run}
     dark = f"no usable path is left to {len(stranded):,} of the access points: {', '.join(stranded)}"
     if args.dry_run:
         status = cluster.get("/status")
-        mbps, note = _expected(before, after, status, args.seconds)
+        mbps, note = _expected(before, after, now.drained, status, args.seconds)
         result |= {"lowest_mbps": status["lowest_mbps"], "expected_mbps": mbps, "expected_note": note}
         verdict = (
             f"the lowest rate is {status['lowest_mbps'] or 0:g} Mbps now, which {status['lowest_note']}\n"
@@ -55,18 +60,18 @@ def run(args: argparse.Namespace) -> int:
     elif stranded and not args.anyway:
         raise UserError(f"{dark}. Nothing was changed; --anyway lets them go dark")
     else:
-        cluster.act({"do": "apply", "mesh": json.loads(mesh_json(after))})
+        cluster.act(
+            {"do": "apply", "mesh": json.loads(mesh_json(after))}
+            | ({} if args.anyway else {"may_strand": []})
+        )
         verdict = f"{args.mesh} is in force"
     print(json.dumps(result) if args.json else "\n".join([*changes, *[dark] * bool(stranded), verdict]))
     return 0
 
 
-def _without_path(mesh: Mesh) -> set[str]:
-    joined = mesh.hops(World(mesh).unusable_links() | mesh.retired_links, mesh.retired)
-    return {point.id for point in mesh.access_points if point.relay not in joined}
-
-
-def _expected(before: Mesh, after: Mesh, status: dict[str, Any], seconds: float) -> tuple[float, str]:
+def _expected(
+    before: Mesh, after: Mesh, drained: frozenset[int], status: dict[str, Any], seconds: float
+) -> tuple[float, str]:
     """By a real plan, under the drains and guarantees that would still stand. Raises if it has no room."""
     from lanterncast.controller.installation import install  # The compiler is slow to load.
     from lanterncast.planner.best_plan import best_plan
@@ -75,12 +80,12 @@ def _expected(before: Mesh, after: Mesh, status: dict[str, Any], seconds: float)
         after = install(before).admit(after)
     world = World(before)
     world.least_mbps = {before.access_point_index[g["ap"]]: g["least_mbps"] for g in status["guarantees"]}
+    world.guaranteed = {g["ap"] for g in status["guarantees"] if g["is_ordered"]}
     world.apply(Action("apply", mesh=after))
-    drained = frozenset(before.relay_index[each["relay"]] for each in status["drained"])
     now = structs.replace(
         Conditions.of(after),
         down_links=after.retired_links,
-        drained=drained - before.retired | after.retired,
+        drained=drained | after.retired,
         least_mbps=tuple(world.least_mbps.items()),
     )
     scored = score(after, best_plan(after, now, seconds=seconds, turns=install(after).turns), now)

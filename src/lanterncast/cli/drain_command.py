@@ -21,7 +21,7 @@ def run(args: argparse.Namespace) -> int:
     dark = f"no other path leads to {len(stranded):,} of the access points: {', '.join(stranded)}"
     if stranded and not args.anyway:
         raise UserError(f"{dark}. Nothing was drained; --anyway lets them go dark")
-    cluster.act({"do": "drain", "relays": args.relays})
+    cluster.act({"do": "drain", "relays": args.relays} | ({} if args.anyway else {"may_strand": []}))
 
     def is_safe(status: dict[str, Any]) -> bool:
         return {each["relay"] for each in status["drained"] if each["safe_to_switch_off"]} >= set(args.relays)

@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+from collections.abc import Callable
 
 from lanterncast.net.transport import Channel, packed
 from lanterncast.web.front.entrance import Ways
@@ -11,10 +12,10 @@ LOOK_S = 0.05
 
 
 class Fronts:
-    def __init__(self, run: RunView) -> None:
+    def __init__(self, run: RunView, mesh_is_stored: Callable[[], bool]) -> None:
         self.port: int | None = None
         """Of the air's own, once that listens."""
-        self._run = run
+        self._run, self._mesh_is_stored = run, mesh_is_stored
         self._channels: set[Channel[None]] = set()
         self._told = b""
         self._stale = asyncio.Event()
@@ -36,7 +37,7 @@ class Fronts:
     async def keep_told(self) -> None:
         while await self._stale.wait():
             self._stale.clear()
-            if (ways := packed(Ways.of(self._run))) != self._told:
+            if (ways := packed(Ways.of(self._run, is_stored=self._mesh_is_stored()))) != self._told:
                 self._told = ways
                 for channel in self._channels:
                     channel.send_packed(ways)

@@ -37,6 +37,7 @@ from lanterncast.machines.keeper_messages import (
 )
 from lanterncast.machines.roles import Role
 from lanterncast.model.errors import UserError
+from lanterncast.model.lineage import descends_from
 from lanterncast.model.mesh import Link, Mesh, Way
 from lanterncast.model.plan import Plan, padded
 from lanterncast.model.scenario import Cause, Event, Verb
@@ -60,7 +61,7 @@ from lanterncast.record.shows import SourceState
 from lanterncast.web.front.entrance import Ways
 from lanterncast.web.operator.ailments import Ailments
 from lanterncast.web.operator.believed import Belief, Believed
-from lanterncast.web.operator.run import Ailment, running_rescue
+from lanterncast.web.operator.run import Ailment, has_majority, running_rescue
 from lanterncast.wire.cable import Commit, is_rescue
 from lanterncast.wire.store import Awaited
 
@@ -95,7 +96,7 @@ class LiveRun:
             on_event=self._record_event,
             later=self._later,
         )
-        self.fronts = Fronts(self)
+        self.fronts = Fronts(self, lambda: self.faults.desk.mesh_is_stored)
         self.world = self.faults.world
         self._pace = Pace(mesh.radio)
         self._notes = notes = Notes(self.faults, lambda: self.record, lambda: self.frame)
@@ -103,7 +104,7 @@ class LiveRun:
         self.served, self.served_since = notes.service.served, notes.service.served_since
         self.watching, self.misconfigured = notes.watching, notes.misconfigured
         self.long_dark_after = notes.long_dark_after
-        self.acting = Acting(self.faults, notes, self._running_plan)
+        self.acting = Acting(self.faults, notes, self._running_plan, self._has_majority)
         self._ailments = Ailments(self.world)
         self._believed = Believed(mesh)
         self.faults.on_new_mesh = self._take_mesh
@@ -269,6 +270,9 @@ class LiveRun:
         plans = [plan for plan in self.commits if plan.epoch <= self.running_epoch] or self.commits
         return plans[-1] if plans else None
 
+    def _has_majority(self) -> bool:
+        return has_majority(self.world, self.ailments(), self.store_waits)
+
     async def perform(self, event: Event) -> Action:
         if self.first_frame is None or self.ending:
             raise UserError("the run is not counting")
@@ -281,7 +285,8 @@ class LiveRun:
             self.planned |= commit.run_id == self._run_id
             if self.planned:
                 self.faults.hear_stored(commit.plan.epoch, commit.orders, self.record)
-            if mesh.revisions == self.world.mesh.revisions[: len(mesh.revisions)]:
+                self.fronts.look_again()
+            if descends_from(self.world.mesh, mesh):
                 if not self.commits and (warning := recovery_warning(mesh, commit.plan)):
                     log.warning("%s", warning)
                 self.commits.append(padded(commit.plan, self.world.mesh))
@@ -408,10 +413,6 @@ class LiveRun:
 
     def _take_roster(self, role: Role, roster: Roster) -> None:
         self._viewer_ports.update(roster.viewer_ports)
-        for point, counts in self.world.viewers.items():
-            keeper, scripted = self.faults.scripted(point, counts)
-            if keeper == role:
-                self.keepers.send(role, scripted)
         if role.kind == "head-end":
             self.keepers.send(role, self.source.chosen)
         self.attendance.take_roster(role, roster)

@@ -11,6 +11,7 @@ from lanterncast.faults.notes import Notes
 from lanterncast.machines.roles import Role
 from lanterncast.model.errors import UserError
 from lanterncast.model.plan import Plan
+from lanterncast.model.resolving import NO_MAJORITY
 from lanterncast.model.scenario import ORDERS, Event, Verb
 from lanterncast.model.world import Action
 from lanterncast.record.record import RecordWriter
@@ -18,13 +19,24 @@ from lanterncast.record.record import RecordWriter
 WRITTEN_S = 2
 STORED_S = 7
 """For which an answer waits for a standing order to be committed. A rescue or a failover is over sooner."""
+OPEN_S = 3
+"""For which an `apply` waits for the desk to open, before it is refused."""
 DISK_S = 7
 """For which an answer waits for a disk, and so does the next action that may name its controller."""
 _LOOK_S = 0.01
 
 
 class Acting:
-    def __init__(self, faults: Faults, notes: Notes, running_plan: Callable[[], Plan | None]) -> None:
+    def __init__(
+        self,
+        faults: Faults,
+        notes: Notes,
+        running_plan: Callable[[], Plan | None],
+        has_majority: Callable[[], bool],
+    ) -> None:
+        self._has_majority = has_majority
+        self._at_the_desk = asyncio.Lock()
+        self._waiting: set[asyncio.Task[Action]] = set()
         self.has_old_disks = False
         self._faults, self._world, self._notes, self._running_plan = faults, faults.world, notes, running_plan
         self._in_turn = asyncio.Lock()
@@ -38,6 +50,8 @@ class Acting:
         action = self._resolve(event, self._running_plan())
         if event.do == "pause":  # Those whose machine is away are paused only on record.
             action = _joined(action, self._faults.running_unseen(self._named_already(event, "resume")))
+        if action.mesh and not self._has_majority():
+            action = Action("apply", event.at, refusal=(event, NO_MAJORITY))
         return action
 
     def _resolve(self, event: Event, plan: Plan | None) -> Action:
@@ -61,6 +75,8 @@ class Acting:
         async with self._in_turn:
             while self._must_wait(event):
                 await asyncio.sleep(_LOOK_S)
+        if event.do in ORDERS:
+            return await self._order(event, record)
         if event.disk == "old" and not self.has_old_disks:
             raise UserError("old disks are kept only for a scenario that uses them")
         if event.do == "hand_over" and len(self._world.working_head_ends()) < len(self._world.head_ends):
@@ -82,20 +98,42 @@ class Acting:
         await _until_written(record)
         if action.refusal:
             raise UserError(action.refusal[1])
-        if event.do in ORDERS:
-            await self._until_stored()
         return asked if event.do == "pause" else _joined(action, held)
 
-    async def _until_stored(self) -> None:
-        try:
-            async with asyncio.timeout(STORED_S):
-                while not self._faults.orders_are_stored:
-                    await asyncio.sleep(_LOOK_S)
-        except TimeoutError:
+    async def _order(self, event: Event, record: RecordWriter) -> Action:
+        """The order goes on waiting after an answer that says so."""
+        self._waiting.add(storing := asyncio.create_task(self._store(event, record)))
+        storing.add_done_callback(self._waiting.discard)
+        await asyncio.wait([storing], timeout=STORED_S)
+        if not storing.done():
             raise UserError(
                 "the controllers have not stored this order yet; it is carried out as soon as a majority "
                 "can, unless the run ends first"
-            ) from None
+            )
+        if refusal := (action := storing.result()).refusal:
+            raise UserError(refusal[1])
+        return action
+
+    async def _store(self, event: Event, record: RecordWriter) -> Action:
+        """Orders are judged one at a time, each against all before it and all that the store holds."""
+        faults, desk = self._faults, self._faults.desk
+        with suppress(TimeoutError):
+            async with asyncio.timeout(OPEN_S if event.do == "apply" else None), self._at_the_desk:
+                while not desk.is_open:
+                    await asyncio.sleep(_LOOK_S)
+        event, closings = replace(event, at=faults.at), desk.closings
+        asked = (
+            self.resolve(event) if desk.is_open else Action("apply", event.at, refusal=(event, NO_MAJORITY))
+        )
+        [action], in_force = faults.carry_out([asked])
+        await in_force.wait()
+        await _until_written(record)
+        while not (action.refusal or faults.orders_are_stored):
+            await asyncio.sleep(_LOOK_S)
+        if desk.closings != closings:
+            why = "the store has been given other orders meanwhile, so this one may not stand; give it again"
+            return Action("apply", event.at, refusal=(event, why))
+        return action
 
     def _must_wait(self, event: Event) -> bool:
         """Or neither action could be told whether the disk was replaced. A `kill` may come between tries."""

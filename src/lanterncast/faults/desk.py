@@ -1,9 +1,13 @@
 """The one way from the operator to the controllers, and so to the store.
 
-Invariant: `orders` hold all that the world shows as ordered, and outrank any that the store has shown. Every
-controller is told them whenever they change or it starts, so whichever leads next commits them. A roof or
-link that they retire is taken down only once a plan runs that was made without it. A roof that they add is
-switched on only once a plan has been on the air that was made with it.
+A desk is *open* once it knows that the store holds nothing newer than it has read. At a launch, the run's
+first commit shows that. One that joins a show stores a claim (`model.standing_orders`), which also voids
+whatever its predecessor left on the way. Until then it takes no order, and the world follows the store.
+
+Invariant: while it is open, `orders` hold all that the world shows as ordered, and were made from all that
+the store ever held. Every controller is told them whenever they change or it starts, so whichever leads next
+commits them. A roof or link that they retire is taken down only once a plan runs that was made without it. A
+roof that they add is switched on only once a plan has been on the air that was made with it.
 """
 
 from bisect import bisect_right
@@ -11,7 +15,7 @@ from collections.abc import Callable, Iterator
 
 from msgspec import structs
 
-from lanterncast.model.alteration import alteration, bridged
+from lanterncast.model.alteration import alteration, altered, bridged
 from lanterncast.model.lineage import revisions_until
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.standing_orders import StandingOrders
@@ -25,17 +29,25 @@ The second counts from the order, and leaves time for one more epoch within the 
 class Desk:
     def __init__(self, world: World, tell_controllers: Callable[[StandingOrders], object]) -> None:
         self.orders = self._stored = StandingOrders()
+        self.term = 0
+        """Of a conductor that joins a show. No other has the same."""
+        self.is_open = False
+        self.closings = 0
+        """How often the store has shown another's orders since it first opened. Its own may then be lost."""
         self._world, self._tell_controllers = world, tell_controllers
-        self._stored_epoch = 0
-        """The first that carried the stored orders."""
+        self._stored_epoch = self._read_epoch = 0
+        """The first that carried the stored orders, and the last."""
         self._wanted = self._ordered = self._proven = world.mesh
         """The last that the world took, that of the orders, and the last that has run for `PROOF_S`. Where
         what is added replaces the only path, the orders keep that path until their mesh is proven."""
+        self._stored_goal = world.mesh
         self._proven_at = 0.0
         self._built = self._begun = world.mesh
         """The last mesh for which the works were finished, and begun."""
         self.births: tuple[int, ...] = ()
         """For each revision that is stored, the first epoch that was seen to have it."""
+        self._aired = 0
+        """How many of those may have their roofs switched on."""
 
     def birth_of(self, relay: int) -> int:
         """For its site configuration. 0 for a founder."""
@@ -43,49 +55,84 @@ class Desk:
 
     @property
     def is_stored(self) -> bool:
-        return self._stored.serial >= self.orders.serial
+        return self.is_open and self._stored.serial == self.orders.serial
+
+    @property
+    def mesh_is_stored(self) -> bool:
+        """Whether the world's is surely the store's newest."""
+        return self.is_open and self._stored_goal is self._world.mesh
 
     def follow_world(self) -> None:
         """Call once the world has taken an order."""
-        world, self._wanted = self._world, self._world.mesh
-        mesh = self._ordered = bridged(world.mesh, self._ordered, self._proven)
-        least = ((point, world.least_mbps.get(n, 0)) for n, point in enumerate(mesh.access_points))
+        world = self._world
+        if not self.is_open:
+            return
+        if world.mesh is not self._wanted or self._ordered is self._proven:
+            self._wanted, self._ordered = world.mesh, bridged(world.mesh, self._ordered, self._proven)
+        goal, mesh = self._wanted, self._ordered
+        elsewhere = (name for name in self.orders.drained if name not in goal.relay_index)
+        least = ((point, world.least_mbps.get(n, 0)) for n, point in enumerate(goal.access_points))
         orders = StandingOrders(
-            self.orders.serial,
-            tuple(mesh.relays[relay].id for relay in sorted(world.drained - mesh.retired)),
-            tuple((point.id, mbps) for point, mbps in least if mbps != point.least_mbps),
+            self.orders.serial + 1,
+            (*(goal.relays[relay].id for relay in sorted(world.drained_by_order)), *elsewhere),
+            tuple((at.id, mbps) for at, mbps in least if mbps != at.least_mbps or at.id in world.guaranteed),
             alteration(mesh, mesh) if mesh.installed else None,
+            None if goal is mesh else alteration(goal, goal),
+            self._aired,
         )
-        if orders != self.orders:
-            self.orders = structs.replace(orders, serial=orders.serial + 1)
-            self._tell_controllers(self.orders)
+        if orders.contents != self.orders.contents:
+            self._offer(orders)
+
+    def _offer(self, orders: StandingOrders) -> None:
+        self.orders = orders
+        self._tell_controllers(orders)
 
     def hear_stored(self, epoch: int, orders: StandingOrders) -> Mesh | None:
-        """Call with each commit of this run. Returns the mesh that it brings in, if any."""
-        before, mesh = self._stored, self._world.mesh
-        if orders.serial == before.serial:
+        """Call with each commit of this run, and then `inherited`. Returns any mesh that it brings in."""
+        before, mesh, self._read_epoch = self._stored, self._world.mesh, epoch
+        if orders == before:
             return None
         self._stored, self._stored_epoch = orders, epoch
+        self._stored_goal = altered(mesh, orders.goal or orders.alteration)
         self.births += (epoch,) * (len(orders.mesh_in(mesh).revisions) - len(self.births))
+        if self.is_open and orders.serial > self.orders.serial:
+            self.is_open, self.closings = False, self.closings + 1
         return None if orders.mesh_in(mesh) is before.mesh_in(mesh) else orders.mesh_in(mesh)
 
-    @property
-    def inherits(self) -> bool:
-        return self._stored.serial > self.orders.serial
-
     def inherited(self) -> Iterator[Action]:
-        """What an earlier run ordered. The world must take each before the next is drawn."""
-        self.orders, world = self._stored, self._world
-        if (mesh := self.orders.mesh_in(world.mesh)) is not world.mesh:
-            self._wanted = self._ordered = self._proven = mesh
-            yield Action("apply", mesh=mesh)
-        if drains := tuple(sorted(self.orders.drained_in(mesh))):
+        """What brings the world into line with the store. It must take each before the next is drawn."""
+        if self.is_open:
+            return
+        stored, is_launch = self._stored, not (self.term or self.closings)
+        yield from self._differences()
+        if is_launch:  # No other plan has been on the air.
+            self._aired = len(self.births)
+            yield from filter(_does_anything, [*self._begin_works(0), *self._finish_works(0)])
+        if is_launch or (stored.succeeds is not None and stored == self.orders):
+            self.is_open = True
+            self._offer(structs.replace(stored, succeeds=None))
+            self.follow_world()
+        else:
+            self._offer(stored.claimed(self.term))
+
+    def _differences(self) -> Iterator[Action]:
+        stored, world, goal = self._stored, self._world, self._stored_goal
+        self._aired = max(self._aired, min(stored.aired, len(self.births)))
+        if goal is not self._wanted or stored.mesh_in(goal) is not self._ordered:
+            self._wanted, self._ordered, self._proven = goal, stored.mesh_in(goal), goal
+        if goal is not world.mesh:
+            yield Action("apply", mesh=goal)
+        drained = {goal.relay_index[name] for name in stored.drained if name in goal.relay_index}
+        if drains := tuple(sorted(world.drained_by_order - drained)):
+            yield Action("undrain", drains=drains)
+        if drains := tuple(sorted(drained - world.drained_by_order)):
             yield Action("drain", drains=drains)
-        least = self.orders.least_mbps_in(mesh)
-        for point in sorted({point for point, _ in least.items() ^ world.least_mbps.items()}):
-            yield Action(
-                "guarantee", 0, point, ap=mesh.access_points[point].id, least_mbps=least.get(point, 0)
-            )
+        least, ordered = stored.least_mbps_in(goal), {name for name, mbps in stored.least_mbps if mbps}
+        unknown = ordered - world.guaranteed
+        for point, at in enumerate(goal.access_points):
+            if least.get(point) != world.least_mbps.get(point) or at.id in unknown:
+                yield Action("guarantee", 0, point, ap=at.id, least_mbps=least.get(point, 0))
+        world.guaranteed &= ordered
 
     def works_due(self, running_epoch: int, at: float) -> list[Action]:
         """What starts and stops roofs and links to match the mesh in force. Call in every frame.
@@ -93,30 +140,45 @@ class Desk:
         Some gateway must have run `running_epoch`.
         """
         world, mesh, due = self._world, self._ordered, []
+        if not self.is_open and self._read_epoch + 1 < running_epoch:  # What it has read is out of date.
+            return []
         if mesh is not self._begun:
-            before, self._begun, self._built = self._begun, mesh, self._begun
-            self._proven_at = at + LONGEST_PROOF_S
-            back = tuple(sorted(before.retired - mesh.retired))
-            links = world.cut & (before.retired_links - mesh.retired_links)
-            due = [
-                Action("drain", at, drains=tuple(sorted(mesh.retired - world.drained))),
-                Action("restart", at, relays=tuple(r for r in back if world.can_restart(r))),
-                Action("undrain", at, drains=tuple(r for r in back if r in world.drained)),
-                Action("mend", at, links=tuple(sorted(links))),
-            ]
+            due = self._begin_works(at)
         elif (
             mesh is not self._built
             and self._stored.mesh_in(mesh) is mesh
             and running_epoch >= self._stored_epoch
         ):
-            self._built, up = mesh, (r for r in sorted(mesh.retired) if world.relays[r] is not State.DEAD)
-            links, self._proven_at = set(mesh.retired_links) - world.cut, min(self._proven_at, at + PROOF_S)
-            due = [Action("kill", at, relays=tuple(up)), Action("cut", at, links=tuple(sorted(links)))]
+            due = self._finish_works(at)
         elif mesh is not self._proven and at >= self._proven_at:
             self._proven = mesh
             if mesh is not self._wanted is world.mesh:
                 self.follow_world()
-        born, waiting = bisect_right(self.births, running_epoch), sorted(world.unstarted - world.mesh.retired)
-        if issued := tuple(relay for relay in waiting if len(revisions_until(world.mesh, relay)) <= born):
-            due.append(Action("restart", at, relays=issued))
-        return [action for action in due if action.drains or action.relays or action.links]
+        self._aired = max(self._aired, bisect_right(self.births, running_epoch))
+        waiting = sorted(world.unstarted - world.mesh.retired)
+        issued = tuple(relay for relay in waiting if len(revisions_until(world.mesh, relay)) <= self._aired)
+        return list(filter(_does_anything, [*due, Action("restart", at, relays=issued)]))
+
+    def _begin_works(self, at: float) -> list[Action]:
+        world, mesh = self._world, self._ordered
+        before, self._begun, self._built = self._begun, mesh, self._begun
+        self._proven_at = at + LONGEST_PROOF_S
+        back = sorted(before.retired - mesh.retired)
+        free = tuple(sorted(world.drained - world.drained_by_order - mesh.retired))
+        return [
+            Action("drain", at, drains=tuple(sorted(mesh.retired - world.drained)), is_works=True),
+            Action("restart", at, relays=tuple(filter(world.can_restart, back))),
+            Action("undrain", at, drains=free, is_works=True),
+            Action("mend", at, links=tuple(sorted(world.cut & (before.retired_links - mesh.retired_links)))),
+        ]
+
+    def _finish_works(self, at: float) -> list[Action]:
+        world, mesh = self._world, self._ordered
+        self._built, self._proven_at = mesh, min(self._proven_at, at + PROOF_S)
+        up = tuple(relay for relay in sorted(mesh.retired) if world.relays[relay] is not State.DEAD)
+        links = tuple(sorted(mesh.retired_links - world.cut))
+        return [Action("kill", at, relays=up), Action("cut", at, links=links)]
+
+
+def _does_anything(action: Action) -> bool:
+    return bool(action.drains or action.relays or action.links)

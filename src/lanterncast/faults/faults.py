@@ -8,7 +8,7 @@ node; `_settle` then records the difference from the world. A node that dies or 
 import asyncio
 import logging
 from collections import defaultdict, deque
-from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass, field
 from itertools import count
 from typing import Literal
@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from lanterncast.air.air_messages import Apply, Command, Cut, FollowerNews, Loss, RadioNews, Switch
 from lanterncast.faults.desk import Desk
+from lanterncast.faults.housing import Housing
 from lanterncast.faults.nodes import Node, action_on
 from lanterncast.faults.orders import Orders, processes_after
 from lanterncast.faults.roofs import Roofs, as_in_the_file
@@ -29,7 +30,6 @@ from lanterncast.model.standing_orders import StandingOrders
 from lanterncast.model.world import Action, Cable, State, World
 from lanterncast.net.config import Cluster
 from lanterncast.net.orders_line import in_parts
-from lanterncast.net.reporting import Housed, Scripted
 from lanterncast.record.record import RecordWriter
 
 HUNG_S = 1
@@ -85,6 +85,9 @@ class Faults:
         self.orders = Orders(to_keeper, self.out_of_reach)
         self.desk = Desk(self.world, lambda _: self._pass_orders_on(self.kept))
         self.roofs = Roofs(cluster, self.world, self.desk)
+        self.housing = Housing(self.world)
+        self._left_off: list[int] = []
+        """Roofs that are removed by their keepers' word, which the store has yet to confirm."""
         self.on_new_mesh: Callable[[], None] = lambda: None
         self.kept = {
             role: {number: Node(role, number) for number in role.nodes(cluster, mesh)}
@@ -113,9 +116,7 @@ class Faults:
         orders: list[tuple[Role, ToKeeper]] = []
         for action in actions:
             nodes = self.named(action)
-            if action.do == "viewers":
-                orders.append(self.scripted(action.access_point, action.counts))
-            elif action.do in ("kill", "pause", "resume", "restart"):
+            if action.do in ("kill", "pause", "resume", "restart"):
                 orders += self._order(
                     action.do, nodes, action.disk, by_hand=True, misconfigured=action.misconfigured
                 )
@@ -127,15 +128,18 @@ class Faults:
                 self.severed |= {cable: True for cable in action.cables if cable in self.severed}
                 action = replace(action, cables=tuple(c for c in action.cables if c not in self.severed))
             self._hand_overs += action.do == "hand_over"
-            seats = dict(self.world.seats) if action.mesh else self.world.seats
             self.world.apply(action)
-            if action.mesh:
+            if action.do == "viewers":
+                home = self.relays[self.world.mesh.access_points[action.access_point].relay]
+                orders += (
+                    (home.keeper, each) for each in self.housing.scripted(home.number, [action.access_point])
+                )
+            elif action.mesh:
                 for node in self.roofs.place(len(self.relays)):
                     self.relays.append(self.kept[node.keeper].setdefault(node.number, node))
                 commands += self.roofs.growth()
                 gone = (relay for relay in action.mesh.retired if self.world.relays[relay] is State.DEAD)
                 self.keep_dead(Action("kill", relays=tuple(gone)))
-                orders += self._housings(r for r, now in self.world.seats.items() if now is not seats.get(r))
                 self.on_new_mesh()
             commands += self._commands(action, nodes)
             done.append(action)
@@ -198,27 +202,23 @@ class Faults:
     def in_words(self, action: Action) -> str:
         return action.in_words(self.world.mesh, len(self.world.head_ends))
 
-    def scripted(self, access_point: int, counts: tuple[int, ...]) -> tuple[Role, Scripted]:
-        at = self.world.mesh.access_points[access_point]
-        return self.relays[at.relay].keeper, Scripted(
-            at.relay, self.world.seats_at(at.relay).index(at.id), counts
-        )
-
-    def _housings(self, relays: Iterable[int]) -> Iterator[tuple[Role, ToKeeper]]:
-        """Tells relays which access points they have now, and the scripted viewers of each."""
-        world, index = self.world, self.world.mesh.access_point_index
-        for relay in relays:
-            yield self.relays[relay].keeper, Housed(relay, world.seats_at(relay), world.seated_asks(relay))
-            points = (index[name] for name in world.seats_at(relay) if name is not None)
-            yield from (
-                self.scripted(point, world.viewers[point]) for point in points if point in world.viewers
-            )
+    def _house(self) -> None:
+        """Viewers are sent away only for a mesh that is stored."""
+        if not self.desk.mesh_is_stored:
+            return
+        known = [node.number for node in self.relays if node.keeper in self._rosters]
+        for relay in self.housing.follow_world(known):
+            for news in self.housing.news_for(relay):
+                self.orders.give(self.relays[relay].keeper, news)
+        back, self._left_off = tuple(filter(self.world.can_restart, self._left_off)), []
+        self._do_works([Action("restart", self.at, relays=back)])
 
     def hear_stored(self, epoch: int, orders: StandingOrders, record: RecordWriter) -> None:
         """Call with each commit of this run."""
+        was_housed = self.desk.mesh_is_stored
         if mesh := self.desk.hear_stored(epoch, orders):
             record.mesh_from(epoch, mesh)
-        if self.desk.inherits:
+        if not self.desk.is_open:
             before = self.world.mesh
             self.carry_out(self.desk.inherited())
             if self.world.mesh.revisions != before.revisions:  # They may be running already.
@@ -227,11 +227,16 @@ class Faults:
                 self._settle(added, "it was running already")
         if growth := self.roofs.growth():
             self._apply(growth, _Pending())
+        if not was_housed:
+            self._house()
 
     def match_mesh(self, running_epoch: int) -> None:
+        self._do_works(self.desk.works_due(running_epoch, self.at))
+
+    def _do_works(self, due: Iterable[Action]) -> None:
         """A roof whose machine is away is ordered to start once, and goes on record when it has."""
         works = []
-        for action in self.desk.works_due(running_epoch, self.at):
+        for action in due:
             if action.do == "restart":
                 away = [node for node in self.named(action) if node.is_away(self.out_of_reach)]
                 new = [node for node in away if node.killed]
@@ -262,6 +267,7 @@ class Faults:
 
     def join(self, term: int) -> None:
         """The show is running. Its links become as the mesh has them, since this record knows no other."""
+        self.desk.term = term
         self._lives = count(term << 20)  # Past those of earlier conductors.
         for node in self.relays:
             node.presume_running()
@@ -275,8 +281,14 @@ class Faults:
 
     def take_roster(self, role: Role, roster: Roster) -> None:
         nodes = self._nodes_of(role)
+        if role not in self._rosters:
+            self.housing.told |= {housed.relay: housed for housed in roster.housed}
         self._rosters[role] = roster
         self._adopt(nodes)
+        removed = {housed.relay for housed in roster.housed if housed.is_removed}
+        if off := tuple(n.number for n in nodes if n.number in removed and not (n.life or n.killed)):
+            self._left_off += off
+            self.carry_out([Action("kill", self.at, relays=off)])
         first = [node for node in nodes if not node.life and node.process is State.LIVE]
         if not (roster.obeyed or roster.processes):  # It is a new keeper, and no life is given twice.
             for order in self.orders.withdraw(role):
@@ -294,11 +306,14 @@ class Faults:
                 node.end_life()
         self.out_of_reach.pop(role, None)
         self._pass_orders_on([role])
-        for _, message in self._housings(r for r in self.world.seats if self.relays[r].keeper == role):
-            self.orders.give(role, message)
+        for node in nodes if role.kind == "relays" else ():
+            for message in self.housing.news_for(node.number):
+                self.orders.give(role, message)
         self._start(first)
         self._settle(nodes, f"{role} is back")
         self._heal([node for node in nodes if node.process is State.DEAD or node.stalled])
+        if role.kind == "relays":
+            self._house()
 
     def hear_keeper(self, role: Role, change: Changed) -> None:
         node = self.kept[role].get(change.node)

@@ -93,18 +93,22 @@ class Notes:
         self.watching.clear()
         self.service.take_mesh()
         for at, counts in ((before.access_points[point], counts) for point, counts in watching.items()):
-            if at.id in self._faults.world.seats_at(at.relay):
-                self.watching[self._mesh.access_point_index[at.id]] = counts
+            point = self._mesh.access_point_index.get(at.id)
+            if point is not None and self._mesh.access_points[point].relay == at.relay:
+                self.watching[point] = counts
             else:
                 self._record().real_viewers(self._frame(), at.id, (0,) * len(counts))
         for _ in range(len(self._early)):
             self.hear(*self._early.popleft(), ending=False)
+        for relay in self._said_watching:
+            self.count_watchers(relay)
 
     def count_watchers(self, relay: int) -> None:
         node, nobody = self._faults.relays[relay], (0,) * len(self._mesh.layers)
         is_gone = node.keeper in self._faults.out_of_reach or node.process is State.DEAD
+        positions = self._faults.housing.positions_at(relay)
         for point in self._mesh.access_points_at[relay]:
-            position = self._faults.world.seats_at(relay).index(name := self._mesh.access_points[point].id)
+            position = positions.get(name := self._mesh.access_points[point].id, -1)
             counts = nobody if is_gone else self._said_watching.get(relay, {}).get(position, nobody)
             if counts != self.watching.get(point, nobody):
                 self._record().real_viewers(self._frame(), name, counts)

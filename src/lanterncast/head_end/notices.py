@@ -26,7 +26,7 @@ class Notices:
 
     def _compare(self, frame: int, before: Commit, after: Commit) -> None:
         """What is switched off for maintenance has not failed."""
-        if after.orders.serial != before.orders.serial:
+        if after.orders.contents != before.orders.contents:
             self._ordered_until = frame + self._frames(STEADY_S)
         elif lost := after.down_links - before.down_links:
             lost -= after.orders.mesh_in(self._mesh).retired_links

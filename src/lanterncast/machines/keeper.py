@@ -34,6 +34,7 @@ from lanterncast.net import names
 from lanterncast.net.allegiance import running_show
 from lanterncast.net.config import Cluster
 from lanterncast.net.connections import CONNECT_S, REDIAL_S, dial
+from lanterncast.net.passing import Outbox
 from lanterncast.net.processes import (
     adopt_orphans,
     end_groups,
@@ -68,6 +69,7 @@ class _Child:
     pid: int
     life: int
     line: socket.socket
+    outbox: Outbox
     state: State = State.LIVE
     is_paused_by_order: bool = False
     last_notes: dict[object, bytes] = field(default_factory=dict)
@@ -190,7 +192,9 @@ class Keeper:
             self._obey(message)
         issued = (node for added in self._added for node in added.sites)
         life = time.time_ns() // 1_000_000  # It need only be new.
-        self._carry_out(messages.Order("restart", (*founders, *issued), life=life))
+        removed = {housed.relay for housed in self._housed() if housed.is_removed}
+        nodes = tuple(node for node in (*founders, *issued) if node not in removed)
+        self._carry_out(messages.Order("restart", nodes, life=life))
 
     def _save_briefing(self) -> None:
         self._saving = None
@@ -297,7 +301,9 @@ class Keeper:
             node: (life, State.PAUSED if node in self._held else State.LIVE)
             for node, life in self._unborn.items()
         }
-        roster = packed(messages.Roster(processes, self.viewer_ports, self._told, self._obeyed))
+        roster = packed(
+            messages.Roster(processes, self.viewer_ports, self._told, self._obeyed, self._housed())
+        )
         if self._conductor:
             self._conductor.send_packed(b"".join([*unheard, roster]))
         self._welcomed = True
@@ -356,7 +362,7 @@ class Keeper:
             self._give_up({node: life}, error)
             return
         ours.setblocking(False)
-        child = self._children[node] = _Child(pid, life, ours)
+        child = self._children[node] = _Child(pid, life, ours, Outbox(ours))
         asyncio.get_running_loop().add_reader(ours, self._forward_notes, child)
         self._pass_on(node, self._scripted.get(node, {}).values())
 
@@ -382,6 +388,7 @@ class Keeper:
                 asyncio.get_running_loop().call_soon(self._start_in_turn)
             self._forward_notes(child)
             asyncio.get_running_loop().remove_reader(child.line)
+            child.outbox.close()
             child.line.close()
 
     def _await_remains(self, nodes: Collection[int]) -> None:
@@ -451,9 +458,12 @@ class Keeper:
         """A node that is not running is told the latest when it runs again."""
         child = self._children.get(node)
         if child and child.state is State.LIVE:
-            with suppress(OSError):
-                for message in scripted:
-                    child.line.send(msgspec.msgpack.encode(message))
+            for message in scripted:
+                child.outbox.send(message)
+
+    def _housed(self) -> tuple[Housed, ...]:
+        passed = (message for node in self._scripted.values() for message in node.values())
+        return tuple(message for message in passed if isinstance(message, Housed))
 
     def _forward_notes(self, child: _Child) -> None:
         notes, ended = read_notes(child.line)

@@ -87,6 +87,8 @@ class Roster(_Message, frozen=True):
     told: int
     """How many notes and changes this keeper has sent in this run."""
     obeyed: int = 0
+    housed: tuple[Housed, ...] = ()
+    """What any conductor of this run last told each relay."""
 
 
 class Changed(_Message, frozen=True):

@@ -60,6 +60,8 @@ class Action(Struct, frozen=True):
     """That an `apply` brings into force."""
     refusal: tuple[Event, str] | None = None
     """An event that is not carried out, and why. It is an `apply` of no mesh, which changes nothing."""
+    is_works: bool = False
+    """A drain or undrain that only goes with a roof's removal or return. Nobody has ordered it as such."""
 
     @property
     def head_end(self) -> bool:

@@ -25,7 +25,7 @@ class Alteration(Struct, frozen=True):
     retired_links: frozenset[Link]
     removed_points: frozenset[str]
     points: tuple[AccessPoint, ...]
-    """Those that are new, or differ."""
+    """Those that differ or are new, in the altered mesh's order, so that one mesh has one alteration."""
     revisions: Revisions = ()
 
 
@@ -52,11 +52,12 @@ def alteration(mesh: Mesh, wanted: Mesh) -> Alteration | None:
         (structs.replace(p, relay=place[p.relay]) for p in wanted.access_points),
         set(mesh.access_points),
     )
+    index = mesh.access_point_index
     parts = (
         retired,
         frozenset(mesh.links) - kept,
         frozenset(mesh.access_point_index.keys() - wanted.access_point_index.keys()),
-        tuple(point for point in points if point not in usual),
+        tuple(sorted((p for p in points if p not in usual), key=lambda p: index.get(p.id, len(index)))),
         mesh.revisions,
     )
     return Alteration(founding(mesh).digest, *parts) if any(parts) else None
@@ -88,9 +89,10 @@ def bridged(mesh: Mesh, last: Mesh, proven: Mesh) -> Mesh:
     held = {relay for relay in mesh.retired - last.retired if relay < len(last.relays)}
     links = (mesh.retired_links | mesh.links_at(held)) - {*last.standing_links}
     retired = mesh.retired - held
-    return altered(
+    kept = altered(
         mesh, structs.replace(change, retired=retired, retired_links=links - mesh.links_at(retired))
     )
+    return altered(kept, alteration(kept, kept))  # It may be the installed one.
 
 
 def with_revisions(mesh: Mesh, revisions: Revisions) -> Mesh:

@@ -37,6 +37,10 @@ def founding(mesh: Mesh) -> Mesh:
     return mesh.installed or mesh
 
 
+def descends_from(mesh: Mesh, earlier: Mesh) -> bool:
+    return mesh.revisions[: len(earlier.revisions)] == earlier.revisions
+
+
 def revised(mesh: Mesh, revisions: Revisions) -> Mesh:
     """The founding mesh with just these, and nothing taken down."""
     return _revised(founding(mesh), revisions) if revisions else founding(mesh)

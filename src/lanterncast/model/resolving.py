@@ -9,9 +9,12 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Way, link
 from lanterncast.model.plan import Plan, relays_below
 from lanterncast.model.scenario import MAX_CONTROLLERS, Event, applied_mesh, unknown_names
+from lanterncast.model.stranding import Hindrances
 
 if TYPE_CHECKING:
     from lanterncast.model.world import World
+
+NO_MAJORITY = "there is no controller majority to store it"
 
 T = TypeVar("T")
 
@@ -32,11 +35,10 @@ def resolve(world: "World", event: Event, plan: Plan | None, leader: int | None,
     relays = _relays(world, event.relays or (), plan, world.drained if event.do == "drain" else ())
     if event.do == "restart":
         relays = tuple(filter(world.can_restart, relays))
-    if event.do == "undrain":
-        relays = tuple(relay for relay in relays if relay not in world.mesh.retired)
     if event.do in ("drain", "undrain"):
-        drains = tuple(relay for relay in relays if (relay in world.drained) == (event.do == "undrain"))
-        return Action(event.do, event.at, drains=drains)
+        relays = tuple(relay for relay in relays if relay not in world.mesh.retired)
+        drains = tuple(r for r in relays if (r in world.drained_by_order) == (event.do == "undrain"))
+        return _unless_it_strands(world, event, Action(event.do, event.at, drains=drains))
     controllers = _controllers(world, event.controllers or (), leader)
     everywhere = ("all",) if event.one_way else ()
     ways = _ways(world, everywhere if event.links is None else event.links, plan)
@@ -79,11 +81,24 @@ def _resolve_mesh(world: "World", event: Event) -> Action:
     except UserError as error:
         return Action("apply", event.at, refusal=(event, str(error)))
     if not world.has_majority():
-        return Action("apply", event.at, refusal=(event, "there is no controller majority to store it"))
+        return Action("apply", event.at, refusal=(event, NO_MAJORITY))
     back = world.mesh.retired - mesh.retired - world.unstarted
     if (world.down_relays() - back).issuperset(world.mesh.gateways):
         return Action("apply", event.at, refusal=(event, "no gateway is running to put it on the air"))
-    return Action("apply", event.at, mesh=mesh)
+    return _unless_it_strands(world, event, Action("apply", event.at, mesh=mesh))
+
+
+def _unless_it_strands(world: "World", event: Event, order: Action) -> Action:
+    if event.may_strand is None:
+        return order
+    now, mesh, allowed = Hindrances.of(world), world.mesh, set(event.may_strand)
+    stranded = (
+        now.stranded_by_apply(mesh, order.mesh) if order.mesh else now.stranded_by_drain(mesh, order.drains)
+    )
+    if others := [name for name in stranded if name not in allowed]:
+        why = f"this would leave {len(others):,} of the access points with no path, so nothing was changed"
+        return Action("apply", event.at, refusal=(event, f"{why}: {', '.join(others)}"))
+    return order
 
 
 def _head_ends(world: "World", event: Event, active: int) -> list[int]:

@@ -42,10 +42,10 @@ FIELDS: dict[Verb, tuple[str, ...]] = {
     "rejoin": _NODES[1:],
     "loss": ("rate", "burst_ms", "links", "one_way"),
     "hand_over": (),
-    "drain": ("relays",),
+    "drain": ("relays", "may_strand"),
     "undrain": ("relays",),
     "guarantee": ("ap", "least_mbps"),
-    "apply": ("mesh",),
+    "apply": ("mesh", "may_strand"),
 }
 """What each verb takes."""
 
@@ -78,6 +78,8 @@ class Event(Struct, frozen=True, omit_defaults=True):
     least_mbps: Mbps | None = None
     mesh: dict[str, Any] | None = None
     """The whole document."""
+    may_strand: tuple[str, ...] | None = None
+    """If given, the order is refused if it would leave any other access point with no path."""
 
 
 class Scenario(Struct, frozen=True):
@@ -208,7 +210,7 @@ def _missing_or_extra(event: Event) -> Iterator[str]:
         if not set(given) & set(takes):
             yield f"{event.do} needs {takes[0]!r} or {takes[1]!r}"
     else:
-        needs = ("rate",) if event.do == "loss" else takes
+        needs = ("rate",) if event.do == "loss" else (name for name in takes if name != "may_strand")
         yield from (f"{event.do} needs {name!r}" for name in needs if name not in given)
 
 

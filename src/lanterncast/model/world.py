@@ -4,7 +4,7 @@ The launcher and the simulator use it to carry out a scenario, and `audit` to re
 """
 
 import copy
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from enum import Enum
 
 from lanterncast.model.actions import TRANSITIONS, Action, Cable, State
@@ -13,13 +13,9 @@ from lanterncast.model.mesh import Link, Mesh, Way, link
 from lanterncast.model.plan import Plan
 from lanterncast.model.resolving import resolve
 from lanterncast.model.scenario import Event
+from lanterncast.model.stranding import USABLE_LOSS, WEAK_LOSS
 
 __all__ = ["USABLE_LOSS", "WEAK_LOSS", "Action", "Cable", "State", "Why", "World", "asks_of"]
-
-USABLE_LOSS = 0.2
-"""The most that a link may lose and still count toward reachability, in each direction."""
-WEAK_LOSS = 0.6
-"""The most that a link which is not usable may lose and still be weak, in each direction."""
 
 
 class Why(Enum):
@@ -38,6 +34,12 @@ class Why(Enum):
 def asks_of(counts: Sequence[int], default: int) -> int:
     """The most layers that any of these viewers can use, or `default` if there are none."""
     return max((layers for layers, count in enumerate(counts, start=1) if count), default=default)
+
+
+def reseated(seats: Sequence[str | None], here: Collection[str]) -> tuple[str | None, ...]:
+    """Those who stay keep their positions, those who have left leave gaps, and newcomers come last."""
+    staying = set(here).intersection(seats)
+    return (*(name if name in staying else None for name in seats), *(n for n in here if n not in staying))
 
 
 def _admit_none(mesh: Mesh) -> Mesh:
@@ -61,10 +63,14 @@ class World:
         self.misconfigured: set[int] = set()
         """Relays that run with a wrong site configuration. They count as down."""
         self.drained: set[int] = set()
+        self.drained_by_order: set[int] = set()
+        """The others are drained only for as long as they are removed."""
         self.unstarted: set[int] = set()
         """Added relays that have yet to be given a site configuration. They count as dead."""
         self.least_mbps = dict(mesh.least_mbps)
         """By access point, the guarantees in force."""
+        self.guaranteed: set[str] = set()
+        """The ids of those that were given by an order, which no mesh file overrides."""
         self.cut: set[Link] = set()
         self.unbuilt: frozenset[Link] = frozenset()
         """Added links whose epoch has yet to begin. Only a record can tell."""
@@ -126,11 +132,14 @@ class World:
             case "guarantee":
                 self.least_mbps[action.access_point] = action.least_mbps
                 self.least_mbps = {point: mbps for point, mbps in self.least_mbps.items() if mbps}
+                (self.guaranteed.add if action.least_mbps else self.guaranteed.discard)(action.ap)
                 return
             case "drain":
                 self.drained.update(action.drains)
+                self.drained_by_order.update(() if action.is_works else action.drains)
             case "undrain":
                 self.drained.difference_update(action.drains)
+                self.drained_by_order.difference_update(action.drains)
             case "cut":
                 self.cut.update(links)
                 self.cut_cables.update(action.cables)
@@ -176,7 +185,7 @@ class World:
         return tuple(points[index[name]].asks for name in self.seats_at(relay) if name is not None)
 
     def _take_mesh(self, mesh: Mesh) -> None:
-        """New roofs are off. Viewers follow their access point, as does a guarantee that the file leaves."""
+        """New roofs are off. Viewers follow their access point, as does a guarantee that was ordered."""
         self.unstarted.update(range(len(self.relays), len(mesh.relays)))
         self.relays += [State.DEAD] * (len(mesh.relays) - len(self.relays))
         for revision in mesh.revisions[len(self.mesh.revisions) :]:
@@ -188,13 +197,14 @@ class World:
                 self.seats_at(relay) if relay < len(self.mesh.relays) else (),
                 [mesh.access_points[p].id for p in mesh.access_points_at[relay]],
             )
-            staying = (name if name in here else None for name in seats)
-            self.seats[relay] = (*staying, *(name for name in here if name not in seats))
+            self.seats[relay] = reseated(seats, here)
         moves = {before: index[point.id] for before, point in enumerate(old) if point.id in index}
+        self.guaranteed.intersection_update(index)
         same = (
-            pair
-            for pair in moves.items()
-            if old[pair[0]].least_mbps == mesh.access_points[pair[1]].least_mbps
+            (before, after)
+            for before, after in moves.items()
+            if old[before].id in self.guaranteed
+            or old[before].least_mbps == mesh.access_points[after].least_mbps
         )
         least = dict(mesh.least_mbps) | {after: self.least_mbps.get(before, 0) for before, after in same}
         self.least_mbps = {point: mbps for point, mbps in least.items() if mbps}

@@ -146,6 +146,8 @@ class Housed(Struct, frozen=True, tag=True, array_like=True):
     """Their ids by position, with a gap for each that has left."""
     asks: tuple[int, ...]
     """Of those that are there, while they have no viewers."""
+    is_removed: bool = False
+    """The roof itself, so that neither a new keeper nor a new conductor starts it."""
 
 
 Note = (

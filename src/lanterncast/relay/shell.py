@@ -5,6 +5,7 @@ from collections.abc import Callable, Sequence
 
 import msgspec
 
+from lanterncast.net.passing import Piece
 from lanterncast.net.reporting import (
     Housed,
     Misconfigured,
@@ -21,7 +22,7 @@ from lanterncast.relay.relay import Relay
 from lanterncast.relay.seats import Seats
 from lanterncast.relay.viewers.line import Poller, ViewerLine
 
-_decode_scripted = msgspec.msgpack.Decoder(Scripted | Housed).decode
+_decode_scripted = msgspec.msgpack.Decoder(Scripted | Housed | Piece).decode
 
 
 class Shell:
@@ -38,6 +39,7 @@ class Shell:
             self._seats, run_id, len(config.asks), dial_viewers, poller, self._count_real
         )
         self._complained = False
+        self._pieces: list[bytes] = []
         self._serving: bool | None = None
 
     def answer(self, radio: socket.socket) -> None:
@@ -69,12 +71,21 @@ class Shell:
             tell_conductor(Serving(self._index, works))
 
     def read_scripted(self, line: socket.socket) -> None:
-        for note in map(_decode_scripted, read_notes(line)[0]):
-            if isinstance(note, Housed):
-                self._seats.change(note.seats, note.asks)
-                self.viewers.reseat(note.seats)
-            else:
-                self._seats.count(note.position, note.counts, scripted=True)
+        for packed in read_notes(line)[0]:
+            self._hear_keeper(packed)
+
+    def _hear_keeper(self, packed: bytes) -> None:
+        note = _decode_scripted(packed)
+        if isinstance(note, Piece):
+            self._pieces.append(note.packed)
+            if note.is_last:
+                whole, self._pieces = b"".join(self._pieces), []
+                self._hear_keeper(whole)
+        elif isinstance(note, Housed):
+            self._seats.change(note.seats, note.asks)
+            self.viewers.reseat(note.seats)
+        else:
+            self._seats.count(note.position, note.counts, scripted=True)
 
     def _count_real(self, position: int, counts: Sequence[int]) -> None:
         self._seats.count(position, counts, scripted=False)

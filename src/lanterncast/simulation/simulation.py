@@ -275,6 +275,8 @@ class Simulation:
         if mesh := self.controllers.desk.hear_stored(commit.plan.epoch, commit.orders):
             self.record.mesh_from(commit.plan.epoch, mesh)
             self._roofs.grow(self.world.mesh, self.controllers.desk.births)
+        for action in self.controllers.desk.inherited():
+            self._carry_out(action)
         for plan in self.installation.plans_of(commit):
             self.record.commit(self.frame, plan)
 

@@ -47,14 +47,20 @@ class Ways(Struct, frozen=True, array_like=True):
     """The relays that are not live."""
     homes: dict[str, int] | None = None
     """Each access point's relay, if `apply` has changed the mesh."""
+    is_stored: bool = False
+    """Whether `homes` are surely the store's newest."""
+    relays: int = 0
+    """How many the run knows of."""
 
     @staticmethod
-    def of(run: RunView) -> "Ways":
+    def of(run: RunView, *, is_stored: bool = True) -> "Ways":
         states = list(enumerate(run.world.relays))
         found = ((relay, run.viewer_address(relay)) for relay, _ in states)
         down: dict[int, State] = {relay: state for relay, state in states if state is not State.LIVE}
         homes = _homes(run.world.mesh) if run.world.mesh.installed else None
-        return Ways({relay: address for relay, address in found if address}, down, homes)
+        return Ways(
+            {relay: address for relay, address in found if address}, down, homes, is_stored, len(states)
+        )
 
     @staticmethod
     def planned(cluster: Cluster, mesh: Mesh) -> "Ways":
@@ -69,8 +75,11 @@ class Ways(Struct, frozen=True, array_like=True):
 
     def after(self, earlier: "Ways") -> "Ways":
         """The relays of a machine that is away keep their addresses, and count as dead."""
-        away = dict.fromkeys(earlier.addresses.keys() - self.addresses.keys(), State.DEAD)
-        return Ways(earlier.addresses | self.addresses, self.down | away, self.homes)
+        missing = earlier.addresses.keys() - self.addresses.keys()
+        away = {relay: State.DEAD for relay in missing if not 0 < self.relays <= relay}
+        surest = earlier if earlier.is_stored and not self.is_stored else self
+        addresses = earlier.addresses | self.addresses
+        return Ways(addresses, self.down | away, surest.homes, surest.is_stored, self.relays)
 
 
 class Entrance:

@@ -145,12 +145,14 @@ class Lookout:
             if drained != world.drained:
                 world.apply(Action("undrain", drains=tuple(world.drained)))
                 world.apply(Action("drain", drains=tuple(drained)))
+            world.guaranteed = {name for name, mbps in commit.orders.least_mbps if mbps}
 
     def _take_mesh(self, mesh: Mesh) -> None:
         if mesh.revisions != self._mesh.revisions:
             self._rescue = install(mesh).rescue
         self._mesh, self.watching, self.addresses = mesh, {}, Ways.planned(self._cluster, mesh).addresses
         self.world.apply(Action("apply", mesh=mesh))
+        self.world.unstarted.clear()  # No node can tell a roof that has yet to start from a dead one.
         self.commits, self._imagined = (
             deque((padded(p, mesh) for p in self.commits), self.commits.maxlen),
             None,

@@ -24,9 +24,8 @@ from lanterncast.model.world import State, asks_of
 from lanterncast.web.operator.darkness import AIR_STOPPED, WHYS, DarkGroup, Darkness
 from lanterncast.web.operator.moves import Moves
 from lanterncast.web.operator.outages import Outages, SureOutages, past_no_long_bursts
-from lanterncast.web.operator.run import Ailment, RunState
+from lanterncast.web.operator.run import Ailment, RunState, has_majority, unseated
 from lanterncast.web.operator.sources import failed
-from lanterncast.wire.store import NO_MAJORITY
 
 POINT_S = 0.5
 HISTORY_POINTS = 240
@@ -168,20 +167,12 @@ class Monitor:
 
     @property
     def majority(self) -> bool:
-        """To be live is not enough: most controllers must reach each other, and be in the store."""
-        awaited, seated = self.run.store_waits, self.run.world.working_controllers() - self._unseated
-        return 2 * len(seated) > len(self.run.world.controllers) and not (
-            awaited and awaited.why == NO_MAJORITY
-        )
+        return has_majority(self.run.world, self.ailments, self.run.store_waits)
 
     @property
     def leader(self) -> int | None:
         """One that has lost its majority finds out only when it next tries to commit."""
-        return self.run.leader if self.majority and self.run.leader not in self._unseated else None
-
-    @property
-    def _unseated(self) -> set[int]:
-        return {int(ailment.name) for ailment in self.ailments if ailment.kind == "store member"}
+        return self.run.leader if self.majority and self.run.leader not in unseated(self.ailments) else None
 
     @property
     def recent_restarts(self) -> int:

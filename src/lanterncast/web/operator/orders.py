@@ -4,7 +4,8 @@ from collections.abc import Collection
 
 from msgspec import Struct
 
-from lanterncast.model.world import Action, World
+from lanterncast.model.stranding import Hindrances
+from lanterncast.model.world import World
 from lanterncast.web.operator.monitor import Monitor
 
 
@@ -22,6 +23,8 @@ class Guaranteed(Struct, frozen=True):
     """It is owed no more than this."""
     mbps: float
     met: bool
+    is_ordered: bool
+    """Or else it is the mesh file's."""
 
 
 def drained(monitor: Monitor) -> list[Drained]:
@@ -44,17 +47,11 @@ def guaranteed(monitor: Monitor) -> list[Guaranteed]:
     for point, least in sorted(monitor.run.world.least_mbps.items()):
         asks = monitor.asks[point]
         asked, mbps = whole[asks], monitor.rates_mbps[min(gets[point], asks)]
-        found.append(Guaranteed(mesh.access_points[point].id, least, asked, mbps, mbps >= min(least, asked)))
+        name, met = mesh.access_points[point].id, mbps >= min(least, asked)
+        found.append(Guaranteed(name, least, asked, mbps, met, name in monitor.run.world.guaranteed))
     return found
 
 
 def stranded_by(world: World, relays: Collection[int]) -> list[str]:
     """The access points whose every path leads through these relays, whether those are drained yet or not."""
-    if not relays:
-        return []
-    with_them, without = world.copy(), world.copy()
-    with_them.apply(Action("undrain", drains=tuple(relays)))
-    without.apply(Action("drain", drains=tuple(relays)))
-    before, after = (each.reachable() | each.weakly_reached() for each in (with_them, without))
-    lost = (before - after) | (with_them.reachable() - without.reachable())
-    return [point.id for point in world.mesh.access_points if point.relay in lost]
+    return Hindrances.of(world).stranded_by_drain(world.mesh, relays) if relays else []

@@ -25,6 +25,7 @@ from lanterncast.model.mesh import mesh_json
 from lanterncast.model.plan import Conditions, Plan, relays_below
 from lanterncast.model.scenario import parse_action
 from lanterncast.model.score import reachable, received_layers
+from lanterncast.model.stranding import Hindrances
 from lanterncast.model.terms import TERMS
 from lanterncast.web.operator import lossy_links, metrics, orders
 from lanterncast.web.operator.down import sentence
@@ -183,6 +184,8 @@ class _Front:
         return web.Response(text=(resources.files("lanterncast.web.operator") / "alerts.yml").read_text())
 
     async def mesh_file(self, request: web.Request) -> web.Response:
+        if "hindrances" in request.query:
+            return _json(Hindrances.of(self._run.world))
         if "alteration" in request.query:
             return _json(alteration(self._mesh, self._mesh))
         mesh = founding(self._mesh) if "installed" in request.query else self._mesh
@@ -190,7 +193,7 @@ class _Front:
 
     async def cost_of_drain(self, request: web.Request) -> web.Response:
         names, index = request.query.getall("relay", []), self._mesh.relay_index
-        for name in (name for name in names if name not in index):
+        for name in (name for name in names if name not in index or index[name] in self._mesh.retired):
             raise web.HTTPBadRequest(text=f"relay {name!r} is not in mesh {self._mesh.name!r}\n")
         return _json({"stranded": orders.stranded_by(self._run.world, [index[name] for name in names])})
 

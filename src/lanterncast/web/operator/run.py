@@ -12,7 +12,7 @@ from lanterncast.model.world import Action, World
 from lanterncast.record.shows import SourceState
 from lanterncast.web.operator.believed import Belief
 from lanterncast.wire.cable import is_rescue
-from lanterncast.wire.store import Awaited
+from lanterncast.wire.store import NO_MAJORITY, Awaited
 
 
 class Ailment(NamedTuple):
@@ -28,6 +28,17 @@ class Ailment(NamedTuple):
     """If its kind has more than one."""
     line: tuple[int, int] | None = None
     """A slow line's head-end and gateway."""
+
+
+def unseated(ailments: Sequence[Ailment]) -> set[int]:
+    """The controllers that take no part in the store."""
+    return {int(ailment.name) for ailment in ailments if ailment.kind == "store member"}
+
+
+def has_majority(world: World, ailments: Sequence[Ailment], awaited: Awaited | None) -> bool:
+    """To be live is not enough: most controllers must reach each other, and be in the store."""
+    seated = world.working_controllers() - unseated(ailments)
+    return 2 * len(seated) > len(world.controllers) and not (awaited and awaited.why == NO_MAJORITY)
 
 
 def running_rescue(rescue: Plan | None, running_epoch: int, commits: Sequence[Plan]) -> Plan | None:

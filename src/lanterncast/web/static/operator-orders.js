@@ -36,7 +36,7 @@ export function showDrain({ mesh, state, mayAct, selection: { relay } }, command
   write("drain-facts", [drained && drainWords(drained), paths].filter(Boolean).join(" "));
   byId("drain").className = !drained && stranded?.length ? "danger" : "";
   byId("drain").disabled = !mayAct || !stranded;
-  byId("drain").onclick = () => commands.act({ do: drained ? "undrain" : "drain", relays: [name] });
+  byId("drain").onclick = () => commands.act(drained ? { do: "undrain", relays: [name] } : { do: "drain", relays: [name], may_strand: stranded });
 }
 
 export function showGuarantee({ mesh, mayAct, watched }, commands) {

@@ -1,0 +1,76 @@
+"""Whom an order would leave without a path.
+
+Invariant: a failure never excuses an order. What is down is no way round, and whoever is down or cut off for
+the moment must still have a path once that is over.
+"""
+
+from collections.abc import Collection
+from typing import TYPE_CHECKING, NamedTuple
+
+from msgspec import Struct, structs
+
+from lanterncast.model.mesh import Link, Mesh
+
+if TYPE_CHECKING:
+    from lanterncast.model.world import World
+
+USABLE_LOSS = 0.2
+"""The most that a link may lose and still count toward reachability, in each direction."""
+WEAK_LOSS = 0.6
+"""The most that a link which is not usable may lose and still be weak, in each direction."""
+
+
+class Failures(NamedTuple):
+    relays: frozenset[int] = frozenset()
+    cut: frozenset[Link] = frozenset()
+    losses: frozenset[tuple[Link, float]] = frozenset()
+    """Of the links that are not usable."""
+    unfed: frozenset[int] = frozenset()
+
+
+class Hindrances(Struct, frozen=True):
+    """All that stands in the way of video, besides what the mesh itself says."""
+
+    drained: frozenset[int]
+    failures: Failures
+
+    @staticmethod
+    def of(world: "World") -> "Hindrances":
+        mesh = world.mesh
+        failures = Failures(
+            frozenset(world.down_relays() - mesh.retired),
+            frozenset(world.cut - mesh.retired_links),
+            frozenset(each for each in world.loss.items() if each[1] > USABLE_LOSS).difference(
+                mesh.link_loss
+            ),
+            frozenset(world.unfed_gateways() if world.working_head_ends() else ()),
+        )
+        return Hindrances(frozenset(world.drained_by_order), failures)
+
+    def stranded_by_drain(self, mesh: Mesh, relays: Collection[int]) -> list[str]:
+        """The access points whose every path leads through these relays, drained yet or not."""
+        before = structs.replace(self, drained=self.drained.difference(relays))
+        return before._stranded(mesh, mesh, self.drained.union(relays)) if relays else []
+
+    def stranded_by_apply(self, before: Mesh, after: Mesh) -> list[str]:
+        """With those that it adds where the mesh has no path."""
+        return self._stranded(before, after, self.drained)
+
+    def _stranded(self, before: Mesh, after: Mesh, drained: frozenset[int]) -> list[str]:
+        now, lost = self.failures, set[str]()
+        with_gateways = now._replace(relays=now.relays.difference(before.gateways), unfed=frozenset())
+        for failures in {Failures(), with_gateways, now}:
+            has_weak_links = failures.losses or after.link_loss
+            for most_loss in (USABLE_LOSS, WEAK_LOSS) if has_weak_links else (USABLE_LOSS,):
+                had = _with_a_path(before, self.drained, failures, most_loss)
+                lost |= had - _with_a_path(after, drained, failures, most_loss)
+        if added := after.access_point_index.keys() - before.access_point_index.keys():
+            lost |= added - _with_a_path(after, drained, Failures(), USABLE_LOSS)
+        return [point.id for point in after.access_points if point.id in lost]
+
+
+def _with_a_path(mesh: Mesh, drained: frozenset[int], failures: Failures, most_loss: float) -> set[str]:
+    lossy = {ends for ends, loss in (*mesh.link_loss, *failures.losses) if loss > most_loss}
+    down = lossy | failures.cut | mesh.retired_links
+    joined = mesh.hops(down, mesh.retired, failures.unfed, drained | failures.relays)
+    return {point.id for point in mesh.access_points if point.relay in joined}

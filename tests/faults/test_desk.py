@@ -1,0 +1,272 @@
+"""Standing orders across restarts of the air's command. The test stands in for the air, keepers and store."""
+
+import asyncio
+import functools
+from unittest.mock import Mock
+
+import pytest
+
+from lanterncast.cluster.layout import on_machines
+from lanterncast.cluster.live_run import LiveRun
+from lanterncast.controller.obeying import Inbox
+from lanterncast.machines.keeper_messages import Order, Roster
+from lanterncast.machines.roles import Role
+from lanterncast.model.errors import UserError
+from lanterncast.model.scenario import Event
+from lanterncast.model.standing_orders import StandingOrders
+from lanterncast.model.world import State
+from lanterncast.net.config import Settings
+from lanterncast.net.reporting import Housed, StoreWaits, Watching
+from lanterncast.web.front.entrance import Ways
+from lanterncast.wire.store import NO_MAJORITY, Awaited
+from tests.simulation.stories import sketch
+from tests.simulation.test_maintenance import DIAMOND, document
+
+KEEPER = Role("relays", 0)
+
+
+def story(test):
+    return functools.wraps(test)(lambda *args, **named: asyncio.run(test(*args, **named)))
+
+
+class Show:
+    def __init__(self):
+        self.store = [StandingOrders()]
+        self.launch()
+
+    def launch(self, mesh=DIAMOND):
+        self.inbox, self.housed, self.processes, self.started, self.term = Inbox(), {}, {}, [], -1
+        self.restart(mesh, first=len(self.store) - 1)
+        self.read()
+
+    def restart(self, mesh=DIAMOND, first=0):
+        """The air's command alone. It has yet to read the store, from its `first` commit on."""
+        hosts = {"air": "a", "head_ends": ["a"], "controllers": ["a"] * 3, "groups": ["b"]}
+        self.live = live = LiveRun(on_machines(mesh, Settings(), **hosts, first_port=9000), mesh)
+        self.world, self.faults, self.next, self.term = live.world, live.faults, first, self.term + 1
+        live.faults._to_hub = lambda _: asyncio.get_running_loop().call_soon(live.faults.in_force, 0, 1)
+        live.faults.orders._to_keeper = lambda _, message: self.live is live and self._keep(message)
+        live.first_frame, live.record = 1, Mock()
+        if self.term:
+            live.faults.join(self.term)
+        live._hear_keeper(KEEPER, Roster(dict(self.processes), {}, 0, 0, tuple(self.housed.values())))
+
+    def _keep(self, message):
+        if isinstance(message, Housed):
+            self.housed[message.relay] = message
+        for node in message.nodes if isinstance(message, Order) else ():
+            self.processes.pop(node, None)
+            if message.do == "restart":
+                self.processes[node] = message.life, State.LIVE
+                self.started.append(node)
+
+    def read(self, until=None):
+        for self.next, orders in enumerate(self.store[self.next : until], self.next + 1):  # noqa: B020
+            self.faults.hear_stored(2 * self.next - 1, orders, self.live.record)
+
+    def commit(self):
+        self.inbox.hear_desk(self.faults.desk.orders)
+        self.inbox.hear_store(self.store[-1])
+        self.store += [self.inbox.orders] * (self.inbox.orders != self.store[-1])
+
+    async def play(self, seconds=4, *, on_air=True):
+        for _ in range(round(10 * seconds)):
+            self.commit()
+            self.read()
+            self.faults.at += 0.1
+            self.faults.match_mesh((2 * len(self.store) - 1) * on_air)
+            await asyncio.sleep(0)
+
+    async def ask(self, verb, **fields):
+        answer = asyncio.create_task(self.live.perform(Event(0, verb, **fields)))
+        for _ in range(20):
+            await asyncio.sleep(0)
+        return answer
+
+    async def answer(self, asked):
+        while not asked.done():
+            self.commit()
+            self.read()
+            await asyncio.sleep(0.001)
+        return asked.result()
+
+    async def order(self, verb, **fields):
+        return await self.answer(await self.ask(verb, **fields))
+
+    def names(self, relays):
+        return "".join(sorted(self.world.mesh.relays[relay].id for relay in relays))
+
+
+def with_roof(file, name, *neighbours, gateway=False):
+    return file | {
+        "relays": [*file["relays"], {"id": name, "x": 0, "y": 90_000, "gateway": gateway}],
+        "links": file["links"] + [[name, other] for other in neighbours],
+    }
+
+
+@story
+async def test_d108_drains_that_were_withdrawn_stay_so_though_all_commits_are_read_again():
+    show = Show()
+    for verb, roof in ("drain", "a"), ("undrain", "a"), ("drain", "b"):
+        await show.order(verb, relays=(roof,))
+    show.restart()
+    await show.play()
+    assert show.names(show.world.drained) == "b" and show.store[-1].drained == ("b",)
+
+
+@pytest.mark.parametrize("commits_read", [0, 1, 2])
+@story
+async def test_d107_an_order_waits_until_the_newest_commit_has_been_read(commits_read):
+    show = Show()
+    await show.order("apply", mesh=with_roof(document(DIAMOND), "n", "d"))
+    await show.order("drain", relays=("a",))
+    show.restart()
+    show.read(until=commits_read)
+    asked = await show.ask("guarantee", ap="at-d", least_mbps=1)
+    assert not asked.done() and not show.world.least_mbps
+    await show.answer(asked)
+    stored = show.store[-1]
+    assert (stored.drained, stored.least_mbps) == (("a",), (("at-d", 1),))
+    assert "n" in stored.mesh_in(DIAMOND).relay_index
+
+
+@story
+async def test_d101_an_order_that_the_last_command_left_waiting_does_not_pass_for_the_next():
+    show = Show()
+    await show.ask("drain", relays=("a",))
+    show.inbox.hear_desk(show.faults.desk.orders)
+    show.restart()
+    show.read()
+    await show.order("guarantee", ap="at-d", least_mbps=1)
+    assert show.store[-1].least_mbps == (("at-d", 1),)
+    assert show.store[-1].drained == ("a",) and show.names(show.world.drained) == "a"
+
+
+@pytest.mark.parametrize("how", [Show.restart, Show.launch])
+@story
+async def test_d109_a_replaced_path_is_taken_down_though_the_command_ends_with_its_answer(how):
+    show = Show()
+    await show.order("apply", mesh=with_roof(document(DIAMOND, without="c"), "n", "a", "d"))
+    assert not show.store[-1].mesh_in(DIAMOND).retired
+    how(show)
+    await show.play()
+    assert show.names(show.store[-1].mesh_in(DIAMOND).retired) == "c"
+    assert show.names(show.processes) == "abdgn"
+
+
+@story
+async def test_d110_a_removal_is_carried_out_in_whichever_order_the_access_points_are_listed():
+    show, file = Show(), document(DIAMOND, without="a", points=[("at-d", "c"), ("tent", "d")])
+    await show.order("apply", mesh=file | {"access_points": file["access_points"][::-1]})
+    await show.play()
+    assert show.names(show.processes) == "bcdg"
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("ordered_mbps", [1, 2])
+@story
+async def test_d111_no_apply_erases_a_guarantee_or_a_drain(restarts, ordered_mbps):
+    show, less = Show(), document(DIAMOND, without="a")
+    next(at for at in less["access_points"] if at["id"] == "at-d")["least_mbps"] = 1
+    await show.order("drain", relays=("a",))
+    await show.order("apply", mesh=less)
+    await show.order("guarantee", ap="at-d", least_mbps=ordered_mbps)
+    await show.play()
+    if restarts:
+        show.restart()
+        await show.play()
+    await show.order("apply", mesh=document(DIAMOND))
+    await show.play()
+    assert (show.store[-1].drained, show.store[-1].least_mbps) == (("a",), (("at-d", ordered_mbps),))
+    assert show.names(show.world.drained) == "a" and show.names(show.processes) == "abcdg"
+
+
+@story
+async def test_d111_an_apply_that_another_mesh_has_replaced_does_not_come_back():
+    show = Show()
+    await show.order("apply", mesh=document(DIAMOND, without="d"))
+    for mesh in sketch("gacde", "gbc"), DIAMOND:
+        show.launch(mesh)
+        await show.play()
+    assert show.world.mesh is DIAMOND
+
+
+@story
+async def test_w107_of_two_drains_at_once_the_one_that_would_strand_is_refused():
+    show = Show()
+    first, second = [await show.ask("drain", relays=(roof,), may_strand=()) for roof in "ab"]
+    await show.answer(first)
+    with pytest.raises(UserError, match="at-c, at-d"):
+        await show.answer(second)
+    assert show.store[-1].drained == ("a",)
+    await show.order("drain", relays=("b",), may_strand=("at-c", "at-d"))
+
+
+@story
+async def test_w108_no_viewer_is_moved_before_the_mesh_is_stored_and_a_split_store_refuses_it():
+    show, file = Show(), document(DIAMOND, points=[("at-d", "c")])
+    asked = await show.ask("apply", mesh=file)
+    assert show.world.mesh is not DIAMOND and not show.housed
+    await show.answer(asked)
+    assert show.names(show.housed) == "cd"
+    for number in range(3):
+        others = tuple({0, 1, 2} - {number})
+        show.live._hear_keeper(
+            Role("controller", number), StoreWaits(number, Awaited(others, False, NO_MAJORITY))
+        )
+    with pytest.raises(UserError, match="no controller majority"):
+        await show.order("apply", mesh=document(DIAMOND))
+
+
+@story
+async def test_w111_viewers_keep_their_positions_and_are_counted_after_a_restart():
+    show, roof = Show(), DIAMOND.relay_index["d"]
+    for name in "stall", "tent":
+        await show.order("apply", mesh=document(DIAMOND, points=[(name, "d")]))
+    assert (before := show.housed[roof]).seats == ("at-d", None, "tent")
+    show.restart()
+    show.live._hear_keeper(KEEPER, Watching(roof, 2, (3, 0, 0, 0)))
+    await show.play()
+    assert show.housed[roof] == before
+    assert show.live.watching == {show.world.mesh.access_point_index["tent"]: (3, 0, 0, 0)}
+
+
+@story
+async def test_w112_a_front_port_forgets_no_apply_while_the_command_reads_the_store():
+    def told():
+        return Ways.of(show.live, is_stored=show.live.fronts._mesh_is_stored())
+
+    show = Show()
+    await show.order("apply", mesh=with_roof(document(DIAMOND, points=[("tent", "n")]), "n", "d"))
+    await show.play()
+    ways = told()
+    show.restart()
+    for commits in range(3):
+        show.read(until=commits)
+        ways = told().after(ways)
+        assert ways.homes["tent"] == 5 and 5 in ways.addresses and 5 not in ways.down
+
+
+@story
+async def test_w114_a_removed_roof_is_not_started_by_a_restart_and_is_off_before_a_launch_airs():
+    show = Show()
+    await show.order("apply", mesh=document(DIAMOND, without="a"))
+    await show.play()
+    show.started.clear()
+    show.restart()
+    await show.play()
+    assert not show.started
+    show.launch()
+    assert show.names(show.world.down_relays()) == "a"
+
+
+@pytest.mark.parametrize("how", [Show.restart, Show.launch])
+@story
+async def test_t112_a_gateway_that_has_replaced_the_founder_starts_with_nothing_on_the_air(how):
+    show = Show()
+    await show.order("apply", mesh=with_roof(document(DIAMOND, without="g"), "h", "a", gateway=True))
+    await show.play()
+    show.processes.clear()
+    how(show)
+    await show.play(on_air=False)
+    assert show.names(show.processes) == "abcdh"

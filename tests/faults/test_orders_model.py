@@ -1,7 +1,7 @@
 """Every interleaving of orders, commits and restarts, on the product's own `Desk` and `Inbox`.
 
-The store is a list that grows by compare-and-swap, which benchmarks/store_model.py shows it to be. A desk that
-restarts may read from any commit on, as from a member that has fallen behind. Keepers outlive desks.
+The store is a list that grows by compare-and-swap, which benchmarks/store_model.py shows it to be. A desk
+that restarts may read from any commit on, as from a member that has fallen behind. Keepers outlive desks.
 """
 
 import copy

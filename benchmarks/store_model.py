@@ -45,6 +45,7 @@ class Version(NamedTuple):
     revision: int = 0
     history: tuple[int, ...] = ()
     """A name for each commit so far."""
+    ancestry: tuple[int, ...] = (0,)
 
 
 class Bequest(NamedTuple):
@@ -62,6 +63,8 @@ class Seat(Struct, frozen=True, cache_hash=True):
     admitted_to: int | None = None
     damage: str = ""
     mark_head_ends: int = 1
+    is_copy: bool = False
+    """It was restored with a version that another seat may have written."""
 
 
 class Cluster(Struct, frozen=True, cache_hash=True):
@@ -95,7 +98,7 @@ class State(Struct, frozen=True):
         return [each for each in enumerate(self.witnesses) if each[0] not in self.stopped]
 
     def with_seat(self, seat: int, **changes: object) -> "State":
-        changes = ({"damage": ""} if "held" in changes else {}) | changes
+        changes = ({"damage": "", "is_copy": False} if "held" in changes else {}) | changes
         seats = (*self.seats[:seat], replace(self.seats[seat], **changes), *self.seats[seat + 1 :])
         return replace(self, seats=seats)
 
@@ -162,7 +165,12 @@ class Model:
                 crashed = after.with_seat(seat, watermark=watermark)
                 yield (verb, seat), crashed
                 for held in versions if seat == FORGETFUL else ():
-                    restored = replace(crashed.with_seat(seat, held=held, mark=Level()), disk_lost=True)
+                    restored = replace(
+                        crashed.with_seat(
+                            seat, held=held, mark=Level(), is_copy=own.is_copy or held != own.held
+                        ),
+                        disk_lost=True,
+                    )
                     yield (verb, seat, "and restore", held), restored
                     if not held.revision:
                         yield (verb, seat, "and damage it"), restored.with_seat(seat, damage="garbled")
@@ -172,7 +180,14 @@ class Model:
             seat: Waiting(
                 str(seat),
                 Salvaged(
-                    own.held.revision, own.damage, own.watermark, own.mark, mark_head_ends=own.mark_head_ends
+                    own.held.revision,
+                    own.damage,
+                    own.watermark,
+                    own.mark,
+                    len(SEATS),
+                    mark_head_ends=own.mark_head_ends,
+                    ancestry=own.held.ancestry,
+                    writer=None if own.is_copy else seat,
                 ),
             )
             for seat, own in enumerate(state.seats)
@@ -216,14 +231,17 @@ class Model:
         if cluster.written:
             head = cluster.written[-1]
             version, after = (
-                Version(head.revision + 1, (*head.history, state.left.commits)),
+                Version(head.revision + 1, (*head.history, state.left.commits), head.ancestry),
                 state.spend("commits"),
             )
             yield from self._settle(state, index, head, members)
         elif any(other.written and other.founding.generation >= generation for other in state.clusters):
             raise Breach(f"generation {generation} is no newer than one that has written")
         else:
-            version = Version(generation * REVISIONS_PER_GENERATION, cluster.seed.history)
+            seed = cluster.seed
+            version = Version(
+                generation * REVISIONS_PER_GENERATION, seed.history, (*seed.ancestry, seed.revision)
+            )
         # At first only one disk knows that a write is committed.
         for seat in members if after.left.commits >= 0 else ():
             written = after.with_cluster(index, written=(*cluster.written, version))

@@ -20,7 +20,9 @@ def test_a_member_whose_etcd_stands_still_is_in_trouble_until_it_has_caught_up(t
         return {"header": {"revision": 1}, "kvs": [pair]}
 
     async def story(disk):
-        member = copying.Copying(SimpleNamespace(call=call, ended=asyncio.Future()), disk, lambda news: None)
+        member = copying.Copying(
+            SimpleNamespace(call=call, ended=asyncio.Future()), disk, 0, lambda news: None
+        )
         await member.keep(5)
         clock.now_s += 2 * HUNG_S
         for _ in range(2):

@@ -21,9 +21,9 @@ log = logging.getLogger(__name__)
 
 
 class Copying:
-    def __init__(self, etcd: Etcd, disk: Disk, on_learnt: Callable[[Contents], None]) -> None:
+    def __init__(self, etcd: Etcd, disk: Disk, seat: int, on_learnt: Callable[[Contents], None]) -> None:
         self._etcd, self._disk, self._on_learnt = etcd, disk, on_learnt
-        self._contents: Contents = {}
+        self._contents: Contents = {keys.WRITER: b"%d" % seat}
         self._etcd_revision = self._kept_revision = 0
         self._turn = asyncio.Lock()
         self._failure: str | None = None

@@ -12,6 +12,7 @@ import asyncio
 import contextlib
 import errno
 import fcntl
+import logging
 import os
 import shutil
 import time
@@ -20,8 +21,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from lanterncast.controller.store import files
+from lanterncast.controller.store.ancestry import descends_from
 from lanterncast.controller.store.files import MARK, SALVAGE, Damage, Mark
-from lanterncast.controller.store.keys import Contents, revision_of
+from lanterncast.controller.store.keys import Contents, generation_of, revision_of
 from lanterncast.model.errors import Unavailable
 from lanterncast.system.durable import sync
 from lanterncast.wire.store import Level
@@ -32,6 +34,8 @@ LOG_BYTES = 64_000_000
 HUNG_S = 3
 
 _NO_ROOM = (errno.ENOSPC, errno.EDQUOT, errno.EROFS)
+
+log = logging.getLogger(__name__)
 
 
 class Unwritable(Exception):
@@ -80,7 +84,7 @@ class Disk:
         await self._do(self.scratch, lambda: _copy_tree(data, self.scratch))
 
     async def keep(self, contents: Contents) -> None:
-        """Makes `contents` the salvage, durably, unless that is newer."""
+        """Makes `contents` the salvage, durably, unless that is a later revision of the same cluster."""
         await self._do(self.folder / SALVAGE, lambda: self._keep(contents))
 
     async def raise_mark(self, level: Level, seats: int, head_ends: int = 1) -> None:
@@ -131,12 +135,17 @@ class Disk:
             stale.unlink()
 
     def _keep(self, contents: Contents) -> None:
+        path, revision = self.folder / SALVAGE, revision_of(contents)
         try:
-            if revision_of(files.read_salvage(self.folder) or {}) >= revision_of(contents):
+            held = revision_of(files.read_salvage(self.folder) or {})
+            if held >= revision and generation_of(held) == generation_of(revision):
                 return
+            if not descends_from(contents, generation_of(held)):
+                shutil.copyfile(path, path.with_suffix(".overruled"))
+                log.warning("%s is not of this store's history, and is kept as %s.overruled", path, SALVAGE)
         except Damage:
-            (self.folder / SALVAGE).replace(self.folder / f"{SALVAGE}.damaged")
-        _replace_durably(self.folder / SALVAGE, files.packed_salvage(contents))
+            path.replace(path.with_suffix(".damaged"))
+        _replace_durably(path, files.packed_salvage(contents))
 
     def _raise_mark(self, level: Level, seats: int, head_ends: int) -> None:
         if not any((self.folder / name).exists() for name in (SALVAGE, MARK)):

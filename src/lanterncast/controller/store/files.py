@@ -74,7 +74,7 @@ def read_mark(folder: Path) -> Mark | None:
     if mark and (mark.seats or mark.checksum):
         if mark.checksum != _checksum(structs.replace(mark, checksum=b"")):
             raise Damage(f"{MARK} has a wrong checksum")
-    elif mark and not 0 <= mark.revision // REVISIONS_PER_GENERATION <= mark.generation:
+    elif mark and not 0 <= keys.generation_of(mark.revision) <= mark.generation:
         raise Damage(f"{MARK} contradicts itself")
     return mark
 
@@ -84,7 +84,8 @@ def as_released(contents: Contents, source: str) -> Contents:
 
     One that is run on a newer folder carries that folder's own keys along, and they go stale.
     """
-    contents = {key: value for key, value in contents.items() if key not in (CHECKSUM, keys.SEATS)}
+    newer = CHECKSUM, keys.SEATS, keys.ANCESTRY, keys.WRITER
+    contents = {key: value for key, value in contents.items() if key not in newer}
     with contextlib.suppress(KeyError, ValueError, OverflowError, zlib.error, msgspec.DecodeError):
         if _agrees(dict(contents)):
             return contents

@@ -19,10 +19,15 @@ BASE_REVISION = b"base-revision"
 """Where this cluster's revisions begin: far above anything that an earlier cluster reached."""
 SEATS = b"seats"
 """How many controllers this cluster has. Releases 0.1.0 and 0.2.0 did not say."""
+ANCESTRY = b"ancestry"
+"""The revisions at which the clusters before this one were left, oldest first."""
+WRITER = b"writer"
+"""Only on a disk: the seat that copied it from its own member."""
 HEAD = b"head"
 EPOCHS = b"epoch/"
 
 KEPT_EPOCHS = 32
+KEPT_ANCESTORS = 64
 MAX_REQUEST_BYTES = 8 << 20
 REVISIONS_PER_GENERATION = 1 << 32
 
@@ -58,12 +63,14 @@ def epoch_key(epoch: int) -> bytes:
 def rebased(contents: Contents, base_revision: int, seats: int) -> Contents:
     """The seed of a new cluster. It outranks whatever an earlier one left unsettled on an absent disk."""
     base = b"%d" % base_revision
-    cluster = {BASE_REVISION: base, SEATS: b"%d" % seats}
+    ancestry = (*ancestry_of(contents), revision_of(contents))[-KEPT_ANCESTORS:]
+    cluster = {BASE_REVISION: base, SEATS: b"%d" % seats, ANCESTRY: b" ".join(b"%d" % n for n in ancestry)}
     if HEAD not in contents:
         return cluster | {REVISION: b"0"}
     version = msgspec.msgpack.decode(contents[HEAD], type=Version)
     head = msgspec.msgpack.encode(msgspec.structs.replace(version, revision=base_revision))
-    return contents | cluster | {REVISION: base, HEAD: head}
+    epochs = {key: value for key, value in contents.items() if key.startswith(EPOCHS)}
+    return epochs | cluster | {REVISION: base, HEAD: head}
 
 
 def trimmed(contents: Contents) -> Contents:
@@ -78,3 +85,11 @@ def trimmed(contents: Contents) -> Contents:
 
 def revision_of(contents: Contents) -> int:
     return int(contents.get(REVISION, 0))
+
+
+def ancestry_of(contents: Contents) -> tuple[int, ...]:
+    return tuple(map(int, contents.get(ANCESTRY, b"").split()))
+
+
+def generation_of(revision: int) -> int:
+    return revision // REVISIONS_PER_GENERATION

@@ -63,7 +63,7 @@ class Member:
         self._seat = seat
         self._seats = len(admission.founding.waits)
         self._member_id = admission.member_id
-        self._copying = Copying(etcd, disk, on_learnt)
+        self._copying = Copying(etcd, disk, seat, on_learnt)
         self._seating = Seating(etcd, self._seats)
         self._admitting = asyncio.Lock()
         self._compacted = self._missed_probes = 0

@@ -30,12 +30,14 @@ there were two would later pass for the only one.
 
 A cluster's revisions lie above those of every cluster that worked before it, as a Paxos ballot does: its
 generation is announced before its first write, and is higher than any that its founders can find.
+A restore of most disks breaks that order, so `ancestry` leaves out any disk of another line.
 """
 
 from collections.abc import Mapping, Sequence
 from functools import reduce
 
-from lanterncast.controller.store.keys import REVISIONS_PER_GENERATION
+from lanterncast.controller.store.ancestry import holds, next_generation, without_strangers
+from lanterncast.controller.store.keys import generation_of
 from lanterncast.controller.store.leaving import STRAGGLER_S
 from lanterncast.controller.store.statuses import (
     Founding,
@@ -63,10 +65,18 @@ def highest_revision(statuses: Statuses) -> int:
     return max(disk.revision for disk in _disks(statuses).values())
 
 
+def _seed(statuses: Statuses) -> Salvaged:
+    return max(without_strangers(_disks(statuses)).values(), key=lambda disk: disk.revision)
+
+
+def seed_revision(statuses: Statuses) -> int:
+    return _seed(statuses).revision
+
+
 def _former_seats(disks: Mapping[int, Salvaged]) -> set[int]:
     """The numbers of seats of the clusters that can have written the newest revision, or a later one."""
-    newest = max((disk.revision for disk in disks.values()), default=0) // REVISIONS_PER_GENERATION
-    claims = [(disk.revision // REVISIONS_PER_GENERATION, disk.seats) for disk in disks.values()]
+    newest = generation_of(max((disk.revision for disk in disks.values()), default=0))
+    claims = [(generation_of(disk.revision), disk.seats) for disk in disks.values()]
     claims += [(disk.mark.generation, disk.mark_seats) for disk in disks.values()]
     return {count for generation, count in claims if count and generation >= newest}
 
@@ -120,20 +130,20 @@ def founding(
     salvages, disks = salvages_of(statuses), _disks(statuses)
     if len(salvages) < majority(seats) or _doubt(disks, seats):
         return None
-    held = highest_revision(statuses)
+    held, seed = highest_revision(statuses), _seed(statuses)
     watermarks = [salvaged.watermark for salvaged in salvages.values() if salvaged.watermark]
-    known = reduce(Level.joined, [*watermarks, *(disk.mark for disk in disks.values())], witnessed or Level())
+    remembered = reduce(Level.joined, watermarks, witnessed or Level())
+    known = reduce(Level.joined, (disk.mark for disk in disks.values()), remembered)
+    has_known = seed.revision >= known.revision and holds(seed, remembered.revision)
     knows_newest = witnessed is not None or len(watermarks) >= majority(seats)
-    recent = [
-        disk for disk in disks.values() if disk.mark.generation >= max(held // REVISIONS_PER_GENERATION, 1)
-    ]
+    recent = [disk for disk in disks.values() if disk.mark.generation >= max(generation_of(held), 1)]
     reseats = bool(_former_seats(disks) - {seats} or {disk.mark_head_ends for disk in recent} - {head_ends})
-    if len(salvages) < seats and (reseats or not knows_newest or known.revision > held):
+    if len(salvages) < seats and (reseats or not knows_newest or not has_known):
         return None
     names = {
         seat: each.wait for seat, each in statuses.items() if isinstance(each, Waiting) and each.salvaged
     }
-    generation = max(held // REVISIONS_PER_GENERATION, known.generation) + 1
+    generation = next_generation(max(generation_of(held), known.generation), salvages.values())
     return Founding(cluster, tuple(map(names.get, range(seats))), generation, reseats)
 
 
@@ -146,6 +156,7 @@ def refusal(statuses: Statuses, seats: int) -> str | None:
 
 
 def _doubt(disks: Mapping[int, Salvaged], seats: int) -> str | None:
+    disks = dict.fromkeys(disks, Salvaged(0)) | without_strangers(disks)
     former = max(_former_seats(disks), default=seats)
     if unread := [str(seat) for seat in range(seats, former) if seat not in disks]:
         return (

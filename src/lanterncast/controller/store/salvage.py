@@ -6,16 +6,18 @@ Invariant: reading changes nothing, and a disk that has served and yields nothin
 import asyncio
 import contextlib
 import logging
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
 from msgspec import structs
 
-from lanterncast.controller.store import files
+from lanterncast.controller.store import files, keys
+from lanterncast.controller.store.ancestry import clock_at
 from lanterncast.controller.store.binary import Binary
 from lanterncast.controller.store.disk import RELEASED_DATA, Disk
 from lanterncast.controller.store.files import MARK, SALVAGE, Damage, Mark
-from lanterncast.controller.store.keys import REVISIONS_PER_GENERATION, SEATS, Contents, revision_of
+from lanterncast.controller.store.keys import SEATS, Contents, revision_of
 from lanterncast.controller.store.released import ReleasedData
 from lanterncast.controller.store.statuses import Salvaged
 from lanterncast.model.scenario import MAX_CONTROLLERS
@@ -32,7 +34,7 @@ async def salvage(binary: Binary, disk: Disk, seat: int, seats: int) -> tuple[Sa
         if other >= seats:
             retired[other], contents = await _read(binary, disk, folder, other)
             copies.append(contents)
-    return structs.replace(own, retired=retired), files.newest_of(copies)
+    return structs.replace(own, retired=retired, clock=clock_at(time.time())), files.newest_of(copies)
 
 
 def stray_folder(own: Path, seat: int, highest: Level) -> Path | None:
@@ -84,12 +86,21 @@ async def _read(binary: Binary, disk: Disk, folder: Path, seat: int) -> tuple[Sa
     # A folder of an earlier release shows at least that the store had this seat.
     seats = int(contents.get(SEATS, 0)) or max(released.seats, (seat + 1) * bool(contents or harms))
     damage = ", and ".join(harms.values())
-    salvaged = Salvaged(revision_of(contents), damage, None, mark.level, seats, mark.seats)
-    return structs.replace(salvaged, mark_head_ends=mark.head_ends or 1), contents
+    salvaged = Salvaged(
+        revision_of(contents),
+        damage,
+        mark=mark.level,
+        seats=seats,
+        mark_seats=mark.seats,
+        mark_head_ends=mark.head_ends or 1,
+        ancestry=keys.ancestry_of(contents),
+        writer=int(contents[keys.WRITER]) if keys.WRITER in contents else None,
+    )
+    return salvaged, contents
 
 
 def _check_nothing_is_missing(mark: Mark, kept: Contents | None) -> None:
     if kept is None:
         raise Damage(f"it has served, but has no {SALVAGE}")
-    if not mark.seats and revision_of(kept) // REVISIONS_PER_GENERATION < mark.generation:
+    if not mark.seats and keys.generation_of(revision_of(kept)) < mark.generation:
         raise Damage("it has served under release 0.2.0, but has no etcd/")

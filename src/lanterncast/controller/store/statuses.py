@@ -30,6 +30,11 @@ class Salvaged(Struct, frozen=True):
     retired: "dict[int, Salvaged]" = {}
     """The folders beside this one, by seat, of controllers that the store no longer has."""
     mark_head_ends: int = 1
+    ancestry: tuple[int, ...] = ()
+    writer: int | None = None
+    """These two are as in `keys`."""
+    clock: int = 0
+    """The controller's, as it read the disk, in generations."""
 
 
 class Waiting(Struct, frozen=True, tag=True):

@@ -14,7 +14,7 @@ from msgspec import structs
 from lanterncast.controller.store import files, rules
 from lanterncast.controller.store.binary import Binary
 from lanterncast.controller.store.disk import Disk
-from lanterncast.controller.store.keys import Contents
+from lanterncast.controller.store.keys import Contents, revision_of
 from lanterncast.controller.store.member import ADMISSION_S
 from lanterncast.controller.store.peers import Admission, AskAdmission, AskSalvage
 from lanterncast.controller.store.roll import POLL_S, Roll
@@ -126,7 +126,7 @@ class Wait:
                 if time.monotonic() >= self._possible_since_s + turn_s * place.roll.stretch:
                     if not founding:
                         raise UserError(f"{place.disk.folder.parent}: {refusal}")
-                    return await self._found(founding, rules.highest_revision(statuses))
+                    return await self._found(founding, statuses)
         return None
 
     async def _get_ready(self) -> None:
@@ -139,16 +139,17 @@ class Wait:
         found = partial(rules.founding, secrets.token_hex(4), statuses, self._place.seats)
         return found(await witnesses.level(), witnesses.count) or found(None, witnesses.count)
 
-    async def _found(self, founding: Founding, revision: int) -> WayIn | None:
+    async def _found(self, founding: Founding, statuses: Statuses) -> WayIn | None:
         await self._get_ready()
+        revision, seed_revision = rules.highest_revision(statuses), rules.seed_revision(statuses)
         highest = Level(revision, founding.generation - 1) if all(founding.waits) else None
         # Each answer also proves that its wait has lasted until all the others had begun.
         asking = (
             self._fetch(seat, AskSalvage(wait, highest)) for seat, wait in enumerate(founding.waits) if wait
         )
         answers = await asyncio.gather(*asking)
-        copies = [copy for copy in answers if copy is not None]
-        return WayIn(Admission(founding), files.newest_of(copies)) if len(copies) == len(answers) else None
+        copies = [copy for copy in answers if copy is not None and revision_of(copy) == seed_revision]
+        return WayIn(Admission(founding), files.newest_of(copies)) if copies and None not in answers else None
 
     async def _fetch(self, seat: int, question: AskSalvage) -> Contents | None:
         if seat == self._place.seat:

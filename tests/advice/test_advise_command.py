@@ -72,6 +72,7 @@ def test_prices_rank_by_gain_for_the_money_and_nothing_costs_more_than_the_budge
     assert advise("--budget", "0").items() >= {"options": [], "purchase": None}.items()
     assert sorted(path.name for path in Path("mesh-advice").iterdir()) == [
         "advice.html",
+        "advice.sha256",
         "today.mesh.json",
         "today.plan.json",
     ]
@@ -136,3 +137,15 @@ def test_a_search_that_comes_out_a_slot_lower_gets_a_second_chance(advise, monke
 
     monkeypatch.setattr(trials, "best_plan", best_plan)
     assert [each["floor_mbps"] for each in advise("--price", "link=1")["options"]] == [mbps]
+
+
+@pytest.mark.parametrize("name", ["option-1.mesh.json", "option-77.plan.json"])
+def test_d102_a_file_that_the_operator_has_edited_or_added_is_kept(advise, name):
+    advise()
+    assert (
+        len(advise("--top", "1")["options"]) == 1 == len(list(Path("mesh-advice").glob("option-*.mesh.json")))
+    )
+    Path("mesh-advice", name).write_text("mine")
+    before = {path: path.read_bytes() for path in Path("mesh-advice").iterdir()}
+    assert main(["advise", "mesh.json"]) == 2
+    assert {path: path.read_bytes() for path in Path("mesh-advice").iterdir()} == before

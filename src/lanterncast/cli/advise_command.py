@@ -1,6 +1,7 @@
 """`lanterncast advise MESH`: what to buy or mend."""
 
 import argparse
+import hashlib
 import json
 import math
 import re
@@ -17,7 +18,7 @@ from lanterncast.model.plan import plan_json
 from lanterncast.web.report.advice import advice_lines, advice_page, what
 from lanterncast.web.report.page import check_replaceable
 
-PAGE = "advice.html"
+PAGE, SUMS = "advice.html", "advice.sha256"
 WRITTEN = re.compile(r"(today|purchase|option-\d+)\.(mesh|plan)\.json")
 MOST_OPTIONS, LEAST_PRICE, MOST_PRICE = 100, 0.01, 1e12
 
@@ -64,6 +65,7 @@ def run(args: argparse.Namespace) -> int:
     with progress_bar() as bar:
         task = bar.add_task("planning changed meshes", total=None)
         advice = advise(market, args.top, lambda done, total: bar.update(task, completed=done, total=total))
+    _check_folder(folder, args.mesh)  # The search can take minutes.
     written = _write(advice, folder)
     if args.json:
         print(json.dumps(written))
@@ -86,15 +88,22 @@ def _earlier_files(folder: Path) -> list[Path]:
     return [path for path in folder.glob("*.json") if WRITTEN.fullmatch(path.name)]
 
 
+def _sum_line(path: Path, content: bytes) -> bytes:
+    return f"{hashlib.sha256(content).hexdigest()}  {path.name}\n".encode()
+
+
 def _check_folder(folder: Path, mesh: Path) -> None:
-    """Only earlier advice is ever written over."""
+    """Only earlier advice, just as it was written, is ever written over."""
     if not (folder.is_dir() or (folder.parent.is_dir() and not folder.exists())):
         raise UserError(f"{folder}: --out needs a folder, or the name of a new one in a folder that exists")
     if folder.is_dir():
         check_replaceable(folder / PAGE)
+    sums = (folder / SUMS).read_bytes() if (folder / SUMS).exists() else b""
     for path in _earlier_files(folder):
-        if not (folder / PAGE).exists() or path.samefile(mesh):
-            raise UserError(f"{path} would be written over; choose another folder with --out")
+        if path.samefile(mesh) or _sum_line(path, path.read_bytes()) not in sums:
+            raise UserError(
+                f"{path} may be your own, and would be written over; move it, or use another --out"
+            )
 
 
 def _write(advice: Advice, folder: Path) -> dict[str, object]:
@@ -104,12 +113,15 @@ def _write(advice: Advice, folder: Path) -> dict[str, object]:
     (folder / PAGE).write_text(advice_page(advice), "utf-8")
     for path in _earlier_files(folder):
         path.unlink()
+    (folder / SUMS).unlink(missing_ok=True)
 
     def saved(name: str, option: Option) -> dict[str, object]:
         (mesh, plan, score), reach = option.trial, option.reach
         paths = {part: folder / f"{name}.{part}.json" for part in ("mesh", "plan")}
-        paths["mesh"].write_bytes(mesh_json(mesh))
-        paths["plan"].write_bytes(plan_json(plan, mesh))
+        for path, content in (paths["mesh"], mesh_json(mesh)), (paths["plan"], plan_json(plan, mesh)):
+            with (folder / SUMS).open("ab") as sums:
+                sums.write(_sum_line(path, content))
+            path.write_bytes(content)
         return {
             "what": what(advice, option),
             **{part: str(path) for part, path in paths.items()},

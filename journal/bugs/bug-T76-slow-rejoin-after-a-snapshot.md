@@ -1,4 +1,4 @@
-# T76: after 1,000 commits a restarted member of the store takes up to 12 s to serve (open)
+# T76: after 1,000 commits a restarted member of the store takes up to 12 s to serve
 
 **Found by** a developer, while measuring [what the simulator should charge](bug-W67-charges-below-the-measured.md).
 
@@ -17,6 +17,16 @@ a newcomer's snapshot often holds that proposal already, so it never sees it app
 
 Neither was kept.
 
-**Not tried.** Never replacing the member would cap the wait at 6 s, and lengthen that of 2.6 s. Starting the same member again on its own data should cure it, but the store's safety rests on never reading a member's data again.
+**Not taken.** Starting the same member again on its own data should cure it, but the store's safety rests on never reading a member's data again.
 
-**Test.** The expected failure in tests/store/test_long_logs.py.
+**Fix.** Such a member already votes and replicates, and lacks only its service to clients. So a newcomer that does not serve 0.25 s after the others have accepted it makes its calls on another member's etcd,
+until its own answers (`controller/store/borrowing.py`). That also covers a first proposal that is simply lost.
+
+**A failed first version** asked one lender for each call, and a member that was itself borrowing let the call hang. With a restart every second, 11 of 75 still took 1.8 to 4.6 s.
+Such a member now declines at once, and each call tries every lender. If there is none, the members end and found the store anew.
+
+**Measured** on three cores of a busy machine, with `--snapshot-count=20`: 75 restarts in turn each committed within 0.86 s, with a median of 0.44 s.
+
+**Cost.** For up to 5.4 s each of the newcomer's calls takes a round trip more. An etcd that hangs in just that time is replaced after 12 s and its three probes, and not after 2 s.
+
+**Tests.** `tests/store/test_long_logs.py`, whose expected failure now passes.

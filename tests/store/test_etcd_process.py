@@ -8,6 +8,7 @@ import pytest
 from msgspec import structs
 
 from benchmarks.store_rig import PATIENCE_S, running_rig
+from lanterncast.controller.store.binary import find_etcd
 from lanterncast.controller.store.peers import AskStatus, Peers
 from lanterncast.controller.store.statuses import Running, Status, Waiting
 from tests.store.stories import (
@@ -90,3 +91,24 @@ def test_t69_an_etcd_that_hangs_beside_a_dead_controller_is_not_waited_out(tmp_p
         await assert_holds(rig, commit, 2, 0)
 
     run_of(3, tmp_path, story)
+
+
+@pytest.mark.parametrize("count", [3, 5])
+def test_f106_a_controller_whose_etcd_is_too_old_to_join_founds_the_store_with_the_others(tmp_path, count):
+    older, complaint = (
+        tmp_path / "etcd",
+        '{"msg": "discovery failed", "error": "incompatible with current running cluster"}',
+    )
+    older.write_text(
+        f"#!/bin/sh\ncase \"$*\" in --name=controller2*=existing*) echo '{complaint}' >&2; exit 1;; esac\n"
+        f'exec {find_etcd().path} "$@"\n'
+    )
+    older.chmod(0o755)
+
+    async def story(rig):
+        commit = await commit_on_each(rig)
+        rig.kill(2)
+        await rig.start(2)
+        await assert_holds(rig, commit, 2, 0)
+
+    run_of(count, tmp_path, story, binary=older)

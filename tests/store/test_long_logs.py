@@ -2,9 +2,10 @@
 
 import asyncio
 
+import msgspec
 import pytest
 
-from lanterncast.controller.store import etcd
+from lanterncast.controller.store import etcd, files, keys
 from tests.store.stories import with_controllers
 
 pytestmark = pytest.mark.real_time
@@ -16,9 +17,9 @@ def early_snapshots(monkeypatch):
     monkeypatch.setattr(etcd, "_FLAGS", (*etcd._FLAGS, "--snapshot-count=20"))
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, reason="bug T76 is open")
 @with_controllers(3)
 async def test_a_member_that_is_sent_a_snapshot_starts_at_its_first_try(rig):
+    """T76."""
     for _ in range(30):
         await rig.commit(0)
     for seat in (1, 2) * 3:
@@ -28,3 +29,17 @@ async def test_a_member_that_is_sent_a_snapshot_starts_at_its_first_try(rig):
             if "slow to start" in rig.log(seat).read_text():
                 pytest.fail(f"controller {seat} had to start its member again")
             await asyncio.sleep(0.01)
+
+
+@with_controllers(3)
+async def test_t76_such_a_member_makes_a_majority_and_keeps_the_commit(rig):
+    for _ in range(30):
+        await rig.commit(0)
+    rig.kill(0)
+    for newcomer, lost in (0, 1), (1, 2), (2, 0), (0, 2), (2, 1):
+        await rig.start(newcomer)
+        await rig.commit(newcomer)
+        rig.kill(lost)
+        commit = await rig.commit(newcomer, mark=7)
+        kept = files.read_salvage(rig.disk(newcomer))[keys.epoch_key(commit.plan.epoch)]
+        assert msgspec.msgpack.decode(kept, type=keys.Entry).commit() == commit

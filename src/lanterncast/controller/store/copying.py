@@ -43,9 +43,7 @@ class Copying:
             self._behind_since_s = self._behind_since_s or time.monotonic()
             async with self._turn:
                 if revision_of(self._contents) < revision:
-                    changes, self._etcd_revision = await changes_in(self._etcd, self._etcd_revision)
-                    self._contents = keys.trimmed(self._contents | changes)
-                    self._on_learnt(changes)
+                    await self._learn()
                 if self._kept_revision < revision <= revision_of(self._contents):
                     await self._write()
             await asyncio.sleep(LAG_POLL_S * (self._kept_revision < revision))
@@ -54,6 +52,12 @@ class Copying:
         """Finds out whether a disk that failed works again, without waiting for the next commit."""
         if self._failure:
             await self.keep(revision_of(self._contents))
+
+    async def _learn(self) -> None:
+        changes, etcd_revision = await changes_in(self._etcd, self._etcd_revision)
+        if etcd_revision >= self._etcd_revision:  # A lender may have been further on.
+            self._contents, self._etcd_revision = keys.trimmed(self._contents | changes), etcd_revision
+            self._on_learnt(changes)
 
     async def _write(self) -> None:
         if self._etcd.ended.done():

@@ -6,7 +6,7 @@ member there; it is really the mouth of a tunnel (see `peers`).
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -59,6 +59,8 @@ class Etcd:
         self._session = session
         self._complaint = ""
         self.ended = asyncio.create_task(self._follow())
+        self.post: Callable[[str, bytes], Awaitable[bytes]] = self.post_locally
+        """Where calls go. See `borrowing`."""
 
     @property
     def last_words(self) -> str:
@@ -68,11 +70,18 @@ class Etcd:
     def lacked_room(self) -> bool:
         return any(words in self._complaint for words in _DISK_ERRORS)
 
+    @property
+    def was_too_old(self) -> bool:
+        """A cluster takes on the version of its oldest member, and then admits none that is older."""
+        return "incompatible with current running cluster" in self._complaint
+
     async def call(self, method: str, **request: object) -> Json:
         """Has no deadline of its own. etcd answers nothing until it has caught up with a leader."""
         if self.ended.done():
             raise EtcdError(f"{method}: etcd has ended")
-        body = msgspec.json.encode(request)
+        return msgspec.json.decode(await self.post(method, msgspec.json.encode(request)), type=Json)
+
+    async def post_locally(self, method: str, body: bytes) -> bytes:
         try:
             async with self._session.post(f"http://etcd/v3/{method}", data=body) as response:
                 answer = await response.read()
@@ -80,7 +89,7 @@ class Etcd:
             raise EtcdError(f"{method}: {error!r}") from error
         if not response.ok:
             raise EtcdError(f"{method}: {answer.decode(errors='replace')}")
-        return msgspec.json.decode(answer, type=Json)
+        return answer
 
     async def _follow(self) -> None:
         assert self._process.stderr

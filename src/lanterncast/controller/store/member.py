@@ -7,20 +7,23 @@ import socket
 from collections.abc import Callable, Collection, Coroutine
 from typing import Any
 
+from lanterncast.controller.store.borrowing import borrow, lend
 from lanterncast.controller.store.client import Client
 from lanterncast.controller.store.copying import Copying
 from lanterncast.controller.store.disk import Disk, Unwritable
 from lanterncast.controller.store.etcd import Etcd, EtcdError, peer_socket
 from lanterncast.controller.store.keys import REVISIONS_PER_GENERATION, Contents
-from lanterncast.controller.store.peers import Admission, AskToKeep, AskToRise, Peers
+from lanterncast.controller.store.peers import Admission, AskEtcd, AskToKeep, AskToLeave, AskToRise, Peers
 from lanterncast.controller.store.roll import POLL_S
 from lanterncast.controller.store.seating import Seating
 from lanterncast.controller.store.statuses import Running, majority
 from lanterncast.controller.store.witness import Witnesses
+from lanterncast.net.processes import first_of
 from lanterncast.net.watermark import Watermark
 from lanterncast.wire.store import Level
 
 START_POLL_S = 0.01
+CATCH_UP_S = 0.25
 PROBE_S = 1
 MISSED_PROBES = 3
 NEWS_S = 0.5
@@ -56,6 +59,8 @@ class Member:
         self.status = Running(admission.founding, starting=True)
         self.client = Client(etcd, self._settle)
         self.is_open = False
+        self.dismissal: asyncio.Future[str] = asyncio.Future()
+        """Why another controller has asked it to end."""
         self._disk = disk
         self._watermark = watermark
         self._witnesses = witnesses
@@ -65,6 +70,7 @@ class Member:
         self._member_id = admission.member_id
         self._copying = Copying(etcd, disk, seat, on_learnt)
         self._seating = Seating(etcd, self._seats)
+        self._borrows = asyncio.Event()
         self._admitting = asyncio.Lock()
         self._compacted = self._missed_probes = 0
 
@@ -90,7 +96,7 @@ class Member:
                 if seed is not None and not announced:
                     await self._announce(0)  # The generation, before anything is written under it.
                     announced = True
-                await self.etcd.call("maintenance/status")
+                await first_of(self.etcd.call("maintenance/status"), self._borrows.wait())
                 if seed is not None:
                     base_revision = self.status.founding.generation * REVISIONS_PER_GENERATION
                     await self.client.seed(seed, base_revision, self._seats)
@@ -98,6 +104,26 @@ class Member:
                 self.is_open = True
             except EtcdError:
                 await asyncio.sleep(START_POLL_S)
+
+    async def borrow_if_slow(self) -> None:
+        """For a newcomer, beside `open`. Its etcd must at least have been accepted by the others."""
+        while not self._disk.has_log:
+            await asyncio.sleep(START_POLL_S)
+        await asyncio.sleep(CATCH_UP_S * self._peers.stretch)
+        if not self.is_open:
+            others = [seat for seat in range(self._seats) if seat != self._seat]
+            self._borrows.set()
+            await borrow(self.etcd, self._peers, self.status.founding.cluster, others)
+
+    async def lend(self, question: AskEtcd) -> tuple[bytes, str] | None:
+        if self.is_open and question.cluster == self.status.founding.cluster:
+            return await lend(self.etcd, self._peers, question)
+        return None
+
+    def dismiss(self, question: AskToLeave) -> bool:
+        if question.cluster == self.status.founding.cluster and not self.dismissal.done():
+            self.dismissal.set_result(question.why)
+        return self.dismissal.done()
 
     async def probe(self) -> None:
         """Brings `status` up to date. A leader also drops the history that has built up."""
@@ -108,7 +134,7 @@ class Member:
                 async with asyncio.timeout(PROBE_S):
                     answer = await self.etcd.call("maintenance/status")
                 self._missed_probes = 0
-                leader, own_id = answer.get("leader"), answer["header"]["member_id"]
+                leader, own_id = answer.get("leader"), str(self._member_id or answer["header"]["member_id"])
                 revision = int(answer["header"]["revision"])
                 async with asyncio.timeout(PROBE_S):
                     await self._copying.retry()

@@ -59,13 +59,28 @@ class AskToKeep(Struct, frozen=True, tag=True):
     revision: int
 
 
+class AskEtcd(Struct, frozen=True, tag=True):
+    """A call on the etcd of a member of that cluster."""
+
+    cluster: str
+    method: str
+    body: bytes
+
+
+class AskToLeave(Struct, frozen=True, tag=True):
+    """From a controller that can take part only if that cluster is founded anew."""
+
+    cluster: str
+    why: str
+
+
 class Admission(Struct, frozen=True):
     founding: Founding
     member_id: int = 0
     """A founder has none."""
 
 
-Question = AskStatus | AskAdmission | AskSalvage | AskToRise | AskToKeep
+Question = AskStatus | AskAdmission | AskSalvage | AskToRise | AskToKeep | AskEtcd | AskToLeave
 _Line = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 
 

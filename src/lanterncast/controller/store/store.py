@@ -10,6 +10,7 @@ import socket
 import time
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 from lanterncast.controller.effects import ReadStore, StoreFailed, StoreRead, StoreSwapped, SwapStore
 from lanterncast.controller.store import rules
@@ -24,11 +25,12 @@ from lanterncast.controller.store.peers import (
     QUESTION,
     READER,
     TUNNEL,
-    Admission,
     AskAdmission,
+    AskEtcd,
     AskSalvage,
     AskStatus,
     AskToKeep,
+    AskToLeave,
     AskToRise,
     Peers,
     Question,
@@ -176,13 +178,19 @@ class Store:
             )
             running.callback(self._leave)  # At once, since an etcd on a hung disk is slow to die.
             async with asyncio.TaskGroup() as duties:
-                using = duties.create_task(self._use(member, seed))
+                using = [duties.create_task(self._use(member, seed))]
+                if seed is None:
+                    using.append(duties.create_task(member.borrow_if_slow()))
                 reason = await self._watch(member)
-                using.cancel()
+                for duty in using:
+                    duty.cancel()
             self._slow_starts = 0 if member.is_open else self._slow_starts + 1
             false_start = etcd.ended.done() and not member.is_open
         if false_start and etcd.lacked_room:
             raise Unwritable(f"{disk.folder}: {etcd.last_words}")
+        if false_start and etcd.was_too_old:
+            plea = AskToLeave(admission.founding.cluster, f"controller {seat} has an older etcd")
+            await asyncio.gather(*(self.peers.ask(other, plea, bool, DEADLINE_S) for other in self._others))
         log.info("controller %d leaves the store: %s", seat, reason)
         self._left_because = reason
         return reason if false_start else None
@@ -207,6 +215,8 @@ class Store:
         """Returns why the member has ended, or should."""
         held, since = None, 0.0
         while not member.etcd.ended.done():
+            if member.dismissal.done():
+                return member.dismissal.result()
             await member.probe()
             if member.hangs and not member.etcd.ended.done():
                 return "etcd does not answer"
@@ -228,7 +238,8 @@ class Store:
                 held, since = verdict, time.monotonic()
             if verdict and time.monotonic() - since >= verdict[1] * self.peers.stretch:
                 return verdict[0]
-            await asyncio.wait([member.etcd.ended], timeout=WATCH_S if member.status.has_leader else POLL_S)
+            ends: list[asyncio.Future[Any]] = [member.etcd.ended, member.dismissal]
+            await asyncio.wait(ends, timeout=WATCH_S if member.status.has_leader else POLL_S)
         return f"etcd ended: {member.etcd.last_words}"
 
     async def _on_connection(self, name: str, connection: socket.socket) -> None:
@@ -249,7 +260,7 @@ class Store:
         else:
             connection.close()
 
-    async def _answer(self, question: Question) -> Status | Admission | Contents | bool | None:
+    async def _answer(self, question: Question) -> object:
         status = self.status
         match question:
             case AskStatus():
@@ -260,6 +271,10 @@ class Store:
                 return await self._member.rise(question) if self._member else None
             case AskToKeep():
                 return await self._member.keep(question) if self._member else None
+            case AskEtcd():
+                return await self._member.lend(question) if self._member else None
+            case AskToLeave():
+                return self._member.dismiss(question) if self._member else None
             case AskSalvage(wait):
                 if not rules.may_hand_over(status, self._seat, wait):
                     return None

@@ -22,6 +22,7 @@ from lanterncast.head_end.peer import Peer
 from lanterncast.head_end.tenure import Standing, Tenure
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Ladder
+from lanterncast.record.shows import Places
 from lanterncast.stream.keyframes import KeyframeRequest
 from lanterncast.stream.packets import PictureRow
 from lanterncast.stream.picture import PICTURES_PER_S, EncodedPicture, tick_at
@@ -62,6 +63,8 @@ class Station:
         self.head_end.aired_epoch = 0
         self.source_rank = 0
         """Which source it could show, counted from the one that the operator prefers."""
+        self.places: Places | None = None
+        """In its films."""
         self._lookout, self._lines = Lookout(mesh, first_frame), Lines(mesh, restarted=first_frame > 0)
         self._newest_mesh, self._newest_epoch = mesh, 0
         """Of any commit that it has heard."""
@@ -90,6 +93,10 @@ class Station:
         """Put `take_rows` on record before any of the mail goes."""
         self._lookout.tick(frame)
         return list(self._lines.fit(self._act(frame, pictures)))
+
+    def others_places(self, frame: int) -> Places | None:
+        """Those of the other head-end, if that is active."""
+        return None
 
     def hand_over(self, *, for_good: bool = False) -> None:
         """Asks it to give way to the standby. `for_good`: its process is about to end."""
@@ -291,6 +298,9 @@ class PairedStation(Station):
         ready = word is not None and word.can_take_over(head_end.epoch)
         return ready and (quiet or waited_frames >= radio.frames(PATIENCE_S))
 
+    def others_places(self, frame: int) -> Places | None:
+        return word.places if (word := self._peer.word(frame)) else None
+
     def _words(self, frame: int) -> Iterator[Word | Committed]:
         head_end, word = self.head_end, self._peer.word(frame)
         baton = self._given if self._given and frame < self._given.frame + self._term_frames else None
@@ -307,6 +317,7 @@ class PairedStation(Station):
             baton=baton,
             controllers=self._peer.controllers(frame),
             answered=self._peer.answered(),
+            places=self.places if head_end else None,
         )
         # One that was away needs the running commit, and no controller may be there to send it.
         if word and word.epoch < max(self._commits, default=0) and frame >= self._resend_frame:

@@ -39,6 +39,14 @@ class Lineup(NamedTuple):
         return sorted(range(len(self.names)), key=lambda at: at != self.chosen).index(self.on_air)
 
 
+class Places(NamedTuple):
+    """How far a head-end had played each of its films, after a tick."""
+
+    tick: int
+    on_air: int
+    ticks_in: tuple[int | None, ...]
+
+
 class SourceState(NamedTuple):
     state: Literal["up", "held", "slate", "none"]
     """It is "none" while the head-end makes no pictures at all."""

@@ -111,6 +111,19 @@ def test_e31_a_stream_is_joined_only_with_a_segment_in_hand(live):
     assert live(playlist([0]), playlist([0, 1])) == [0, 1]
 
 
+def test_f105_gaps_are_neither_fetched_nor_taken_for_segments_in_hand(live):
+    def listed(numbers, gaps, end=""):
+        text = playlist(numbers, end)
+        for gap in gaps:
+            text = text.replace(
+                f"#EXTINF:0.01,\npart.ts?{gap}\n", "#EXT-X-GAP\n#EXTINF:0.01,\nnopart.ts?-1\n"
+            )
+        return text
+
+    growing = [listed(range(first, first + 7), range(6)) for first in (0, 0, 1)]
+    assert live(*growing, listed(range(4, 11), [4, 5, 9], END)) == [6, 7, 8, 10]
+
+
 def test_e31_a_playlist_that_is_late_stale_or_away_for_a_moment_is_waited_for(live):
     first = playlist(range(3))
     assert live(*[first] * 10, None, playlist(range(2)), playlist(range(4), END)) == [0, 1, 2, 3]

@@ -9,7 +9,7 @@ from lanterncast.encoding.studio import Shot, Video, open_studio
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Ladder
 from lanterncast.net.reporting import Sourced, new_choices, tell_conductor
-from lanterncast.record.shows import MAX_SOURCES, SOURCE_DOWN_S
+from lanterncast.record.shows import MAX_SOURCES, SOURCE_DOWN_S, Places
 from lanterncast.stream.keyframes import KeyframeRequest
 from lanterncast.stream.picture import PICTURES_PER_S, EncodedPicture, tick_at
 
@@ -40,17 +40,25 @@ class PacedStudio:
             return MAX_SOURCES
         return switcher.lineup.rank if (switcher := self._studio.result().switcher) else 0
 
+    @property
+    def places(self) -> Places | None:
+        switcher = self._studio.result().switcher if self._studio.done() else None
+        return switcher.places if switcher else None
+
     def request_keyframe(self, request: KeyframeRequest) -> None:
         self._thread.submit(lambda: self._studio.result().request_keyframe(request))
 
-    def idle(self, frame: int) -> None:
-        """A standby's call in every frame, in place of `pictures`. It keeps up with the sources."""
+    def idle(self, frame: int, places: Places | None = None) -> None:
+        """A standby's call in every frame, in place of `pictures`. It keeps up with the sources, and with
+        the `places` of the active head-end."""
         self._shots.clear()
         self._started = False
         if self._studio.done() and (switcher := self._studio.result().switcher):
             self._attend_to_sources(standing_by=True)
             if tick_at(self._radio, frame) > self._tick and (self._idling is None or self._idling.done()):
                 self._tick = tick_at(self._radio, frame)
+                if places:
+                    self._thread.submit(switcher.follow, places)
                 self._idling = self._thread.submit(switcher.moment, self._tick)
 
     async def pictures(self, frame: int, ladder: Ladder | None = None) -> list[EncodedPicture]:

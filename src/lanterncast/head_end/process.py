@@ -112,7 +112,8 @@ class _Shell:
         if ladder := station.ladder:
             pictures = await studio.pictures(frame, ladder)
         else:
-            studio.idle(frame)
+            studio.idle(frame, station.others_places(frame))
+        station.places = studio.places
         mail = station.tick(frame, pictures)
         if self._own or self._hub.is_open:  # Under the emulator no packet is sent unrecorded.
             if (rows := station.take_rows()) and not self._own:

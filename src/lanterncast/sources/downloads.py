@@ -35,7 +35,7 @@ class Downloads:
 
     def whole(self, url: str, beginning: bytes, most_bytes: int) -> tuple[str, bytes | None]:
         """Where it was redirected to, and its body, unless that begins otherwise. It is tried once."""
-        with self._ask(url, {}) as answer:
+        with self.ask(url, {}) as answer:
             body = gzip.open(answer) if answer.getheader("Content-Encoding") == "gzip" else answer  # noqa: SIM115
             try:
                 data = body.read(len(beginning))
@@ -79,7 +79,7 @@ class Downloads:
 
     def _pieces(self, url: str, first: int, end: int | None) -> Iterator[bytes]:
         part = {"Range": f"bytes={first}-{end - 1 if end else ''}"} if first or end else {}
-        with self._ask(url, part) as answer:
+        with self.ask(url, part) as answer:
             at = first if answer.status == HTTPStatus.PARTIAL_CONTENT else 0
             while (end is None or at < end) and (piece := answer.read1(PIECE_BYTES)):
                 yield piece[max(first - at, 0) : end and end - at]
@@ -87,7 +87,7 @@ class Downloads:
             if answer.length and (end is None or at < end):
                 raise OSError("its server's answer broke off")
 
-    def _ask(self, url: str, headers: dict[str, str]) -> HTTPResponse:
+    def ask(self, url: str, headers: dict[str, str]) -> HTTPResponse:
         place = urlsplit(url)
         if place.scheme not in ("http", "https"):
             raise ValueError("it names something that is not on the web")

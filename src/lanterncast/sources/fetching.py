@@ -14,15 +14,15 @@ from urllib.parse import SplitResult, urlsplit
 import av
 from av.container import InputContainer
 
+from lanterncast.sources.downloads import Downloads
 from lanterncast.sources.hls import Hls, NoPlaylistError
 from lanterncast.sources.timeline import HELD_S
+from lanterncast.sources.web_file import Patience, WebFile, size_of
 
 _WHEELS_ROOTS = "/etc/pki/tls/cert.pem"
 _ROOTS = (_WHEELS_ROOTS, "/etc/ssl/certs/ca-certificates.crt", "/etc/ssl/cert.pem", "/etc/ssl/ca-bundle.pem")
 _PERHAPS_A_PLAYLIST = (errno.EIO, av.error.ErrorType.INVALIDDATA.value)
 """What FFmpeg says of one whose parts it cannot fetch."""
-_RESUME = {"reconnect": "1", "reconnect_delay_max": "1"}
-"""A film of known length goes on from the byte at which its connection broke."""
 LONG_FRAGMENT_S = 1
 """A live MP4 with longer ones is silent between them, so it is waited for as long as an opening."""
 
@@ -38,7 +38,7 @@ class _Timeout:
 
 
 def is_live_mp4(container: InputContainer) -> bool:
-    return "mp4" in container.format.name.split(",") and (container.size or 0) <= 0
+    return "mp4" in container.format.name.split(",") and not size_of(container)
 
 
 def _split(url: str) -> SplitResult:
@@ -53,11 +53,15 @@ def _split(url: str) -> SplitResult:
 class Fetcher:
     """One URL's connections, one after another."""
 
-    def __init__(self, url: str, options: dict[str, str], timeout_s: tuple[float, float]) -> None:
-        """The timeouts are for opening and for reading."""
+    def __init__(
+        self, url: str, options: dict[str, str], timeout_s: tuple[float, float], patience: Patience
+    ) -> None:
+        """The timeouts are for opening and for reading. `patience` is for a film that breaks off."""
+        self._patience = patience
         self._url, self._options, self._timeout_s = url, options, timeout_s
         self._roots = ssl.get_default_verify_paths().cafile or next(filter(os.path.isfile, _ROOTS), None)
         self._hls: Hls | None = None
+        self._film: WebFile | None = None
 
     def open(self) -> InputContainer:
         place = _split(self._url)
@@ -71,9 +75,12 @@ class Fetcher:
                 if not (on_the_web and error.errno in _PERHAPS_A_PLAYLIST):
                     raise
             else:
-                if container.format.name != "hls" or not on_the_web:
+                is_hls, size = container.format.name == "hls", size_of(container)
+                if not (on_the_web and (is_hls or size)):
                     return container
                 container.close()
+                if not is_hls:
+                    return self._as_film(size)
         self._hls = self._hls or Hls(self._url, self._roots, self._timeout_s)
         try:
             return self._hls.open(self._options)
@@ -84,9 +91,22 @@ class Fetcher:
     def close(self) -> None:
         if self._hls:
             self._hls.close()
+        if self._film:
+            self._film.close()
+
+    def _as_film(self, size: int) -> InputContainer:
+        """What only names other addresses, as SDP does, is left to FFmpeg and its rules for those."""
+        downloads = Downloads(self._roots, self._timeout_s[1])
+        film = self._film = WebFile(self._url, size, downloads, self._patience)
+        try:
+            film.connect()
+            return av.open(film, "r", container_options=self._options | {"protocol_whitelist": "none"})
+        except (av.FFmpegError, OSError):
+            film.close()
+            return self._with_ffmpeg()
 
     def _with_ffmpeg(self) -> InputContainer:
-        options = self._options | _RESUME | {"tls_verify": "1"}
+        options = self._options | {"tls_verify": "1"}
         if self._url.startswith("rtsp"):
             options["rtsp_flags"] = "prefer_tcp"  # UDP does not cross NAT, a firewall or a tunnel.
         if self._roots:

@@ -2,7 +2,8 @@
 
 Invariant: what a tick shows depends on the tick and not on when the head-end started, so the next head-end
 goes on from the same place. Only a thread of its own touches the file, so storage that hangs holds nobody up.
-A backup plays only while it is on the air, and a file that has hung goes on from where it stopped.
+A backup plays only while it is on the air, so a standby is told its place. A file that has hung goes on from
+where it stopped.
 """
 
 import contextlib
@@ -31,6 +32,7 @@ from lanterncast.stream.sizes import Size
 READ_AHEAD_MOMENTS = PICTURES_PER_S // 2
 NEAR_TICKS = PICTURES_PER_S
 """A longer jump in the ticks is made by seeking."""
+FOLLOWED_TICKS = 1
 LAP_SLACK_TICKS = 8
 """A lap that is so near the file's length is made to fit it."""
 SHORT_LAP_MOMENTS, KEPT_LAP_MOMENTS = PICTURES_PER_S // 2, 3 * PICTURES_PER_S
@@ -64,6 +66,8 @@ class FileSource:
         """What the file was when a look last opened it."""
         self._tick, self._hangs = 0, False
         self._last: _Read = None
+        self.place = 0
+        """Of its next moment, in ticks from the start of a lap."""
 
     def moment(self, tick: int) -> Moment:
         far = abs(tick - self._tick) > NEAR_TICKS and not self._hangs
@@ -74,16 +78,42 @@ class FileSource:
         if self._laps is None or (far and not self._is_backup):
             self._let_go()
             self._laps, self._tick = self._loop(tick), tick - 1
+            self.place = tick
         while self._tick < tick and not self._hangs:
-            while len(self._ahead) < READ_AHEAD_MOMENTS:
-                self._ahead.append(self._reader.submit(self._laps.__next__))
+            self._read_ahead(self._laps)
             self._hangs = not wait([self._ahead[0]], self._patience_s).done
             if not self._hangs:
                 self._last, self._tick = self._ahead.popleft().result(), self._tick + 1
-        last, self.is_up = self._last, self._last is not None and not self._hangs
+                self.place += 1
+        last = self._last
+        self.is_up = not (
+            last is None or self._hangs or (isinstance(last, Moment) and last.shows == Shows.HELD)
+        )
         if isinstance(last, Moment) and tick - self._tick < PICTURES_PER_S:
             return Moment(last.picture, None, Shows.HELD) if self._hangs else last
         return Moment(slate(self._size, tick), None if isinstance(last, Moment) else last, Shows.SLATE)
+
+    def follow(self, place: int) -> None:
+        """A backup goes to where another head-end has it. It reads on through what a slow seek has cost."""
+        if (
+            not (self._is_backup and self._laps)
+            or self._hangs
+            or self._is_still
+            or self.lap_ticks < SHORT_LAP_MOMENTS
+        ):
+            return
+        behind = (place - self.place) % self.lap_ticks
+        if min(behind, self.lap_ticks - behind) <= FOLLOWED_TICKS:
+            return
+        if behind <= KEPT_LAP_MOMENTS:
+            for _ in range(behind):
+                self._read_ahead(self._laps)
+                self._ahead.popleft()
+        else:
+            self._let_go()
+            self._laps = self._loop(place)
+        self._read_ahead(self._laps)
+        self.place = place
 
     def rest(self, tick: int) -> None:
         """A file that has gone or been spoilt is down, though a lap of it is still open."""
@@ -110,6 +140,10 @@ class FileSource:
                     self._opened = now if container.streams.video else ()
             return now == self._opened
         return False
+
+    def _read_ahead(self, laps: Generator[_Read, None, None]) -> None:
+        while len(self._ahead) < READ_AHEAD_MOMENTS:
+            self._ahead.append(self._reader.submit(laps.__next__))
 
     def _let_go(self) -> None:
         while self._ahead:

@@ -220,11 +220,14 @@ class Hls(Opener):
         if data is None:
             raise NoPlaylistError("it is neither a video nor an HLS playlist")
         text = data.decode(errors="replace")
-        return playlists.made_absolute(text if END in text else playlists.newest(text, KEPT_SEGMENTS), place)
+        text = playlists.made_absolute(text if END in text else playlists.newest(text, KEPT_SEGMENTS), place)
+        return playlists.without_gaps(text)
 
     def _segment(self, url: str, options: dict[str, str], now: Connection) -> Iterator[bytes]:
         """Or a key. The options are those that FFmpeg would give its own protocols. One that cannot be had
         is passed over, unless the stream's own address fails too."""
+        if playlists.is_gap(url):
+            return
         first, end = int(options.get("offset", 0)), int(options.get("end_offset", 0)) or None
         name = url.removeprefix(_ENCRYPTED)
         is_key = any(name in playlists.keys(track.text) for track in now.tracks.values())

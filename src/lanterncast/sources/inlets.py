@@ -24,12 +24,14 @@ from lanterncast.sources.ingest.srt_settings import Settings, read_settings
 from lanterncast.sources.ingest.tcp import BareDoor
 from lanterncast.sources.ingest.udp import UdpDoor
 from lanterncast.sources.reopening import Tape
+from lanterncast.sources.web_file import Patience
 
 LISTEN = "listen:"
 LISTEN_SCHEMES = ("rtmp", "srt", "tcp", "udp")
 MIN_KEY_CHARACTERS = 10
 OPEN_TIMEOUT_S = 10
 READ_TIMEOUT_S = 3
+FILM_TRIES = 3
 UDP_SILENCE_S = 12
 """After so long a sender of datagrams has gone. ffmpeg sends nothing between two slides, for up to 10 s."""
 SECOND_HEAD_END_PORTS = 100
@@ -65,11 +67,12 @@ class Endpoint(NamedTuple):
 class Inlet:
     """One source's connections, one after another."""
 
-    def __init__(self, video: str) -> None:
+    def __init__(self, video: str, patience: Patience = lambda _, failures: failures < FILM_TRIES) -> None:
+        """`patience` is for a film on the web that breaks off."""
         self._video = video
         self._door: Door | None = None
         self._called: Sender | None = None
-        self._fetcher = Fetcher(video, _FOLLOW_TRACKS, _TIMEOUTS_S)
+        self._fetcher = Fetcher(video, _FOLLOW_TRACKS, _TIMEOUTS_S, patience)
 
     @contextlib.contextmanager
     def connection(self) -> Iterator[InputContainer]:

@@ -29,9 +29,10 @@ _Key = tuple[int | None, int]
 
 
 def with_late_track(
-    read: Packets, container: InputContainer, stack: ExitStack, note: Callable[[str], None]
+    read: Packets, container: InputContainer, stack: ExitStack, note: Callable[[str], None], may_hang_up: bool
 ) -> Packets:
-    """The packets are those of the container's only track. The new container is closed with the stack."""
+    """The packets are those of the container's only track. The new container is closed with the stack.
+    A camera may take only one client, so if it `may_hang_up`, the first connection then makes way."""
     given: deque[_Key] = deque(maxlen=REMEMBERED_PACKETS)
     known, byte = len(container.streams), 0
     for packet in read:
@@ -41,6 +42,8 @@ def with_late_track(
             if new := _with_both(container, packet.stream, byte, stack):
                 yield from _joined(read, new, is_sound(packet), given)
                 return
+            if may_hang_up and not reopening.can_go_back(container):
+                raise reopening.NewTracksError
             note("a track that began late is left out")
             while reopening.has_more_streams(container, known):
                 known += 1

@@ -5,12 +5,14 @@ import re
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
+from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import urljoin
 
 END = "#EXT-X-ENDLIST"
 
+_GAP = "#EXT-X-GAP"
 _LINES = re.compile(r"^[^#\s].*?(?=\s*$)", re.MULTILINE)
 _NAMES = re.compile(_LINES.pattern + r'|(?<=URI=")[^"]+', re.MULTILINE)
 _MEDIA = re.compile(r"^#EXT-X-MEDIA:(.*)", re.MULTILINE)
@@ -83,6 +85,22 @@ def newest(text: str, count: int) -> str:
         *(dropped[at : dropped.index("\n", at)] for at in lasting),
     ]
     return "\n".join(lines) + kept
+
+
+def without_gaps(text: str) -> str:
+    """Those before its first segment are dropped. Each later one gets a name of its own, that `is_gap`."""
+    if _GAP not in text:
+        return text
+    ends = [line.end() for line in _LINES.finditer(text)]
+    parts = [text[first:end] for first, end in pairwise([0, *ends, len(text)])]
+    leading = next((at for at, part in enumerate(parts[:-1]) if _GAP not in part), len(ends))
+    numbered = enumerate(parts[:-1], number(text, "MEDIA-SEQUENCE"))
+    text = "".join(part + f"#{at}{_GAP}" * (_GAP in part) for at, part in numbered) + parts[-1]
+    return newest(text, len(ends) - leading)
+
+
+def is_gap(segment: str) -> bool:
+    return segment.endswith(_GAP)
 
 
 def made_absolute(text: str, address: str) -> str:

@@ -13,7 +13,16 @@ import av
 from av.container import InputContainer, OutputContainer
 from av.stream import Stream
 
+from lanterncast.sources.web_file import WebFile, size_of, web_file_of
+
 KEPT_BYTES = 2**23
+
+
+class NewTracksError(ConnectionError):
+    """Only a new connection can read them."""
+
+    def __init__(self) -> None:
+        super().__init__("its tracks have changed")
 
 
 class Opener(ABC):
@@ -68,7 +77,12 @@ class _Kept:
 
 def again(container: InputContainer) -> InputContainer:
     """From its start, for a file or a URL."""
-    return _open(container, container.name, {})
+    return _open(container, film.copy() if (film := web_file_of(container)) else container.name, {})
+
+
+def can_go_back(container: InputContainer) -> bool:
+    """Whether `onward` can begin at a byte that has been read."""
+    return container.format.name != "hls" and bool(container.file or size_of(container))
 
 
 def alone(container: InputContainer, stream: Stream) -> InputContainer:
@@ -85,10 +99,12 @@ def onward(container: InputContainer, stream: Stream, byte: int, studied_s: floa
     options = {"analyzeduration": str(max(round(studied_s * av.time_base), 1))}
     if isinstance(tape := container.file and container.file.file, Tape):
         return _open(container, tape.from_byte(byte, head), options)
+    if film := web_file_of(container):
+        return _open(container, Tape(film.copy(byte).read, head), options)
     rest = {"skip_initial_bytes": str(byte)} if container.size else {}
-    if head and rest:
+    if rest:
         return _open(container, Tape(_bytes_of(container, rest), head), options)
-    return _open(container, container.name, options | rest)
+    return _open(container, container.name, options)
 
 
 def _flv_head(stream: Stream) -> bytes:
@@ -107,7 +123,7 @@ def _bytes_of(container: InputContainer, options: dict[str, str]) -> Callable[[i
     return lambda size: next(map(bytes, read), b"")
 
 
-def _open(container: InputContainer, source: str | Tape, options: dict[str, str]) -> InputContainer:
+def _open(container: InputContainer, source: str | Tape | WebFile, options: dict[str, str]) -> InputContainer:
     timeouts_s = container.open_timeout, container.read_timeout
     kind = container.format.name.partition(",")[0]
     return av.open(

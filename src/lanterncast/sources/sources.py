@@ -23,6 +23,7 @@ from lanterncast.sources.inlets import LISTEN, Inlet, cause_of, is_live, name_of
 from lanterncast.sources.media import Moment
 from lanterncast.sources.pattern import Pattern, slate
 from lanterncast.sources.playlists import has_ended
+from lanterncast.sources.reopening import NewTracksError
 from lanterncast.sources.timeline import Timeline
 from lanterncast.sources.tracks import Tracks
 from lanterncast.stream.picture import PICTURES_PER_S
@@ -133,13 +134,13 @@ class _PatternSource(Source):
 class _LiveSource(Source):
     """A thread reads, and reconnects for ever. While nothing comes, the last picture holds, then a slate.
 
-    It is down once all that came has been shown, if the sender has gone or has been silent for a while.
+    It is down once all that came has been shown, if the sender has gone or has sent nothing new for a while.
     """
 
     has_sound = is_live = True
 
     def __init__(self, video: str, size: Size) -> None:
-        self._video, self._size, self._inlet = video, size, Inlet(video)
+        self._video, self._size, self._inlet = video, size, Inlet(video, self._is_patient)
         self.is_up, self._silent_ticks = False, DOWN_AFTER_TICKS
         self._timelines: deque[Timeline] = deque(maxlen=2)
         """The last connection's plays out before the present one's."""
@@ -156,6 +157,8 @@ class _LiveSource(Source):
                 self._timelines.popleft()
             came = self._timelines[0].take() if self._timelines else None
             self._silent_ticks += 1
+            if isinstance(came, Moment) and came.shows == Shows.HELD:
+                came, self.is_up = came.sound, False
             self.is_up = isinstance(came, Moment) or (self.is_up and self._silent_ticks <= DOWN_AFTER_TICKS)
             was_lossy, self.is_lossy = self.is_lossy, self._damage.is_recurring(time.monotonic())
             self._changed.notify()
@@ -176,13 +179,18 @@ class _LiveSource(Source):
         self._inlet.close()
 
     def _keep_reading(self) -> None:
-        notes = Notes(name_of(self._video))
+        notes, has_hung_up = Notes(name_of(self._video)), False
         while not self._closed:
             try:
                 with self._inlet.connection() as container:
-                    self._read(Tracks(container, self._size, is_feed=True, note=notes))
+                    tracks = Tracks(
+                        container, self._size, is_feed=True, note=notes, may_hang_up=not has_hung_up
+                    )
+                    has_hung_up = False
+                    self._read(tracks)
             except Exception as error:  # whatever a sender does, the next one must find us listening
                 self._report(cause_of(error))
+                has_hung_up |= isinstance(error, NewTracksError)
             with self._changed:
                 self._silent_ticks = DOWN_AFTER_TICKS
             time.sleep(RETRY_S)
@@ -193,7 +201,7 @@ class _LiveSource(Source):
         with self._changed:
             self._changed.wait_for(lambda: self._closed or manner.is_live or len(self._timelines) < 2)
             self._timelines.append(timeline)
-        steps = tracks.read(self._changed)
+        steps, reach_s = tracks.read(self._changed), timeline.reach_s
         try:
             for _ in steps:
                 was_damaged, tracks.damaged = started and tracks.damaged, 0
@@ -203,7 +211,8 @@ class _LiveSource(Source):
                 elif not started and manner.has_sound and time.monotonic() > began_s + SOURCE_DOWN_S:
                     self._report("it sends only sound")
                 with self._changed:
-                    self._silent_ticks *= not started
+                    if started and timeline.reach_s > reach_s and not timeline.is_blind:
+                        self._silent_ticks, reach_s, self._reported = 0, timeline.reach_s, ""
                     if was_damaged and manner.is_live:  # HLS marks the seams between its segments so.
                         self._damage.note(time.monotonic())
                     self._changed.wait_for(lambda: self._closed or not tracks.is_full)
@@ -216,6 +225,11 @@ class _LiveSource(Source):
             self._report("it ended" if started else "no picture in it can be decoded")
         else:
             self._report("it sends only sound")
+
+    def _is_patient(self, error: Exception, failures: int) -> bool:
+        if failures > 1:
+            self._report(cause_of(error))
+        return not self._closed
 
     def _report(self, cause: str) -> None:
         if cause != self._reported and not self._closed:

@@ -8,7 +8,8 @@ never learn of a change, so viewers' streams do not break.
 import logging
 from collections.abc import Container, Sequence
 
-from lanterncast.record.shows import Lineup, Shows, Standing
+from lanterncast.record.shows import Lineup, Places, Shows, Standing
+from lanterncast.sources.film import FileSource
 from lanterncast.sources.freezing import Freezing
 from lanterncast.sources.media import Moment
 from lanterncast.sources.sources import Source
@@ -42,6 +43,10 @@ class _Input:
             self.standing = "back" if self.doubt_ticks else "lossy" if self.source.is_lossy else "up"
         return moment
 
+    @property
+    def place(self) -> int | None:
+        return self.source.place if isinstance(self.source, FileSource) and self.standing == "up" else None
+
     def rest(self, tick: int) -> None:
         self.source.rest(tick)
         if not self.source.is_up:
@@ -54,6 +59,7 @@ class Switcher:
         self._inputs = [_Input(source, len(sources) > 1) for source in sources]
         self.lineup = Lineup(tuple(names), ())
         """It has no standings until the first moment."""
+        self.places: Places | None = None
 
     def choose(self, chosen: int | None) -> None:
         """None, or a position that there is not, goes back to the order of preference."""
@@ -67,6 +73,20 @@ class Switcher:
         for at, each in enumerate(self._inputs):
             if each.freezing and at in frozen:
                 each.freezing.suspect()
+
+    def follow(self, theirs: Places) -> None:
+        """For a standby. A film that only one of the two plays would have to seek without end."""
+        if not (ours := self.places) or len(ours.ticks_in) != len(theirs.ticks_in):
+            return
+        for at, (each, place) in enumerate(zip(self._inputs, theirs.ticks_in, strict=True)):
+            plays = at == theirs.on_air
+            if (
+                isinstance(each.source, FileSource)
+                and place is not None
+                and plays == (at == ours.on_air)
+                and (plays or each.standing == "up")
+            ):
+                each.source.follow(place + (ours.tick - theirs.tick) * plays)
 
     def moment(self, tick: int) -> Moment:
         """A file that works is read only while it is on the air. A feed must be drained and judged always."""
@@ -83,6 +103,7 @@ class Switcher:
             on_air = before
         moment = moments.get(on_air) or inputs[on_air].moment(tick, on_air == chosen)
         self.lineup = self.lineup._replace(standings=tuple(each.standing for each in inputs), on_air=on_air)
+        self.places = Places(tick, on_air, tuple(each.place for each in inputs))
         if on_air != before:
             log.info("source %d, %s, is on the air", on_air + 1, self.lineup.names[on_air])
         if moment.shows == Shows.SLATE and moment.sound is None:  # A feed may have only sound.

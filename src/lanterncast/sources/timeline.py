@@ -30,6 +30,7 @@ CUSHION_S = 0.1
 MAX_BEHIND_S = 2 * MAX_SKEW_S
 STANDING_S, STANDING_TICKS = 1.0, 3 * PICTURES_PER_S
 """A live feed that had so much in hand at each of so many ticks skips ahead."""
+TOGETHER_TICKS = PICTURES_PER_S // 2
 HELD_S, HELD_MEMORY_S = 10.0, 60.0
 """ffmpeg sends no sound until it has the next picture, or has waited so long. Such a pause is allowed for
 during the second time."""
@@ -60,6 +61,13 @@ class Timeline:
         """Set it when no more will come."""
         self.picture_lag_s = manner.picture_lag_s
         """Its reader may learn better."""
+        self.is_blind = False
+        """Set it while packets of pictures come, and give none."""
+        self.reach_s = -math.inf
+        """The furthest that either track has come."""
+        self._unseen_ticks = self._unheard_ticks = 0
+        self._united_s = 0.0
+        """The `reach_s` at which both tracks were last on one clock."""
         self._manner = manner
         self._video, self._audio = _Track(), _Track()
         self._pictures: deque[tuple[int, Picture]] = deque()
@@ -139,13 +147,24 @@ class Timeline:
         if self._shown is None and self._pictures:
             self._shown = self._pictures[0][1]
         sound, self._tick = self._sound_at(tick), tick + 1
+        is_heard = bool(self._sounds) and self._sounds[0][0] < self._tick * SAMPLES_PER_TICK
+        self._unheard_ticks = 0 if is_heard else self._unheard_ticks + 1
+        self._unseen_ticks = 0 if shows == Shows.NEW else self._unseen_ticks + 1
         if self._shown is None:
             return sound
+        shows = Shows.HELD if self._has_failed() else shows
         return Moment(self._shown, sound if self._manner.has_sound else None, shows)
+
+    def _has_failed(self) -> bool:
+        """A picture that stands is a slide, unless its packets go on, or the sound stopped with it."""
+        together = len(self._first_s) == 2 and abs(self._unseen_ticks - self._unheard_ticks) < TOGETHER_TICKS
+        return self._unseen_ticks > PICTURES_PER_S and (self.is_blind or together)
 
     def place(self, is_sound: bool, stamp_s: float | None, length_s: float) -> float:
         """When a track's next piece is played, counted from the first piece of either."""
         track, other = (self._audio, self._video) if is_sound else (self._video, self._audio)
+        if self._manner.is_live:
+            self._reunite()
         origin_s = track.origin_s
         time_s, before_s = self._time_of(track, other, stamp_s), track.end_s
         if track.origin_s != origin_s:
@@ -170,6 +189,7 @@ class Timeline:
             if pause_s >= self._pause_s - MAX_STEP_BACK_S or time_s > self._paused_at_s + HELD_MEMORY_S:
                 self._pause_s, self._paused_at_s = pause_s, time_s
         track.last_s, track.end_s = time_s, time_s + length_s
+        self.reach_s = max(self.reach_s, time_s)
         if is_sound not in self._first_s:  # It may not have been announced.
             self._first_s[is_sound] = time_s
             self._manner = self._manner._replace(**{"has_sound" if is_sound else "has_picture": True})
@@ -177,6 +197,25 @@ class Timeline:
             self._skip_to(self._unheld_s() - MAX_SKEW_S)
             self._have_parted, self._wait_ticks = True, 0
         return time_s
+
+    def _reunite(self) -> None:
+        """At a splice both tracks step. If only one has, and their stamps are still near, those are true."""
+        video, audio = self._video, self._audio
+        if video.origin_s is None or audio.origin_s is None or self._sound_put_off_s:
+            self._united_s = self.reach_s
+            return
+        late_s = audio.origin_s - video.origin_s  # of the picture
+        if abs(late_s) < SOUND_DRIFT_S:
+            self._united_s = self.reach_s
+        is_lasting = min(video.last_s, audio.last_s) > self._united_s + MAX_SKEW_S
+        if not is_lasting or abs(video.last_s - late_s - audio.last_s) > MAX_BEHIND_S - MAX_STEP_BACK_S:
+            return
+        if late_s > 0:
+            audio.origin_s = video.origin_s
+            audio.last_s, audio.end_s = audio.last_s + late_s, audio.end_s + late_s
+        else:
+            video.origin_s = audio.origin_s
+            video.last_s, video.end_s = video.last_s - late_s, video.end_s - late_s
 
     def _is_held_slide(self, time_s: float, late_s: float) -> bool:
         """Whether it is late although its sender holds the sound back for it. Then the next will be too."""

@@ -14,7 +14,7 @@ from av.format import Flags
 from av.video.stream import VideoStream
 
 from lanterncast.sources import reopening
-from lanterncast.sources.choosing import choose, left_out, read_only
+from lanterncast.sources.choosing import choose, is_sound, left_out, read_only
 from lanterncast.sources.decoding import Decoded, PictureDecoder, Resampler
 from lanterncast.sources.fetching import is_live_mp4
 from lanterncast.sources.fitting import Deinterlacer, Fitter, alpha_of
@@ -22,10 +22,13 @@ from lanterncast.sources.inlets import Packets, packets, seconds
 from lanterncast.sources.interleaving import Backlog, read_ahead, sound_first
 from lanterncast.sources.late_tracks import with_late_track
 from lanterncast.sources.media import Moment, Sound
+from lanterncast.sources.new_codecs import BARREN_PACKETS, with_new_codecs
 from lanterncast.sources.scouting import Scout, uses_alpha
 from lanterncast.sources.seeking import Start, packets_from
 from lanterncast.sources.splices import SPLICE_S, in_step, may_be_spliced, with_overlaps
+from lanterncast.sources.strays import Strays
 from lanterncast.sources.timeline import CUSHION_S, MAX_SKEW_S, Manner, Timeline
+from lanterncast.sources.web_file import size_of, web_file_of
 from lanterncast.stream.picture import PICTURES_PER_S
 from lanterncast.stream.sizes import Size
 
@@ -69,9 +72,10 @@ class Tracks:
         is_feed: bool,
         start: Start = _FROM_ITS_START,
         note: Callable[[str], None] = _unsaid,
+        may_hang_up: bool = False,
     ) -> None:
         """A feed that has a known length, or comes in segments, is read at its own speed, like a file. What
-        is left out or assumed is told to `note`."""
+        is left out or assumed is told to `note`. A live feed `may_hang_up` for a late track."""
         self._container, self._size, self._start, self._note = container, size, start, note
         self._videos, self._audios = choice = choose(container)
         self.streams = choice.streams
@@ -79,9 +83,10 @@ class Tracks:
             note(each)
         is_hls = container.format.name == "hls"
         self._is_feed, self._is_hls = is_feed, is_feed and is_hls
-        waits = self._is_hls or (container.size or 0) > 0
+        waits = self._is_hls or size_of(container) > 0
         self._is_live = is_feed and not waits
-        self._is_film = not (self._is_live or is_hls or container.file)
+        self._may_hang_up = may_hang_up and self._is_live
+        self._is_film = not (self._is_live or is_hls or (container.file and not web_file_of(container)))
         """It can be opened again, and read at another place."""
         self._is_apart = is_hls and len({stream.id for stream in self.streams}) > 1
         is_mp4 = any(video.codec_context.codec_tag in MP4_TAGS for video in self._videos)
@@ -102,6 +107,11 @@ class Tracks:
         self.has_had_picture = False
         self.damaged = 0
         """How many packets and frames have come with holes in them."""
+        self._barren: dict[bool, int] = {}
+        """For each track that has worked, by whether it is the sound: its last packets that gave nothing."""
+        self._stray_pictures = Strays[Decoded](self._is_film)
+        self._stray_sounds = Strays[av.AudioFrame](self._is_film)
+        self._sound_s: float | None = None
         self._by_arrival = self._is_live and container.format.flags & Flags.no_timestamps.value
         self._arrival_s, self._start_s = 0.0, start.stamp_s
         self._early = start.stamp_s > -math.inf
@@ -138,6 +148,8 @@ class Tracks:
         with ExitStack() as stack:
             read = self._in_order(stack)
             is_in_segments = self._container.format.name == "hls"
+            if self._container.format.name == "mpegts" or (self._is_hls and not self._container.duration):
+                read = with_new_codecs(read, lambda kind: self._barren.get(kind, 0), stack)
             yield from self._decode(with_overlaps(read) if is_in_segments else read, stack)
 
     def _in_order(self, stack: ExitStack) -> Packets:
@@ -151,7 +163,7 @@ class Tracks:
         read = self._packets()
         if not (self._videos and self._audios):
             later = stack.enter_context(ExitStack())  # It must outlast the thread that reads ahead.
-            read = with_late_track(read, self._container, later, self._note)
+            read = with_late_track(read, self._container, later, self._note, self._may_hang_up)
         if backlog := self._backlog:
             read = fetched(backlog.coming(read))
             return backlog.played(sound_first(read, lambda: backlog.fragment_s) if self._audios else read)
@@ -174,18 +186,24 @@ class Tracks:
         for packet in read:
             self._allow_for_lag(packet)
             self.damaged += packet.is_corrupt
+            if (kind := is_sound(packet)) in self._barren:
+                self._barren[kind] += 1
             if isinstance(video := packet.stream, VideoStream):
                 if (name := video.codec_context.name) not in self._decoders:
-                    self._decoders[name] = PictureDecoder(video, is_live=self._is_live)
+                    self._decoders = {name: PictureDecoder(video, is_live=self._is_live)}
+                    scout = self._scout = None
                 self._add_pictures((scout or self._decoders[name]).decode(packet))
                 self.damaged += self._decoders[name].take_damaged()
             else:
                 for frame in self._sound_of(packet):
-                    self._add_sound(frame)
+                    self._add_sounds(self._stray_sounds.add(frame, frame.time))
+            self.timeline.is_blind = self._barren.get(False, 0) >= BARREN_PACKETS
             yield
+        self._add_sounds(self._stray_sounds.release())
         for picture in scout.rest() if scout else ():
             self._add_pictures([picture])
             yield
+        self._add_judged(self._stray_pictures.release())
         for field in self._deinterlacer.flush():
             self._add_picture(Decoded(field, self._shape))
         self._hold_passed(math.inf)
@@ -204,6 +222,21 @@ class Tracks:
 
     def _add_pictures(self, pictures: Iterable[Decoded]) -> None:
         for picture in pictures:
+            stamp_s = picture.frame.time
+            self._add_judged(self._stray_pictures.add(picture, stamp_s))
+            self._add_judged(self._stray_pictures.beside(self._sound_s, 0))
+            if self._sound_s is None and not self._is_film:  # Nothing would end its wait.
+                self._add_judged(self._stray_pictures.release())
+            self._add_sounds(self._stray_sounds.beside(stamp_s, 1 / PICTURES_PER_S))
+
+    def _add_sounds(self, frames: Iterable[tuple[av.AudioFrame, bool]]) -> None:
+        for frame, is_true in frames:
+            frame.pts = frame.pts if is_true else None
+            self._add_sound(frame)
+
+    def _add_judged(self, pictures: Iterable[tuple[Decoded, bool]]) -> None:
+        for picture, is_true in pictures:
+            picture.frame.pts = picture.frame.pts if is_true else None
             self._shape = picture.pixel_shape
             for field in self._deinterlacer.push(picture.frame):
                 self._add_picture(picture._replace(frame=field))
@@ -239,7 +272,7 @@ class Tracks:
             fitted = self._fitter.fit(picture.frame, picture.pixel_shape)
             with self._lock:
                 self.timeline.put_picture(tick, fitted)
-            self.has_had_picture = True
+            self.has_had_picture, self._barren[False] = True, 0
 
     def _means_alpha(self, first: av.VideoFrame) -> bool:
         """A picture that is wholly transparent begins a title that fades in, or a screen's recording."""
@@ -251,13 +284,15 @@ class Tracks:
         return False
 
     def _add_sound(self, frame: av.AudioFrame) -> None:
-        stamp_s = frame.time
+        stamp_s, self._barren[True] = frame.time, 0
         self._early = self._early and (stamp_s is None or stamp_s < self._start_s)
         for part_s, samples in () if self._early else self._resampler.parts(frame):
             with self._lock:
                 self.timeline.add_sound(part_s, samples)
+        self._sound_s, length_s = stamp_s or self._sound_s, frame.samples / (frame.sample_rate or math.inf)
+        self._add_judged(self._stray_pictures.beside(stamp_s, length_s))
         for decoder in self._decoders.values():
-            self._add_pictures(decoder.after_sound(frame.samples / (frame.sample_rate or math.inf)))
+            self._add_pictures(decoder.after_sound(length_s))
         lag_s = self.timeline.picture_lag_s
         is_missed = self.timeline.sound_lead_s > lag_s / 2
         if self._scout and stamp_s is not None and not self._early:

@@ -310,7 +310,6 @@ def test_a_new_gateway_is_fed_every_layer_at_once(tmp_path, monkeypatch, start_s
         assert layers(city, "h") == 4
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="M4")
 def test_m4_an_apply_is_stored_or_refused_though_the_last_gateway_dies_with_the_leader(tmp_path):
     with running(DIAMOND, tmp_path) as city:
         add(city, "dn")

@@ -111,3 +111,9 @@ def test_the_page_drains_a_roof_and_shows_its_absence_as_maintenance(page, run):
     click(page, "Guarantee")
     expect(page.locator("#orders")).to_contain_text("which is met")
     assert list(run.world.least_mbps.values()) == [1.2]
+
+
+@pytest.mark.skipif(not shutil.which("chromium"), reason="needs chromium on PATH")
+def test_w122_a_small_guarantee_does_not_read_as_none(page, run):  # noqa: F811
+    run.do("guarantee", ap="at-d", least_mbps=0.001)
+    expect(page.locator("#orders")).to_contain_text("Guaranteed 0.001 Mbps")

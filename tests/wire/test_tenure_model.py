@@ -55,7 +55,16 @@ def _key(thing):
         return tuple(vars(thing).values())
     grants = frozenset(thing._grants.items())
     times = thing._stood_frame * (thing.standing is Standing.CANDIDATE), thing._rest_until
-    return thing.standing, thing.nonce, _key(thing.arbiter), grants, thing._outranked, times, thing._added
+    return (
+        thing.standing,
+        thing.nonce,
+        _key(thing.arbiter),
+        grants,
+        thing._outranked,
+        times,
+        thing._added,
+        thing.removals,
+    )
 
 
 class Head(NamedTuple):

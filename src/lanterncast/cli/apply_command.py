@@ -10,7 +10,7 @@ import msgspec
 from msgspec import structs
 
 from lanterncast.cli.remote import Remote, add_remote_arguments
-from lanterncast.model.alteration import Alteration, alteration, altered, differences
+from lanterncast.model.alteration import Alteration, alteration, altered, check_new_ids, differences
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh, load_mesh, mesh_json, parse_mesh
 from lanterncast.model.plan import Conditions
@@ -42,6 +42,7 @@ def run(args: argparse.Namespace) -> int:
     installed = parse_mesh(json.dumps(cluster.get("/mesh?installed")))
     before = altered(installed, msgspec.convert(cluster.get("/mesh?alteration"), Alteration | None))
     after = altered(before, alteration(before, file))
+    check_new_ids(before, after)
     now = msgspec.convert(cluster.get("/mesh?hindrances"), Hindrances)
     changes, stranded = differences(before, after), sorted(now.stranded_by_apply(before, after))
     changes += (

@@ -11,6 +11,7 @@ from lanterncast.cluster.viewer_ports import claim_among_runs, claim_viewer_port
 from lanterncast.machines.machine import usable_cores
 from lanterncast.model.districts import district_count, districts_of, share_out
 from lanterncast.model.errors import UserError
+from lanterncast.model.lineage import nearest
 from lanterncast.model.mesh import Mesh
 from lanterncast.net.config import (
     LOOPBACK,
@@ -27,6 +28,8 @@ from lanterncast.net.connections import bind, listen
 DEFAULT_PORT = 8800
 RELAYS_PER_SHARD = 125
 CORES_PER_SHARD = 3
+ADDED_PORTS = 1000
+"""So many are left to the roofs that `apply` may have added, when a cluster gets further roles."""
 
 
 def shard_count(mesh: Mesh, cores: int) -> int:
@@ -94,7 +97,7 @@ def on_machines(
     """
     if len(groups) > len(mesh.relays):
         raise UserError(f"{len(groups)} groups of relays are more than the mesh's {len(mesh.relays)} relays")
-    before, old_groups = (earlier.relays, earlier.groups) if earlier else ({}, ())
+    before, old_groups = (_as_if_applied(mesh, earlier), earlier.groups) if earlier else ({}, ())
     controllers = in_their_seats(
         controllers, [place.host for place in earlier.controllers] if earlier else []
     )
@@ -108,7 +111,16 @@ def on_machines(
     homes = _groups_of_relays(mesh, len(groups), before if len(old_groups) == len(groups) else {})
     beside = {name for name, group in homes.items() if groups[group] in head_ends}
     kept = {name: port for name, port in kept.items() if name not in beside or port not in reserved}
-    taken = {front_port, *kept.values(), *reserved}
+    # With the same relays the store may still have roofs that were added, and they keep their ports too.
+    added_from = (
+        earlier.added_port(0) if earlier and kept.keys() == homes.keys() == earlier.relays.keys() else 0
+    )
+    taken = {
+        front_port,
+        *kept.values(),
+        *reserved,
+        *range(added_from, added_from + ADDED_PORTS * bool(added_from)),
+    }
     ports = chain([front_port], filterfalse(taken.__contains__, count(others_from)))
 
     front, hub, conductor = (Address(air, next(ports)) for _ in range(3))
@@ -122,7 +134,20 @@ def on_machines(
     if next(ports) > 1 << 16:
         raise UserError(f"there are too few ports above --first-port for {len(mesh.relays)} relays")
     cluster = Cluster(front, hub, conductor, source, members, places, settings, new_secret(), relays=relays)
-    return replace(cluster, standby=next(iter(standby), None)).placed(mesh)
+    cluster = replace(cluster, standby=next(iter(standby), None)).placed(mesh)
+    return cluster if cluster.added_port(0) == added_from else replace(cluster, first_added_port=added_from)
+
+
+def _as_if_applied(mesh: Mesh, earlier: Cluster) -> dict[str, RelayPlace]:
+    """New relays at the end of the mesh, as `GET /mesh` lists them, are where `apply` would have put them."""
+    places, sites = dict(earlier.relays), mesh.relays
+    first = sum(site.id in places for site in sites)
+    if not first or any(site.id not in places for site in sites[:first]):
+        return places
+    for relay, port in zip(range(first, len(sites)), earlier.added_ports(), strict=False):
+        host = nearest(mesh, relay, [other for other in mesh.neighbours[relay] if other < relay])
+        places[sites[relay].id] = RelayPlace(places[sites[host].id].group, port)
+    return places
 
 
 def _first_ports(earlier: Cluster | None) -> tuple[int, int]:

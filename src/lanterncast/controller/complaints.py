@@ -16,7 +16,7 @@ from lanterncast.wire.cable import DARK_S, OVERDUE_S, PROMISE_S, Light
 
 class Complaints:
     def __init__(self, mesh: Mesh, beliefs: Beliefs, reach: Reach) -> None:
-        self._mesh, self._beliefs, self._reach, self._frames = mesh, beliefs, reach, mesh.radio.frames
+        self.mesh, self._beliefs, self._reach, self._frames = mesh, beliefs, reach, mesh.radio.frames
         self.since: dict[int, int] = {}
         """When each relay that says that it is dark last had video, or its last chance of it."""
         self.rescued_until = -self._frames(PROMISE_S)
@@ -51,7 +51,7 @@ class Complaints:
         spent = reach.returned() | self._hopeless | self._suspect
         before, self.since = self.since, {}
         for relay, light in beliefs.lights.items():
-            matters = relay in owed and (self._mesh.access_points_at[relay] or plan.rows[relay].slots)
+            matters = relay in owed and (self.mesh.access_points_at[relay] or plan.rows[relay].slots)
             if matters and light is not Light.BLANK and relay not in spent:
                 said = beliefs.word_at[relay] - frames(DARK_S if light is Light.DARK else OVERDUE_S)
                 known = before.get(relay, cut_off_at.get(relay, frame))

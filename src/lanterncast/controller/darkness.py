@@ -29,10 +29,14 @@ FRAMES_PER_ROW = 0.1
 """To plan a patch and send its table."""
 
 
+def _many_of(mesh: Mesh) -> float:
+    return min(MANY_RELAYS, len(mesh.relays) / 2)
+
+
 class Darkness:
     def __init__(self, mesh: Mesh, beliefs: Beliefs, reach: Reach) -> None:
         self._mesh, self._beliefs, self._reach, self._frames = mesh, beliefs, reach, mesh.radio.frames
-        self.many = min(MANY_RELAYS, len(mesh.relays) / 2)
+        self.many = _many_of(mesh)
         self.is_urgent = False
         """Whether some relay is known to be dark in spite of the repairs."""
         self.many_wait = False
@@ -46,6 +50,10 @@ class Darkness:
         self._complaints = Complaints(mesh, beliefs, reach)
         self._away_since = self._looked_at = 0
         self._too_slow_at = self._rebooted_at = -self._frames(PROMISE_S)
+
+    def take_mesh(self, mesh: Mesh) -> None:
+        self._mesh = self._complaints.mesh = mesh
+        self.many = _many_of(mesh)
 
     @property
     def to_patch(self) -> Set[int]:

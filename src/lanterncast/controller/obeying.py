@@ -45,6 +45,12 @@ class Obeying:
         self._asks: tuple[int, ...] = ()
         self._most_asked: dict[int, int] = {}
 
+    def take_mesh(self, mesh: Mesh) -> None:
+        asked = {self._mesh.access_points[point].id: most for point, most in self._most_asked.items()}
+        index, self._mesh, self._asks = mesh.access_point_index, mesh, ()
+        self._most_asked = {index[name]: most for name, most in asked.items() if name in index}
+        self._ordered_mbps, self.least_mbps = self.orders.least_mbps_in(mesh), ()
+
     def hear(self, orders: StandingOrders) -> None:
         if orders is not self.orders and orders != self.orders:
             self.orders, self._ordered_mbps, self._asks = orders, orders.least_mbps_in(self._mesh), ()

@@ -40,6 +40,12 @@ class Watch:
         self._needed = False
         self._joined_at = self._welcomed_at = 0
 
+    def take_mesh(self, mesh: Mesh, rescue_lease_frames: int, widest: Plan | None) -> None:
+        """A later one of the lineage. A failure or a rescue that is under way goes on."""
+        self._rescue_lease_frames, self._widest = rescue_lease_frames, widest
+        self.reach.take_mesh(mesh, widest)
+        self.darkness.take_mesh(mesh)
+
     def look(self, frame: int, newest: Commit | None, head_end: HeadEndStatus, *, led: bool = False) -> None:
         """Moves `state` on.
 

@@ -40,7 +40,7 @@ class Desk:
         self._wanted = self._ordered = self._proven = world.mesh
         """The last that the world took, that of the orders, and the last that has run for `PROOF_S`. Where
         what is added replaces the only path, the orders keep that path until their mesh is proven."""
-        self._stored_goal = world.mesh
+        self._stored_mesh = self._stored_goal = world.mesh
         self._proven_at = 0.0
         self._built = self._begun = world.mesh
         """The last mesh for which the works were finished, and begun."""
@@ -48,6 +48,8 @@ class Desk:
         """For each revision that is stored, the first epoch that was seen to have it."""
         self._aired = 0
         """How many of those may have their roofs switched on."""
+        self.returning: set[int] = set()
+        """Roofs that were switched off as removed, and are to be switched on if the mesh has them again."""
 
     def birth_of(self, relay: int) -> int:
         """For its site configuration. 0 for a founder."""
@@ -89,15 +91,15 @@ class Desk:
 
     def hear_stored(self, epoch: int, orders: StandingOrders) -> Mesh | None:
         """Call with each commit of this run, and then `inherited`. Returns any mesh that it brings in."""
-        before, mesh, self._read_epoch = self._stored, self._world.mesh, epoch
-        if orders == before:
+        before, mesh, self._read_epoch = self._stored_mesh, self._world.mesh, epoch
+        if orders == self._stored:
             return None
-        self._stored, self._stored_epoch = orders, epoch
+        self._stored, self._stored_epoch, self._stored_mesh = orders, epoch, orders.mesh_in(mesh)
         self._stored_goal = altered(mesh, orders.goal or orders.alteration)
-        self.births += (epoch,) * (len(orders.mesh_in(mesh).revisions) - len(self.births))
+        self.births += (epoch,) * (len(self._stored_mesh.revisions) - len(self.births))
         if self.is_open and orders.serial > self.orders.serial:
             self.is_open, self.closings = False, self.closings + 1
-        return None if orders.mesh_in(mesh) is before.mesh_in(mesh) else orders.mesh_in(mesh)
+        return None if self._stored_mesh is before else self._stored_mesh
 
     def inherited(self) -> Iterator[Action]:
         """What brings the world into line with the store. It must take each before the next is drawn."""
@@ -118,13 +120,14 @@ class Desk:
     def _differences(self) -> Iterator[Action]:
         stored, world, goal = self._stored, self._world, self._stored_goal
         self._aired = max(self._aired, min(stored.aired, len(self.births)))
-        if goal is not self._wanted or stored.mesh_in(goal) is not self._ordered:
-            self._wanted, self._ordered, self._proven = goal, stored.mesh_in(goal), goal
+        if goal is not self._wanted or self._stored_mesh is not self._ordered:
+            self._wanted, self._ordered, self._proven = goal, self._stored_mesh, goal
         if goal is not world.mesh:
             yield Action("apply", mesh=goal)
         drained = {goal.relay_index[name] for name in stored.drained if name in goal.relay_index}
-        if drains := tuple(sorted(world.drained_by_order - drained)):
+        if drains := tuple(sorted(world.drained_by_order - drained - self._begun.retired)):
             yield Action("undrain", drains=drains)
+        world.drained_by_order &= drained
         if drains := tuple(sorted(drained - world.drained_by_order)):
             yield Action("drain", drains=drains)
         least, ordered = stored.least_mbps_in(goal), {name for name, mbps in stored.least_mbps if mbps}
@@ -142,13 +145,17 @@ class Desk:
         world, mesh, due = self._world, self._ordered, []
         if not self.is_open and self._read_epoch + 1 < running_epoch:  # What it has read is out of date.
             return []
+        is_due = self._stored_mesh is mesh and running_epoch >= self._stored_epoch
+        if (
+            self._stored_mesh is mesh is self._begun
+            and at >= self._proven_at
+            and self._has_only_new_gateways()
+        ):
+            # The head-ends may have ceased to count the old ones. Once those are off, none can mislead them.
+            is_due, self._aired = True, len(self.births)
         if mesh is not self._begun:
             due = self._begin_works(at)
-        elif (
-            mesh is not self._built
-            and self._stored.mesh_in(mesh) is mesh
-            and running_epoch >= self._stored_epoch
-        ):
+        elif mesh is not self._built and is_due:
             due = self._finish_works(at)
         elif mesh is not self._proven and at >= self._proven_at:
             self._proven = mesh
@@ -157,18 +164,39 @@ class Desk:
         self._aired = max(self._aired, bisect_right(self.births, running_epoch))
         waiting = sorted(world.unstarted - world.mesh.retired)
         issued = tuple(relay for relay in waiting if len(revisions_until(world.mesh, relay)) <= self._aired)
-        return list(filter(_does_anything, [*due, Action("restart", at, relays=issued)]))
+        return list(filter(_does_anything, [*due, *self._returns(at), Action("restart", at, relays=issued)]))
+
+    def _has_only_new_gateways(self) -> bool:
+        mesh, waiting = self._ordered, self._world.unstarted | self.returning
+        return all(relay in mesh.retired or relay in waiting for relay in mesh.gateways)
+
+    def _returns(self, at: float) -> list[Action]:
+        """A gateway waits until the others have been told that it counts again (`wire.tenure`)."""
+        world, mesh = self._world, self._ordered
+        if not self.returning:
+            return []
+        is_alone = all(world.relays[relay] is State.DEAD for relay in mesh.gateways)
+        back = self.returning.difference(
+            mesh.retired, () if is_alone or mesh is self._built else mesh.gateways
+        )
+        self.returning -= back
+        return [
+            Action("restart", at, relays=tuple(filter(world.can_restart, sorted(back)))),
+            Action(
+                "undrain",
+                at,
+                drains=tuple(sorted(back & world.drained - world.drained_by_order)),
+                is_works=True,
+            ),
+        ]
 
     def _begin_works(self, at: float) -> list[Action]:
         world, mesh = self._world, self._ordered
         before, self._begun, self._built = self._begun, mesh, self._begun
         self._proven_at = at + LONGEST_PROOF_S
-        back = sorted(before.retired - mesh.retired)
-        free = tuple(sorted(world.drained - world.drained_by_order - mesh.retired))
+        self.returning |= before.retired - mesh.retired
         return [
             Action("drain", at, drains=tuple(sorted(mesh.retired - world.drained)), is_works=True),
-            Action("restart", at, relays=tuple(filter(world.can_restart, back))),
-            Action("undrain", at, drains=free, is_works=True),
             Action("mend", at, links=tuple(sorted(world.cut & (before.retired_links - mesh.retired_links)))),
         ]
 

@@ -210,8 +210,8 @@ class Faults:
         for relay in self.housing.follow_world(known):
             for news in self.housing.news_for(relay):
                 self.orders.give(self.relays[relay].keeper, news)
-        back, self._left_off = tuple(filter(self.world.can_restart, self._left_off)), []
-        self._do_works([Action("restart", self.at, relays=back)])
+        self.desk.returning.update(self._left_off)
+        self._left_off.clear()
 
     def hear_stored(self, epoch: int, orders: StandingOrders, record: RecordWriter) -> None:
         """Call with each commit of this run."""
@@ -231,12 +231,9 @@ class Faults:
             self._house()
 
     def match_mesh(self, running_epoch: int) -> None:
-        self._do_works(self.desk.works_due(running_epoch, self.at))
-
-    def _do_works(self, due: Iterable[Action]) -> None:
         """A roof whose machine is away is ordered to start once, and goes on record when it has."""
         works = []
-        for action in due:
+        for action in self.desk.works_due(running_epoch, self.at):
             if action.do == "restart":
                 away = [node for node in self.named(action) if node.is_away(self.out_of_reach)]
                 new = [node for node in away if node.killed]

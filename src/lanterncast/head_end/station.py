@@ -45,7 +45,7 @@ from lanterncast.wire.cable import (
     Voucher,
     Word,
 )
-from lanterncast.wire.tenure import Arbiters, added_gateways
+from lanterncast.wire.tenure import Arbiters, added_gateways, removed_gateways
 
 KEPT_COMMITS = 4
 SHORT_BACKLOG_S = 0.08
@@ -187,7 +187,8 @@ class PairedStation(Station):
                 self._commits[commit.plan.epoch] = commit
                 self._commits = dict(sorted(self._commits.items())[-KEPT_COMMITS:])
                 if self.head_end and self.head_end.legacy is None:
-                    self._tenure.doubt(added_gateways(commit.orders.mesh_in(self._mesh)), self._frame + 1)
+                    mesh = commit.orders.mesh_in(self._mesh)
+                    self._tenure.doubt(added_gateways(mesh), self._frame + 1, removed_gateways(mesh))
                     if self._tenure.standing is not Standing.ACTIVE:
                         self._end_tenure(self._frame + 1)
         return super().hear(message)
@@ -203,6 +204,7 @@ class PairedStation(Station):
         if head_end := self.head_end:
             head_end.approved_epoch = self._tenure.approved_epoch
             mail += self._lines.fit(self._act(frame, self._numbered(self._held)))
+            self._tenure.remove_gateways(head_end.gateways_removed(self._tenure.removals.leaving), frame)
             self._held = []
             self._leaving |= self._should_leave(frame, head_end)
             for to, feed in list(mail):

@@ -8,6 +8,7 @@ for a rescue, or a later one's, which allows for a slow line. Every commit since
 a gateway has run a newer epoch (`HeadEndStatus.running_epoch`). From then on the vouchers name that one.
 
 An added gateway starts only once an earlier one has been fed its epoch, so that one's voucher tells of it.
+So does one that comes back. One that every voucher calls removed has taken no feed as new as theirs.
 """
 
 from lanterncast.model.mesh import Mesh
@@ -27,8 +28,14 @@ class Stopgap:
 
     @property
     def vouched(self) -> set[str]:
-        """The gateways that have."""
-        return set(self._vouchers)
+        """The gateways that have, or need not."""
+        return {*self._vouchers, *self._removed}
+
+    @property
+    def _removed(self) -> frozenset[str]:
+        return frozenset.intersection(
+            *[voucher.removed for voucher in self._vouchers.values()] or [frozenset()]
+        )
 
     def inquiry(self, frame: int) -> Inquiry | None:
         if self.lessor or frame < self._ask_frame:
@@ -42,7 +49,7 @@ class Stopgap:
             self._gateways = max(self._gateways, voucher.gateways)
 
     def feed(self, frame: int, packets: list[tuple[int, int, bytes]]) -> Feed | None:
-        if len(self._vouchers) < self._gateways:
+        if len(self.vouched) < self._gateways:
             return None
         newest = max(self._vouchers.values(), key=lambda voucher: voucher.epoch)
         if self.lessor is None:
@@ -60,4 +67,5 @@ class Stopgap:
             newest.stopgap_frames,
             newest.notice,
             self._gateways,
+            self._removed,
         )

@@ -10,7 +10,7 @@ from enum import Enum, auto
 
 from msgspec.structs import replace
 
-from lanterncast.wire.cable import HEAD_END, Claim, Grant, Legacy
+from lanterncast.wire.cable import HEAD_END, Claim, Grant, Legacy, Removals
 from lanterncast.wire.tenure import CLAIM_EVERY_FRAMES, Arbiter, Arbiters
 
 
@@ -52,15 +52,42 @@ class Tenure:
             self._added |= names
             self._arbiters = self._arbiters._replace(gateways=self._arbiters.gateways | names)
 
-    def doubt(self, names: frozenset[str], frame: int) -> None:
-        """While it has no legacy, a commit names these. If they are news, the other may be active by one."""
-        if not names <= self._added:
-            self.add_gateways(names)
+    @property
+    def removals(self) -> Removals:
+        return self._arbiters.removals
+
+    def remove_gateways(self, names: frozenset[str], frame: int) -> None:
+        """Call in every active frame. It moves on toward quorums that leave out just these."""
+        before = self.removals
+        if not (names or before.leaving or before.frame):
+            return
+        is_own = before.frame > self._stood_frame
+        told = {
+            name for name, grant in self._grants.items() if grant.legacy and grant.legacy.removals == before
+        }
+        if is_own and self._is_quorum(told):
+            leaving, gone = names | before.gone, names & before.leaving
+        else:
+            leaving, gone = names | before.leaving, names & before.gone
+        if not is_own or (leaving, gone) != (before.leaving, before.gone):
+            self._take(Removals(frame, leaving, gone))
+
+    def doubt(self, added: frozenset[str], frame: int, removed: frozenset[str] = frozenset()) -> None:
+        """While it has no legacy, a commit names these. If they are news, the other may be active too."""
+        safest = Removals(self.removals.frame, self.removals.leaving | removed)
+        if not added <= self._added or safest != self.removals:
+            self.add_gateways(added)
+            self._take(safest)
             self._stand_down(frame)
+
+    def _take(self, removals: Removals) -> None:
+        self._arbiters = self._arbiters._replace(removals=removals)
 
     def hear_grant(self, grant: Grant) -> None:
         if grant.legacy and self.standing is Standing.CANDIDATE:
             self.add_gateways(grant.legacy.gateways)
+            if grant.legacy.removals.frame > self.removals.frame:
+                self._take(grant.legacy.removals)
         known = self._grants.get(grant.arbiter, grant)
         ours = grant.nonce == self.nonce and self.standing is not Standing.STANDBY
         if ours and grant.granted and grant.frame >= known.frame:
@@ -95,8 +122,8 @@ class Tenure:
         if said == self._said and 0 < frame < self._next_claim:
             return None
         self._said, self._next_claim = said, frame + CLAIM_EVERY_FRAMES
-        if legacy and self._added:
-            legacy = replace(legacy, gateways=legacy.gateways | self._added)
+        if legacy and (self._added or self.removals.frame):
+            legacy = replace(legacy, gateways=legacy.gateways | self._added, removals=self.removals)
         claim = Claim(self._seat, self.nonce, frame, self.standing is not Standing.STANDBY, legacy)
         self.hear_grant(self.arbiter.answer(claim, frame))
         return claim

@@ -26,6 +26,8 @@ class WaitWatch:
                 self.hear(inner)
             case Grant() if message.seat == self._seat:
                 self._peer.hear_grant(message, self._frame)
+                if message.legacy and message.legacy.removals.frame > self._arbiters.removals.frame:
+                    self._arbiters = self._arbiters._replace(removals=message.legacy.removals)
             case Word():
                 self._peer.hear_word(message, self._frame, direct=True)
 
@@ -39,7 +41,9 @@ class WaitWatch:
             silent = self._named(arbiters.controllers - answering)
             return f"only most controllers can tell it the newest epoch, and it does not hear {silent}"
         if not (head_end or peer.word(frame) or arbiters.is_quorum(answering, self._seat)):
-            silent = self._named((arbiters.gateways | arbiters.controllers) - answering)
+            silent = self._named(
+                (arbiters.gateways | arbiters.controllers) - answering - arbiters.removals.gone
+            )
             return f"it has no quorum, as it does not hear {HEAD_END} {1 - self._seat}, {silent}"
         return None
 

@@ -7,7 +7,7 @@ as a revision (`lineage`), and what has been taken down is only marked as retire
 import dataclasses
 from collections.abc import Iterable, Iterator, Sequence
 from functools import lru_cache
-from weakref import WeakValueDictionary
+from weakref import WeakValueDictionary, ref
 
 from msgspec import Struct, structs
 
@@ -18,7 +18,7 @@ from lanterncast.model.mesh import MAX_RELAYS, AccessPoint, Link, Mesh, link
 MOST_NAMED = 8
 
 
-class Alteration(Struct, frozen=True):
+class Alteration(Struct, frozen=True, cache_hash=True, dict=True):
     digest: str
     """Of the installed mesh. Once a cluster is set up from another, that one is in force as it is."""
     retired: frozenset[int]
@@ -66,7 +66,21 @@ def alteration(mesh: Mesh, wanted: Mesh) -> Alteration | None:
 def altered(mesh: Mesh, change: Alteration | None) -> Mesh:
     """The mesh in force: the same object for as long as anybody holds it. `mesh` may be an altered one."""
     mesh = founding(mesh)
-    return _altered(mesh, change) if change and change.digest == mesh.digest else mesh
+    if not change or change.digest != mesh.digest:
+        return mesh
+    # Controllers ask in every frame, and to compare two large alterations takes longer than one.
+    known: Mesh | None = vars(change).get("mesh", lambda: None)()
+    if known is None or known.installed is not mesh:
+        vars(change)["mesh"] = ref(known := _altered(mesh, change))
+    return known
+
+
+def check_new_ids(before: Mesh, after: Mesh) -> None:
+    """Raises UserError for one that no link or order could name."""
+    if "" in after.access_point_index.keys() - before.access_point_index.keys():
+        raise UserError("a new access point needs an id that is not empty")
+    for name in sorted({"", "all", "busiest"} & after.relay_index.keys() - before.relay_index.keys()):
+        raise UserError(f"a new relay cannot have the id {name!r}, by which no order could name it")
 
 
 def bridged(mesh: Mesh, last: Mesh, proven: Mesh) -> Mesh:

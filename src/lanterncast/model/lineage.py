@@ -90,12 +90,17 @@ def installed_neighbours(mesh: Mesh, relay: int) -> tuple[int, ...]:
 
 def handed_down(mesh: Mesh, founders: Sequence[int]) -> list[int]:
     """Each relay's group, given the founders'. A newcomer joins its nearest neighbour's, for good."""
-    groups, sites = list(founders), mesh.relays
+    groups = list(founders)
     for revision, added in newcomers(mesh):
         earlier = defaultdict(list)
         for way in revision.links:
             earlier[max(way)].append(min(way))
         for relay in added:
-            x, y, others = sites[relay].x, sites[relay].y, earlier[relay] or range(relay)
-            groups.append(groups[min((math.hypot(sites[n].x - x, sites[n].y - y), n) for n in others)[1]])
+            groups.append(groups[nearest(mesh, relay, earlier[relay])])
     return groups
+
+
+def nearest(mesh: Mesh, relay: int, earlier: Sequence[int]) -> int:
+    """Of these relays, or with none, of all that come before it."""
+    sites, own = mesh.relays, mesh.relays[relay]
+    return min((math.hypot(sites[n].x - own.x, sites[n].y - own.y), n) for n in earlier or range(relay))[1]

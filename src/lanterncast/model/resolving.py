@@ -4,7 +4,7 @@ from collections.abc import Container, Iterable, Iterator, Sequence
 from typing import TYPE_CHECKING, TypeVar
 
 from lanterncast.model.actions import TRANSITIONS, Action, Cable, State
-from lanterncast.model.alteration import alteration, altered
+from lanterncast.model.alteration import alteration, altered, check_new_ids
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Way, link
 from lanterncast.model.plan import Plan, relays_below
@@ -77,12 +77,14 @@ def resolve(world: "World", event: Event, plan: Plan | None, leader: int | None,
 def _resolve_mesh(world: "World", event: Event) -> Action:
     try:
         mesh = altered(world.mesh, alteration(world.mesh, applied_mesh(event)))
+        check_new_ids(world.mesh, mesh)
         mesh = mesh if mesh.revisions == world.mesh.revisions else world.admit(mesh)
     except UserError as error:
         return Action("apply", event.at, refusal=(event, str(error)))
     if not world.has_majority():
         return Action("apply", event.at, refusal=(event, NO_MAJORITY))
-    back = world.mesh.retired - mesh.retired - world.unstarted
+    all_dead = all(world.relays[relay] is State.DEAD for relay in world.mesh.gateways)
+    back = world.mesh.retired - mesh.retired - world.unstarted if all_dead else frozenset()
     if (world.down_relays() - back).issuperset(world.mesh.gateways):
         return Action("apply", event.at, refusal=(event, "no gateway is running to put it on the air"))
     return _unless_it_strands(world, event, Action("apply", event.at, mesh=mesh))

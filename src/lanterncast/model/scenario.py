@@ -168,8 +168,13 @@ def parse_event(
 def parse_action(fields: dict[str, Any], mesh: Mesh, controllers: int, head_ends: int) -> Event:
     """An event for now. A file may have added fields, but here one could only be a wish that goes unmet."""
     event = parse_event(fields | {"at": 0}, mesh, controllers, "action", head_ends)
-    for name in sorted(fields.keys() - {"frame", "cause", *Event.__struct_fields__}):
+    for name in sorted(fields.keys() - {"frame", "cause", "by_id", *Event.__struct_fields__}):
         raise UserError(f"action: {event.do} takes no {name!r}")
+    is_cure = event.do in ("restart", "resume", "undrain") and not (
+        fields.get("by_id") or event.misconfigured
+    )
+    if is_cure and "all" in (event.relays or ()) and "all" in mesh.relay_index:  # Elsewhere the id wins.
+        return msgspec.structs.replace(event, relays=tuple(mesh.relay_index))
     return event
 
 

@@ -4,7 +4,8 @@ import hashlib
 import logging
 import os
 import secrets
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from itertools import filterfalse, islice
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -123,6 +124,8 @@ class Cluster(Struct, frozen=True, forbid_unknown_fields=True):
     """Head-end 1, if there is one. It stands by at launch, and the two are equals from then on."""
     plan_key: bytes = b""
     """With real radios, the key that guards the store. Head-ends and controllers have it, and no roof."""
+    first_added_port: int = 0
+    """Where those of the roofs that `apply` adds begin, if that is not above all others."""
 
     @property
     def store_secret(self) -> str:
@@ -150,11 +153,14 @@ class Cluster(Struct, frozen=True, forbid_unknown_fields=True):
         return ports | {self.front.port} if groups or self.hub.host == host else ports
 
     def added_port(self, number: int) -> int:
-        """For the viewers of the roofs that `apply` adds: those above all others, or 0 past the last."""
-        ports = {port for host in self.hosts for port in self.ports_on(host)} - {self.front.port}
-        port = max(ports) + 1 + number
-        port += max(ports) < self.front.port <= port
-        return port * (port < 1 << 16)
+        """0 past the last."""
+        return next(islice(self.added_ports(), number, None), 0)
+
+    def added_ports(self) -> Iterator[int]:
+        """For the viewers of the roofs that `apply` adds, in their order."""
+        ports = {port for host in self.hosts for port in self.ports_on(host)}
+        first = self.first_added_port or max(ports - {self.front.port}) + 1
+        return filterfalse(ports.__contains__, range(first, 1 << 16))
 
     def placed(self, mesh: Mesh) -> "Cluster":
         """With `relays` and `relay_groups` both filled in for this mesh."""
@@ -215,6 +221,8 @@ def save_cluster(cluster: Cluster, folder: Path) -> None:
     public = msgspec.to_builtins(cluster)
     del public["secret"], public["run_id"], public["relay_groups"], public["page_credential"]
     del public["plan_key"]
+    if not cluster.first_added_port:
+        del public["first_added_port"]
     (folder / CLUSTER_FILE).write_bytes(msgspec.json.format(msgspec.json.encode(public)) + b"\n")
     _keep_secret(folder / SECRET_FILE, cluster.secret)
 

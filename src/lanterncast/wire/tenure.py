@@ -19,6 +19,10 @@ out whatever it may have granted before, and remembers nothing until an active h
 
 A gateway may be added. It starts only once its epoch has run, and the legacy names it from that epoch on. So
 a head-end that relies on all the gateways has learnt of it by then, or has no legacy and waits for a commit.
+
+A gateway may be removed, in two steps (`Removals`), and comes back by the same two. The quorums before and
+after a step share an arbiter, and a step that makes them smaller waits until a quorum has heard of the last
+from this very tenure. A gateway that comes back starts as an added one does, or while all others are dead.
 """
 
 from collections.abc import Set
@@ -26,7 +30,17 @@ from typing import NamedTuple
 
 from lanterncast.model.lineage import founding
 from lanterncast.model.mesh import Mesh, Radio
-from lanterncast.wire.cable import CONTROLLER, GATEWAY, HEAD_END, Claim, Detour, Grant, Legacy, kind_of
+from lanterncast.wire.cable import (
+    CONTROLLER,
+    GATEWAY,
+    HEAD_END,
+    Claim,
+    Detour,
+    Grant,
+    Legacy,
+    Removals,
+    kind_of,
+)
 
 TERM_S = 0.3
 CLAIM_EVERY_FRAMES = 3
@@ -46,12 +60,17 @@ def added_gateways(mesh: Mesh) -> frozenset[str]:
     return frozenset(f"{GATEWAY} {relay}" for relay in mesh.gateways[len(founding(mesh).gateways) :])
 
 
+def removed_gateways(mesh: Mesh) -> frozenset[str]:
+    return frozenset(f"{GATEWAY} {relay}" for relay in mesh.retired.intersection(mesh.gateways))
+
+
 class Arbiters(NamedTuple):
     """By the names that they have on the cables."""
 
     gateways: frozenset[str]
     controllers: frozenset[str]
     term_frames: int
+    removals: Removals = Removals()
 
     @staticmethod
     def of(mesh: Mesh, controllers: int) -> "Arbiters":
@@ -67,8 +86,8 @@ class Arbiters(NamedTuple):
     def is_quorum(self, names: Set[str], seat: int) -> bool:
         return f"{HEAD_END} {seat}" in names and (
             f"{HEAD_END} {1 - seat}" in names
-            or self.gateways <= names
-            or (self.has_majority(names) and GATEWAY in map(kind_of, names))
+            or frozenset() < self.gateways - self.removals.gone <= names
+            or (self.has_majority(names) and GATEWAY in map(kind_of, names - self.removals.leaving))
         )
 
 

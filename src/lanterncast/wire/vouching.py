@@ -15,17 +15,27 @@ from lanterncast.wire.cable import Feed, Inquiry, Voucher
 class Recollection:
     def __init__(self, gateway: str) -> None:
         self._voucher = Voucher(gateway, 0, 0, 0, 0, 0)
-        self._fence = 0
+        self._fence = self._removals_frame = 0
 
     def admits(self, feed: Feed) -> bool:
-        if feed.frame < self._fence:
+        if feed.frame < self._fence or self._voucher.gateway in feed.removed:
             return False
         old, stamp = self._voucher, feed.stamp
         newest = max(old.epoch, stamp.epoch), max(old.horizon, stamp.horizon)
         gateways = max(old.gateways, feed.gateways)
+        removed = old.removed & feed.removed
+        if (feed.removed or self._removals_frame) and feed.frame > self._removals_frame:
+            removed, self._removals_frame = feed.removed, feed.frame
         last = feed if stamp.epoch >= old.epoch else old
         self._voucher = Voucher(
-            old.gateway, 0, *newest, last.stopgap_frames, feed.site_fingerprint, last.notice, gateways
+            old.gateway,
+            0,
+            *newest,
+            last.stopgap_frames,
+            feed.site_fingerprint,
+            last.notice,
+            gateways,
+            removed,
         )
         return True
 

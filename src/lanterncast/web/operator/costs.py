@@ -1,7 +1,7 @@
 """What each failure costs the access points.
 
 `model.blame` divides the darkness among the failures, as it does for `audit`. What it blames on none gets a
-line of its own, so the lines add up to the darkness of the run.
+line of its own, so the lines add up to the darkness of the run, less the wait for a new roof's first picture.
 """
 
 from collections import defaultdict
@@ -216,6 +216,9 @@ class Ledger:
         dark = dict(
             zip(monitor.homes[darkness.now].tolist(), np.flatnonzero(darkness.now).tolist(), strict=True)
         )
+        starting = (relay for relay in monitor.installing if relay in dark)
+        for relay in [r for r in starting if WHYS[darkness.why[dark[r]]] == Why.MAINTENANCE.value]:
+            del dark[relay]
         self._holders = {relay: failure for relay, failure in before.items() if relay in dark}
         for relay in before.keys() - dark.keys():
             spent_s = self._line(before[relay], relay).dark_s

@@ -87,24 +87,27 @@ def _cluster(monitor: Monitor) -> Iterator[Metric]:
     yield _metric("sources_failed", meaning, len(monitor.source_failed_s))
     yield _metric("new_pictures_per_second", "Pictures sent that are not repeats, lately.", source.new_per_s)
     yield _metric("repeats_per_second", "Pictures repeated for want of CPU, lately.", source.repeats_per_s)
-    yield _metric("relays", "Relays in each state.", _by_state(world.relays), "state")
+    standing = {relay: state for relay, state in enumerate(world.relays) if relay not in world.mesh.retired}
+    yield _metric("relays", "Relays in each state.", _by_state([*standing.values()]), "state")
     yield _metric(
         "relays_misconfigured",
         "Relays whose site configuration keeps them silent.",
         len(monitor.misconfigured),
     )
-    yield _metric("relays_drained", "Relays that are ordered to send no video.", len(world.drained))
+    yield _metric(
+        "relays_drained", "Relays that are ordered to send no video.", len(world.drained & standing.keys())
+    )
     unmet = sum(not each.met for each in guaranteed(monitor))
     yield _metric("guarantees_unmet", "Access points that get less than their least_mbps.", unmet)
     yield _metric("rescue_running", "1 while the city has only the base layer.", monitor.rescue is not None)
-    gateways = [world.relays[relay] for relay in world.mesh.gateways]
+    gateways = [standing[relay] for relay in world.mesh.gateways if relay in standing]
     yield _metric("gateways", "Gateways in each state.", _by_state(gateways), "state")
     kinds = Counter(role.partition(":")[0] for role in run.out_of_reach)
     roles = {kind: kinds[kind] for kind in _ROLES}
     yield _metric("roles_out_of_reach", "Shards and keepers of nodes that do not answer.", roles, "kind")
     unasked = {cause: run.unasked.get(cause, 0) for cause in get_args(Cause)}
     yield _metric("node_failures_total", "Nodes and servers that died or hung unasked.", unasked, "cause")
-    yield _metric("links_cut", "Links that are cut.", len(world.cut))
+    yield _metric("links_cut", "Links that are cut.", len(world.cut - world.mesh.retired_links))
     lossy = lossy_links.lossy(monitor)
     yield _metric("links_lossy", "Links that the controllers believe to lose 5% or more.", len(lossy))
     meaning = "Lossy links that lose at least twice what the mesh file says."

@@ -17,7 +17,7 @@ const guaranteeWords = ({ least_mbps: least, mbps: got, met }) =>
 
 export function showOrders({ state, mayAct }, commands) {
   const orders = [
-    ...state.drained.map((each) => [each.relay, drainWords(each), "Undrain", { do: "undrain", relays: [each.relay] }, mayAct]),
+    ...state.drained.map((each) => [each.relay, drainWords(each), "Undrain", { do: "undrain", relays: [each.relay], by_id: true }, mayAct]),
     ...state.guarantees.map((each) => [each.ap, guaranteeWords(each), "Withdraw", { do: "guarantee", ap: each.ap, least_mbps: 0 }, mayAct]),
   ];
   byId("orders").hidden = !orders.length;
@@ -36,7 +36,7 @@ export function showDrain({ mesh, state, mayAct, selection: { relay } }, command
   write("drain-facts", [drained && drainWords(drained), paths].filter(Boolean).join(" "));
   byId("drain").className = !drained && stranded?.length ? "danger" : "";
   byId("drain").disabled = !mayAct || !stranded;
-  byId("drain").onclick = () => commands.act(drained ? { do: "undrain", relays: [name] } : { do: "drain", relays: [name], may_strand: stranded });
+  byId("drain").onclick = () => commands.act(drained ? { do: "undrain", relays: [name], by_id: true } : { do: "drain", relays: [name], may_strand: stranded });
 }
 
 export function showGuarantee({ mesh, mayAct, watched }, commands) {

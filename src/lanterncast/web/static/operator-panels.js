@@ -174,7 +174,7 @@ function showRelay({ mesh, plan, state, selection: { relay }, watched }, command
   write("selected-name", site.id);
   write("selected-facts", facts.join(" · "));
   const [label, verb] = { paused: ["Resume", "resume"], dead: ["Restart", "restart"] }[life] ?? ["Kill", "kill"];
-  offer(label, { do: verb, relays: [site.id] }, commands);
+  offer(label, { do: verb, relays: [site.id], by_id: true }, commands);
 
   const points = mesh.pointsAt[relay].map((point) => [point, point === watched]);
   list("points", points, ([point, chosen]) =>

@@ -24,7 +24,7 @@ export function list(id, items, build) {
 }
 
 export const number = (count) => count.toLocaleString("en");
-export const mbps = (rate) => `${Number(rate.toFixed(2))} Mbps`;
+export const mbps = (rate) => `${Number(rate < 0.1 ? rate.toPrecision(2) : rate.toFixed(2))} Mbps`;
 
 export function duration(seconds) {
   if (seconds < 100) return `${seconds.toFixed(seconds < 10 ? 1 : 0)} s`;

@@ -1,0 +1,47 @@
+"""W118: `setup` leaves the viewers of the roofs that `apply` has added their addresses."""
+
+import json
+
+import pytest
+
+from lanterncast.controller.installation import install
+from lanterncast.model.mesh import load_mesh, mesh_json
+from lanterncast.model.scenario import Event
+from lanterncast.model.world import World
+from lanterncast.web.front.entrance import Ways
+from tests.cluster.test_setup_again import setup  # noqa: F401
+
+
+def applied(ladder, *editions):
+    world, file = World(load_mesh(ladder)), json.loads(ladder.read_text())
+    world.admit = install(world.mesh).admit
+    for hosts in editions:
+        roofs = [{"id": f"by-{host}", "x": 900, "y": 100} for host in hosts]
+        links = [[f"by-{host}", host] for host in hosts]
+        new = file | {"relays": file["relays"] + roofs, "links": file["links"] + links}
+        world.apply(world.resolve(Event(0, "apply", mesh=new)))
+    return world.mesh
+
+
+def addresses(cluster, mesh):
+    ways = Ways.planned(cluster, mesh).addresses
+    return {site.id: ways[relay] for relay, site in enumerate(mesh.relays) if relay not in mesh.retired}
+
+
+def test_w118_with_the_mesh_in_force(setup, ladder):  # noqa: F811
+    before = addresses(setup(), mesh := applied(ladder, ["a2", "b2"]))
+    ladder.write_bytes(mesh_json(mesh))
+    assert addresses(setup("abcde"), load_mesh(ladder)) == before and len(before) == 8
+
+
+def test_w118_with_the_same_mesh_and_more_roles(setup, ladder):  # noqa: F811
+    before = addresses(setup(), mesh := applied(ladder, ["a2", "b2"]))
+    for controllers in "abc", "abcde", "abc":
+        assert addresses(setup(controllers, "pq", "--head-end", "x", "y"), mesh) == before
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="W118")
+def test_w118_though_an_added_roof_was_removed_again(setup, ladder):  # noqa: F811
+    before = addresses(setup(), mesh := applied(ladder, ["a2", "b2"], ["b2"]))
+    ladder.write_bytes(mesh_json(mesh))
+    assert addresses(setup(), load_mesh(ladder)) == before

@@ -1,6 +1,6 @@
 # M4: an `apply` waits for a gateway, and for the end of a rescue
 
-**Fixed, but for one race. Found by** the outside checker, in `swarm --growth --relays 50`, seeds 207 (with `--lossy`) and 121 (with `--head-ends 2`).
+**Fixed. Found by** the outside checker, in `swarm --growth --relays 50`, seeds 207 (with `--lossy`) and 121 (with `--head-ends 2`).
 
 With a majority, a change should be in force within 3 s or be refused. But a controller that hears no gateway commits nothing, and none committed during a rescue. In seed 207 the only gateway was paused,
 and in seed 121 both head-ends were paused in a rescue.
@@ -10,6 +10,6 @@ It could not give the city a new gateway either, since that may start only once 
 
 **A rescue.** The leader ends one when a mesh has waited for 2.4 s less a lease. The rescue has then had all the time that promise 4 gives it. Refusing during every rescue was not built, since most end within a second.
 
-**Open.** An `apply` that was accepted, and whose last gateway is lost before the commit, waits for a gateway. It cannot be withdrawn, since nobody outside the store knows whether it was committed.
+**The last gateway is lost before the commit.** The order cannot be withdrawn, since nobody outside the store knows whether it was committed. So once a mesh has waited for 1 s, a controller may lead without hearing a gateway, until that mesh is stored. Any that hears one has taken the lead by then.
 
-Tests: those named M4 in `tests/simulation/test_growth.py`. The last is expected to fail.
+Tests: those named M4 in `tests/simulation/test_growth.py`.

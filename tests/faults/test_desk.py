@@ -9,6 +9,7 @@ import pytest
 from lanterncast.cluster.layout import on_machines
 from lanterncast.cluster.live_run import LiveRun
 from lanterncast.controller.obeying import Inbox
+from lanterncast.faults import acting
 from lanterncast.machines.keeper_messages import Order, Roster
 from lanterncast.machines.roles import Role
 from lanterncast.model.errors import UserError
@@ -23,6 +24,11 @@ from tests.simulation.stories import sketch
 from tests.simulation.test_maintenance import DIAMOND, document
 
 KEEPER = Role("relays", 0)
+
+
+@pytest.fixture(autouse=True)
+def no_wait_for_new_roofs(monkeypatch):
+    monkeypatch.setattr(acting, "STARTED_S", 0)
 
 
 def story(test):
@@ -270,3 +276,15 @@ async def test_t112_a_gateway_that_has_replaced_the_founder_starts_with_nothing_
     how(show)
     await show.play(on_air=False)
     assert show.names(show.processes) == "abcdh"
+
+
+@story
+async def test_x2_an_apply_is_answered_once_its_gateway_has_been_started(monkeypatch):
+    monkeypatch.setattr(acting, "STARTED_S", 400)
+    show = Show()
+    asked = await show.ask("apply", mesh=with_roof(document(DIAMOND), "h", "d", gateway=True))
+    await show.play(on_air=False)
+    await asyncio.sleep(0.1)
+    assert not asked.done()
+    await show.play()
+    assert await asked and "h" in show.names(show.processes)

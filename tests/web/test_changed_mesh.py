@@ -35,11 +35,11 @@ def test_w114_metrics_count_nothing_that_was_removed():
     with serving(run, SECRET) as url:
         lines = urlopen(f"{url}/metrics").read().decode().splitlines()
     for name in 'gateways{state="dead"}', 'relays{state="dead"}', "relays_drained", "links_cut":
-        assert f"lanterncast_{name} 0" in lines
+        assert f"lanterncast_{name} 0.0" in lines
 
 
 def test_w114_a_page_that_only_looks_does_not_call_an_added_roofs_death_maintenance():
-    lookout = Lookout(CLUSTER.placed(DIAMOND), DIAMOND, None)
+    lookout = Lookout(replace(CLUSTER, hub=replace(CLUSTER.hub, port=9000)).placed(DIAMOND), DIAMOND, None)
     lookout._take_mesh(admitted(DIAMOND, sketch("gacd", "gbc", "dn")))
     assert lookout.world.why_unreachable() == {5: Why.RELAY_DOWN}
 

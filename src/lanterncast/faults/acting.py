@@ -21,6 +21,8 @@ STORED_S = 7
 """For which an answer waits for a standing order to be committed. A rescue or a failover is over sooner."""
 OPEN_S = 3
 """For which an `apply` waits for the desk to open, before it is refused."""
+STARTED_S = 3
+"""For which its answer then waits for new roofs to run, so that they need this machine no longer."""
 DISK_S = 7
 """For which an answer waits for a disk, and so does the next action that may name its controller."""
 _LOOK_S = 0.01
@@ -112,6 +114,10 @@ class Acting:
             )
         if refusal := (action := storing.result()).refusal:
             raise UserError(refusal[1])
+        with suppress(TimeoutError):
+            async with asyncio.timeout(STARTED_S):
+                while action.mesh and self._faults.awaits_new_roofs:
+                    await asyncio.sleep(_LOOK_S)
         return action
 
     async def _store(self, event: Event, record: RecordWriter) -> Action:

@@ -199,6 +199,15 @@ class Faults:
     def orders_are_stored(self) -> bool:
         return not self._awaits_order() and self.desk.is_stored
 
+    @property
+    def awaits_new_roofs(self) -> bool:
+        """Whether any that the mesh has gained, and whose machine is there, has yet to be started."""
+        coming = (self.world.unstarted | self.desk.returning) - self.world.mesh.retired
+        coming.update(
+            r for each in self._pending for a, _ in each.actions if a.do == "restart" for r in a.relays
+        )
+        return any(not self.relays[relay].is_away(self.out_of_reach) for relay in coming)
+
     def in_words(self, action: Action) -> str:
         return action.in_words(self.world.mesh, len(self.world.head_ends))
 

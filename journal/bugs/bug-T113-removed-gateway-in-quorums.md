@@ -1,0 +1,16 @@
+# T113: a removed gateway still counted for the head-ends
+
+**Found by** a tester, a model, on real processes. With no controller majority, a head-end's death then left the city dark.
+
+**Cause.** "All the gateways" meant all that ever were, for the standby's quorum and for a lone head-end's vouchers.
+
+**Why it cannot just be left out.** No head-end knows that the gateway is off. One could be active by most controllers and that gateway, and the other by all the rest.
+
+**Fix.** A removed gateway first ceases to count as "one gateway". Once a quorum has heard that, it ceases to be among "all". It comes back by the same steps, and is switched on only when its epoch has aired, or all other gateways are dead.
+For a lone head-end, each feed names the removed gateways, which refuse it. So the others' vouchers cover all that those ever took.
+
+**A wrong turn.** With the only gateway replaced while both head-ends were down, the next head-end rightly counted the old one no more, and the new one waited for an epoch to air. If only unstarted gateways are left 2 s after a stored change, the desk now stops the old ones and starts the new.
+
+**Tests.** tests/simulation/test_removals.py. tests/wire/test_removal_model.py draws 400 histories of 40 claims with cuts, and fails if either step is left out. It restarts no node, so the rule for a head-end with no legacy rests on argument and on those stories.
+
+**Cost.** A gateway that is put back starts one epoch later, and not at all while the only other is paused or unfed.

@@ -1,7 +1,12 @@
 """An air whose mesh grows while it plays."""
 
+from unittest.mock import Mock
+
 import pytest
 
+from lanterncast.air.air_messages import ShardNews
+from lanterncast.air.deputy import _Steward
+from lanterncast.air.replica import Replica
 from lanterncast.model import districts
 from lanterncast.model.lineage import Revision
 from lanterncast.model.mesh import Site
@@ -42,3 +47,15 @@ def test_a_new_link_carries_and_interferes_from_the_first_frame_of_its_epoch(res
     assert receivers(play(air, both(8))) == [1, 3, 5] and not air.collisions
     assert not receivers(play(air, both(9))) and air.collisions == 2
     assert receivers(play(air, {2: order(air, [3], video(20))})) == [1, 3, 6]
+
+
+@pytest.mark.parametrize(("founders", "live"), [([0, 1, 2], [3, 4, 5]), ([3, 4, 5], [0, 1, 2, 6])])
+def test_l108_a_deputy_silences_the_added_roofs_of_a_lost_shard_too(founders, live):
+    replica = Replica((air := line())._mesh, [])
+    replica.air = air
+    air.grow(GROWTH, [9], range(7))
+    air.boot(6)
+    steward = _Steward(Mock(relays_of=lambda *_: founders), air._mesh, Mock())
+    steward._line = Mock(send=lambda apply: [*map(replica._apply, apply.commands)])
+    steward._hear(ShardNews(0, "left"))
+    assert air._channel.live[0].nonzero()[0].tolist() == live

@@ -83,7 +83,7 @@ class Command:
     def named(self, name: str) -> psutil.Process:
         def look():
             with suppress(psutil.NoSuchProcess):
-                return [process for process in self.family() if process.name() == name]
+                return still_running(process for process in self.family() if process.name() == name)
 
         return eventually(look, name)[0]
 

@@ -66,7 +66,11 @@ def test_the_standby_takes_over_however_the_active_one_goes(start, ladder):
     run.let_viewers_see(0)
     settled(run)
     run.let_frames_pass(150)
+    last = settled(run)
     assert run.stop()["ok"]
+    takeovers = [*map(json.loads, (run.record / "takeovers.jsonl").read_text().splitlines())]  # F107
+    assert [row["head_end"] for row in takeovers[:7]] == [1, 0, 1, 0, 1, 0, 1]
+    assert takeovers[-1]["frame"] > run.events()[0]["frame"] and takeovers[-1]["head_end"] == last
 
 
 def test_machines_hand_over_as_they_are_stopped_and_one_at_a_new_address_is_refused(start, ladder, tmp_path):

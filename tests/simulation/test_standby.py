@@ -1,5 +1,7 @@
 """Two head-ends on the air. Every story ends with an audit, which finds shared frames and repeated seqs."""
 
+import json
+
 import pytest
 
 from benchmarks.takeovers import PLANNED_S, UNPLANNED_S, Freezes, lose_the_active_one
@@ -32,6 +34,16 @@ def test_the_standby_takes_over_without_a_rescue_and_the_other_returns_as_standb
             assert active_ones(city) == [successor]
         play_out(city)
         assert watch.take_longest_s() <= UNPLANNED_S and not city.rescues
+
+
+def test_f107_a_takeover_is_on_record_with_its_frame(tmp_path):
+    with running(TOWN, tmp_path, head_ends=2) as city:
+        city.do("kill", head_end=True)
+        while not active_ones(city):
+            city.wait(0.01)
+        frame = city.head_ends.frame
+        play_out(city)
+    assert json.loads((tmp_path / "takeovers.jsonl").read_text()) == {"frame": frame, "head_end": 1}
 
 
 @pytest.mark.parametrize("head_ends", [1, 2])

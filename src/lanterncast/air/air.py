@@ -18,9 +18,9 @@ import numpy as np
 from msgspec import msgpack, structs
 from numpy.typing import NDArray
 
-from lanterncast.air.air_messages import Played, join_borders
+from lanterncast.air.air_messages import Grow, Played, join_borders
 from lanterncast.air.channel import CHANGING, CUT, FRAMES_KEPT, UNBUILT, carry_over, new_channel, note_batch
-from lanterncast.air.clocks import Clocks
+from lanterncast.air.clocks import OSCILLATOR, Clocks
 from lanterncast.air.district import District
 from lanterncast.air.growth import Growth
 from lanterncast.air.physics import LOST, SENT
@@ -31,7 +31,7 @@ from lanterncast.mac.inboxes import new_inboxes
 from lanterncast.mac.orders import make_batch
 from lanterncast.mac.sending import fill_packet
 from lanterncast.model.districts import districts_of, districts_with
-from lanterncast.model.lineage import Revisions
+from lanterncast.model.lineage import Revisions, founding, handed_down
 from lanterncast.model.mesh import Link, Mesh, Way
 from lanterncast.stream.picture import DELAY_S
 
@@ -126,6 +126,22 @@ class Air:
         for district in self._districts.values():
             district.fall_silent()
 
+    def leap(self, frame: int) -> None:
+        """To a later frame, with every radio silenced."""
+        for relay in np.flatnonzero(self._channel.live[0]).tolist():
+            self.silence(relay)
+        self.skip(frame - self.frame)
+
+    @property
+    def horizon(self) -> int:
+        """The furthest of the stamps that gateways have last given their radios."""
+        return int(self._channel.orders["stamp"].astype(np.uint32).max())
+
+    @property
+    def growth(self) -> Grow:
+        """The part that has been stored, on which all airs of a run agree."""
+        return Grow(self._growth.revisions[: len(self._growth.births)], self._growth.births)
+
     def sent(self) -> NDArray[np.void]:
         return sent_rows(self.played)
 
@@ -144,6 +160,12 @@ class Air:
         self._channel.orders["frames"][relay] = 0
         self._switch(relay, False)
 
+    def desert(self, founders: Sequence[int]) -> None:
+        """Silences them, and each added roof that shares the group of one."""
+        chosen = np.isin(np.arange(len(founding(self._mesh).relays)), founders).tolist()
+        for relay in np.flatnonzero(handed_down(self._mesh, chosen)).tolist():
+            self.silence(relay)
+
     def resume(self, relay: int) -> None:
         self._switch(relay, True)
 
@@ -154,6 +176,24 @@ class Air:
             self.boot(relay)
         elif not self._channel.live[0, relay]:
             self.resume(relay)
+
+    def oscillators(self, lives: NDArray[np.int64]) -> NDArray[np.void]:
+        """Of the relays that have a life in this table."""
+        relays = np.flatnonzero(lives[: len(self._clocks.rate)])
+        rows = np.empty(len(relays), OSCILLATOR)
+        rows["relay"], rows["life"] = relays, lives[relays]
+        rows["offset_ns"], rows["rate"] = self._clocks.offset_ns[relays], self._clocks.rate[relays]
+        return rows
+
+    def carry(self, frame: int, oscillators: bytes) -> None:
+        """These processes have run until that frame, perhaps in another air. Their clocks go on."""
+        rows = np.frombuffer(oscillators, OSCILLATOR)
+        rows = rows[rows["relay"] < len(self._clocks.rate)]
+        for relay, life in rows[["relay", "life"]].tolist():
+            if self._lives.get(relay) != life:
+                self.switch_on(relay, life)
+                self.silence(relay)
+        self._clocks.carry_on(rows, self.frame - frame)
 
     def forget(self, district: int) -> None:
         """Its radios lose their memory and their orders. Their clocks run on."""
@@ -172,8 +212,10 @@ class Air:
 
         `births` has, for the first few revisions, the epoch from which their links carry and interfere.
         """
-        if len(revisions) >= len(self._growth.revisions):  # A new conductor may know of fewer.
-            self._take_growth(Growth(revisions, tuple(births), self._growth.in_force), owned)
+        known = self._growth
+        if len(revisions) >= len(known.revisions):  # A new conductor or a returning shard may know of fewer.
+            births = *births, *known.births[len(births) :]
+            self._take_growth(Growth(revisions, births, known.in_force), owned)
 
     def set_loss(
         self, rate: float, links: Iterable[Link] | None = None, burst_ms: float = 0, ways: Sequence[Way] = ()

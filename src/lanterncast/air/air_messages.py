@@ -17,6 +17,8 @@ RECORDER = "recorder"
 COPY = "copy"
 """A deputy's own replica."""
 EVERY_DISTRICT = -1
+MAX_LEAD_FRAMES = 2
+"""Each is a frame more for which the shard's relays think, and the leases allow for no more."""
 
 
 class _Message(Struct, frozen=True, tag=True, array_like=True):
@@ -28,6 +30,12 @@ class Switch(_Message, frozen=True):
     do: Literal["boot", "silence", "resume"]
     life: int = 0
     """Of the process whose radio this is. Each boots it once, however many conductors say so."""
+
+
+class Desert(_Message, frozen=True):
+    """A deputy's command: these founders are silenced, and with them the added roofs of their group."""
+
+    founders: Sequence[int]
 
 
 class Cut(_Message, frozen=True):
@@ -54,7 +62,14 @@ class Forget(_Message, frozen=True):
     district: int
 
 
-Command = Switch | Cut | Loss | Grow | Forget
+class Carry(_Message, frozen=True):
+    """The hub's own command: the clocks of a joining shard's relays go on from what they were in `frame`."""
+
+    frame: int
+    oscillators: bytes
+
+
+Command = Switch | Desert | Cut | Loss | Grow | Forget | Carry
 
 
 class Physics(_Message, frozen=True):
@@ -77,13 +92,18 @@ class Physics(_Message, frozen=True):
 
 
 class AskSnapshot(_Message, frozen=True):
-    """A joining shard to the hub, and the hub to a replica that is in step."""
+    """A joining shard to the hub, with its relays' `past`, and the hub to a replica that is in step."""
 
     districts: Sequence[int] = ()
     not_before: int = 0
     """A frame that the shard's relays have lived through. Their time must not run back."""
     is_supplement: bool = False
     """Another replica has been asked for what all districts share."""
+    term: int = 0
+    """Of the last hub under which they ran."""
+    leased_until: int = 0
+    clocks: Carry | None = None
+    growth: Grow = Grow((), ())
 
 
 class Snapshot(_Message, frozen=True):
@@ -108,6 +128,12 @@ class Advance(_Message, frozen=True):
     applied: int = 0
     shards: Sequence[int] = ()
     """For the next hub: how many `Apply` are in force, and which shards have joined."""
+
+
+class Leap(_Message, frozen=True):
+    """Hub to replica: no frame before this one is played. Every radio is silenced, and shards name theirs."""
+
+    to: Advance
 
 
 class Played(_Message, frozen=True):
@@ -257,6 +283,13 @@ class Resume(_Message, frozen=True):
     """In each frame that it could recount."""
 
 
+class Remains(_Message, frozen=True):
+    """In place of a `Resume`, from a shard that has lost its air, and knows only this of its last run."""
+
+    physics: Physics
+    frame: int
+
+
 class Recount(_Message, frozen=True):
     """A new hub asks for each later `Advance`, and for the words since. The replica ends with this again."""
 
@@ -275,8 +308,8 @@ class Deposed(_Message, frozen=True):
     frame: int | None
 
 
-ToReplica = Physics | Recount | GoOn | AskSnapshot | Snapshot | Advance | Played | Lead | Excuse | Halt
-FromShard = Resume | Recount | Advance | Batch | Played | RadioNews | AskSnapshot | Snapshot
+ToReplica = Physics | Recount | GoOn | AskSnapshot | Snapshot | Advance | Leap | Played | Lead | Excuse | Halt
+FromShard = Resume | Remains | Recount | Advance | Batch | Played | RadioNews | AskSnapshot | Snapshot
 FromRecorder = Resume | Recount | Advance | Recorded | Played | Snapshot
 FromConductor = Recall | Apply | Leave | Release | Allow | Halt
 ToConductor = Began | RadioNews | ShardNews | FollowerNews | RecorderLate | Pictures | Deposed | Halt

@@ -14,6 +14,7 @@ WANDER_PER_ROOT_SECOND = 0.05e-6
 NOISE_NS = 100
 NOISE_CUT_OFF = 4
 SKIP_STEPS = 1000
+OSCILLATOR = np.dtype([("relay", "<i8"), ("life", "<i8"), ("offset_ns", "<f8"), ("rate", "<f8")])
 
 
 class Clocks:
@@ -43,6 +44,14 @@ class Clocks:
         offset, rate = self._random.uniform(-1, 1, 2) * self._inexact[relay]
         self.offset_ns[relay] = offset * self._half_spread_ns
         self.rate[relay] = rate * self._drift
+
+    def carry_on(self, oscillators: NDArray[np.void], frames: int) -> None:
+        """They were so that many frames ago, and have wandered since."""
+        relays, rate = oscillators["relay"], oscillators["rate"]
+        wander = self._wander[relays] * math.sqrt(max(frames, 0))
+        later = np.clip(rate + wander * self._random.standard_normal(len(relays)), -self._drift, self._drift)
+        self.offset_ns[relays] = oscillators["offset_ns"] + (rate + later) / 2 * (self._frame_ns * frames)
+        self.rate[relays] = later
 
     def state(self) -> dict[str, NDArray[Any]]:
         random = np.array(json.dumps(self._random.bit_generator.state))

@@ -1,8 +1,10 @@
 """A hub in waiting on a shard's machine. It keeps the air going while the air's own machine is away.
 
-It stands in for the conductor only so far as to keep each radio on while its relay answers. It records
-nothing, and plays no scenario. In the recorder's place it has a copy of every district beside it, so that no
-frame waits for its borders to cross the network.
+It stands in for the conductor only so far as to keep each radio on while its relay answers, and to say
+which nodes hang. Keepers restart those by themselves. It records nothing, and plays no scenario.
+
+In the recorder's place it has a copy of every district beside it, so that no frame waits for its borders to
+cross the network.
 """
 
 import asyncio
@@ -23,9 +25,10 @@ from lanterncast.machines.restarts import BackOff
 from lanterncast.model.districts import districts_of
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
-from lanterncast.net.allegiance import BEAT_S, INQUIRER, VOTER, Outlook, Show, hub_seats
+from lanterncast.net.allegiance import BEAT_S, VOTER, hub_seats
 from lanterncast.net.config import Address, Cluster
 from lanterncast.net.connections import listen, serve
+from lanterncast.net.inquiries import INQUIRER, Show
 from lanterncast.net.processes import first_of
 from lanterncast.net.transport import Channel
 from lanterncast.system.durable import FOREVER
@@ -76,6 +79,7 @@ class _Deputy:
         self._cluster, self._mesh, self._seat = cluster, mesh, seat
         self._agreement = cluster.agreement(mesh)
         self._hub: Hub | None = None
+        self._steward = _Steward(cluster, mesh, seat)
         self._over = asyncio.Event()
 
     async def serve(self, address: Address) -> None:
@@ -94,9 +98,7 @@ class _Deputy:
         if role == VOTER:
             await self._seat.admit(voter, connection)
         elif name == INQUIRER:
-            await (line := Channel[None](None, lambda _: None)).open(connection)
-            line.send(Outlook(self._show(), self._seat.can_go_on))
-            await line.until_closed()
+            await self._seat.answer(connection, self._show())
         elif name == air.COPY:
             while not (self._hub and self._hub.has_begun):
                 await asyncio.sleep(BEAT_S)
@@ -108,7 +110,8 @@ class _Deputy:
 
     def _show(self) -> Show | None:
         if self._hub and self._hub.has_begun and self._seat.reign:
-            return Show(self._seat.reign, self._agreement, self._hub.physics.delay_s, self._seat.heard)
+            hung = frozenset(self._hub.followers.stalled | {f"relay {r}" for r in self._steward.stalled})
+            return Show(self._seat.reign, self._agreement, self._hub.physics.delay_s, self._seat.heard, hung)
         return None
 
     async def stand_by(self) -> None:
@@ -119,12 +122,10 @@ class _Deputy:
             unknown = air.Physics(reign.run_id, self._mesh.digest, 0, 0, 0)
             self._hub, self._over = Hub(cluster, self._mesh, unknown, seat, reign.term), asyncio.Event()
             seat.claim(reign)
-            try:
-                steward = _Steward(cluster, self._mesh, seat).conduct(self._hub)
-                await first_of(self._hub.run(), steward, seat.deposed.wait(), seat.until_elected())
-                log.info("another hub has taken the air over")
-            except UserError:
-                log.warning("no shard is left in the air that this machine kept going")
+            self._steward = _Steward(cluster, self._mesh, seat)
+            steward = self._steward.conduct(self._hub)
+            await first_of(self._hub.run(), steward, seat.deposed.wait(), seat.until_elected())
+            log.info("another hub has taken the air over")
             self._hub = None
             self._over.set()
             seat.claim(None)
@@ -134,6 +135,7 @@ class _Steward:
     def __init__(self, cluster: Cluster, mesh: Mesh, seat: Seat) -> None:
         self._cluster, self._mesh, self._seat = cluster, mesh, seat
         self._line = Channel[air.ToConductor](air.ToConductor, self._hear)
+        self.stalled: set[int] = set()
 
     async def conduct(self, hub: Hub) -> None:
         ours, theirs = socket.socketpair()
@@ -150,10 +152,11 @@ class _Steward:
                     self._line.send(air.Leave(shard, if_joined=True))
 
     def _hear(self, message: air.ToConductor) -> None:
+        if isinstance(message, air.RadioNews):
+            (self.stalled.add if message.news == "stalled" else self.stalled.discard)(message.relay)
         match message:
             case air.ShardNews(shard, "left" | "stalled"):
-                relays = self._cluster.relays_of(shard, len(self._mesh.relays))
-                self._switch([air.Switch(relay, "silence") for relay in relays])
+                self._switch([air.Desert(self._cluster.relays_of(shard, len(self._mesh.relays)))])
             case air.RadioNews(relay, life, "attached" | "answering"):
                 self._switch([air.Switch(relay, "boot", life)])
             case air.RadioNews(relay):

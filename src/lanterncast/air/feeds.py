@@ -58,6 +58,15 @@ class Feed:
     def can_give(self) -> bool:
         return self.in_step and self.channel.is_open
 
+    @property
+    def has_air(self) -> bool:
+        """Or all of it is on its way there."""
+        return self.channel.is_open and (self.in_step or self._has_all_pieces)
+
+    def do_without_snapshot(self) -> None:
+        self.take_from([])
+        self.in_step = self._has_all_pieces = True
+
     def take_from(self, donors: Iterable["Feed"]) -> set[int]:
         """Asks the first, and any other that has a district to add. Returns those that none has."""
         self._donors, self._tries, self._piece_count, self._missed_bytes = {}, self._tries + 1, 0, 0

@@ -57,6 +57,10 @@ class Followers:
     def may_start(self) -> bool:
         return self._following().keys() | self._resting >= set(self._head_ends)
 
+    @property
+    def stalled(self) -> set[str]:
+        return {name for name, follower in self._followers.items() if follower.stalled}
+
     def keep_up_with(self, frame: int, frame_s: float) -> bool:
         def keeps_up(follower: _Follower) -> bool:
             on_the_way = int(min(follower.channel.round_trip_s, LONGEST_ROUND_TRIP_S) / frame_s)

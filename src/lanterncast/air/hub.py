@@ -8,11 +8,15 @@ for two frames before it is played, so the trip to the shards and back overlaps 
 The air goes on without a shard that has gone. It joins again from snapshots of the other replicas, as a new
 recorder does. A district that none of them plays begins with no memory. A hub that dies is
 replaced (`takeover`), and so is one whose machine is lost (`deputy`).
+
+Invariant: no node's time goes back. A hub that is cut off plays on, so nodes may return from a later frame
+than this one's (`past`). The air then leaps to it. A record has no leaps, so one ends there.
 """
 
 import asyncio
 import logging
 import math
+import os
 import socket
 import time
 import zlib
@@ -24,19 +28,22 @@ from functools import lru_cache
 from msgspec.structs import replace
 
 from lanterncast.air import air_messages as air
+from lanterncast.air.air_messages import MAX_LEAD_FRAMES
 from lanterncast.air.exchange import Exchange, is_far, recorders_districts, shards_districts
 from lanterncast.air.feeds import Feed
 from lanterncast.air.followers import STALL_S, Followers
 from lanterncast.air.seat import Seat
 from lanterncast.air.takeover import Handout, Takeover
+from lanterncast.machines.stuck import is_busy
 from lanterncast.machines.tether import Tether
 from lanterncast.model.districts import district_count
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import MAX_RELAYS, Mesh
-from lanterncast.net.allegiance import BEAT_S, SEATS, VOTER, Reign
+from lanterncast.net.allegiance import BEAT_S, LOST_BEATS, SEATS, VOTER, Reign
 from lanterncast.net.braid import Braid
 from lanterncast.net.config import Cluster
 from lanterncast.net.connections import listen, serve
+from lanterncast.net.inquiries import INQUIRER
 from lanterncast.net.processes import first_of
 from lanterncast.net.ticks import Tick
 from lanterncast.net.transport import Channel, packed
@@ -50,8 +57,8 @@ MAX_DEBT_S = 0.5
 """How much of a hiccup is caught up afterwards."""
 CATCH_UP_SPEED, CATCH_UP_FRAMES = 2, SENDER_ORDER_FRAMES
 """The speed is over so many frames. Senders wake together, so one of those is slow and the rest are quick."""
-MAX_LEAD_FRAMES = 2
-"""Each is a frame more for which the shard's relays think, and the leases allow for no more."""
+LEAP_S = 1
+"""A node that comes from an air which is less far on waits for this one. Otherwise this one leaps."""
 LEAD_SETTLES_FRAMES = 50
 LEAD_SPARE_FRAMES = 200
 
@@ -65,7 +72,17 @@ log = logging.getLogger(__name__)
 async def run_hub(cluster: Cluster, mesh: Mesh, physics: air.Physics, term: int = 0) -> None:
     """On the air's machine."""
     hub = Hub(cluster, mesh, physics, seat := Seat(cluster, 0), term)
-    await first_of(serve(listen(cluster.hub), cluster.secret, hub.welcome), seat.run(), hub.run())
+    serving = serve(listen(cluster.hub), cluster.secret, hub.welcome)
+    await first_of(serving, seat.run(), hub.run(), _watch_the_command(hub, seat))
+
+
+async def _watch_the_command(hub: "Hub", seat: Seat) -> None:
+    """One that holds the air up and does no work has been stopped or hangs, and is as good as dead."""
+    idle_beats = 0
+    while True:
+        await asyncio.sleep(BEAT_S)
+        idle_beats = idle_beats + 1 if hub.awaits_conductor and not is_busy(os.getppid()) else 0
+        seat.is_vacant = idle_beats > LOST_BEATS
 
 
 @dataclass
@@ -75,6 +92,8 @@ class _Shard:
     far: bool
     answered: float = math.inf
     """The newest frame for which it has given a batch. Nobody waits for one that has yet to join."""
+    past: air.AskSnapshot = field(default_factory=air.AskSnapshot)
+    """Until the air has taken it in."""
     joins_from: int = 0
     batches: dict[int, bytes] = field(default_factory=dict)
     tether: Tether = field(default_factory=Tether)
@@ -125,6 +144,10 @@ class Hub:
         self._seat.claim(Reign(self.physics.run_id, self._term * self._takeover.is_under_way))
         await first_of(self._play(), self.followers.watch(), self._watch_the_seat())
 
+    @property
+    def awaits_conductor(self) -> bool:
+        return self.has_begun and self._frame >= self._allowed_frame
+
     async def _watch_the_seat(self) -> None:
         backed_in = None
         while not self._seat.deposed.is_set():
@@ -144,6 +167,10 @@ class Hub:
             if not has_begun:
                 self._begin(batch, began_s)
             has_begun = False
+            if (furthest := self._furthest_frame()) > self._frame + LEAP_S / self._frame_s:
+                self._leap(furthest)
+                if self._halting:
+                    break
             self._deflate_ahead(self._frame)
             due_s = max(due_s, began_s - MAX_DEBT_S) + self._frame_s
             beginnings_s.append(began_s)
@@ -157,8 +184,7 @@ class Hub:
             await (self._wait_for_the_copy() if self._seat.number else self._wait_for_the_record())
             self._exchange.close_frame()
             self._find_donors()
-            has_recorder = self._recorder.can_give and not self._seat.number
-            if not (has_recorder or any(feed.can_give for feed in self._feeds())):
+            if not (self._seat.number or any(feed.can_give for feed in (self._recorder, *self._feeds()))):
                 raise UserError(
                     "the recorder has died while no shard was in step, so the air's state is lost"
                 )
@@ -170,7 +196,33 @@ class Hub:
                 )
                 log.debug("frame %d: the air has waited %s", self._frame, ", ".join(waits))
                 self._waited_s.clear()
-        await self._halt(batch)
+        else:
+            if self._frame:
+                self._advance_recorder(self._handout(batch, []))
+        await self._halt()
+
+    def _furthest_frame(self) -> int:
+        """Of any node that has turned to this hub."""
+        return max([self._seat.furthest_frame, *(shard.past.not_before for shard in self._shards.values())])
+
+    def _leap(self, frame: int) -> None:
+        """Call once a frame has begun."""
+        log.warning("nodes are back from frame %d, so the air leaps there from %d", frame, self._frame)
+        feeds = [*self._feeds(), self._recorder]
+        if not self._seat.number:
+            self._conductor.send(air.Deposed(self._frame))
+            self._halting = True
+            feeds.pop()
+        self._frame = self._recorder_from = frame
+        self._exchange = Exchange(district_count(self._mesh), frame - 1)
+        for shard in self._shards.values():
+            shard.batches.clear()
+        for feed in feeds:
+            self._send_leap(feed, [])
+        self.followers.tick(frame)
+
+    def _send_leap(self, feed: Feed, commands: list[air.Command]) -> None:
+        feed.send_frame(packed(air.Leap(self._handout(b"", commands).advance)))
 
     async def _await_release(self) -> float:
         while not (self._halting or (self._released and self.followers.may_start)):
@@ -222,6 +274,8 @@ class Hub:
             await self._serve_recorder(connection)
         elif role == VOTER:
             await self._seat.admit(number, connection)
+        elif name == INQUIRER:
+            await self._seat.answer(connection)
         elif name in (air.CONDUCTOR, air.CONDUCTOR_AGAIN) and not self._has_conductor.is_set():
             if name == air.CONDUCTOR:
                 self._takeover.finish()
@@ -380,10 +434,8 @@ class Hub:
             self._waited_s[who] += time.monotonic() - began_s
         return True
 
-    async def _halt(self, batch: bytes) -> None:
+    async def _halt(self) -> None:
         self._seat.claim(None)
-        if self._frame:
-            self._advance_recorder(self._handout(batch, []))
         recorder = self._recorder.channel
         recorder.send(air.Halt())
         await self._wait_for(lambda: air.RECORDER if recorder.is_open else None)
@@ -397,10 +449,13 @@ class Hub:
         shard = _Shard(number, Feed(channel, districts), far)
         await channel.open(connection)
         missed = await self._takeover.missed_by(shard.feed)
+        if not channel.is_open:  # It may have dialled again since.
+            return
         self._leave(number)
         self._shards[number] = shard
         if missed is not None:
             shard.feed.in_step, shard.answered = True, self._frame - 1
+            self._conductor.send(air.ShardNews(number, "joined"))
             for handout in missed:
                 self._advance(shard.feed, handout, far=far)
         else:
@@ -433,12 +488,25 @@ class Hub:
         near_first = sorted(self._shards.values(), key=lambda shard: shard.far)
         donors = [feed for feed in (self._recorder, *(shard.feed for shard in near_first)) if feed.can_give]
         frame = self._frame + 1 + MAX_LEAD_FRAMES
+        for shard in self._shards.values():
+            if shard.past.clocks and shard.joins_from <= frame:  # Its snapshot must have them already.
+                self._owed += shard.past.growth, shard.past.clocks
+                shard.past, shard.joins_from = air.AskSnapshot(), frame + (not self._is_blank())
         due = (shard.feed for shard in self._shards.values() if shard.joins_from <= frame)
         for feed in (self._recorder, *(due if self._recorder.can_give or self._seat.number else ())):
             if feed.needs_donor and donors:
                 lacking = feed.take_from(donors)
                 self._exchange.forget(lacking if self.has_begun else ())
                 self._recorder_from = self._frame if feed is self._recorder else self._recorder_from
+            elif feed.needs_donor and feed is not self._recorder and self._is_blank():
+                log.warning("every copy of the air has been lost, so its radios begin with no memory")
+                feed.do_without_snapshot()
+                self._send_leap(feed, self._owed)
+                self._owed, donors = [], [feed]
+
+    def _is_blank(self) -> bool:
+        """Only a deputy goes on from there, since it has no record to keep true."""
+        return bool(self._seat.number) and not any(f.has_air for f in (self._recorder, *self._feeds()))
 
     def _leave(self, number: int, *, stalled: bool = False) -> None:
         if shard := self._shards.pop(number, None):
@@ -464,7 +532,10 @@ class Hub:
             case air.RadioNews():
                 self._conductor.send(message)
             case air.AskSnapshot():
-                shard.feed.wants_snapshot, shard.joins_from = True, message.not_before
+                shard.feed.wants_snapshot, shard.past = True, message
+                shard.joins_from = message.not_before
+                if message.term not in (0, self._term):
+                    shard.joins_from = max(message.not_before, message.leased_until)
                 self._find_donors()
             case air.Snapshot():
                 shard.feed.pass_on(message)

@@ -40,7 +40,7 @@ class Replica:
         self.reached: messages.Advance | None = None
         """From where it could go on with a new hub."""
         self._advances = deque[messages.Advance](maxlen=KEPT_FRAMES)
-        self._told: deque[tuple[int, bytes]] = deque()
+        self._told: deque[tuple[int, type, bytes]] = deque()
         self._pieces: dict[int, list[bytes]] = defaultdict(list)
         self._snapshots = asyncio.Queue[bytes]()
 
@@ -56,16 +56,26 @@ class Replica:
                 advance.frame: advance.applied for advance in self._advances if advance.term == at.term
             }
             self.hub.send(messages.Resume(self._physics, at.frame, at.term, at.shards, applied))
+        elif remains := self.remains():
+            self.hub.send(remains)
         await first_of(self.hub.until_closed(), self._send_snapshots())
         if self._mismatched:
             raise UserError(f"{name}: this machine's mesh is not the one that the air runs")
 
     def tell(self, message: messages.FromShard) -> None:
         """Tells the hub, and any that takes over from it."""
-        self._told.append((self.air.frame, packed(message)))
-        self.hub.send_packed(self._told[-1][1])
+        self._told.append((self.air.frame, type(message), packed(message)))
+        self.hub.send_packed(self._told[-1][2])
         while self._told[0][0] < self.air.frame - KEPT_FRAMES:
             self._told.popleft()
+
+    def _silences(self) -> list[messages.Played]:
+        """Its word on the last frame, which it has not played. Whoever has played that has spoken first."""
+        districts = self._physics.districts if self.district_count > 1 else ()
+        return [messages.Played(district, self.air.frame - 1) for district in districts]
+
+    def remains(self) -> messages.Remains | None:
+        """What it knows of its last run while it has no air."""
 
     def made(self, run_id: str) -> None:
         """The air is new, as it was before frame 0."""
@@ -108,6 +118,8 @@ class Replica:
         if piece.last:
             self.air.restore([b"".join(pieces) for pieces in self._pieces.values()])
             self._pieces.clear()
+            for played in self._silences():
+                self.hub.send(played)
             self.restored()
 
     def _play(self, batch: bytes, borders: dict[int, bytes]) -> None:
@@ -138,11 +150,23 @@ class Replica:
                 self.reached = message
                 self._advances.append(message)
                 self.gather()
+            case messages.Leap(to):
+                self.air.leap(to.frame)
+                for command in to.commands:
+                    self._apply(command)
+                self.reached = to
+                self._advances.clear()
+                self._advances.append(to)
+                for played in self._silences():
+                    self.tell(played)
+                self.restored()
             case messages.Recount(after):
                 self._recount(after)
                 self.hub.send(message)
             case messages.GoOn():
                 self.lead_frames = 0
+                if message.has_new_conductor:  # It would take an old stall for one in its own record.
+                    self._told = deque(word for word in self._told if word[1] is not messages.RadioNews)
                 self._tell_again(self.air.frame - UNSURE_FRAMES)
                 if message.has_new_conductor:
                     self.name_radios()
@@ -188,7 +212,7 @@ class Replica:
         self._tell_again(after)
 
     def _tell_again(self, since: int) -> None:
-        for frame, told in self._told:
+        for frame, _, told in self._told:
             if frame >= since:
                 self.hub.send_packed(told)
 
@@ -199,6 +223,10 @@ class Replica:
                 self.switched(command)
             case messages.Grow(revisions, births):
                 self.air.grow(revisions, births)
+            case messages.Desert(founders):
+                self.air.desert(founders)
+            case messages.Carry(frame, oscillators):
+                self.air.carry(frame, oscillators)
             case messages.Forget(district):
                 self.air.forget(district)
             case messages.Cut(links, cut):

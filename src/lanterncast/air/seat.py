@@ -1,6 +1,8 @@
 """A place where a hub may run, and its lines to the voters (`net.allegiance`).
 
 Invariant: a deputy claims a term only when most voters have lost their hub, and no two seats claim the same.
+It claims none while every shard that it hears is content, since it could only take the air from a hub that
+is serving them.
 """
 
 import asyncio
@@ -10,6 +12,8 @@ from collections import Counter
 from lanterncast.net.allegiance import BEAT_S, LOST_BEATS, Reign, Vote, hub_seats
 from lanterncast.net.braid import Braid
 from lanterncast.net.config import Cluster
+from lanterncast.net.inquiries import Outlook, Show
+from lanterncast.net.transport import Channel
 from lanterncast.wire.cable import CONTROLLER, HEAD_END
 
 _FRESH_BEATS = 3
@@ -21,6 +25,8 @@ class Seat:
         self.reign: Reign | None = None
         """The one that it claims."""
         self.deposed = asyncio.Event()
+        self.is_vacant = False
+        """It tells the voters of no claim meanwhile, so that they turn to a deputy."""
         self._is_alone = len(hub_seats(cluster)) == 1
         kinds = {"shard": cluster.groups, HEAD_END: cluster.head_ends, CONTROLLER: cluster.controllers}
         self._silent_beats = {f"{kind} {n}": 0 for kind, places in kinds.items() for n in range(len(places))}
@@ -48,6 +54,19 @@ class Seat:
         return self.reign is not None and self._is_most(len(loyal))
 
     @property
+    def furthest_frame(self) -> int:
+        """Of those who follow it, or wish to."""
+        ours = (v for v in self._votes.values() if v.follows == self.reign or self._has_granted(v))
+        return max((vote.frame for vote in ours), default=0)
+
+    def _has_granted(self, vote: Vote) -> bool:
+        return vote.wish == self.number and self.reign is not None and self.reign.is_after(vote.follows)
+
+    @property
+    def hears_air(self) -> bool:
+        return any(vote and vote.holds_air and vote.follows.term for vote in self._lines.values())
+
+    @property
     def can_go_on(self) -> bool:
         """Some shard holds the air of a run, and enough voters are in that run to elect a hub for it."""
         begun = [vote for vote in self._lines.values() if vote and vote.follows.term]
@@ -55,12 +74,18 @@ class Seat:
         return any(vote.holds_air and self._is_most(runs[vote.follows.run_id]) for vote in begun)
 
     def elected(self) -> Reign | None:
-        """What it may claim now. A wish that was made before its last claim has been granted."""
-        wishing = [vote.follows for vote in self._votes.values() if vote.wish == self.number]
-        runs = Counter(lost.run_id for lost in wishing if not (self.reign and self.reign.is_after(lost)))
-        for run_id in (run_id for run_id, count in runs.items() if self._is_most(count)):
-            terms = (vote.follows.term for vote in self._votes.values() if vote.follows.run_id == run_id)
-            return Reign(run_id, max(terms)).succeeded_by(self.number)
+        """What it may claim now. A wish that was made before its last claim has been granted.
+
+        A voter that has heard no hub since it started knows of nothing to wish for, and sides with the rest.
+        """
+        votes = self._votes.values()
+        runs = Counter(v.follows.run_id for v in votes if v.wish == self.number and not self._has_granted(v))
+        for run_id, wishes in runs.items():
+            new = sum(vote.follows in (Reign(""), Reign(run_id)) for vote in votes)
+            in_run = [vote for vote in votes if vote.follows.is_after(Reign(run_id))]
+            shards = [vote.wish for vote in in_run if vote.holds_air]
+            if self._is_most(wishes + new) and set(shards) != {None}:
+                return Reign(run_id, max(vote.follows.term for vote in in_run)).succeeded_by(self.number)
         return None
 
     async def until_elected(self) -> Reign:
@@ -91,9 +116,16 @@ class Seat:
 
         await (line := Braid[Vote](Vote, hear)).open(connection)
         self._lines[line] = None
-        line.send(self.reign)
+        line.send(None if self.is_vacant else self.reign)
         await line.until_closed()
         del self._lines[line]
+
+    async def answer(self, connection: socket.socket, show: Show | None = None) -> None:
+        """To an inquirer."""
+        await (line := Channel[None](None, lambda _: None)).open(connection)
+        is_vacant = self.is_vacant or self.deposed.is_set() or not self.reign
+        line.send(Outlook(show, self.can_go_on, self.hears_air, is_vacant))
+        await line.until_closed()
 
     def hear(self, voter: str, vote: Vote) -> None:
         self._votes[voter], self._silent_beats[voter] = vote, 0
@@ -107,4 +139,4 @@ class Seat:
 
     def _tell(self) -> None:
         for line in self._lines:
-            line.send(self.reign)
+            line.send(None if self.is_vacant else self.reign)

@@ -18,7 +18,8 @@ from typing import Literal
 
 from msgspec.structs import replace
 
-from lanterncast.air.air_messages import AskSnapshot, Batch, RadioNews, Switch
+from lanterncast.air.air_messages import Batch, RadioNews, Remains, Switch
+from lanterncast.air.past import Past
 from lanterncast.air.replica import Replica
 from lanterncast.machines.tether import TETHER, Tether
 from lanterncast.model.mesh import MAX_RELAYS, Mesh
@@ -37,11 +38,13 @@ _FEW_ANSWERS, _NAP_S = 3, 0.001
 log = logging.getLogger(__name__)
 
 
-async def run_shard(cluster: Cluster, mesh: Mesh, group: int) -> None:
+async def run_shard(cluster: Cluster, mesh: Mesh, group: int, past: Past | None = None) -> None:
     """Serves one run after another, until it is ended."""
     address, relays_host = cluster.groups[group].shard, cluster.groups[group].host
-    shard = Shard(cluster, mesh, cluster.relays_of(group, len(mesh.relays)))
-    allegiance = Allegiance(cluster, f"shard {group}", address.host, lambda: shard.reached is not None)
+    shard = Shard(cluster, mesh, cluster.relays_of(group, len(mesh.relays)), past or Past())
+    allegiance: Allegiance = Allegiance(
+        cluster, f"shard {group}", address.host, lambda: shard.knows_run(allegiance.reign.run_id)
+    )
 
     async def stay_in_step() -> None:
         while True:
@@ -76,12 +79,13 @@ class _Radio:
 
 
 class Shard(Replica):
-    def __init__(self, cluster: Cluster, mesh: Mesh, relays: Sequence[int]) -> None:
+    def __init__(self, cluster: Cluster, mesh: Mesh, relays: Sequence[int], past: Past) -> None:
         """It takes any added roof that dials it, since only the conductor knows whose each is."""
         relays = [*relays, *range(len(mesh.relays), MAX_RELAYS)]
         super().__init__(mesh, relays)
         self.tether = Tether()
-        self._cluster = cluster
+        self._cluster, self._past = cluster, past
+        past.recall()
         self._relays = frozenset(relays)
         self._radios: dict[int, _Radio] = {}
         self._by_fd: dict[int, _Radio] = {}
@@ -142,15 +146,22 @@ class Shard(Replica):
             self._give_up_on(self._awaited & self._stopped)
         return bool(self._awaited)
 
+    def remains(self) -> Remains | None:
+        remains = self._past.remains
+        return remains if remains and remains.physics.mesh_fingerprint == self._mesh.digest else None
+
+    def knows_run(self, run_id: str) -> bool:
+        return (remains := self.remains()) is not None and remains.physics.run_id == run_id
+
     def made(self, run_id: str) -> None:
         self.fall_out()
         if run_id != self._cluster.run_id:
             self._cluster = replace(self._cluster, run_id=run_id)
             self.detach_all()
-            self._asked_frame = 0
-        self.hub.send(AskSnapshot(not_before=self._asked_frame))
+        self.hub.send(self._past.enter(self._physics))
 
     def restored(self) -> None:
+        self._let_radios_off()
         self._in_step, self._asked_frame = True, self.air.frame + 1
         self.tell(Batch(self._asked_frame, b""))
         self.name_radios()
@@ -160,7 +171,11 @@ class Shard(Replica):
             self._tell(radio, "attached")
 
     def fall_out(self) -> None:
-        self._in_step, self._gathering, self.lead_frames, self.reached = False, False, 0, None
+        self._in_step, self.lead_frames, self.reached = False, 0, None
+        self._let_radios_off()
+
+    def _let_radios_off(self) -> None:
+        self._gathering = False
         self._awaited.clear()
         self._orders.clear()
         for radio in self._radios.values():
@@ -175,11 +190,15 @@ class Shard(Replica):
             was_on, radio.on = radio.on, switch.do != "silence" and switch.life == radio.life
             if was_on and radio.on:
                 return
+            if radio.on:
+                self._past.note_life(radio.relay, radio.life)
         self._awaited.discard(switch.relay)
         self._orders.pop(switch.relay, None)
 
     def gather(self) -> None:
         """The relays have answered meanwhile, and the next frame may be waiting to be played."""
+        if self._in_step and self.reached:
+            self._past.note_frame(self.air, self.reached.term)
         self._take_answers()
 
     def excuse(self, relays: Sequence[int]) -> None:

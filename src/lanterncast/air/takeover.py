@@ -1,7 +1,8 @@
 """How a new hub goes on from where the last one had come to, on the same machine or on another.
 
 Each replica says which frame it has reached. Those that are ahead recount what the others have missed, and
-all say their last words again. One that is too late or too far behind joins as if it were new.
+all say their last words again. One that is too late or too far behind joins as if it were new. If no
+replica has an air left, a deputy goes on from the last frame that anybody remembers.
 
 Invariant: whatever any replica that goes on was given for a district, the others are given too.
 """
@@ -53,6 +54,7 @@ class Takeover:
         self._orders: list[air.FromConductor] = []
         """What else the conductor has said meanwhile."""
         self._offers: dict[Feed, _Offer] = {}
+        self._remains: dict[int | None, air.Remains] = {}
         self._advances: dict[int, air.Advance] = {}
         self._played: dict[tuple[int, int], air.Played] = {}
 
@@ -73,9 +75,11 @@ class Takeover:
     def hear(self, feed: Feed, message: Any, shard: int | None = None) -> bool:
         """Whether the message was for this alone."""
         if self.is_decided.is_set():
-            return isinstance(message, air.Resume | air.Recount | air.Advance)
+            return isinstance(message, air.Resume | air.Remains | air.Recount | air.Advance)
         if isinstance(message, air.Resume) and message.physics.run_id == self._run_id:
             self._offers[feed] = _Offer(message, shard)
+        elif isinstance(message, air.Remains) and message.physics.run_id == self._run_id:
+            self._remains[shard] = message
         elif offer := self._offers.get(feed):
             offer.has_recounted |= isinstance(message, air.Recount)
             if isinstance(message, air.Advance | air.Played):
@@ -99,10 +103,13 @@ class Takeover:
         Before any replica is answered, `prepare` is told of the one that is furthest.
         """
         patience_s = PATIENCE_S
-        while not (self._recall and self._keep_sound_offers(self._recall)) or (
+        while not (self._recall and (self._keep_sound_offers(self._recall) or self._may_begin_anew())) or (
             self._awaits_others(self._recall) and (patience_s := patience_s - _LOOK_S) > 0
         ):
             await asyncio.sleep(_LOOK_S)
+        if not (self._offers or self._seat.number):  # That is left to a deputy, which has no record.
+            self._seat.deposed.set()
+            await asyncio.Event().wait()
         await self._recount()
         recall, newest = self._recall, self._newest()
         applied = {f: count for offer in self._offers.values() for f, count in offer.resume.applied.items()}
@@ -131,7 +138,13 @@ class Takeover:
         feed.channel.send(air.GoOn(not (self._recall and self._recall.began)))
         return self._offers.pop(feed).missed
 
+    def _may_begin_anew(self) -> bool:
+        return bool(self._remains and self._recall and not self._recall.began)
+
     def _newest(self) -> air.Resume:
+        if not self._offers:
+            last = max(self._remains.values(), key=lambda remains: remains.frame)
+            return air.Resume(last.physics, max(last.frame, self._seat.furthest_frame) + 1, 0, (), {})
         return max((offer.resume for offer in self._offers.values()), key=lambda at: (at.term, at.frame))
 
     def _keep_sound_offers(self, recall: air.Recall) -> int:
@@ -144,14 +157,16 @@ class Takeover:
         return len(self._offers)
 
     def _awaits_others(self, recall: air.Recall) -> bool:
+        if not self._offers:
+            return sum(voter.startswith("shard") for voter in self._seat.heard) > len(self._remains)
         expected = {None, *recall.shards} if recall.began else {*self._newest().shards}
-        absent = expected - {offer.shard for offer in self._offers.values()}
+        absent = expected - {offer.shard for offer in self._offers.values()} - self._remains.keys()
         return any(shard is None or self._seat.hears(f"shard {shard}") for shard in absent)
 
     async def _recount(self) -> None:
-        oldest, patience_s = min(offer.resume.frame for offer in self._offers.values()), PATIENCE_S
-        if oldest == self._newest().frame:
+        if len(frames := {offer.resume.frame for offer in self._offers.values()}) < 2:
             return
+        oldest, patience_s = min(frames), PATIENCE_S
         for feed in (asked := dict(self._offers)):
             feed.channel.send(air.Recount(oldest))
         while any(f.channel.is_open and not o.has_recounted for f, o in asked.items()) and patience_s > 0:

@@ -58,6 +58,12 @@ class Attendance:
     def absent(self) -> list[Role]:
         return self.keepers.absent + sorted(self._absent_shards, key=lambda shard: shard.number)
 
+    @property
+    def awaited(self) -> list[Role]:
+        """The absent, less the shards that run and only wait for the hub to claim the air."""
+        running = () if self._run.hub.is_open else self.launchers.roles
+        return [role for role in self.absent if not (role.kind == "shard" and str(role) in running)]
+
     def begin(self, welcome: Welcome) -> None:
         """Has every keeper start its nodes, now or when it comes."""
         self.has_begun = True

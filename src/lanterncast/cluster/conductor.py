@@ -29,9 +29,10 @@ from lanterncast.machines.roles import Role
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.world import Action, State
-from lanterncast.net.allegiance import hub_seats, running_show
+from lanterncast.net.allegiance import hub_seats
 from lanterncast.net.config import Address, Cluster
 from lanterncast.net.connections import CONNECT_S, listen, serve
+from lanterncast.net.inquiries import running_show
 from lanterncast.net.processes import first_of
 from lanterncast.record.breach_mark import breach_mark
 from lanterncast.record.record import LINGER_S, RecordWriter
@@ -68,7 +69,7 @@ class Conductor:
         if job.open_ended:
             self.live.attendance.can_do_without = self._can_do_without
         self.needs_sequel = False
-        """A run without a scenario has lasted as long as one can, or the show has gone on without it."""
+        """A run without a scenario has lasted as long as one can, or the show is not where it had thought."""
         self.outage_s = 0.0
         """The longest that the page is sure of, once the run has ended."""
         self._place = place
@@ -76,6 +77,7 @@ class Conductor:
         self._cluster, self._mesh, self._job = cluster, mesh, job
         self._url = ""
         self._released = self._marked_breach = False
+        self._latecomers: set[Role] = set()
 
     def interrupt(self, *, suspend: bool) -> None:
         """`suspend`: another run will follow, so the other machines should wait for it."""
@@ -106,7 +108,7 @@ class Conductor:
     async def _conduct(self) -> None:
         live = self.live
         installation, _ = await asyncio.gather(asyncio.to_thread(install, self._mesh), self._gather_roles())
-        if self.interrupted:
+        if self.interrupted or self.needs_sequel:
             return
         scenario = self._job.scenario
         self._place.writers.callback(self._discard_empty_record)
@@ -171,38 +173,56 @@ class Conductor:
         cluster, live = self._cluster, self.live
 
         async def reach_hub() -> None:
-            if not self._job.term:
-                await live.hub.open()
             await self._wait_wall(lambda: live.fronts.port is not None, float("inf"))
             self._url = f"http://{Address(cluster.front.host, live.fronts.port or 0)}/"
             if self._job.term:
-                await first_of(self._meet_the_show(), asyncio.sleep(REJOIN_S))
-                return
-            for waited_s in count(_REMIND_S, _REMIND_S):
-                if await self._wait_wall(lambda: not live.attendance.absent, _REMIND_S):
-                    return
-                absent = ", ".join(map(str, live.attendance.absent))
-                if (
-                    self._job.open_ended
-                    and waited_s >= LATECOMERS_S
-                    and self._can_do_without(live.attendance.absent)
-                ):
-                    log.warning("starting without %s, which can join later", absent)
-                    return
-                log.info("waiting for %s", absent)
+                await self._meet_the_show()
+            else:
+                await first_of(self._await_roles(), self._claim_the_air())
 
         async def give_up() -> None:
             await self._wait_wall(lambda: False, float("inf"))
 
         await first_of(reach_hub(), give_up(), live.hub.keep_open())
 
+    async def _await_roles(self) -> None:
+        attendance = self.live.attendance
+        for waited_s in count(_REMIND_S, _REMIND_S):
+            if await self._wait_wall(lambda: self._latecomers.issuperset(attendance.absent), _REMIND_S):
+                return
+            absent = ", ".join(map(str, awaited := attendance.awaited))
+            if self._job.open_ended and waited_s >= LATECOMERS_S and self._can_do_without(awaited):
+                log.warning("starting without %s, which can join later", absent)
+                self._latecomers = set(awaited)
+            else:
+                log.info("waiting for %s", absent)
+
+    async def _claim_the_air(self) -> None:
+        """That would end any show, and silence does not prove that there is none. So it asks again once it
+        reaches the machines that it would launch. Returns only if there is one after all."""
+        if self._job.looks_for_a_show(self._cluster):
+            is_last_look = False
+            while not is_last_look:
+                is_last_look = self._latecomers.issuperset(self.live.attendance.awaited)
+                if await running_show(self._cluster, self._mesh):
+                    self.needs_sequel = not self.interrupted
+                    return
+                await asyncio.sleep(0 if is_last_look else CONNECT_S)
+        await self.live.hub.open()
+        await asyncio.Event().wait()
+
     async def _meet_the_show(self) -> None:
-        """Any node whose keeper has not come would be paused."""
+        """Any node whose keeper has not come would be paused. With most of them it would only be deposed."""
+        patient_until_s = time.monotonic() + REJOIN_S
         while True:
             show = await running_show(self._cluster, self._mesh)
             absent = {f"{kind.replace('relays', 'shard')} {n}" for kind, n in self.live.keepers.absent}
             await asyncio.sleep(CONNECT_S)  # Their shards dial as often.
-            if show and absent.isdisjoint(show.voters):
+            if not show:
+                self.needs_sequel = not self.interrupted
+                return
+            allowed = len(show.voters) // 2 if time.monotonic() > patient_until_s else 0
+            if len(absent & show.voters) <= allowed:
                 return
 
     def _can_do_without(self, absent: Sequence[Role]) -> bool:

@@ -8,6 +8,8 @@ from pathlib import Path
 
 from lanterncast.model.mesh import Radio
 from lanterncast.model.scenario import MAX_SECONDS, Scenario
+from lanterncast.net.allegiance import hub_seats
+from lanterncast.net.config import Cluster
 from lanterncast.system.durable import FOREVER
 
 
@@ -21,7 +23,9 @@ class Job:
     is_service: bool = False
     """SIGTERM leaves the other machines waiting for the next run, and the record for that run to audit."""
     continues: bool = False
-    """It follows at once on a run that went on for as long as one can."""
+    """It follows at once on another run of the same command."""
+    may_join: bool = True
+    """False after a run that went on for as long as one can."""
     port_of: Callable[[int], int] | None = None
     """In place of `Cluster.added_port`, where the run chooses its own ports."""
     launched_s: float = field(default_factory=time.monotonic)
@@ -34,13 +38,18 @@ class Job:
         """It has no scenario, and runs until it is interrupted."""
         return self.scenario.seconds == MAX_SECONDS and not self.scenario.events
 
-    def sequel(self) -> "Job":
+    def looks_for_a_show(self, cluster: Cluster) -> bool:
+        """A scenario is played from a launch of its own, and without a deputy no show outlives its run."""
+        return self.may_join and self.open_ended and len(hub_seats(cluster)) > 1
+
+    def sequel(self, *, may_join: bool) -> "Job":
         return Job(
             self.scenario,
             self.out,
             self.cap_bytes,
             is_service=self.is_service,
             continues=True,
+            may_join=may_join,
             port_of=self.port_of,
         )
 

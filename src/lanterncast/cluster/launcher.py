@@ -30,9 +30,10 @@ from lanterncast.machines.supervisor import Main, Supervisor
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.net import names
-from lanterncast.net.allegiance import hub_seats, running_show
+from lanterncast.net.allegiance import hub_seats
 from lanterncast.net.config import Cluster
 from lanterncast.net.connections import REDIAL_S, listens_at
+from lanterncast.net.inquiries import running_show
 from lanterncast.net.processes import first_of
 from lanterncast.relay.compiled import compiling
 from lanterncast.system.interrupts import heed, interrupted_by
@@ -43,7 +44,8 @@ if TYPE_CHECKING:
 
 SAVING_S = 20
 """For the recorder's last rows, from when the disk has taken the rest of the record."""
-HUB, FRONT, SIDE_FRONT = "hub", "front", "side-front"
+HUB, FRONT, SIDE_FRONT, AUDITS = "hub", "front", "side-front", "audits"
+_OF_ONE_RUN = HUB, RECORDER, AUDITS
 _PAUSES_S = {HUB: 0.25, "deputy": 0.25, COPY: 0, RECORDER: 0, "head-end": 0, "controller": 0, "relays": 0}
 """The air waits for the first four. The rest are keepers, whose nodes would run on and count as paused."""
 _TERMS_AHEAD = 1000
@@ -75,37 +77,12 @@ def conduct(
 ) -> Iterator[Callable[[], Ending]]:
     """Runs the air's hub, its recorder and the conductor here, together with `roles`.
 
+    Those run on when one run follows another, since the show may be going on under a deputy.
+
     Then it yields what waits for the record's end to be saved. Free all that the next run needs first.
     """
-    with ExitStack() as afterwards:
-        with log_never_waits():
-            may_join = True
-            while True:
-                job = _joining_any_show(cluster, mesh, job) if may_join else job
-                conductor, finish = _conduct_once(cluster, mesh, roles, state_dir, job, afterwards)
-                if not conductor.needs_sequel:
-                    break
-                if not (may_join := bool(conductor.live.hub.deposed)):
-                    log.warning(
-                        "the run has lasted as long as one can, so another takes over with a new record"
-                    )
-                afterwards.close()
-                job = job.sequel()
-        yield finish
+    supervisor = Supervisor()
 
-
-def _joining_any_show(cluster: Cluster, mesh: Mesh, job: Job) -> Job:
-    """A scenario is played from a launch of its own."""
-    if job.open_ended and len(hub_seats(cluster)) > 1 and (show := asyncio.run(running_show(cluster, mesh))):
-        log.info("the show is running, so this run joins it")
-        reign = show.reign.succeeded_by(0, _TERMS_AHEAD)
-        return dataclasses.replace(job, run_id=reign.run_id, term=reign.term)
-    return job
-
-
-def _conduct_once(
-    cluster: Cluster, mesh: Mesh, roles: Sequence[Role], state_dir: Path, job: Job, afterwards: ExitStack
-) -> tuple["Conductor", Callable[[], Ending]]:
     @cache
     def place() -> "RecordPlace":
         from lanterncast.cluster.record_place import RecordPlace
@@ -114,36 +91,65 @@ def _conduct_once(
         afterwards.callback(_await_record, made, supervisor)
         return made
 
-    def finish() -> Ending:
-        _await_record(place(), supervisor)
-        live = conductor.live
-        counted = live.first_frame is not None
-        return Ending(
-            place().out,
-            place().kept,
-            counted,
-            conductor.interrupted,
-            conductor.suspended,
-            live.breach_seen,
-            (live.record.info.last_frame if counted else None) or -1,
-            conductor.outage_s,
-        )
+    with ExitStack() as afterwards:
+        with log_never_waits(), ExitStack() as held:
+            job = _joining_any_show(cluster, mesh, job)
+            mains = _compiling_relays(mesh, roles, _mains(cluster, mesh, roles, state_dir, held, job, place))
+            with _forked(mains, supervisor):
+                supervisor.servers_for = AddedServers(cluster, mesh, _groups_in(roles), held)
+                while (conductor := _conduct_once(cluster, mesh, job, supervisor, place())).needs_sequel:
+                    supervisor.close(sparing=RECORDER, only=_OF_ONE_RUN)
+                    afterwards.close()
+                    place.cache_clear()
+                    job = _joining_any_show(cluster, mesh, _next_job(job, conductor))
+                    _fork_each(
+                        [_hub(cluster, mesh, job), *_recording(cluster, mesh, job, place())], supervisor
+                    )
+        yield partial(_finish, conductor, place(), supervisor)
 
-    supervisor = Supervisor()
-    with (
-        ExitStack() as held,
-        _forked(
-            _compiling_relays(mesh, roles, _mains(cluster, mesh, roles, state_dir, held, job, place)),
-            supervisor,
-        ),
-    ):
-        supervisor.servers_for = AddedServers(cluster, mesh, _groups_in(roles), held)
-        in_run = replace(cluster, run_id=job.run_id)
-        try:
-            conductor = asyncio.run(_conduct(in_run, mesh, job, supervisor, place()))
-        finally:
-            place().leave()
-    return conductor, finish
+
+def _joining_any_show(cluster: Cluster, mesh: Mesh, job: Job) -> Job:
+    if job.looks_for_a_show(cluster) and (show := asyncio.run(running_show(cluster, mesh))):
+        log.info("the show is running, so this run joins it")
+        reign = show.reign.succeeded_by(0, _TERMS_AHEAD)
+        return dataclasses.replace(job, run_id=reign.run_id, term=reign.term)
+    return job
+
+
+def _next_job(job: Job, last: "Conductor") -> Job:
+    if not last.live.attendance.has_begun:
+        return dataclasses.replace(
+            job.sequel(may_join=True), on_ready=job.on_ready, launched_s=job.launched_s
+        )
+    if not last.live.hub.deposed:
+        log.warning("the run has lasted as long as one can, so another takes over with a new record")
+    return job.sequel(may_join=bool(last.live.hub.deposed))
+
+
+def _conduct_once(
+    cluster: Cluster, mesh: Mesh, job: Job, supervisor: Supervisor, place: "RecordPlace"
+) -> "Conductor":
+    with ExitStack() as ending:
+        ending.callback(place.leave)
+        for number in _interrupts():  # The loop leaves the system's own handlers behind.
+            ending.callback(signal.signal, number, signal.getsignal(number))
+        return asyncio.run(_conduct(replace(cluster, run_id=job.run_id), mesh, job, supervisor, place))
+
+
+def _finish(conductor: "Conductor", place: "RecordPlace", supervisor: Supervisor) -> Ending:
+    _await_record(place, supervisor)
+    live = conductor.live
+    counted = live.first_frame is not None
+    return Ending(
+        place.out,
+        place.kept,
+        counted,
+        conductor.interrupted,
+        conductor.suspended,
+        live.breach_seen,
+        (live.record.info.last_frame if counted else None) or -1,
+        conductor.outage_s,
+    )
 
 
 @contextmanager
@@ -159,7 +165,7 @@ def _await_record(place: "RecordPlace", supervisor: Supervisor) -> None:
     with ExitStack() as deaf:
         for number in _interrupts():
             deaf.callback(signal.signal, number, signal.signal(number, signal.SIG_IGN))
-        place.release(partial(supervisor.close, SAVING_S))
+        place.release(partial(supervisor.close, SAVING_S, only=[RECORDER]))
 
 
 def take_part(cluster: Cluster, mesh: Mesh, roles: Sequence[Role], state_dir: Path) -> None:
@@ -183,6 +189,11 @@ def _mains(
     find_place: "Callable[[], RecordPlace | None]" = lambda: None,
 ) -> Iterator[tuple[str, Main]]:
     """What to fork, in an order that keeps the relays small and lets the rest share compiled code."""
+
+    def file_of(role: Role) -> Path | None:
+        """For a reboot under a deputy."""
+        return state_dir / f"{role.kind}-{role.number}.show" if len(hub_seats(cluster)) > 1 else None
+
     check_memory(sum(len(role.nodes(cluster, mesh)) for role in roles if role.kind == "relays"))
     claim_file_descriptors(max((len(role.nodes(cluster, mesh)) for role in roles), default=0))
     names.learn(cluster.hosts)
@@ -192,10 +203,13 @@ def _mains(
     for role in roles:
         if role.kind == "head-end":
             apart = len(controllers) < len(cluster.controllers)
-            yield str(role), partial(run_keeper, cluster, mesh, role, state_dir, Briefing(), apart=apart)
+            yield (
+                str(role),
+                partial(run_keeper, cluster, mesh, role, state_dir, Briefing(file_of(role)), apart=apart),
+            )
         elif role.kind == "relays":
             addresses = viewer_addresses(cluster, mesh, role.number, held)
-            yield str(role), partial(run_relays, cluster, mesh, role, addresses, Briefing())
+            yield str(role), partial(run_relays, cluster, mesh, role, addresses, Briefing(file_of(role)))
             for number, server in enumerate(viewer_servers(cluster, mesh, addresses, held)):
                 servers[f"viewers:{role.number}.{number}"] = server
     if servers:
@@ -205,17 +219,12 @@ def _mains(
         yield SIDE_FRONT, Server(partial(_run_front, cluster, mesh, host))
     if job:
         yield FRONT, Server(partial(_run_front, cluster, mesh, None))
-
-        from lanterncast.air.hub import run_hub
-
-        scenario = job.scenario
-        clocks = scenario.offset_ms, scenario.drift_ppm
-        physics = Physics(job.run_id, mesh.digest, scenario.seed, *clocks, cluster.settings.delay_s)
-        yield HUB, partial(run_hub, replace(cluster, run_id=job.run_id), mesh, physics, job.term)
+        yield _hub(cluster, mesh, job)
     place = find_place()  # It loads pyarrow, and may refuse, which should not wait for the compiler.
     if controllers or job or shards:
         from lanterncast.air.air import airs_parts
         from lanterncast.air.deputy import run_copy, run_deputy, seats_beside
+        from lanterncast.air.past import Past
         from lanterncast.air.shard import run_shard
         from lanterncast.model.districts import district_count
 
@@ -230,22 +239,34 @@ def _mains(
         compilation.load(*planners_parts())
         preload(mesh)
         for role in controllers:
-            yield str(role), partial(run_keeper, cluster, mesh, role, state_dir, Briefing())
+            yield str(role), partial(run_keeper, cluster, mesh, role, state_dir, Briefing(file_of(role)))
     if job or shards:
         compilation.load(*airs_parts(mesh))
         for role in shards:
-            yield str(role), partial(run_shard, cluster, mesh, role.number)
+            yield str(role), partial(run_shard, cluster, mesh, role.number, Past(file_of(role)))
         for seat in seats_beside(cluster, [role.number for role in shards]):
             yield f"deputy:{seat}", partial(run_deputy, cluster, mesh, seat)
             if district_count(mesh) > 1:
                 yield f"{COPY}:{seat}", partial(run_copy, cluster, mesh, seat)
     if job and place:
-        from lanterncast.air.recorder import run_recorder
+        yield from _recording(cluster, mesh, job, place)
 
-        in_run = replace(cluster, run_id=job.run_id)
-        yield RECORDER, partial(run_recorder, in_run, mesh, place.path, job.cap_bytes, place.await_claim)
-        if place.owes_audits:
-            yield "audits", place.audit_earlier
+
+def _hub(cluster: Cluster, mesh: Mesh, job: Job) -> tuple[str, Main]:
+    from lanterncast.air.hub import run_hub
+
+    clocks = job.scenario.offset_ms, job.scenario.drift_ppm
+    physics = Physics(job.run_id, mesh.digest, job.scenario.seed, *clocks, cluster.settings.delay_s)
+    return HUB, partial(run_hub, replace(cluster, run_id=job.run_id), mesh, physics, job.term)
+
+
+def _recording(cluster: Cluster, mesh: Mesh, job: Job, place: "RecordPlace") -> Iterator[tuple[str, Main]]:
+    from lanterncast.air.recorder import run_recorder
+
+    in_run = replace(cluster, run_id=job.run_id)
+    yield RECORDER, partial(run_recorder, in_run, mesh, place.path, job.cap_bytes, place.await_claim)
+    if place.owes_audits:
+        yield AUDITS, place.audit_earlier
 
 
 def _compiling_relays(
@@ -281,12 +302,16 @@ def _forked(mains: Iterable[tuple[str, Main]], supervisor: Supervisor | None = N
     supervisor = supervisor or Supervisor()
     with interrupted_by(_interrupts()), ExitStack() as ending:
         ending.callback(supervisor.close, sparing=RECORDER)
-        for name, main in mains:
-            heed()
-            pause_s = _PAUSES_S.get(name.partition(":")[0], math.inf)
-            supervisor.start(name, main, pause_s=pause_s, wait_s=REDIAL_S if name == HUB else LONGEST_WAIT_S)
-        heed()
+        _fork_each(mains, supervisor)
         yield supervisor
+
+
+def _fork_each(mains: Iterable[tuple[str, Main]], supervisor: Supervisor) -> None:
+    for name, main in mains:
+        heed()
+        pause_s = _PAUSES_S.get(name.partition(":")[0], math.inf)
+        supervisor.start(name, main, pause_s=pause_s, wait_s=REDIAL_S if name == HUB else LONGEST_WAIT_S)
+    heed()
 
 
 def _interrupts() -> list[signal.Signals]:

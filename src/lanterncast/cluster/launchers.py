@@ -69,6 +69,10 @@ class Launchers:
             launcher.channel.send(message)
 
     @property
+    def roles(self) -> set[str]:
+        return {role for launcher in self._launchers for role in launcher.roles}
+
+    @property
     def troubles(self) -> list[Trouble]:
         return [trouble for launcher in self._launchers for trouble in launcher.troubles]
 

@@ -63,8 +63,9 @@ class Notes:
             case Leading() | StoreWaits() | Active():
                 was_active = self.standing.last_active
                 self.standing.hear(role, message)
-                if self.standing.last_active != was_active and not ending:
+                if isinstance(message, Active) and self.standing.last_active != was_active and not ending:
                     log.info("%6.2f s: head-end %d has taken over", self._faults.at, role.number)
+                    self._record().takeover(message.frame, role.number)
                 if isinstance(message, Leading) and message.term:
                     log.debug(
                         "frame %d: controller %d leads in term %d", self._frame(), role.number, message.term

@@ -21,7 +21,7 @@ from lanterncast.net.cables import Cables
 from lanterncast.net.config import Cluster
 from lanterncast.net.own_time import OwnTime
 from lanterncast.net.reporting import Active, HeadEndWaits, Lined, tell_conductor
-from lanterncast.net.ticks import PictureLine, Tick, ticks
+from lanterncast.net.ticks import LastTick, PictureLine, Tick, ticks
 from lanterncast.net.watermark import Watermark
 from lanterncast.stream.sizes import picture_size
 from lanterncast.system.garbage import collect_in_short_pauses
@@ -39,10 +39,11 @@ async def run_head_end(
     watermark: Watermark,
     clip: Clip | None,
     own: OwnTime | None = None,
+    last_tick: LastTick | None = None,
 ) -> None:
     """With its `own` time it needs no hub, and keeps no record."""
     collect_in_short_pauses()
-    await _Shell(cluster, mesh, seat, watermark, clip, own).run()
+    await _Shell(cluster, mesh, seat, watermark, clip, own).run(last_tick)
 
 
 class _Shell:
@@ -71,7 +72,7 @@ class _Shell:
         self._waits = WaitWatch(mesh, seat, len(cluster.controllers), paired=bool(cluster.standby))
         self._told_wait: HeadEndWaits | None = None
 
-    async def run(self) -> None:
+    async def run(self, last_tick: LastTick | None) -> None:
         async with self._tasks as tasks:
             asyncio.get_running_loop().add_signal_handler(
                 signal.SIGTERM, lambda: tasks.create_task(self._retire())
@@ -80,8 +81,8 @@ class _Shell:
             if self._recording:
                 tasks.create_task(self._recording.run())
             self._cut(frozenset())
-            name = f"{HEAD_END} {self._seat}"
-            async for tick in self._own.ticks() if self._own else ticks(self._cluster, name, self._hub.use):
+            name, own = f"{HEAD_END} {self._seat}", self._own
+            async for tick in own.ticks() if own else ticks(self._cluster, name, self._hub.use, last_tick):
                 await self._play(tick)
 
     def _hear(self, message: Message) -> None:
@@ -125,7 +126,7 @@ class _Shell:
             studio.request_keyframe(request)
         if (active := station.head_end is not None) != self._active:
             self._active = active
-            tell_conductor(Active(active))
+            tell_conductor(Active(active, frame))
         wait = HeadEndWaits(self._waits.look(frame, station.head_end))
         if wait != self._told_wait:
             self._told_wait = wait

@@ -3,8 +3,8 @@
 It has done the slow imports once, so a node starts in the time of a fork. It carries out the conductor's
 orders with real signals, and waits until each has taken effect, so that any other change that the system
 reports must have come from outside. Its nodes carry on while the conductor is out of reach, and only then
-does it restart one unasked, or all of them if its predecessor has died. One that cannot be started is
-reported dead, and the others carry on.
+does it restart one unasked, or all of them if its predecessor has died or its machine has rebooted. One that
+cannot be started is reported dead, and the others carry on.
 """
 
 import asyncio
@@ -31,9 +31,10 @@ from lanterncast.model.mesh import Mesh
 from lanterncast.model.scenario import Disk
 from lanterncast.model.world import State
 from lanterncast.net import names
-from lanterncast.net.allegiance import running_show
+from lanterncast.net.allegiance import Reign
 from lanterncast.net.config import Cluster
 from lanterncast.net.connections import CONNECT_S, REDIAL_S, dial
+from lanterncast.net.inquiries import Show, show_after
 from lanterncast.net.passing import Outbox
 from lanterncast.net.processes import (
     adopt_orphans,
@@ -50,8 +51,8 @@ from lanterncast.net.transport import Channel, framed, packed
 
 MAX_KEPT_NOTES = 20_000
 GOODBYE_S = 5
-ALONE_S = 1
-"""After which a node that has died is restarted, if no conductor has heard of it."""
+ALONE_S = 0.5
+"""A node that has died is restarted after once or twice so long, if no conductor runs the air."""
 REMAINS_S = 3
 """For which a keeper waits for a node that is stuck in a disk, before it ends or swaps that disk."""
 
@@ -96,6 +97,9 @@ class Keeper:
         """Those that were paused while they waited for that. They are forked when they are resumed."""
         self._next_birth: asyncio.Handle | None = None
         self._unheard_deaths: dict[int, int] = {}
+        """The life of each that has died unasked, until a conductor gives an order for it."""
+        self._show: Show | None = None
+        """The last that it has found under a deputy."""
         self._obeyed = 0
         self._conductor: Channel[messages.ToKeeper] | None = None
         self._welcomed = False
@@ -154,6 +158,7 @@ class Keeper:
             await first_of(
                 self._stay_in_touch(),
                 self._succeed_alone(),
+                self._restart_alone(),
                 self._wind_up(),
                 stuck,
                 names.keep_learning(self.cluster.hosts),
@@ -177,10 +182,12 @@ class Keeper:
     async def _succeed_alone(self) -> None:
         """A deputy gives no orders, so this goes by those of the last keeper. Never returns."""
         match self._briefing.load() if self._briefing else None:
-            case [messages.Welcome() as welcome, *rest]:
+            case [messages.Welcome() as welcome, *rest] if welcome.agreement == self.cluster.agreement(
+                self.mesh
+            ):
                 while not self._welcome:
-                    show = await running_show(self.cluster, self.mesh)
-                    if show and show.reign.run_id == welcome.run_id and not self._welcome:
+                    self._show = await show_after(self.cluster, Reign(welcome.run_id))
+                    if self._show and not self._welcome:
                         self._start_as_told(welcome, rest)
                     await asyncio.sleep(CONNECT_S)
         await asyncio.Event().wait()
@@ -200,7 +207,9 @@ class Keeper:
         self._saving = None
         if self._briefing and self._welcome:
             passed = (message for node in self._scripted.values() for message in node.values())
-            self._briefing.save([self._welcome, *self._added, *passed])
+            self._briefing.save(
+                [self._welcome, *self._added, *(m for m in passed if not isinstance(m, Ordered))]
+            )
 
     async def _wind_up(self) -> None:
         await self._stopping.wait()
@@ -243,7 +252,7 @@ class Keeper:
                     self.add(message)
                 case messages.Taken():
                     raise UserError("another process already has this role in the run")
-                case messages.Order():
+                case messages.Order() if not self._is_outranked():
                     with one_signal_for_all_children():
                         self._carry_out(message)
                     self._obeyed = message.number
@@ -253,6 +262,11 @@ class Keeper:
         except UserError as error:
             self._failure = UserError(f"{self._name}: {error}")
             self._stopping.set()
+
+    def _is_outranked(self) -> bool:
+        """Its conductor has yet to learn that it is deposed, and would restart nodes that run again."""
+        show, welcome = self._show, self._welcome
+        return bool(show and welcome and show.reign.is_after(Reign(welcome.run_id, welcome.term)))
 
     def _carry_out(self, order: messages.Order) -> None:
         nodes = [node for node in order.nodes if node in self._nodes]
@@ -316,7 +330,8 @@ class Keeper:
         self.cluster = msgspec.structs.replace(self.cluster, run_id=welcome.run_id)
 
     def _brief_a_new_conductor(self, welcome: messages.Welcome) -> None:
-        """It hears each node's last words. The last one's pauses end, and its scenario's viewers leave."""
+        """It hears each node's last words. The last one's faults end, and its scenario's viewers leave."""
+        self._kill(self.misconfigured)
         self._resume([*self._held, *(n for n, child in self._children.items() if child.is_paused_by_order)])
         self._kept.clear()
         self._welcome, self._told, self._obeyed = welcome, 0, 0
@@ -375,6 +390,7 @@ class Keeper:
     def _kill(self, nodes: Collection[int]) -> None:
         for node in nodes:
             self._unborn.pop(node, None)
+            self._unheard_deaths.pop(node, None)
             self._held.discard(node)
         doomed = {node: self._children.pop(node) for node in nodes if node in self._children}
         with one_signal_for_all_children():
@@ -445,14 +461,30 @@ class Keeper:
             self._kill([node])
             if not self._stopping.is_set():  # Or the conductor would order a restart that cannot come.
                 self._tell(packed(messages.Changed(node, life, State.DEAD, cause_of_end(status))))
-                if not self._welcomed:
-                    self._unheard_deaths[node] = life
-                    asyncio.get_running_loop().call_later(ALONE_S, self._restart_alone, node)
+                self._unheard_deaths[node] = life
 
-    def _restart_alone(self, node: int) -> None:
-        if life := self._unheard_deaths.pop(node, None):
-            self._unborn[node] = life + _OWN_LIFE
-            self._start_in_turn()
+    async def _restart_alone(self) -> None:
+        """Never returns. A line to a conductor that is frozen, or has lost power, may still look open."""
+        hung: set[int] = set()
+        while True:
+            dead, show = dict(self._unheard_deaths), None
+            await asyncio.sleep(ALONE_S)
+            if self._welcome and (self._unheard_deaths or not self._welcomed):
+                show = await show_after(self.cluster, Reign(self._welcome.run_id, self._welcome.term))
+                self._show = show or self._show
+            if show or not self._welcomed:
+                for node, life in dead.items() & self._unheard_deaths.items():
+                    del self._unheard_deaths[node]
+                    self._unborn[node] = life + _OWN_LIFE
+                self._start_in_turn()
+            before, hung = hung, self._running_among(show.hung if show else ())
+            for pid in before & hung:
+                log.warning("a process of %s hangs, so it is killed", self._name)
+                signal_group(pid, signal.SIGKILL)
+
+    def _running_among(self, names: Collection[str]) -> set[int]:
+        kind, children = self._name.partition(":")[0].removesuffix("s"), self._children.items()
+        return {child.pid for n, child in children if child.state is State.LIVE and f"{kind} {n}" in names}
 
     def _pass_on(self, node: int, scripted: Iterable[Scripted | Housed | Chosen | Ordered]) -> None:
         """A node that is not running is told the latest when it runs again."""

@@ -26,6 +26,7 @@ from lanterncast.model.scenario import Disk
 from lanterncast.net.config import Address, Cluster
 from lanterncast.net.connections import claim, listens_at
 from lanterncast.net.processes import first_of, run_loop
+from lanterncast.net.ticks import LastTick
 from lanterncast.net.watermark import Watermark, handed_on
 from lanterncast.relay.compiled import shell_class
 from lanterncast.relay.config import RelayConfig
@@ -167,7 +168,7 @@ class _HeadEndKeeper(Keeper):
         cluster = with_encoding(cluster)
         super().__init__(cluster, mesh, str(role), role.nodes(cluster, mesh))
         self._run_head_end = head_end.run_head_end
-        self._watermark = watermark
+        self._watermark, self._last_tick = watermark, LastTick()
         self._seat, self._address = role.number, cluster.head_ends[role.number]
         self._claim = claim(self._address, cluster.secret, str(role))
         self.retiring_s = head_end.RETIRING_S * (len(cluster.head_ends) > 1)
@@ -184,7 +185,11 @@ class _HeadEndKeeper(Keeper):
             )
 
     def main(self, node: int, life: int, welcome: Welcome, line: socket.socket) -> None:
-        run_loop(self._run_head_end(self.cluster, self.mesh, node, self._watermark, self._clip))
+        run_loop(
+            self._run_head_end(
+                self.cluster, self.mesh, node, self._watermark, self._clip, last_tick=self._last_tick
+            )
+        )
 
 
 class _ControllerKeeper(Keeper):

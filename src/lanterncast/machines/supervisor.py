@@ -22,6 +22,7 @@ from lanterncast.machines.stuck import is_asleep, is_busy, watch_main_threads
 from lanterncast.net.braid import Braid
 from lanterncast.net.config import Cluster
 from lanterncast.net.connections import dial
+from lanterncast.net.inquiries import show_after
 from lanterncast.net.processes import (
     adopt_orphans,
     end_groups,
@@ -34,6 +35,8 @@ from lanterncast.net.processes import (
 from lanterncast.net.reporting import Failed, read_notes
 
 GRACE_S = 5
+HUNG_SHARD_S = 6
+"""As long as the air's own hub gives one."""
 
 Main = Callable[[], Coroutine[Any, Any, None]]
 
@@ -84,22 +87,30 @@ class Supervisor:
         `on_failure` hears of a part that cannot be started again, or could not be started in the first place.
         It returns whether that is the end of this launcher. If it is not, a role is tried again.
         """
-        self._on_failure = on_failure
+        self._on_failure, self._over = on_failure, False
         asyncio.get_running_loop().add_signal_handler(signal.SIGCHLD, self._notice_changes)
+        for part in set(self._parts).difference(part for part, _ in self._running.values()):
+            self._restart(part)  # It was due as the last run ended.
         self._notice_changes()
         adopt_orphans(True)
         try:
-            await first_of(self._stay_in_touch(cluster, near=near), self._watch_servers())
+            await first_of(
+                self._stay_in_touch(cluster, near=near),
+                self._watch_servers(),
+                self._watch_shards_alone(cluster),
+            )
         finally:
             self._over = True
             adopt_orphans(False)
             asyncio.get_running_loop().remove_signal_handler(signal.SIGCHLD)
 
-    def close(self, patience_s: float = GRACE_S, *, sparing: str = "") -> None:
+    def close(self, patience_s: float = GRACE_S, *, sparing: str = "", only: Collection[str] = ()) -> None:
         """Asks first, so that each keeper sees its own nodes gone. One that is spared is only asked."""
-        _ask_to_end(self._running)
+        self._parts = [part for part in self._parts if only and part.name not in only]
+        asked = {pid: part.name for pid, (part, _) in self._running.items() if part.name in only or not only}
+        _ask_to_end(asked)
         deadline_s = time.monotonic() + patience_s
-        doomed = [pid for pid, (part, _) in self._running.items() if part.name != sparing]
+        doomed = [pid for pid, name in asked.items() if name != sparing]
         for pid in doomed:
             while (
                 not os.waitid(os.P_PID, pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)
@@ -124,6 +135,22 @@ class Supervisor:
             stopped = tuple(part.name for part in self._parts if part.stopped)
             self._conductor.send(messages.Beat(roles, stopped, self._call, self._troubles))
             await asyncio.sleep(messages.BEAT_S)
+
+    async def _watch_shards_alone(self, cluster: Cluster) -> None:
+        """Under a deputy. One that this machine reaches would hear its shards, unless they hang."""
+        unheard_s: dict[int, int] = {}
+        while True:
+            await asyncio.sleep(1)
+            shards = {pid: p for pid, (p, _) in self._running.items() if p.name.startswith("shard:")}
+            show = await show_after(cluster) if shards and not self._conductor.is_open else None
+            unheard_s = {
+                pid: unheard_s.get(pid, 0) + 1
+                for pid, part in shards.items()
+                if show and not part.stopped and part.name.replace(":", " ") not in show.voters
+            }
+            for pid in unheard_s.keys() & self._running.keys():
+                if unheard_s[pid] >= HUNG_SHARD_S:
+                    _kill_as_hung(pid, shards[pid].name)
 
     async def _watch_servers(self) -> None:
         while True:

@@ -8,24 +8,19 @@ Invariant: a voter has a line to one hub at a time, and within a run its term ne
 
 import asyncio
 from collections.abc import Callable
-from contextlib import closing, suppress
 from functools import partial
 from typing import Any
 
 from msgspec import Struct
 
-from lanterncast.model.mesh import Mesh
 from lanterncast.net.braid import Braid
 from lanterncast.net.config import Address, Cluster
-from lanterncast.net.connections import REDIAL_S, dial, dial_once
+from lanterncast.net.connections import REDIAL_S, dial
 from lanterncast.net.processes import first_of
-from lanterncast.net.transport import Channel, receive
+from lanterncast.net.transport import Channel
 
 SEATS = 5
-VOTER, INQUIRER = "voter", "inquirer"
-INQUIRY_S = 2
-TAKEOVER_S = 30
-"""For a deputy to go on with a show whose hub is lost. It takes about a second on an idle machine."""
+VOTER = "voter"
 BEAT_S, LOST_BEATS = 0.1, 6
 """Longer than a hub takes to be replaced on its own machine, which keeps the record going."""
 
@@ -53,53 +48,8 @@ class Vote(Struct, frozen=True, array_like=True):
     wish: int | None = None
     holds_air: bool = False
     """It is a shard from which a new hub could go on."""
-
-
-class Show(Struct, frozen=True, array_like=True):
-    """What a deputy keeps going."""
-
-    reign: Reign
-    agreement: str
-    delay_s: float
-    voters: frozenset[str]
-    """Those that it hears."""
-
-
-class Outlook(Struct, frozen=True, array_like=True):
-    """A deputy's answer to an inquirer."""
-
-    show: Show | None = None
-    can_go_on: bool = False
-    """Its voters have a show, whichever hub they follow or have yet to miss."""
-
-
-async def running_show(cluster: Cluster, mesh: Mesh) -> Show | None:
-    """One that this cluster could join. A show that is between two hubs still runs, so it is waited for."""
-    own, *deputies = hub_seats(cluster)
-
-    async def ask(address: Address) -> Outlook | None:
-        """None if nobody is there."""
-        outlook: Outlook | None = None
-        with suppress(OSError):
-            async with asyncio.timeout(INQUIRY_S):
-                connection = await dial_once(address, cluster.secret, INQUIRER)
-                outlook = Outlook()
-                reader, writer = await asyncio.open_connection(sock=connection)
-                with closing(writer):
-                    outlook = await receive(reader, Outlook)
-        return outlook
-
-    give_up_s = asyncio.get_running_loop().time() + TAKEOVER_S
-    while True:
-        outlooks = [*filter(None, await asyncio.gather(*map(ask, deputies)))]
-        shows = [outlook.show for outlook in outlooks if outlook.show]
-        is_due = not shows and any(outlook.can_go_on for outlook in outlooks) and not await ask(own)
-        if not is_due or asyncio.get_running_loop().time() > give_up_s:
-            break
-        await asyncio.sleep(BEAT_S)
-    ours = cluster.agreement(mesh), cluster.settings.delay_s
-    fitting = (show for show in shows if (show.agreement, show.delay_s) == ours)
-    return max(fitting, key=lambda show: show.reign.term, default=None)
+    frame: int = 0
+    """The furthest that a head-end or a controller has lived through. A shard says so as it joins."""
 
 
 def hub_seats(cluster: Cluster) -> list[Address]:
@@ -114,7 +64,7 @@ class Allegiance:
         self.reign, self._holds_air = Reign(cluster.run_id), holds_air
         self._secret, self._name, self._host, self._seats = cluster.secret, name, host, hub_seats(cluster)
         self._lines: dict[int, Channel[Reign | None]] = {}
-        self._beats = self._ruled_at = 0
+        self.frame = self._beats = self._ruled_at = 0
         self._heard_at: dict[int, int] = {}
         self._hub: Channel[Any] | None = None
         self._moved = asyncio.Event()
@@ -148,11 +98,14 @@ class Allegiance:
             return
         is_new_run = claim.run_id != self.reign.run_id and not (seat and self.reign.run_id)
         if is_new_run or claim.is_after(self.reign):
-            if claim.seat != self.reign.seat:
+            has_moved, self.reign = claim.seat != self.reign.seat, claim
+            self._tell(
+                Vote(claim, None, self._holds_air(), self.frame)
+            )  # So that the last hub stops at once.
+            if has_moved:
                 self._moved.set()
                 if self._hub:
                     self._hub.close()
-            self.reign = claim
         if claim == self.reign:
             self._ruled_at = self._beats
 
@@ -161,13 +114,16 @@ class Allegiance:
         self._beats += 1
         heard = (seat for seat, at in self._heard_at.items() if seat and self._beats - at < LOST_BEATS)
         is_lost = self.reign.term and self._beats - self._ruled_at > LOST_BEATS
-        return Vote(self.reign, min(heard, default=None) if is_lost else None, self._holds_air())
+        return Vote(self.reign, min(heard, default=None) if is_lost else None, self._holds_air(), self.frame)
 
     async def _beat(self) -> None:
-        while vote := self.vote():
-            for line in self._lines.values():
-                line.send(vote)
+        while True:
+            self._tell(self.vote())
             await asyncio.sleep(BEAT_S)
+
+    def _tell(self, vote: Vote) -> None:
+        for line in self._lines.values():
+            line.send(vote)
 
     async def _keep_line(self, seat: int) -> None:
         address, name = self._seats[seat], f"{VOTER} {self._name}"

@@ -42,6 +42,8 @@ class Active(Struct, frozen=True, tag=True, array_like=True):
     """Whether a head-end is the one that feeds the gateways."""
 
     active: bool
+    frame: int = 0
+    """From which it has been so."""
 
 
 class HeadEndWaits(Struct, frozen=True, tag=True, array_like=True):

@@ -11,6 +11,7 @@ from lanterncast.net.allegiance import Allegiance
 from lanterncast.net.braid import Braid
 from lanterncast.net.config import Cluster
 from lanterncast.net.connections import REDIAL_S
+from lanterncast.net.keepsake import Keepsake
 from lanterncast.net.transport import Channel
 
 MAX_BACKLOG_TICKS = 32
@@ -40,6 +41,13 @@ class Pictures(Struct, frozen=True, tag=True, array_like=True):
     """It counts from 1 in each process, so that the hub passes each on once."""
 
 
+class LastTick(Keepsake[tuple[str, int]]):
+    """A node's run and frame, so that its next process begins in no earlier one."""
+
+    def __init__(self) -> None:
+        super().__init__(tuple[str, int])
+
+
 class PictureLine:
     """A head-end's line to the hub. Rows that were lost with one connection go again on the next."""
 
@@ -64,22 +72,29 @@ class PictureLine:
 
 
 async def ticks(
-    cluster: Cluster, name: str, on_line: Callable[[Channel[Tick]], None] = lambda line: None
+    cluster: Cluster,
+    name: str,
+    on_line: Callable[[Channel[Tick]], None] = lambda line: None,
+    last_tick: LastTick | None = None,
 ) -> AsyncIterator[Tick]:
     """Every frame in turn, except those missed while this process was stopped, cut off or far behind.
 
     Frame 0 repeats, at the pace of frames, while the air is held. Asking for the next tick tells the hub
     that the last one is done: the air waits for a running head-end, and for no controller. `on_line` is
     given each new line to the hub, before the first tick that comes on it.
+
+    Time never goes back. A new hub may be behind the last, and learns from the votes how far.
     """
-    allegiance, newest = Allegiance(cluster, name), 0
+    allegiance = Allegiance(cluster, name)
+    if last_tick and (last := last_tick.load()) and last[0] == cluster.run_id:
+        allegiance.frame = last[1]
     voting = asyncio.create_task(allegiance.run())
     try:
         async for tick in _from_each_hub(allegiance, cluster.caller_name(name), on_line):
-            if (
-                tick.frame > newest or not newest
-            ):  # A hub may die having told this process more than any shard.
-                newest = tick.frame
+            if tick.frame > allegiance.frame or not allegiance.frame:
+                allegiance.frame = tick.frame
+                if last_tick:
+                    last_tick.save((cluster.run_id, tick.frame))
                 yield tick
     finally:
         voting.cancel()

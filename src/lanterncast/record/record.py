@@ -301,6 +301,10 @@ class RecordWriter:
         fields = {"frame": change.frame, "head_end": head_end, "gateway": gateway, "state": change.state}
         self._append("lines", fields | {"lag_ms": lag_ms, "outside": outside})
 
+    def takeover(self, frame: int, head_end: int) -> None:
+        """From this frame it is active in place of the other."""
+        self._append("takeovers", {"frame": frame, "head_end": head_end})
+
     def source_on_air(self, frame: int, source: int) -> None:
         """Sources are numbered from 1, in order of preference. Only a change is written."""
         if source != self._source:

@@ -2,9 +2,9 @@
 
 from lanterncast.net.cables import Cables
 from lanterncast.net.config import Cluster
-from lanterncast.relay.gateway import Gateway
+from lanterncast.relay.gateway import CLOCK_LAG_FRAMES, Gateway
 from lanterncast.relay.relay import Relay
-from lanterncast.wire.cable import HEAD_END, Message, Voucher
+from lanterncast.wire.cable import HEAD_END, Feed, Message, Voucher
 
 
 class Uplink:
@@ -21,3 +21,11 @@ class Uplink:
     def hear(self, message: Message) -> None:
         if answer := self._gateway.hear(message):
             self.cables.send(HEAD_END if isinstance(answer, Voucher) else f"{HEAD_END} {answer.seat}", answer)
+
+
+class EmulatedUplink(Uplink):
+    def hear(self, message: Message) -> None:
+        """A head-end that is further on follows another hub. Its successor may start in an earlier frame, and
+        would then not wait out its leases."""
+        if not (isinstance(message, Feed) and message.frame > self._relay.frame + CLOCK_LAG_FRAMES):
+            super().hear(message)

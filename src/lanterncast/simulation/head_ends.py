@@ -36,11 +36,12 @@ class HeadEnds:
         to_controllers: Callable[[str, Message], None],
         to_gateway: Callable[[int, Message], None],
         on_line: Callable[[int, LineChange], None],
+        on_takeover: Callable[[int, int], None],
     ) -> None:
         self.frame = 0
         self.active = 0
         """The last to have been so, even if it has since died."""
-        self.running_epoch = 0
+        self.running_epoch, self._on_takeover = 0, on_takeover
         self._world, self._mesh, self._agenda, self._chance = world, world.mesh, agenda, chance
         self._to_controllers, self._to_gateway, self._on_line = to_controllers, to_gateway, on_line
         self._nodes = [_Node(LineWatch(self._mesh, seat)) for seat in range(len(world.head_ends))]
@@ -74,6 +75,8 @@ class HeadEnds:
                 for change in node.lines.look(self.frame, active=station.head_end is not None):
                     self._on_line(seat, change)
                 if station.head_end:
+                    if seat != self.active:
+                        self._on_takeover(self.frame, seat)
                     self.active = seat
                     self.running_epoch = station.head_end.running_epoch or self.running_epoch
         return rows

@@ -97,6 +97,7 @@ class Simulation:
             to_controllers=lambda to, message: self.controllers.hear(message, to=to),
             to_gateway=self._to_gateway,
             on_line=lambda seat, change: record.line(seat, change, outside=self.has_slow_lines),
+            on_takeover=record.takeover,
         )
         self._store = Store(
             scenario.controllers, self._agenda, self._chance, self._committed, witnesses=scenario.head_ends

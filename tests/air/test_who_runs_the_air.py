@@ -1,0 +1,200 @@
+"""Cuts, freezes and power losses of whole machines. Every node checks its own time and clock throughout."""
+
+import os
+import random
+from contextlib import ExitStack, closing
+
+import pytest
+
+from lanterncast.air.air import Air
+from lanterncast.model import districts
+from lanterncast.model.mesh import load_mesh
+from tests.air.virtual_city import CONTROLLERS, City, Conductor
+from tests.air.virtual_machines import STEP_S
+
+STUDIO = "air", "he"
+BACK_S = 2.5
+SEEDS = int(os.environ.get("MACHINE_SEEDS", 20))
+
+
+@pytest.fixture
+def launch(ladder, tmp_path, monkeypatch):
+    with ExitStack() as ending:
+        yield lambda **shape: ending.enter_context(
+            closing(City(monkeypatch, load_mesh(ladder), tmp_path, **shape))
+        )
+
+
+def is_back(city, seconds=BACK_S):
+    city.wait(seconds)
+    assert city.left_out() == []
+
+
+@pytest.mark.parametrize("restarted", [None, "head-end 0", "shard 0"])
+@pytest.mark.parametrize("ahead", [STUDIO, (*STUDIO, "g0")], ids=" ".join)
+def test_d104_a_deputy_that_is_elected_after_an_outage_takes_nobody_back_in_time(launch, ahead, restarted):
+    city = launch()
+    city.split(ahead)
+    city.wait(10)
+    city.split(ahead, set(city.hosts).difference(ahead))
+    city.wait(1.5)
+    city.power_off("air")
+    if restarted:
+        city.restart(restarted)
+    city.split(city.hosts)
+    is_back(city)
+
+
+def test_d104_a_recorded_air_leaps_too(launch):
+    city = launch()
+    city.split([*STUDIO, "g0"])
+    city.wait(10)
+    city.boot("air")
+    city.split(["air", "g1", *CONTROLLERS])
+    city.wait(3)
+    assert "hub" in city.processes
+    city.split(city.hosts)
+    is_back(city)
+
+
+@pytest.mark.parametrize("shard_dies", [False, True])
+def test_d105_a_relay_that_restarted_in_the_air_that_lost_keeps_its_clock(launch, shard_dies):
+    city = launch()
+    city.split([*STUDIO, "g1"], ["g0", *CONTROLLERS])
+    city.wait(2)
+    for relay in city.cluster.relays_of(1, len(city.mesh.relays)):
+        city.restart(f"relay {relay}")
+    city.wait(1)
+    if shard_dies:
+        city.power_off("air")
+        city.restart("shard 1")
+    city.split(city.hosts)
+    is_back(city)
+
+
+def test_d104_relays_from_another_air_wait_out_its_leases(launch, monkeypatch):
+    city = launch()
+    city.split([*STUDIO, "g1"], ["g0", *CONTROLLERS])
+    city.wait(2)
+    relay = f"relay {city.cluster.relays_of(1, len(city.mesh.relays))[0]}"
+    monkeypatch.setattr(Air, "horizon", horizon := city.seen[relay][1] + 80)
+    city.wait(0.1)
+    city.power_off("air")
+    city.split(city.hosts)
+    city.wait(3)
+    assert relay in city.left_out() and city.seen["controller 0"][1] < horizon
+    is_back(city, 3)
+
+
+@pytest.mark.parametrize("shard_restarts", [False, True])
+def test_t106_t111_a_conductor_that_joins_hears_of_every_shard(launch, shard_restarts):
+    city = launch()
+    city.meeting_s = 2
+    city.boot("air")
+    city.wait(1.5)
+    if shard_restarts:
+        city.restart("shard 1")
+    is_back(city)
+    assert city.has_all_shards
+
+
+def test_t220_a_recorder_joins_though_nobody_has_played_one_of_its_districts(launch, monkeypatch):
+    monkeypatch.setattr(districts, "DISTRICT_RELAYS", 3)
+    city = launch()
+    city.power_off("g0")
+    city.boot("air")
+    is_back(city)
+
+
+def test_x7_a_conductor_that_joins_hears_of_no_stall_under_the_deputy(launch, monkeypatch):
+    city, stalls, hear = launch(), [], Conductor._hear
+    monkeypatch.setattr(
+        Conductor, "_hear", lambda self, news: (hear(self, news), stalls.extend(self.stalled))
+    )
+    city.power_off("air")
+    city.wait(1)
+    city.processes["relay 3"].is_stopped = True
+    while city.seen["relay 0"][1] < city.seen["relay 3"][1] + 2:
+        city.wait(STEP_S)
+    city.processes["relay 3"].is_stopped = False
+    city.boot("air")
+    is_back(city)
+    assert not stalls
+
+
+def test_t100_the_only_relay_machine_reboots_under_its_own_deputy(launch):
+    city = launch(groups=1)
+    city.power_off("air")
+    city.wait(2)
+    city.boot("g0")
+    is_back(city)
+
+
+def test_t108_controllers_that_lose_the_hub_do_not_depose_it(launch):
+    city = launch(groups=1)
+    hub = city.processes["hub"]
+    city.split([*STUDIO, "g0"], ["g0", *CONTROLLERS])
+    city.wait(5)
+    assert city.processes["hub"] is hub and all("controller" in name for name in city.left_out())
+
+
+@pytest.mark.parametrize("after_s", [0, 3])
+def test_t110_the_only_shard_dies_with_or_after_the_airs_machine(launch, after_s):
+    city = launch(groups=1)
+    city.power_off("air")
+    city.wait(after_s)
+    city.restart("shard 0")
+    is_back(city)
+
+
+def test_t100_x5_the_show_goes_on_while_only_the_airs_command_is_stopped(launch):
+    city = launch()
+    hub, command = city.processes["hub"], city.processes["command"]
+    command.is_stopped = True
+    is_back(city)
+    command.is_stopped = False
+    is_back(city)
+    assert city.processes["hub"] is not hub
+
+
+def strike(city, chance):
+    host = chance.choice([*city.hosts, "air", *city.groups])
+    match chance.choice(["split", "split", "cut", "mend", "freeze", "thaw", "off", "boot", "kill", "kill"]):
+        case "split":
+            sides = {host: chance.randrange(chance.choice([2, 3])) for host in city.hosts}
+            city.split(*([host for host in sides if sides[host] == side] for side in range(3)))
+        case "cut":
+            city.cuts |= {frozenset((host, other)) for other in chance.sample(city.hosts, 2) if other != host}
+        case "mend":
+            city.split(city.hosts)
+        case "freeze":
+            city.freeze(host)
+        case "thaw":
+            for each in city.hosts:
+                city.freeze(each, False)
+        case "off" if host in (*STUDIO, *city.groups):  # Or the show could be lost, and launched anew.
+            city.power_off(host)
+        case "boot":
+            for each in [each for each in city.hosts if not city.on(each)][: chance.choice([1, 9])]:
+                city.boot(each)
+        case "kill" if host != "air":
+            for process in city.on(host):
+                if not process.is_stopped and chance.random() < 0.4 and host not in CONTROLLERS[1:]:
+                    city.restart(process.name)
+
+
+@pytest.mark.parametrize("seed", range(SEEDS))
+def test_d104_d105_random_faults_of_machines_end_in_one_air(launch, monkeypatch, seed):
+    chance = random.Random(seed)
+    monkeypatch.setattr(districts, "DISTRICT_RELAYS", chance.choice([3, 500]))
+    city = launch(groups=chance.choice([1, 2, 3]))
+    city.meeting_s = chance.choice([0, 0.5])
+    for _ in range(12):
+        strike(city, chance)
+        city.wait(chance.choice([0, 0.1, 0.6, 0.7, 0.8, 1.5, 4]))
+    city.split(city.hosts)
+    for host in city.hosts:
+        city.freeze(host, False) if city.on(host) else city.boot(host)
+    is_back(city, 4)
+    is_back(city, 1)
+    assert city.has_all_shards

@@ -1,0 +1,17 @@
+"""D104: a stamp from a later frame would outlast the wait of the head-end's successor."""
+
+from unittest.mock import Mock
+
+from lanterncast.model.mesh import Radio
+from lanterncast.relay import uplink
+from lanterncast.relay.gateway import CLOCK_LAG_FRAMES
+from lanterncast.wire.cable import Feed, Stamp
+
+
+def test_d104_a_gateway_takes_no_feed_from_a_frame_that_its_air_has_not_reached(monkeypatch):
+    monkeypatch.setattr(uplink, "Cables", Mock())
+    relay = Mock(frame=100, config=Mock(index=0, radio=Radio()))
+    cable = uplink.EmulatedUplink(Mock(), relay)
+    for frame in (1600, 90, 100 + CLOCK_LAG_FRAMES, 101 + CLOCK_LAG_FRAMES):
+        cable.hear(Feed(Stamp(1, 0, frame + 30, 0), (), [], 0, frame))
+    assert [call.args[0].frame for call in relay.feed.call_args_list] == [90, 100 + CLOCK_LAG_FRAMES]

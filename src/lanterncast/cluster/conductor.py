@@ -139,7 +139,7 @@ class Conductor:
         )
         try:
             watching = self._read_commits(), live.follow_beliefs(), self._watch_air(), live.hub.keep_open()
-            await first_of(*watching, self._play(), self._until_deposed())
+            await first_of(*watching, live.count_waiting_viewers(), self._play(), self._until_deposed())
         except BaseException:
             await self._stop(everywhere=live.first_frame is None and not (self._job.term or live.hub.deposed))
             raise

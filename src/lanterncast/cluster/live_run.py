@@ -16,6 +16,7 @@ from lanterncast.cluster.fronts import Fronts
 from lanterncast.cluster.hub_line import HubLine
 from lanterncast.cluster.recorder_watch import RecorderWatch
 from lanterncast.cluster.source_watch import SourceWatch
+from lanterncast.cluster.waiting_viewers import count_waiting_viewers
 from lanterncast.controller.installation import Installation, install
 from lanterncast.controller.recovery import recovery_warning
 from lanterncast.faults.acting import Acting
@@ -103,6 +104,7 @@ class LiveRun:
         self.received, self.unserved = notes.service.received, notes.service.unserved
         self.served, self.served_since = notes.service.served, notes.service.served_since
         self.watching, self.misconfigured = notes.watching, notes.misconfigured
+        self.count_waiting_viewers = partial(count_waiting_viewers, notes, self.viewer_address)
         self.long_dark_after = notes.long_dark_after
         self.acting = Acting(self.faults, notes, self._running_plan, self._has_majority)
         self._ailments = Ailments(self.world)

@@ -35,6 +35,8 @@ class Notes:
         """By access point. Those of a keeper that is away are left out until it is back."""
         self._said_watching: dict[int, dict[int, tuple[int, ...]]] = {}
         """By relay and position."""
+        self.waiting: dict[int, dict[int, tuple[int, ...]]] = {}
+        """The same by its server's word, from a relay's death until they have gone or it speaks again."""
         self.misconfigured: set[int] = set()
         """The relays that stay silent, because their site configuration is not this city's."""
         self._early = deque[tuple[Role, FromKeeper]](maxlen=MAX_KEPT_NOTES)
@@ -56,6 +58,7 @@ class Notes:
                 self.service.hear_line(message)
             case Watching(relay, position, counts) if role.kind == "relays" and relay in nodes:
                 self._said_watching.setdefault(relay, {})[position] = counts
+                self.waiting.pop(relay, None)
                 self.count_watchers(relay)
             case Misconfigured(relay) if role.kind == "relays" and relay in nodes:
                 self.misconfigured.add(relay)
@@ -80,7 +83,13 @@ class Notes:
         self.misconfigured.difference_update(killed.relays)
         for relay in killed.relays:
             self.service.forget(frame, relay)
-            self._said_watching.pop(relay, None)
+            if any(map(any, self._said_watching.pop(relay, {}).values())):
+                self.waiting.setdefault(relay, {})
+            self.count_watchers(relay)
+
+    def hear_waiting(self, relay: int, counts: dict[int, tuple[int, ...]]) -> None:
+        if self.waiting.pop(relay, None) is not None:
+            self.waiting |= {relay: counts} if counts else {}
             self.count_watchers(relay)
 
     def recount_watchers(self, role: Role) -> None:
@@ -107,10 +116,11 @@ class Notes:
     def count_watchers(self, relay: int) -> None:
         node, nobody = self._faults.relays[relay], (0,) * len(self._mesh.layers)
         is_gone = node.keeper in self._faults.out_of_reach or node.process is State.DEAD
+        said = self.waiting.get(relay, {} if is_gone else self._said_watching.get(relay, {}))
         positions = self._faults.housing.positions_at(relay)
         for point in self._mesh.access_points_at[relay]:
             position = positions.get(name := self._mesh.access_points[point].id, -1)
-            counts = nobody if is_gone else self._said_watching.get(relay, {}).get(position, nobody)
+            counts = said.get(position, nobody)
             if counts != self.watching.get(point, nobody):
                 self._record().real_viewers(self._frame(), name, counts)
                 self.watching[point] = counts

@@ -58,6 +58,15 @@ class Canvass:
                 await asyncio.gather(*(go_round() for _ in range(AT_ONCE)))
                 await asyncio.sleep(RETRY_S)
 
+    async def ask_once(self) -> dict[int, Service]:
+        """Those that answer in time."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(PATIENCE_S), _session() as http:
+                for address, relay in self._relays.items():
+                    if relay not in self._words:
+                        await self._ask(http, address)
+        return self.fresh()
+
     async def _ask(self, http: aiohttp.ClientSession, address: tuple[str, int]) -> None:
         self._spokesmen.discard(address)
         with suppress(aiohttp.ClientError, OSError, msgspec.DecodeError):

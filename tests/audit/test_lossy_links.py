@@ -86,10 +86,10 @@ class TestLongBursts:
         assert ring.audit().longest_outage_s == 4.04
 
 
-@pytest.mark.parametrize(("lost", "counts"), [([], {"ragged-switch": 2}), ([(900, 119, 3, 2)], {})])
+@pytest.mark.parametrize(("lost", "counts"), [([], {"ragged-switch": 2}), ([(900, 119, 1, 0)], {})])
 def test_a_lossy_link_excuses_a_ragged_switch_only_if_it_has_lost_something(stage, lost, counts):
     """W3."""
-    stage.event(200, "loss", rate=0.01, links=LAST_LINK)
+    stage.event(200, "loss", rate=0.01, links=[["r0", "r1"]])
     stage.commit(900, revised(FIRST_PLAN, 2))
     stage.play().packet(950, relay=1, layer=1).epoch = stage.packet(950, relay=1, layer=2).epoch = 1
     stage.lost += lost

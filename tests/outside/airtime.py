@@ -136,7 +136,8 @@ def _bad_transmissions(record, world):
     # With one epoch on the air and every plan valid, no running row can rise above its parent's either.
     lags = epoch < running_epoch(record)[frame]
     in_touch = world.reachable_for(SWITCH_SETTLE_S)[relay, frame]
-    yield "1 switch-together", rows(world.calm(SWITCH_SETTLE_S)[frame] & in_touch & lags)
+    calm = world.calm_for(world.loss > 0, running_epoch(record), SWITCH_SETTLE_S)
+    yield "1 switch-together", rows(calm[relay, frame] & in_touch & lags)
     yield "1 one-plan-on-the-air", rows((sent["layer"] > 0) & lags)
     yield "1 no-shared-slot", _clashes(record, tick, 1)
     yield "1 no-overlap", overlaps(record)

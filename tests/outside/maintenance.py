@@ -13,10 +13,12 @@ from .record import Breach, Record, World, stretches, widened
 from .schedule import Schedule
 from .service import CALM_SETTLE_S, OUTAGE_S, Service
 
+HARMLESS_LOSS, USUAL_DELAY_S = 0.06, 2.5  # so much is mended long before a picture is due
+
 
 def check_drains(record: Record, world: World, service: Service) -> Iterator[Breach]:
     sent, limit, running = record.sent, OUTAGE_S * record.second, running_epoch(record)
-    unable = ~world.majority | ~world.reachable.any(0) | (running % 2 == 0)
+    unable = ~world.majority | ~world.reachable.any(0)
     for relay in np.flatnonzero(world.drained.any(1)):
         due = np.zeros(record.frames, bool)
         for start, end in stretches(world.drained[relay]):
@@ -29,12 +31,15 @@ def check_drains(record: Record, world: World, service: Service) -> Iterator[Bre
             yield Breach("drain sends-no-video", f"{record.names[relay]} in frames {late[:3].tolist()}")
     reach = limit + record.delay
     ordered = np.isin(np.arange(record.frames), [event["frame"] for event in world.maintenance])
-    judged = widened(ordered, 0, reach) & world.calm(CALM_SETTLE_S + record.delay / record.second)
-    judged[: record.first] = judged[record.last :] = False
+    harmless = HARMLESS_LOSS * (record.delay >= USUAL_DELAY_S * record.second)
+    lossy = (world.loss > harmless) | (world.burst_frames > 0)
+    calm = world.calm_for(lossy, running, CALM_SETTLE_S + record.delay / record.second)
+    judged = widened(ordered, 0, reach) & calm
+    judged[:, : record.first] = judged[:, record.last :] = False
     for relay in sorted(set(record.home.values())) if judged.any() else ():
         had_a_path = ~widened(~world.reachable[relay], 0, reach)
         for start, end in stretches(service.dark[relay]):
-            if judged[start] and had_a_path[start : start + record.second].all():
+            if judged[relay, start] and had_a_path[start : start + record.second].all():
                 yield Breach(
                     "drain costs-no-base-picture", f"{record.names[relay]} in frames {start} to {end}"
                 )

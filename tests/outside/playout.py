@@ -37,6 +37,23 @@ def played(record: Record, world: World, hearing: Hearing, relay: int) -> tuple[
     return shown, possible
 
 
+def skipped(record: Record, world: World, hearing: Hearing, relay: int, shown: np.ndarray):
+    """By frame: in place of pictures that it left out to play sooner, though it was not restarted or cut off;
+    and the same, where it had not even been dark for a second.
+    """
+    found, interval = np.zeros((2, record.frames), bool), -(-record.second // PICTURES_PER_S)
+    frames = np.flatnonzero(shown >= 0)
+    for place in np.flatnonzero(np.diff(shown[frames]) > 1):
+        broke, back = frames[place] + 1, frames[place + 1]
+        made = hearing.made[shown[broke - 1] + 1 : shown[back] + 1]
+        old_lag = np.argmax(shown == shown[broke - 1]) - hearing.made[shown[broke - 1]]
+        length = np.diff(made[made >= back - old_lag]).clip(max=interval).sum()
+        was_away = (~world.reachable[relay] | world.struck[relay])[max(0, broke - record.delay) : back].any()
+        if made[-1] - interval > back - old_lag and not was_away:
+            found[: 1 + (back - broke < record.second - interval), back : back + length] = True
+    return found
+
+
 def fed(record: Record, world: World, hearing: Hearing, relay: int) -> np.ndarray:
     """By frame, whether base pictures keep coming in time, from one that began an unbroken second of them.
 

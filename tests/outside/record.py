@@ -146,6 +146,12 @@ class Record:
         rows = self.plans.get(epoch, {}).get("relays", {})
         return np.array([bool(rows.get(name, {}).get("drained")) for name in self.names])
 
+    def path_up(self, epoch: int, relay: int) -> list[int]:
+        rows, path = self.plans[epoch]["relays"], [relay]
+        while len(path) <= len(rows) and (parent := rows.get(self.names[path[-1]], {}).get("parent")):
+            path.append(self.index[parent])
+        return path
+
     def rescue_of(self, epoch: int) -> list[dict]:
         """The plan that follows an odd epoch, if there is one."""
         return [self.plans[epoch + 1]] if self.has_rescues and epoch % 2 and epoch + 1 in self.plans else []
@@ -368,6 +374,18 @@ class World:
     def calm(self, settle_s: float) -> np.ndarray:
         """Nothing fails or is lost. What failed earlier may still be down."""
         return self._clear_of(self.troubled | self.loss.any(0), settle_s)
+
+    def calm_for(self, lossy: np.ndarray, running: np.ndarray, settle_s: float) -> np.ndarray:
+        """By relay and frame: nothing fails, and no relay on its way down the tree has a `lossy` link."""
+        record, beside = self._record, np.zeros_like(self.live)
+        for ends, frames in zip(record.links, lossy, strict=True):
+            beside[ends] |= frames
+        trouble = beside | self.troubled | self._blocked.any(0)
+        for epoch in set(running.tolist()) & record.plans.keys() if lossy.any() else ():
+            during = slice(*np.searchsorted(running, [epoch, epoch + 1]))
+            for relay, row in enumerate(trouble):
+                row[during] |= beside[record.path_up(epoch, relay), during].any(0)
+        return np.array([self._clear_of(row, settle_s) for row in trouble])
 
     def settled(self, settle_s: float) -> np.ndarray:
         """Nothing fails. Loss is no failure if the mesh file has it, or if it leaves links usable.

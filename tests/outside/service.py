@@ -6,7 +6,7 @@ import numpy as np
 
 from .airtime import running_epoch
 from .hearing import PICTURES_PER_S, Hearing
-from .playout import fed, played
+from .playout import fed, played, skipped
 from .record import NEVER, Breach, Record, World, longest, stretches, widened
 from .steadiness import even_minutes
 
@@ -123,7 +123,8 @@ class Service:
         pictures, firsts = np.unique(shown[frames], return_index=True)
         self.due[relay, pictures] = frames[firsts]
         more = (widened(possible > below, 0, LONGEST_SLEEP_FRAMES + 1) for below in range(record.top))
-        return possible, sum(more).astype(np.int8)
+        unplayed, unowned = skipped(record, self._world, hearing, relay, shown)
+        return possible * ~unplayed, sum(more).astype(np.int8) * ~unowned
 
     def longest_outage_s(self, during: np.ndarray) -> float:
         record = self._record

@@ -10,9 +10,8 @@ def even_minutes(record: Record, world: World, relay: int) -> list[np.ndarray]:
     """Stretches of a minute, or else the whole run, with no bursts or change of loss on a relay's path."""
     uneven, running = np.zeros(record.frames, bool), running_epoch(record)
     for epoch in set(running.tolist()) & record.plans.keys():
-        rows, child, path = record.plans[epoch]["relays"], relay, []
-        while len(path) < len(rows) and (parent := rows.get(record.names[child], {}).get("parent")):
-            path.append(record.link_number[child, child := record.index[parent]])
+        relays = record.path_up(epoch, relay)
+        path = record.link_number[relays[:-1], relays[1:]]
         loss, bursts = world.way_loss[:, path], world.way_burst_frames[:, path]
         changed = np.diff(loss, prepend=loss[..., :1]) != 0
         changed |= np.diff(bursts, prepend=bursts[..., :1]) != 0

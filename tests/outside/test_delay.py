@@ -109,6 +109,15 @@ class TestRows:
             rows = (key["frame"] - 20, 0), (key["frame"] + lag, 2, key["picture"])
             assert self.replay(copy.deepcopy(sound), *rows) == clauses
 
+    def test_k2_a_relay_may_not_skip_pictures_with_no_break(self, record):
+        key = picture_after(record, 500, keyframe=True)
+        assert self.replay(record, (key["frame"] + 60, 2, key["picture"])) == {UNHEARD}
+
+    def test_k2_what_it_skips_after_a_break_counts_as_dark(self, record):
+        key = picture_after(record, 500, keyframe=True)
+        rows = (key["frame"] - 90, 0), (key["frame"] + 60, 2, key["picture"])
+        assert self.replay(record, *rows) == {"4 base-in-3-s"}
+
     def test_a_wait_to_fill_the_buffer_must_be_owned(self, sound):
         key, later = picture_after(sound, 350, keyframe=True), picture_after(sound, 450)
         sooner, filled = (

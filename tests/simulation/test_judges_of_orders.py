@@ -1,11 +1,13 @@
 """Orders that a planted bug ignores or botches, while something else goes on that is no excuse."""
 
 import dataclasses
+from collections import defaultdict
 
 import pytest
 
 from lanterncast.controller import jobs
 from lanterncast.controller.obeying import Obeying
+from lanterncast.controller.rescue import Rescue
 from lanterncast.model.mesh import Radio
 from lanterncast.planner.drains import silenced
 from tests.simulation.stories import parent_of, running, sketch
@@ -18,7 +20,8 @@ from tests.simulation.test_maintenance import DIAMOND, clauses, document
     [
         pytest.param({"links": [["h", "i"]]}, 0.01, 34, {"guarantee-not-met"}, id="on another branch"),
         pytest.param({}, 0.02, 38, {"guarantee-not-met"}, id="everywhere"),
-        pytest.param({}, 0.15, 38, set(), id="with no room for repairs"),
+        pytest.param({}, 0.15, 38, {"guarantee-not-met"}, id="with just room for repairs"),
+        pytest.param({}, 0.15, 32, set(), id="with no room for repairs"),
     ],
 )
 def test_m7_a_changing_loss_hides_no_ignored_guarantee(tmp_path, monkeypatch, lossy, rate, slots, breaches):
@@ -30,6 +33,58 @@ def test_m7_a_changing_loss_hides_no_ignored_guarantee(tmp_path, monkeypatch, lo
             city.do("loss", rate=rate + change / 1000, **lossy)
             city.wait(2.5)
     assert set(city.report.breach_counts) == breaches and city.report.guarantees[0].short_s == 10
+    assert sum(each.ap_s for each in city.report.not_judged) == (0 if breaches else 10)
+
+
+def test_m7_a_guarantee_that_does_not_fit_hides_no_other(tmp_path, monkeypatch):
+    monkeypatch.setattr(Obeying, "note_asks", lambda *_: None)
+    mesh = sketch("gacd", "gbc", "gef", "ghi", asks=4, radio=Radio(slots=26))
+    with running(mesh, tmp_path, clean=False, reserve=False) as city:
+        for point in ("at-d", "at-e"):
+            city.do("guarantee", ap=point, least_mbps=3.6)
+        city.wait(10)
+    assert [breach.what.split()[2] for breach in city.report.breaches] == ["at-e"]
+
+
+def test_m7_nor_does_a_link_that_stays_unusable(tmp_path, monkeypatch):
+    monkeypatch.setattr(Obeying, "note_asks", lambda *_: None)
+    mesh = sketch("gacd", "gbc", "gef", "ghi", "gjk", "fx", asks=4, radio=Radio(slots=34))
+    with running(mesh, tmp_path, clean=False, reserve=False) as city:
+        city.do("guarantee", ap="at-d", least_mbps=3.6)
+        city.do("loss", rate=0.9, links=[["f", "x"]])
+        city.wait(18)
+    assert city.report.breach_counts == {"guarantee-not-met": 1}
+
+
+@pytest.mark.parametrize(
+    ("has_planner", "slots", "breaches"),
+    [(True, 120, set()), (False, 120, {"dark-behind-a-weak-link"}), (False, 5, set())],
+)
+def test_p31_the_base_layer_is_owed_behind_a_weak_link_if_it_fits(
+    tmp_path, monkeypatch, has_planner, slots, breaches
+):
+    if not has_planner:
+        monkeypatch.setattr("lanterncast.simulation.costs.JOB_S", defaultdict(lambda: (99, 0)))
+    mesh = sketch("gab", asks=1, radio=Radio(slots=slots))
+    with running(dataclasses.replace(mesh, layers=mesh.layers[:1]), tmp_path, clean=False) as city:
+        city.do("loss", rate=0.6, links=[["a", "b"]])
+        city.wait(25)
+    assert set(city.report.breach_counts) == breaches
+    assert (city.report.weak_base_share_min > 0.8) == has_planner
+    assert has_planner or city.report.not_judged
+
+
+def test_w100_a_rescue_stops_no_orders_clock(tmp_path, monkeypatch):
+    monkeypatch.setattr(Obeying, "hear", lambda *_: None)
+    monkeypatch.setattr(Rescue, "is_over", lambda *_: False)
+    with running(DIAMOND, tmp_path, clean=False) as city:
+        city.do("kill", head_end=True)
+        city.do("restart", head_end=True)
+        city.wait(2)
+        city.do("apply", mesh=document(DIAMOND, without="a"))
+        city.wait(4)
+    assert city.report.breach_counts.keys() == {"apply-not-in-force", "video-while-drained"}
+    assert clauses(tmp_path) >= {"apply in-force-in-3-s", "drain sends-no-video"}
 
 
 def test_a_loss_on_another_branch_hides_no_base_picture_that_a_drain_costs(tmp_path, monkeypatch):
@@ -45,6 +100,7 @@ def test_a_loss_on_another_branch_hides_no_base_picture_that_a_drain_costs(tmp_p
         city.do("drain", relays=[parent_of(city, "c")])
         city.wait(4)
     assert "order-cost-the-base" in city.report.breach_counts
+    assert "drain costs-no-base-picture" in clauses(tmp_path)
 
 
 def test_both_judges_catch_ignored_applies_that_follow_each_other_within_3_s(tmp_path, monkeypatch):

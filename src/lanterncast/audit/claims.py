@@ -87,7 +87,7 @@ class Claims:
         ):
             if layers < steps[-1][1] or not layers or not covers(dead, frame):
                 steps.append((frame, layers))
-        self.stale[relay] = union(
+        self.stale[relay] = sorted(
             (back, end) for start, end, _ in lasting(steps) for _, back in down if start < back < end
         )
         return stacked([subtract(at_least(steps, k), down) for k in range(1, self._top + 1)])

@@ -25,13 +25,15 @@ from lanterncast.model.errors import UNJUDGEABLE, UserError
 from lanterncast.model.files import decode_json, read_text
 from lanterncast.model.mesh import Radio
 from lanterncast.model.world import USABLE_LOSS
-from lanterncast.record.record import RUN_MARK, VERSION, RunInfo
+from lanterncast.record.record import LINGER_S, RUN_MARK, VERSION, RunInfo
 from lanterncast.record.tables import COLUMNS, FORGOTTEN, TRIMMED_PLANS, Table, trimmed_before
 from lanterncast.system.durable import End, unsaved_from, whole_spans
 
 OPTIONAL_LOGS = ("viewers.jsonl", "pacing.jsonl", "sources.jsonl")
 SLACK_S = 2 * LATE_S
 """How far from its own frame a row can bear on a verdict, since a break is noticed late and dated back."""
+ROWS_LATE_S = 0.05
+"""A row that ends a break may still be on its way so long after its frame."""
 
 
 class EarlierReport(Struct):
@@ -125,6 +127,11 @@ class Extent:
             self.notes.append(
                 f"the run or its record was cut short, so only frames before {self.end} are judged"
             )
+        is_whole = self.finished and self.info.mode == "run" and not (short or self.doubts)
+        self.seen_until = (
+            min(horizon, self.end + radio.frames(LINGER_S - ROWS_LATE_S)) if is_whole else self.end
+        )
+        """An interrupt leaves the last frames that viewers had uncounted, but they are on record."""
         air, judged = subtract(air, self._lacks["sent"]), [(self.trimmed_before, self.end)]
         self.air = intersect(air, [(self.trimmed_before, horizon)])
         """The spans in which `sent` is whole."""

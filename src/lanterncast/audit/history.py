@@ -43,7 +43,9 @@ class Situation(NamedTuple):
     """The gateways with no cable from a working head-end."""
     majority: bool
     settles: bool
-    """False while a link loses too much, or no majority could plan around what is amiss."""
+    """False while bursts block a link, or no majority could plan around what is amiss."""
+    has_heavy_loss: bool
+    """Whether a link that was usable at launch loses too much."""
     why_unreachable: dict[int, Why]
     weakly_reached: frozenset[int]
     head_ends: list[int]
@@ -222,6 +224,20 @@ class History:
         first, end = (bisect_right(changes, frame, key=lambda change: change[0]) for frame in span)
         return max([self.loss_of(ends, span[0]), *(max(loss[:2]) for _, loss in changes[first:end])])
 
+    def has_bursts(self, ends: Link, span: Span) -> bool:
+        changes = self._weather.get(ends, [])
+        first, end = (bisect_right(changes, frame, key=lambda change: change[0]) for frame in span)
+        return any(loss.burst_ms for _, loss in changes[max(first - 1, 0) : end])
+
+    def changed_loss(self, ends: Link, span: Span) -> bool:
+        changes = self._weather.get(ends, [])
+        first, end = (bisect_right(changes, frame, key=lambda change: change[0]) for frame in span)
+        return first < end
+
+    def lately(self, frame: int) -> Span:
+        """The frames whose trouble viewers may still feel in this one."""
+        return frame - self.delay_frames - self.mesh.radio.frames(SETTLE_S), frame
+
     def loss_around(self, relay: int, span: Span) -> float:
         """On the worst of its links, since any neighbour may ask it for repairs."""
         losses = (self.worst_loss(link(relay, other), span) for other in self.mesh.neighbours[relay])
@@ -230,12 +246,14 @@ class History:
     def unsettled(self, *, by_weather: bool = True) -> list[Span]:
         """Each event but maintenance, the launch of a lossy mesh, and while a mesh cannot settle.
 
-        Unless `by_weather`, a change of loss counts only if it made a link unusable.
+        Unless `by_weather`, loss counts only as it makes a link unusable.
         """
         lasts = [
             (start, end)
             for start, end, now in lasting(self.situations)
-            if not now.settles or (not self.delay_frames and now.long_bursts)
+            if not now.settles
+            or (by_weather and now.has_heavy_loss)
+            or (not self.delay_frames and now.long_bursts)
         ]
         launch = [(0, 1)] if self.mesh.link_loss else []
         events = [
@@ -364,7 +382,9 @@ def _situation(world: World, amnesiacs: set[int], never: frozenset[Link]) -> Sit
         reachable=world.reachable(),
         unfed=frozenset(world.unfed_gateways()),
         majority=majority,
-        settles=not heavy and (majority or not (amiss.relays - world.unstarted or world.cut or world.loss)),
+        has_heavy_loss=bool(heavy),
+        settles=heavy.isdisjoint(world.blocked)
+        and (majority or not (amiss.relays - world.unstarted or world.cut or world.loss)),
         why_unreachable=world.why_unreachable(),
         weakly_reached=world.weakly_reached(),
         head_ends=world.working_head_ends(),

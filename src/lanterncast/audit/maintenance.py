@@ -1,37 +1,38 @@
 """What the operator's orders promise: a drained relay sends no video, and no order costs a base picture."""
 
 import dataclasses
-from bisect import bisect_left
 from collections.abc import Iterator
-from itertools import takewhile
 
 import numpy as np
 
-from lanterncast.audit.commits import Commits, path_up
-from lanterncast.audit.history import SETTLE_S, History
+from lanterncast.audit.commits import Commits
+from lanterncast.audit.history import History
 from lanterncast.audit.outages import MAX_OUTAGE_S
+from lanterncast.audit.paths import Paths, running_from
 from lanterncast.audit.report import Clause, Drain, Findings
 from lanterncast.audit.shelf import Running
+from lanterncast.audit.shortfalls import FAILING
 from lanterncast.audit.spans import FOREVER, Span, covers, intersect, lasting, subtract, union, value_at
 from lanterncast.audit.window import Sent
 from lanterncast.model.alteration import differences
 from lanterncast.model.mesh import load_mesh
 from lanterncast.model.world import Why
 
+LOSSY = "its path lost enough to cost a picture by itself"
+
 
 class Maintenance:
     def __init__(self, history: History, commits: Commits, findings: Findings) -> None:
         self._history, self._commits, self._findings, self._mesh = history, commits, findings, history.mesh
         self._limit = self._mesh.radio.frames(MAX_OUTAGE_S)
-        self._helpless = union(
-            (start, end)
-            for start, end, now in lasting(history.situations)
-            if not (now.majority and now.reachable)
-        )
-        """When no new plan could be committed and started."""
+        situations = list(lasting(history.situations))
+        self._with_majority = union((start, end) for start, end, now in situations if now.majority)
+        self._on_air = union((start, end) for start, end, now in situations if now.reachable)
+        self._able = intersect(self._with_majority, self._on_air)
+        """When a new plan could be committed and started."""
 
-    def check_silence(self, sent: Sent, running: Running, unknown: list[Span]) -> None:
-        """A drain has 3 s to take hold, once there is a majority and no rescue.
+    def check_silence(self, sent: Sent, unknown: list[Span]) -> None:
+        """A drain has 3 s to take hold, once there is a majority.
 
         It holds at once in a plan that marks it, and in that plan's rescue.
         """
@@ -39,7 +40,7 @@ class Maintenance:
             rows = np.flatnonzero((sent.relay == relay) & (sent.seq >= 0))
             if not len(rows):
                 continue
-            due = subtract(union((self._deadline(start, running), end) for start, end in spans), unknown)
+            due = subtract(union((self._deadline(start, self._able), end) for start, end in spans), unknown)
             late = [
                 covers(due, frame)
                 or (covers(spans, frame) and self._marks(epoch - self._commits.is_rescue(epoch), relay))
@@ -49,29 +50,25 @@ class Maintenance:
                 self._findings, Clause.DRAINED, rows[late], lambda _: "sent video, though it was drained"
             )
 
-    def check_harm(self, outages: dict[int, list[Span]], running: Running, quiet: list[Span]) -> None:
-        """`quiet` is when nothing has lately failed. An outage on clean paths is then the order's doing."""
+    def check_harm(
+        self, outages: dict[int, list[Span]], paths: Paths, quiet: list[Span], counted: Span
+    ) -> None:
+        """`quiet` is when nothing has lately failed. An outage on sound paths is then the order's doing."""
         history, reach = self._history, self._limit + self._history.delay_frames
         ordered = (history.faults[number][0] for number in history.maintenance)
-        judged = intersect(union((frame, frame + reach) for frame in ordered), quiet)
+        judged = intersect(union((frame, frame + reach) for frame in ordered), [counted])
         for relay, spans in outages.items() if judged else ():
             relighting = union((end, end + reach) for _, end in history.unreachable[relay])
-            for start, end in spans:
-                is_suspect = covers(judged, start) and not covers(relighting, start)
-                if is_suspect and not self._was_lossy(relay, start, running):
+            for start, end in (s for s in spans if covers(judged, s[0]) and not covers(relighting, s[0])):
+                if not (is_quiet := covers(quiet, start)) or paths.may_cost_a_picture(relay, start):
+                    why, points = LOSSY if is_quiet else FAILING, history.housing.points_at(relay, start)
+                    self._findings.pass_over(Clause.ORDER_HARMS, why, points, end - start)
+                else:
                     what = f"lost the base layer for {self._seconds(end - start):g} s to an operator's order"
                     self._findings.add(Clause.ORDER_HARMS, start, relay, what)
 
-    def _was_lossy(self, relay: int, frame: int, running: Running) -> bool:
-        """Whether a link lost anything of late, at any relay on any path that this one had."""
-        history = self._history
-        lately = frame - history.delay_frames - self._mesh.radio.frames(SETTLE_S), frame
-        epochs = takewhile(lambda step: step[0] <= frame, _from(running, lately[0]))
-        plans = filter(None, (self._commits.plan(epoch) for _, epoch in epochs))
-        return any(history.loss_around(other, lately) for plan in plans for other in path_up(plan, relay))
-
     def check_applied(self, at_launch: int | None, running: Running, judged: Span) -> None:
-        """As long after an `apply` as a drain may take, its mesh or a later one is in force."""
+        """After 3 s with a majority, its mesh or a later one runs, or is stored if nothing could run it."""
         growth, files, mesh = self._history.growth, self._history.growth.files, self._mesh
         later = frozenset(range(growth.at_launch.relays, len(mesh.relays)))
         first = dataclasses.replace(
@@ -79,13 +76,18 @@ class Maintenance:
         )
         applied = self._history.applied
         for number, (start, _) in enumerate(applied):
-            if start < judged[0] or (due := self._deadline(start, running)) >= judged[1]:
+            if start < judged[0] or (due := self._deadline(start, self._with_majority)) >= judged[1]:
                 continue
             wanted = [each for frame, each in applied[number:] if frame <= due]
-            newest = max((epoch for epoch in files if epoch <= value_at(running, due)), default=0)
+            has_air = not subtract([(due - self._limit, due)], self._on_air)
+            stored = (epoch for epoch in files if self._commits.frame(epoch) <= due)
+            newest = max((e for e in files if e <= value_at(running, due)) if has_air else stored, default=0)
             in_force = load_mesh(files[newest], recorded=True) if newest else first
             if all(left := [differences(in_force, each) for each in wanted]):
                 self._findings.add(Clause.NOT_APPLIED, due, None, f"an apply had yet to {'; '.join(left[0])}")
+            if (due := self._deadline(start, self._able)) >= judged[1]:
+                continue
+            wanted = [each for frame, each in applied[number:] if frame <= due]
             unstarted = self._history.situation_at(due).unstarted
             for relay in sorted(unstarted.difference(*(each.retired for each in wanted))):
                 self._findings.add(Clause.NOT_APPLIED, due, relay, "was added, but not switched on")
@@ -96,7 +98,7 @@ class Maintenance:
     def _drains(self, running: Running, counted: Span) -> Iterator[Drain]:
         for relay, spans in self._history.drained.items():
             for start, end in intersect(spans, [(0, counted[1])]):
-                idle = (frame for frame, epoch in _from(running, start) if self._marks(epoch, relay))
+                idle = (frame for frame, epoch in running_from(running, start) if self._marks(epoch, relay))
                 safe = next(idle, FOREVER)
                 yield Drain(
                     self._mesh.relays[relay].id,
@@ -119,17 +121,9 @@ class Maintenance:
     def _marks(self, epoch: int, relay: int) -> bool:
         return relay in self._commits.drained(epoch)
 
-    def _deadline(self, ordered: int, running: Running) -> int:
-        rescues = [
-            (a, b) for a, b, epoch in lasting(_from(running, ordered)) if self._commits.is_rescue(epoch)
-        ]
-        able = subtract([(ordered, FOREVER)], union(self._helpless + rescues))
+    def _deadline(self, ordered: int, able: list[Span]) -> int:
+        able = intersect([(ordered, FOREVER)], able)
         return next((start + self._limit for start, end in able if end - start >= self._limit), FOREVER)
 
     def _seconds(self, frames: int) -> float:
         return round(frames * self._mesh.radio.frame_ms / 1000, 3)
-
-
-def _from(running: Running, frame: int) -> Iterator[tuple[int, int]]:
-    yield frame, value_at(running, frame)
-    yield from (running[at] for at in range(bisect_left(running, (frame + 1,)), len(running)))

@@ -2,6 +2,9 @@
 
 A picture is due the run's delay after it left the encoder. After a break, a row may put its first picture
 sooner. The lag then grows by a tenth of the time that passes, until it is the delay again.
+
+Only a relay that was restarted or cut off is forgiven the pictures that it skips so. Any other counts as dark
+for as long as they would have lasted.
 """
 
 from collections.abc import Iterator
@@ -9,10 +12,10 @@ from collections.abc import Iterator
 import numpy as np
 
 from lanterncast.audit.claims import Claims
+from lanterncast.audit.history import History
 from lanterncast.audit.pictures import Footage
-from lanterncast.audit.spans import FOREVER
+from lanterncast.audit.spans import FOREVER, Span, touches
 from lanterncast.audit.tables import Ints, TableReader, pick
-from lanterncast.model.mesh import Radio
 from lanterncast.system.native import native_borrowing
 
 EASING = 10
@@ -34,8 +37,10 @@ def due_frame(course: Ints, left: int, delay_frames: int) -> int:
 class Playout:
     """Each life of a relay opens with a course at the whole delay, and a row that keeps to that adds none."""
 
-    def __init__(self, table: TableReader, footage: Footage, claims: Claims, radio: Radio) -> None:
-        self._skip_frames = radio.frames(SKIP_AFTER_S) - ROUNDING_FRAMES
+    def __init__(self, table: TableReader, footage: Footage, claims: Claims, history: History) -> None:
+        self.skipped: dict[int, list[Span]] = {}
+        """By relay, the frames that count as dark in place of the pictures that it skipped."""
+        self._skip_frames = history.mesh.radio.frames(SKIP_AFTER_S) - ROUNDING_FRAMES
         self.delay_frames = delay = footage.late_frames
         self.false_rows: list[tuple[int, int, str]] = []
         """The frame and relay of each that names a picture which cannot have been due then, and why."""
@@ -50,11 +55,14 @@ class Playout:
             own[relay][-1][UNTIL] = start
             own[relay].append([start, FOREVER, left, picture, lag])
 
-        for relay, frame, left, picture, was_lit in self._rows(table):
+        for relay, frame, left, picture, was_lit, broke in self._rows(table):
             while unborn[relay] and unborn[relay][-1] <= frame:
                 add(relay, unborn[relay].pop(), -FOREVER, 0, delay)
             if was_lit and frame + ROUNDING_FRAMES < due_frame(np.array(own[relay][-1]), left, delay):
                 self.skips.append((frame, relay, picture))
+            if broke < frame and not touches(history.unreachable[relay], (broke - delay, frame)):
+                since, *_, lag = own[relay][-1]
+                self._note_skipped(relay, frame, min(delay, lag + (broke - since) // (EASING + 1)), left)
             if min(frame - left, own[relay][-1][LAG]) < delay:
                 add(relay, frame, left, picture, frame - left)
         for relay, starts in enumerate(unborn):
@@ -87,13 +95,21 @@ class Playout:
         start, *_, lag = courses[max(int(np.searchsorted(courses[:, START], frame)) - 1, 0)].tolist()
         return int(min(self.delay_frames, lag + (frame - start) // (EASING + 1)))
 
+    def _note_skipped(self, relay: int, frame: int, old_lag: int, left: int) -> None:
+        """Where the head-end made no pictures, none was skipped."""
+        if frame - old_lag < left - self._footage.interval_frames:
+            lefts = [part.frame for part in self._footage.parts(frame - old_lag, left)]
+            lengths = np.diff(np.concatenate([*lefts, [left]])).clip(max=self._footage.interval_frames)
+            self.skipped.setdefault(relay, []).append((frame, frame + int(lengths.sum())))
+
     def _courses_of(self, relay: int) -> Ints:
         return self.courses[self._first[relay] : self._first[relay + 1]]
 
-    def _rows(self, table: TableReader) -> Iterator[tuple[int, int, int, int, bool]]:
+    def _rows(self, table: TableReader) -> Iterator[tuple[int, int, int, int, bool, int]]:
         """Of each row that serves anything: its relay and frame, when its picture left, and which.
 
-        Last, whether its relay has had no break in this life that is long enough to skip after.
+        Then whether its relay has had no break in this life that is long enough to skip after, and when the
+        break began that it ends within a life, or FOREVER.
         """
         footage, delay, last = self._footage, self.delay_frames, dict[int, tuple[int, int]]()
         undated: set[int] = set()  # Their last row's picture is older than the record's, so any lag may hold.
@@ -124,4 +140,4 @@ class Playout:
                     self.false_rows.append((frame, relay, why if picture >= 0 else "no picture"))
                     left, picture = frame - delay, 0
                     undated.update([] if picture < 0 or picture in lefts else [relay])
-                yield relay, frame, left, picture, was_lit
+                yield relay, frame, left, picture, was_lit, FOREVER if killed else since

@@ -60,6 +60,7 @@ class Clause(Enum):
     ORDER_HARMS = 0, "order-cost-the-base"
     NOT_APPLIED = 0, "apply-not-in-force"
     UNMET = 0, "guarantee-not-met"
+    WEAK_DARK = 0, "dark-behind-a-weak-link"
     CRASH = -1, "crash"
     HANG = -1, "stall"
 
@@ -79,6 +80,19 @@ class Breach(Struct, frozen=True):
         return f"{rule} ({self.clause}){when}{who}: {self.what}"
 
 
+class NotJudged(Struct, frozen=True):
+    clause: str
+    why: str
+    access_points: int
+    ap_s: float
+
+    def __str__(self) -> str:
+        who = f"{self.access_points:,} access point{'s' * (self.access_points != 1)}"
+        return (
+            f"not judged for {self.ap_s:,.10g} access-point seconds at {who}: {self.clause}, since {self.why}"
+        )
+
+
 class Findings:
     """Counts every breach, and keeps the first few of each clause."""
 
@@ -87,6 +101,19 @@ class Findings:
         self._examples: dict[Clause, list[Breach]] = {clause: [] for clause in Clause}
         self.counts: Counter[Clause] = Counter()
         self._doubts: dict[int, str] = {}
+        self._passed_over: dict[tuple[Clause, str], Counter[int]] = {}
+
+    def pass_over(self, clause: Clause, why: str, points: Iterable[int], frames: int) -> None:
+        """These access points lacked something, and the record cannot tell whether it was owed to them."""
+        self._passed_over.setdefault((clause, why), Counter()).update(dict.fromkeys(points, frames))
+
+    def not_judged(self) -> list[NotJudged]:
+        return [
+            NotJudged(
+                clause.value[1], why, len(frames), round(frames.total() * self._mesh.radio.frame_ms / 1000, 3)
+            )
+            for (clause, why), frames in self._passed_over.items()
+        ]
 
     def doubt(self, promises: Iterable[int], why: str) -> None:
         """The record cannot show that these were kept, though it may yet show that they were broken."""
@@ -242,6 +269,9 @@ class Report(Struct, kw_only=True):
     not_shown: str | None
     """Why the record cannot show that some promise was kept."""
     excused: list[Excuse]
+    not_judged: list[NotJudged] = []
+    failing_s: float = 0
+    """Of the counted span. The rule on layer changes binds only in the rest."""
     whole: bool
     """False if the record lacks the run's start or end, or some of `sent`. `ok` is about what is left."""
     first_frame: int | None
@@ -348,6 +378,7 @@ class Report(Struct, kw_only=True):
         if "not shown" in self.verdicts.values():
             yield f"{self._unshown}: {self.not_shown}"
         yield from map(str, self.excused)
+        yield from map(str, self.not_judged)
         yield from map(str, self.slow_lines)
         if self.unserved_ap_s:
             yield f"viewer servers were down, which cost {self.unserved_ap_s:g} access-point seconds"
@@ -395,6 +426,7 @@ class Report(Struct, kw_only=True):
         if self.weak_base_share_min is not None:
             percent = math.floor(self.weak_base_share_min * 1000) / 10
             weak += f"; each had the base layer at least {percent:g}% of that time"
+        unbound = f"; not judged for {self.failing_s:,.10g} s of failures" if self.failing_s else ""
         span = "nothing" if self.first_frame is None else f"frames {self.first_frame} to {self.last_frame}"
         return [
             ("Worst-served rate", _amount(self.worst_served_mbps, "Mbps") + where + void),
@@ -413,7 +445,7 @@ class Report(Struct, kw_only=True):
             ("Layers sent to viewers", _amount(self.viewer_mean_mbps, "Mbps on average")),
             ("Slowest picture", _amount(self.delay_ms_max, "ms")),
             ("Raises granted", granted + waited if self.raises else "none needed"),
-            ("Unasked switches", f"at most {self.unasked_switches_per_min_max} in a minute"),
+            ("Unasked switches", f"at most {self.unasked_switches_per_min_max} in a minute" + unbound),
             ("Collisions", f"{self.collisions:,} in {self.transmissions:,} transmissions"),
             ("Epochs", f"{self.epochs:,} committed, of which {self.epochs_run:,} ran"),
             ("Control share", f"{self.control_share:.1%}"),

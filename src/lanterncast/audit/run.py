@@ -4,6 +4,7 @@ import weakref
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from contextlib import ExitStack
+from functools import partial
 from heapq import merge
 from itertools import chain
 from pathlib import Path
@@ -24,7 +25,8 @@ from lanterncast.audit.hearing import Hearing
 from lanterncast.audit.history import SETTLE_S, History
 from lanterncast.audit.ladders import worth_over_time
 from lanterncast.audit.maintenance import Maintenance
-from lanterncast.audit.outages import check_outages, find_outages, head_end_excuses
+from lanterncast.audit.outages import MAX_OUTAGE_S, check_outages, find_outages, head_end_excuses
+from lanterncast.audit.paths import Paths
 from lanterncast.audit.pictures import LATE_S, Footage
 from lanterncast.audit.playout import Playout
 from lanterncast.audit.repairs import Repairs, blame_of, near_failures
@@ -33,6 +35,7 @@ from lanterncast.audit.report import PROMISES_PROPER, Clause, Excuse, Findings, 
 from lanterncast.audit.schedule import ScheduleCheck
 from lanterncast.audit.service import Leeway, verified_service
 from lanterncast.audit.shelf import Running
+from lanterncast.audit.shortfalls import Shortfalls
 from lanterncast.audit.snapshot import may_be_growing, snapshot
 from lanterncast.audit.spans import FOREVER, Span, covers, intersect, subtract, union, value_at
 from lanterncast.audit.spool import Service
@@ -41,6 +44,7 @@ from lanterncast.audit.steadiness import Steadiness
 from lanterncast.audit.unrecorded import Unrecorded
 from lanterncast.audit.video import Video
 from lanterncast.audit.viewing import Viewed, Viewing
+from lanterncast.audit.weak_links import check_weak_links
 from lanterncast.model.errors import UNJUDGEABLE, UserError
 from lanterncast.model.mesh import AccessPoint, load_mesh
 from lanterncast.model.plan import MAX_CYCLE_FRAMES
@@ -101,7 +105,7 @@ class Audit:
         self._claims = Claims(extent.tables["served"], extent.lacking("served"), self.history, findings)
         served = extent.tables["served"]
         self.playout = (
-            Playout(served, self._footage, self._claims, self.mesh.radio) if extent.delay_frames else None
+            Playout(served, self._footage, self._claims, self.history) if extent.delay_frames else None
         )
 
         end, self._first_frame = extent.end, extent.info.first_frame
@@ -110,25 +114,30 @@ class Audit:
         start = end if self._first_frame is None else max(self._first_frame, extent.start)
         self.counted: Span = (min(start, end), end)
         self._lines = Lines(extent, self.history)
-        unsettled = self.history.unsettled() + extent.lacking("events.jsonl")
-        lossy = self._lossy() + extent.lacking("lost")
-        calm = self._clear_of(unsettled + lossy)
+        settled = self._clear_of(
+            self.history.unsettled(by_weather=False) + extent.lacking("events.jsonl", "lost")
+        )
 
-        self._slowed = subtract([(0, FOREVER)], self._clear_of(self._lines.unsettled, extent.delay_frames))
+        self._slowed = {
+            gateway: subtract([(0, FOREVER)], self._clear_of(spans, extent.delay_frames))
+            for gateway, spans in self._lines.unsettled.items()
+        }
 
         self._transmissions = 0
         self._delays: list[int] = []
-        self.running, chains = self._replay_air(calm, progress)
+        self.running, chains = self._replay_air(settled, progress)
         """The newest epoch on the air, from each frame on."""
+        self._paths = Paths(self.history, self.commits, self.running, extent.tables["lost"])
         if extent.trimmed_before and not self._transmissions:
             findings.doubt([1, 2, 3], "a size cap left no transmission in the frames that are judged")
         self._received, servers = self._verify_service(chains), Servers(extent, mesh)
         self.service = servers.pass_on(self._received)
         """For each relay, the layers that its viewers could have from each frame on."""
         self._unserved_ap_s = servers.cost_ap_s(self._received, self.counted, self.history.housing)
-        outages = find_outages(self.history, self.service, end)
-        judged = [(extent.info.joined_at if extent.info.keeps_outages else extent.start, end)]
-        self._outages = {relay: intersect(spans, judged) for relay, spans in outages.items()}
+        outages = find_outages(self.history, self.service, extent.seen_until)
+        self._outages = self._judged_from(
+            extent.info.joined_at if extent.info.keeps_outages else extent.start, outages
+        )
         self._excused: list[Excuse] = []
         viewed = [each for each in chains if isinstance(each, Viewed)]
         self._aired = pictures_aired(mesh, viewed)
@@ -140,20 +149,28 @@ class Audit:
         self.darkness = Darkness(self.history, self.service, self._blame, self.counted, servers.down)
         self.worth = worth_over_time(mesh, self._footage, self.commits, self.running)
         unsettled = self.history.unsettled() + extent.lacking("events.jsonl")  # More is maintenance now.
-        steady = self._clear_of(unsettled, extent.delay_frames) if extent.steady_under_loss else calm
+        if extent.steady_under_loss:
+            steady = self._clear_of(unsettled, extent.delay_frames)
+        else:
+            steady = self._clear_of(unsettled + self._lossy() + extent.lacking("lost"))
+        self._failing = subtract([self.counted], steady)
         steady = subtract(steady, extent.lacking("served"))
         self.tallies: list[quality.Tally] = []
         self._waits: Counter[int | None] = Counter()
         """How many raises waited for each number of frames, or for ever."""
         near, self.crowd = near_failures(self.history), Crowd(self.counted)
-        steadiness = Steadiness(self.history, self.commits, self.running, steady, self._slowed, self.counted)
+        is_slowed = partial(self._paths.is_behind, self._slowed)
+        steadiness = Steadiness(self.history, self.commits, self.running, steady, is_slowed, self.counted)
         for point, stretches in enumerate(map(self.stretches_of, range(len(mesh.access_points)))):
             steadiness.check(point, switches := quality.unasked_switches(stretches), findings)
             self.tallies.append(quality.Tally.of(mesh, stretches, switches, near))
             self.crowd.add(stretches)
             self._waits.update(quality.raise_waits(stretches))
         guarantees = Guarantees(self.history, self.stretches_of)
-        guarantees.check(self.commits, self.running, self._quiet(servers), findings)
+        shortfalls = Shortfalls(self.history, self.commits, self.running, self._quiet(servers), findings)
+        guarantees.check(shortfalls)
+        if self.playout:  # Earlier releases owed nothing there.
+            check_weak_links(self.history, self._received, self.counted, shortfalls)
         self._guarantees = list(guarantees.figures())
         self._pacing = timing.Pacing(extent, mesh.radio, self.counted, findings)
         self.clock = self._pacing.clock
@@ -208,23 +225,36 @@ class Audit:
         history.note_idle(lambda frame: self.commits.drained(value_at(self.running, frame)))
         maintenance = Maintenance(history, self.commits, self._findings)
         if history.maintenance:
-            maintenance.check_harm(self._outages, self.running, self._quiet(servers))
+            maintenance.check_harm(self._outages, self._paths, self._quiet(servers), self.counted)
             judged = max(extent.start, extent.trimmed_before), extent.end
             maintenance.check_applied(extent.info.access_points, self.running, judged)
         return maintenance
 
     def _quiet(self, servers: Servers) -> list[Span]:
-        """When nothing has lately failed. Usable links may lose packets, and change their loss."""
-        troubled = self.history.unsettled(by_weather=False) + self._lines.unsettled
+        """When nothing has lately failed. Links may lose packets, and change their loss."""
+        troubled = self.history.unsettled(by_weather=False)
+        troubled += chain(*self._lines.unsettled.values())
         troubled += chain(*servers.down, *map(self._extent.lacking, ("events.jsonl", "served")))
         return intersect(self._clear_of(troubled, self._extent.delay_frames), [self.counted])
 
     def _check_starvation(self, viewed: list[Viewed]) -> int | None:
         if not self.playout:
             return None
-        found = find_starvations(self.history, self._footage, self._unrecorded, viewed, self._checkable())
-        judged = [(0, self._extent.end)]
-        return self._check_outages(Clause.STARVATION, {r: intersect(own, judged) for r, own in found.items()})
+        found = find_starvations(self.history, self._footage, self._unrecorded, viewed, self._checkable(0))
+        return self._check_outages(Clause.STARVATION, self._judged_from(0, found))
+
+    def _judged_from(self, start: int, breaks: dict[int, list[Span]]) -> dict[int, list[Span]]:
+        """One that the count's end cuts short is followed beyond it, if it then proves too long."""
+        end, limit = self._extent.end, self.mesh.radio.frames(MAX_OUTAGE_S)
+        seen = [(start, self._extent.seen_until)]
+        return {
+            relay: [
+                (a, b if b - a > limit >= end - a else min(b, end))
+                for a, b in intersect(own, seen)
+                if a < end
+            ]
+            for relay, own in breaks.items()
+        }
 
     def _lossy(self) -> list[Span]:
         """From one loss to the last that follows with no time to settle in between."""
@@ -239,9 +269,9 @@ class Audit:
         lead = self.mesh.radio.frames(0.5)  # a break is dated from the last good picture before a fault
         return subtract([(0, FOREVER)], union((start - lead, end + settle) for start, end in troubled))
 
-    def _replay_air(self, calm: list[Span], progress: Progress) -> tuple[Running, list[Chains | Viewed]]:
+    def _replay_air(self, settled: list[Span], progress: Progress) -> tuple[Running, list[Chains | Viewed]]:
         findings, extent = self._findings, self._extent
-        schedule = ScheduleCheck(extent, self.history, self.commits, calm, self._slowed, findings)
+        schedule = ScheduleCheck(extent, self.history, self.commits, settled, self._slowed, findings)
         replay = Replay(extent, self.history, schedule, findings, progress)
         chains: list[Chains | Viewed] = []
         kills: dict[int, list[int]] = defaultdict(list)
@@ -266,12 +296,12 @@ class Audit:
                 running.append((frame, newest := epoch))
         return running, chains
 
-    def _checkable(self) -> list[Span]:
-        """Claims can be checked from the first keyframe whose packets were kept, until 1 s from the end."""
+    def _checkable(self, short_s: float = LATE_S) -> list[Span]:
+        """Claims can be checked from the first keyframe whose packets were kept, until near the end."""
         extent, footage, checkable = self._extent, self._footage, []
         for start, end in extent.air:
             first = footage.first_keyframe(start + 1, end) + footage.late_frames if start else 0
-            checkable.append((first, end - 1 - self.mesh.radio.frames(LATE_S)))
+            checkable.append((first, end - 1 - self.mesh.radio.frames(short_s)))
         return subtract(union(checkable), extent.lacking("pictures"))
 
     def _verify_service(self, chains: list[Chains | Viewed]) -> Service:
@@ -286,8 +316,17 @@ class Audit:
                 relay, [(frame, frame + 1)], 2, leeway.lasting_frames
             ):
                 self._findings.add(Clause.OVERCLAIM, frame, relay, f"says that it served {why_false}")
+        skipped = self.playout.skipped if self.playout and not extent.lacking("events.jsonl") else {}
         return verified_service(
-            self.mesh, extent, self._claims, chains, checkable, self._unrecorded, leeway, self._findings
+            self.mesh,
+            extent,
+            self._claims,
+            chains,
+            checkable,
+            self._unrecorded,
+            leeway,
+            skipped,
+            self._findings,
         )
 
     def _report(self) -> Report:
@@ -299,7 +338,11 @@ class Audit:
         raises = self._waits.total()
         granted = {wait: count for wait, count in self._waits.items() if wait is not None} or {0: 1}
         p99_frames = np.percentile(list(granted), 99, weights=list(granted.values()), method="inverted_cdf")
-        outages = [b - a for spans in self._outages.values() for a, b in intersect(spans, [self.counted])]
+        outages = [
+            b - a
+            for spans in self._outages.values()
+            for a, b in intersect(spans, [(self.counted[0], FOREVER)])
+        ]
         repairs = Repairs(
             self.history,
             self.commits,
@@ -320,6 +363,8 @@ class Audit:
             verdicts=self._findings.verdicts(),
             not_shown=self._findings.not_shown,
             excused=self._excused,
+            not_judged=self._findings.not_judged(),
+            failing_s=round(sum(end - start for start, end in self._failing) * frame_s, 3),
             whole=extent.finished and not (extent.gaps or extent.trimmed_before or extent.cut_at),
             first_frame=None if self._first_frame is None else max(self._first_frame, extent.start),
             last_frame=self.counted[1] - 1,

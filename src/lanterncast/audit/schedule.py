@@ -10,6 +10,7 @@ from lanterncast.audit.commits import Commits
 from lanterncast.audit.extent import Extent
 from lanterncast.audit.history import History
 from lanterncast.audit.maintenance import Maintenance
+from lanterncast.audit.paths import Paths
 from lanterncast.audit.report import SLOW_LINE, Clause, Findings
 from lanterncast.audit.shelf import Running
 from lanterncast.audit.spans import FOREVER, Span, covers, lasting, subtract
@@ -37,18 +38,19 @@ class ScheduleCheck:
         extent: Extent,
         history: History,
         commits: Commits,
-        calm: list[Span],
-        slowed: list[Span],
+        settled: list[Span],
+        slowed: dict[int, list[Span]],
         findings: Findings,
     ) -> None:
         self._history, mesh = history, history.mesh
-        self._mesh, self._commits, self._calm, self._findings = mesh, commits, calm, findings
+        self._mesh, self._commits, self._settled, self._findings = mesh, commits, settled, findings
         self._slowed = slowed
         self._without_events, self._without_commits = map(extent.lacking, ("events.jsonl", "commits.jsonl"))
         self._grants = lru_cache(4)(self._tabulate)
         self._last_frame = np.full(len(mesh.relays), -1)
         self._last_epoch = np.full(len(mesh.relays), -1)
         self.running = Running(2)
+        self._paths = Paths(history, commits, self.running, extent.tables["lost"])
         self._maintenance = Maintenance(history, commits, findings)
 
     def check(self, sent: Sent) -> None:
@@ -59,7 +61,7 @@ class ScheduleCheck:
         self._check_each_relay(sent)
         self._check_silence(sent)
         self._check_switches(sent)
-        self._maintenance.check_silence(sent, self.running, self._without_events)
+        self._maintenance.check_silence(sent, self._without_events)
         changes = np.flatnonzero(np.diff(sent.epoch)) + 1
         for epoch in np.unique(sent.epoch[np.append(changes, 0)]).tolist():
             self._check_epoch(sent, epoch)
@@ -111,7 +113,7 @@ class ScheduleCheck:
         sent.report(self._findings, Clause.WRONG_SLOT, rows[refused], what)
 
     def _check_switches(self, sent: Sent) -> None:
-        """While nothing fails, no reachable relay is behind the newest epoch that has been on the air."""
+        """While nothing fails, only a relay that may have missed the newest epoch is behind it."""
         firsts = np.append(0, np.flatnonzero(np.diff(sent.frame)) + 1)
         ends = np.append(firsts[1:], len(sent.frame))
         so_far = self.running[-1][1] if self.running else 0
@@ -120,16 +122,21 @@ class ScheduleCheck:
         for step in zip(sent.frame[firsts[rises]].tolist(), newest[rises].tolist(), strict=True):
             self.running.append(step)
         for at in np.flatnonzero(np.minimum.reduceat(sent.epoch, firsts) < newest):
-            if covers(self._calm, sent.frame[firsts[at]]):
+            if covers(self._settled, sent.frame[firsts[at]]):
                 rows = np.arange(firsts[at], ends[at])
                 behind, frame = sent.relay[rows[sent.epoch[rows] < newest[at]]], int(sent.frame[rows[0]])
-                away = [relay for relay in set(behind.tolist()) if self._history.is_returning(relay, frame)]
+                away = [
+                    relay
+                    for relay in set(behind.tolist())
+                    if self._history.is_returning(relay, frame) or self._paths.may_miss_a_switch(relay, frame)
+                ]
                 self._report_ragged(sent, rows[~np.isin(sent.relay[rows], away)], newest[at])
 
     def _report_ragged(self, sent: Sent, rows: Ints, newest: int) -> None:
-        if (sent.epoch[rows] < newest).any() and covers(self._slowed, sent.frame[rows[0]]):
+        late = rows[sent.epoch[rows] < newest]
+        if slow := [r for r in late if self._paths.is_behind(self._slowed, sent.relay[r], sent.frame[r])]:
             self._findings.doubt([1], f"{SLOW_LINE} a relay's late switch of epoch")
-            return
+            rows = np.setdiff1d(rows, slow)
         sent.report(
             self._findings,
             Clause.RAGGED_SWITCH,

@@ -4,7 +4,7 @@ A break is dated from when the next picture was due, whatever the relay says or 
 allowances here decide only whether it is blamed for saying otherwise, and never add to a figure.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from lanterncast.audit.claims import Claims
@@ -46,6 +46,7 @@ def verified_service(
     checkable: list[Span],
     unrecorded: Unrecorded,
     leeway: Leeway,
+    skipped: Mapping[int, list[Span]],
     findings: Findings,
 ) -> Service:
     service, overclaims = Service(len(mesh.relays), 2), []
@@ -56,7 +57,8 @@ def verified_service(
     for relay, steps in enumerate(claims.steps):
         # A relay that is stopped before it could notice a break has not lied, though its claim is cut short.
         stopped = [(stop - notice_frames, stop) for stop in claims.stops[relay]]
-        excused = union(claims.stale[relay] + stopped + unsaid)
+        stale = [(back, min(end, back + notice_frames)) for back, end in claims.stale[relay]]
+        excused = union(stale + stopped + unsaid)
         levels = []
         for layers in range(1, len(mesh.layers) + 1):
             claimed = at_least(steps, layers)
@@ -67,7 +69,7 @@ def verified_service(
             late = [(a, a + notice_frames) for a, _ in unsupported if covers(without_losses, a)]
             trusted = union(late + unrecorded.may_support(relay, unsupported, layers, lasting_frames))
             unsupported = subtract(unsupported, trusted)
-            levels.append(subtract(claimed, unsupported))
+            levels.append(subtract(claimed, union(unsupported + skipped.get(relay, []))))
             allowed = union((c.start - EARLY_FRAMES, c.end_at_latest + slack_frames) for c in own)
             false = subtract(unsupported, allowed)
             overclaims += [(start, end, relay, layers) for start, end in subtract(false, excused)]

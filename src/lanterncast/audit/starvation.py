@@ -41,8 +41,8 @@ def find_starvations(
             ):
                 yield meal.first_done, max(meal.last_done, meal.first_done + 1)
 
-    found = {}
+    found, ending = {}, [(start - second, end) for start, end in unknown]  # Its last pictures may yet come.
     for relay, vacant in history.housing.vacant.items():
         unjudged = union(history.unreachable[relay] + vacant + unknown + unrecorded.may_feed(relay))
-        found[relay] = subtract([(0, FOREVER)], union([*fed(relay, unjudged), *unjudged]))
+        found[relay] = subtract([(0, FOREVER)], union([*fed(relay, union(unjudged + ending)), *unjudged]))
     return found

@@ -4,7 +4,7 @@ In a run with a delay, that does not bind a minute in which its path lost in bur
 path is the one down the tree of the running plan.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from functools import cached_property
 
 from lanterncast.audit.commits import Commits
@@ -23,11 +23,11 @@ class Steadiness:
         commits: Commits,
         running: Running,
         steady: list[Span],
-        slowed: list[Span],
+        is_slowed: Callable[[int, int], bool],
         counted: Span,
     ) -> None:
         self._history, self._commits, self._running, self._steady = history, commits, running, steady
-        self._mesh, self._slowed, self._counted = history.mesh, slowed, counted
+        self._mesh, self._is_slowed, self._counted = history.mesh, is_slowed, counted
 
     def check(self, point: int, switches: list[int], findings: Findings) -> None:
         for start, end, at in self._history.housing.stays[point]:
@@ -38,9 +38,7 @@ class Steadiness:
         frames = [f for f in frames if not self._history.is_returning(relay, f, self._history.delay_frames)]
         if self._worst_minute(relay, frames)[0] <= MAX_SWITCHES_PER_MIN:
             return
-        count, last = self._worst_minute(
-            relay, [frame for frame in frames if not covers(self._slowed, frame)]
-        )
+        count, last = self._worst_minute(relay, [f for f in frames if not self._is_slowed(relay, f)])
         if count > MAX_SWITCHES_PER_MIN:
             what = f"access point {name} saw {count} unasked layer changes in a minute, with nothing failing"
             findings.add(Clause.UNSTEADY, last, relay, what)

@@ -1,0 +1,66 @@
+"""What was lately lost on a relay's own way from a gateway. Loss anywhere else excuses nothing there."""
+
+from bisect import bisect_left
+from collections.abc import Iterator, Mapping
+from functools import lru_cache
+from itertools import pairwise, takewhile
+
+import numpy as np
+
+from lanterncast.audit.commits import Commits, path_up
+from lanterncast.audit.history import SETTLE_S, History
+from lanterncast.audit.shelf import Running
+from lanterncast.audit.spans import Span, covers, value_at
+from lanterncast.audit.tables import TableReader
+from lanterncast.model.mesh import link
+
+RETRY_S = 0.5
+"""Far more than a radio needs to ask for a packet again, and to get it."""
+NO_CHANCE = 1e-6
+"""Of one packet's being lost at every try."""
+
+
+class Paths:
+    def __init__(self, history: History, commits: Commits, running: Running, lost: TableReader) -> None:
+        self._history, self._commits, self._running, self._lost = history, commits, running, lost
+        self._second, self._settle = map(history.mesh.radio.frames, (1, SETTLE_S))
+        self._losers_in = lru_cache(2 * round(SETTLE_S))(self._read_losers)
+
+    def may_miss_a_switch(self, relay: int, frame: int) -> bool:
+        """Whether a link on them lately changed its loss, or a packet to or from their relays was lost."""
+        span = max(frame - self._settle, 0), frame
+        seconds = range(frame // self._second, span[0] // self._second - 1, -1)
+        return any(
+            any(not self._losers_in(second).isdisjoint(path) for second in seconds)
+            or any(self._history.changed_loss(link(*ends), span) for ends in pairwise(path))
+            for path in self._of(relay, span)
+        )
+
+    def may_cost_a_picture(self, relay: int, frame: int) -> bool:
+        """Whether a link on them lost in bursts, or so much that the delay may not suffice to mend it."""
+        history, lately = self._history, self._history.lately(frame)
+        tries = max(1, history.delay_frames / history.mesh.radio.frames(RETRY_S))
+        links = {link(*ends) for path in self._of(relay, lately) for ends in pairwise(path)}
+        most = min(NO_CHANCE ** (1 / tries), history.usable_loss)
+        return any(
+            history.has_bursts(ends, lately) or history.worst_loss(ends, lately) > most for ends in links
+        )
+
+    def is_behind(self, troubled: Mapping[int, list[Span]], relay: int, frame: int) -> bool:
+        """Whether one of them ends at a gateway that has this frame among its spans."""
+        now = {gateway for gateway, spans in troubled.items() if covers(spans, frame)}
+        return bool(now) and any(path[-1] in now for path in self._of(relay, self._history.lately(frame)))
+
+    def _of(self, relay: int, span: Span) -> Iterator[list[int]]:
+        """Its path up the tree of each plan that ran."""
+        for _, epoch in takewhile(lambda step: step[0] <= span[1], running_from(self._running, span[0])):
+            yield path_up(plan, relay) if (plan := self._commits.plan(epoch)) else [relay]
+
+    def _read_losers(self, second: int) -> frozenset[int]:
+        rows = self._lost.read(second * self._second, (second + 1) * self._second)
+        return frozenset(np.union1d(rows["relay"], rows["sender"]).tolist())
+
+
+def running_from(running: Running, frame: int) -> Iterator[tuple[int, int]]:
+    yield frame, value_at(running, frame)
+    yield from (running[at] for at in range(bisect_left(running, (frame + 1,)), len(running)))

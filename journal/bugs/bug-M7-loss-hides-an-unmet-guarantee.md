@@ -15,3 +15,17 @@ The rule that an order costs no base picture had the same hole, and now passes o
 **Not chosen.** To look for loss only on the guaranteed paths is sound too, but says nothing where every link is lossy. To read the contract's clause literally, and fail any shortfall while another has more than the base, would fail guarantees that cannot be met.
 
 **Tests.** `test_m7_...` in tests/simulation/test_judges_of_orders.py. Two of its cases failed before, and the third shows that a frame with no room for repairs is not accused.
+
+## The second fix
+
+A reviewer, a model, found that the first caught 2 of 7 planted shortfalls, and that one guarantee with no room hid all others. The witness is now audit/room.py.
+
+- Each shortfall has its own, in which the other guarantees keep what they get.
+- It tries the plan's tree and twelve sets of cheap paths. It packs the base layer anew, without standbys.
+- A sender of n slots holds 0.9n ÷ (1 − q)², where q is the loss to its own child. The encoder fills 0.84, and the planner pays for 0.8.
+- A link that stays unusable no longer turns the rule off. A long shortfall with no witness is in `not_judged`, with its seconds.
+
+In 30 towns of 80 relays, with 60 to 120 slots and 2 to 8% of changing loss, no honest run was accused. In 13, ignoring the guarantee left short one that the honest run met. The audit failed 9, and named the other 4 as not judged.
+With a whole n in place of 0.9n, it failed one of the first four and not two; with the standbys kept as well, none.
+
+The test's case with "no room for repairs" had room: the honest controller meets it in 2.8 s. It now expects the breach, and a smaller frame has taken its place.

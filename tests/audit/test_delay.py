@@ -209,7 +209,7 @@ def test_a_relay_that_plays_sooner_is_not_charged_to_the_failure_that_it_came_ba
     assert [(repair.frame, repair.dark_ap_s) for repair in report.repairs] == [(300, 4.1), (830, 0.6)]
 
 
-def test_a_restarted_head_end_whose_pictures_reach_anybody_waits_for_no_majority(stage):
+def test_k3_a_restarted_head_end_whose_pictures_reach_anybody_waits_for_no_majority(stage):
     """Viewers show that only the delay later. Until then r3, which hears none for 5 s, was excused."""
     delayed(stage).event(500, "kill", controllers=[0, 1], head_end=True)
     stage.event(600, "restart", head_end=True)

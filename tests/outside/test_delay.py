@@ -106,7 +106,7 @@ class TestRows:
     def test_a_relay_may_play_sooner_after_a_break_but_not_before_it_has_the_picture(self, record, sound):
         key = picture_after(record, 500, keyframe=True)
         for lag, clauses in ((60, set()), (-1, {UNHEARD})):
-            rows = (key["frame"] - 20, 0), (key["frame"] + lag, 2, key["picture"])
+            rows = (key["frame"] - 40, 0), (key["frame"] + lag, 2, key["picture"])
             assert self.replay(copy.deepcopy(sound), *rows) == clauses
 
     def test_k2_a_relay_may_not_skip_pictures_with_no_break(self, record):
@@ -124,8 +124,9 @@ class TestRows:
             (key["frame"] + 60, 2, key["picture"]),
             (later["frame"] + sound.delay, 2, later["picture"]),
         )
-        assert self.replay(copy.deepcopy(sound), sooner, filled) == {UNHEARD}
-        assert self.replay(copy.deepcopy(sound), sooner, (later["frame"] + 60, 0), filled) == set()
+        dark = key["frame"] - 40, 0
+        assert self.replay(copy.deepcopy(sound), dark, sooner, filled) == {UNHEARD}
+        assert self.replay(copy.deepcopy(sound), dark, sooner, (later["frame"] + 60, 0), filled) == set()
 
     def test_a_picture_is_played_once(self, record):
         key = picture_after(record, 350, keyframe=True)

@@ -60,7 +60,7 @@ def test_m7_nor_does_a_link_that_stays_unusable(tmp_path, monkeypatch):
     ("has_planner", "slots", "breaches"),
     [(True, 120, set()), (False, 120, {"dark-behind-a-weak-link"}), (False, 5, set())],
 )
-def test_p31_the_base_layer_is_owed_behind_a_weak_link_if_it_fits(
+def test_w282_the_base_layer_is_owed_behind_a_weak_link_if_it_fits(
     tmp_path, monkeypatch, has_planner, slots, breaches
 ):
     if not has_planner:

@@ -1,6 +1,7 @@
 """Forgeries of what came with the playout delay, in the ring's record. Relay b is a leaf, fed by a."""
 
 import copy
+from functools import partial
 
 import numpy as np
 import pytest
@@ -95,10 +96,10 @@ class TestXors:
 
 
 class TestRows:
-    def replay(self, record, *rows):
+    def replay(self, record, *rows, events=()):
         keep_rows(record.served, (record.served["relay"] != B) | (record.served["frame"] < 300))
         keep_rows(record.sent, record.sent["frame"] < 880)
-        record.events, record.last = [], 750
+        record.events, record.last = list(events), 750
         record.frames = 880
         say_served(record, B, *rows)
         return breaches_of(record)
@@ -124,9 +125,11 @@ class TestRows:
             (key["frame"] + 60, 2, key["picture"]),
             (later["frame"] + sound.delay, 2, later["picture"]),
         )
+        paused = {"do": "pause", "frame": key["frame"] - 40, "relays": [sound.names[B]]}
+        replay = partial(self.replay, events=[paused, paused | {"do": "resume", "frame": key["frame"] - 39}])
         dark = key["frame"] - 40, 0
-        assert self.replay(copy.deepcopy(sound), dark, sooner, filled) == {UNHEARD}
-        assert self.replay(copy.deepcopy(sound), dark, sooner, (later["frame"] + 60, 0), filled) == set()
+        assert replay(copy.deepcopy(sound), dark, sooner, filled) == {UNHEARD}
+        assert replay(copy.deepcopy(sound), dark, sooner, (later["frame"] + 60, 0), filled) == set()
 
     def test_a_picture_is_played_once(self, record):
         key = picture_after(record, 350, keyframe=True)

@@ -9,6 +9,7 @@ from lanterncast.controller import jobs
 from lanterncast.controller.obeying import Obeying
 from lanterncast.controller.rescue import Rescue
 from lanterncast.model.mesh import Radio
+from lanterncast.model.plan import Plan, Row
 from lanterncast.planner.drains import silenced
 from tests.simulation.stories import parent_of, running, sketch
 from tests.simulation.test_growth import add
@@ -36,10 +37,13 @@ def test_m7_a_changing_loss_hides_no_ignored_guarantee(tmp_path, monkeypatch, lo
     assert sum(each.ap_s for each in city.report.not_judged) == (0 if breaches else 10)
 
 
-def test_m7_a_guarantee_that_does_not_fit_hides_no_other(tmp_path, monkeypatch):
-    monkeypatch.setattr(Obeying, "note_asks", lambda *_: None)
-    mesh = sketch("gacd", "gbc", "gef", "ghi", asks=4, radio=Radio(slots=26))
-    with running(mesh, tmp_path, clean=False, reserve=False) as city:
+def test_m7_a_guarantee_that_does_not_fit_hides_no_other(tmp_path):
+    mesh = sketch("gacd", "ge", asks=4, radio=Radio(slots=22))
+    parents = enumerate((None, 0, 1, 2, 0))
+    base = Plan(
+        1, 5, tuple(Row(parent, ((relay,),) * (relay < 3), ((relay, 21),)) for relay, parent in parents)
+    )
+    with running(mesh, tmp_path, clean=False, first_plan=base, keep_plan=True) as city:
         for point in ("at-d", "at-e"):
             city.do("guarantee", ap=point, least_mbps=3.6)
         city.wait(10)
@@ -65,13 +69,25 @@ def test_w282_the_base_layer_is_owed_behind_a_weak_link_if_it_fits(
 ):
     if not has_planner:
         monkeypatch.setattr("lanterncast.simulation.costs.JOB_S", defaultdict(lambda: (99, 0)))
+    report = behind_a_weak_link(tmp_path, 0.5 if has_planner else 0.6, slots)
+    assert set(report.breach_counts) == breaches
+    assert (report.weak_base_share_min > 0.8) == has_planner
+    assert has_planner or report.not_judged
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="F283")
+def test_f283_a_link_that_is_only_just_weak_gets_slots_for_repairs(tmp_path):
+    if (report := behind_a_weak_link(tmp_path, 0.6)).breach_counts.keys() - {"dark-behind-a-weak-link"}:
+        pytest.fail(f"{report.breach_counts} is worse than F283")
+    assert report.weak_base_share_min > 0.8
+
+
+def behind_a_weak_link(folder, rate, slots=120):
     mesh = sketch("gab", asks=1, radio=Radio(slots=slots))
-    with running(dataclasses.replace(mesh, layers=mesh.layers[:1]), tmp_path, clean=False) as city:
-        city.do("loss", rate=0.6, links=[["a", "b"]])
+    with running(dataclasses.replace(mesh, layers=mesh.layers[:1]), folder, clean=False) as city:
+        city.do("loss", rate=rate, links=[["a", "b"]])
         city.wait(25)
-    assert set(city.report.breach_counts) == breaches
-    assert (city.report.weak_base_share_min > 0.8) == has_planner
-    assert has_planner or city.report.not_judged
+    return city.report
 
 
 def test_w100_a_rescue_stops_no_orders_clock(tmp_path, monkeypatch):

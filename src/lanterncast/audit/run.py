@@ -149,11 +149,10 @@ class Audit:
         self.darkness = Darkness(self.history, self.service, self._blame, self.counted, servers.down)
         self.worth = worth_over_time(mesh, self._footage, self.commits, self.running)
         unsettled = self.history.unsettled() + extent.lacking("events.jsonl")  # More is maintenance now.
-        if extent.steady_under_loss:
-            steady = self._clear_of(unsettled, extent.delay_frames)
-        else:
-            steady = self._clear_of(unsettled + self._lossy() + extent.lacking("lost"))
+        steady = self._clear_of(unsettled, extent.delay_frames)
         self._failing = subtract([self.counted], steady)
+        if not extent.steady_under_loss:
+            steady = self._clear_of(unsettled + self._lossy() + extent.lacking("lost"))
         steady = subtract(steady, extent.lacking("served"))
         self.tallies: list[quality.Tally] = []
         self._waits: Counter[int | None] = Counter()

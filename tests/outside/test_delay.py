@@ -125,8 +125,8 @@ class TestRows:
             (key["frame"] + 60, 2, key["picture"]),
             (later["frame"] + sound.delay, 2, later["picture"]),
         )
-        paused = {"do": "pause", "frame": key["frame"] - 40, "relays": [sound.names[B]]}
-        replay = partial(self.replay, events=[paused, paused | {"do": "resume", "frame": key["frame"] - 39}])
+        cut_off = {"do": "loss", "frame": key["frame"] - 40, "rate": 0.9}
+        replay = partial(self.replay, events=[cut_off, cut_off | {"frame": key["frame"] - 39, "rate": 0}])
         dark = key["frame"] - 40, 0
         assert replay(copy.deepcopy(sound), dark, sooner, filled) == {UNHEARD}
         assert replay(copy.deepcopy(sound), dark, sooner, (later["frame"] + 60, 0), filled) == set()

@@ -300,7 +300,9 @@ def test_apply_adds_and_moves_access_points_and_their_viewers_follow(tmp_path):
     assert [(point.ap, point.dark_s) for point in city.report.dark] == [("tent", 2)]
     assert list(load_mesh(tmp_path / "mesh.json").access_point_index) == ["stage", "gone", "tent"]
     assert not clauses(tmp_path)
-    next(tmp_path.glob("meshes/*")).unlink()
+    next(tmp_path.glob("meshes/*")).unlink()  # As if it had never been stored.
+    info = json.loads((tmp_path / "run.json").read_text())
+    (tmp_path / "run.json").write_text(json.dumps(info | {"mesh_epochs": []}))
     assert set(run_audit(tmp_path).breach_counts) == {"apply-not-in-force"}
     assert "apply in-force-in-3-s" in clauses(tmp_path)
 

@@ -119,6 +119,14 @@ def test_w109_w117_t105_a_size_cap_forgets_no_order(tmp_path, monkeypatch):
     assert [failure.failure for failure in report.failures] == ["kill n, controller 2"]
 
 
+def test_w445_a_record_that_has_lost_a_mesh_shows_nothing_and_blames_nobody(changed, tmp_path):
+    shutil.copytree(changed[0], record := tmp_path / "record")
+    (lost := next(record.glob("meshes/*"))).unlink()
+    report = run_audit(record)
+    assert (report.breach_counts, report.verdicts[1]) == ({}, "not shown")
+    assert report.not_shown == f"the record lacks meshes/{lost.name}"
+
+
 def test_w117_a_folder_that_the_cap_has_emptied_is_left_out_of_the_night(changed, tmp_path, capsys):
     shutil.copytree(changed[0], tmp_path / "record")
     (tmp_path / "record.1").mkdir()

@@ -51,9 +51,11 @@ class Growth:
         for frame, new in self.applied:
             self._ordered.append((frame, size := Size(*map(max, size, self._least, _size_of(new)))))
         self.files = mesh_files(extent.directory)
+        self.lacking = sorted(set(info.mesh_epochs) - self.files.keys())
+        """The epochs whose mesh is lost. Each is taken to have brought in all that had been ordered."""
         self.stages = [Stage(0, 0, self.at_launch)]
         self._of_size = lru_cache(2)(self._cut_down)
-        awaited = sorted(self.files) if max(size, self._least) > self.at_launch else []
+        awaited = sorted([*self.files, *self.lacking]) if max(size, self._least) > self.at_launch else []
         for _, fields in extent.lines("commits.jsonl") if awaited else ():
             epoch, seen = fields.get("epoch"), fields.get("frame")
             # A size cap may have taken a mesh's own line.
@@ -80,16 +82,21 @@ class Growth:
         return max(stage.size for stage in self.stages if stage.frame <= frame)
 
     def _note_commit(self, extent: Extent, epoch: int, frame: int) -> None:
-        """It brings in all that was ordered up to the same mesh, even what that has removed again."""
+        size = max(
+            self._least, self.ordered_by(self._ordered_in(epoch, frame) if epoch in self.files else frame)
+        )
+        if size > self.stages[-1].size:
+            self.stages.append(Stage(_first_frame(extent, epoch, frame), epoch, size))
+
+    def _ordered_in(self, epoch: int, frame: int) -> int:
+        """A commit brings in all that was ordered up to the same mesh, even what that has removed again."""
         file = load_mesh(self.files[epoch], recorded=True)
         same = (at for at, new in reversed(self.applied) if at <= frame and not differences(file, new))
         named = _size_of(altered(self._mesh, alteration(self._mesh, file)))
         enough = (
             at for at, size in self._ordered if size.relays >= named.relays and size.links >= named.links
         )
-        size = max(self._least, self.ordered_by(max(next(same, 0), next(enough, 0))))
-        if size > self.stages[-1].size:
-            self.stages.append(Stage(_first_frame(extent, epoch, frame), epoch, size))
+        return max(next(same, 0), next(enough, 0))
 
     def _cut_down(self, size: Size) -> Mesh:
         mesh = self._mesh

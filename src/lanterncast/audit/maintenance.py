@@ -74,16 +74,16 @@ class Maintenance:
         first = dataclasses.replace(
             growth.mesh_of(0), access_points=mesh.access_points[:at_launch], retired=later
         )
-        applied = self._history.applied
+        applied, epochs = self._history.applied, [*files, *growth.lacking]
         for number, (start, _) in enumerate(applied):
             if start < judged[0] or (due := self._deadline(start, self._with_majority)) >= judged[1]:
                 continue
             wanted = [each for frame, each in applied[number:] if frame <= due]
             has_air = not subtract([(due - self._limit, due)], self._on_air)
-            stored = (epoch for epoch in files if self._commits.frame(epoch) <= due)
-            newest = max((e for e in files if e <= value_at(running, due)) if has_air else stored, default=0)
-            in_force = load_mesh(files[newest], recorded=True) if newest else first
-            if all(left := [differences(in_force, each) for each in wanted]):
+            stored = (epoch for epoch in epochs if self._commits.frame(epoch) <= due)
+            newest = max((e for e in epochs if e <= value_at(running, due)) if has_air else stored, default=0)
+            in_force = load_mesh(files[newest], recorded=True) if newest in files else first
+            if newest not in growth.lacking and all(left := [differences(in_force, each) for each in wanted]):
                 self._findings.add(Clause.NOT_APPLIED, due, None, f"an apply had yet to {'; '.join(left[0])}")
             if (due := self._deadline(start, self._able)) >= judged[1]:
                 continue

@@ -100,6 +100,8 @@ class Audit:
             findings.doubt([0, *[-1] * ("events.jsonl" in extent.lost_ends)], extent.doubts[0])
         self.history = History(extent, mesh, findings)
         self.commits = Commits(extent, mesh, findings, self.history.growth)
+        for epoch in (epoch for epoch in self.history.growth.lacking if epoch in self.commits):
+            findings.doubt((*PROMISES_PROPER, 0), f"the record lacks meshes/{epoch}.json")
         self._footage = Footage(extent.tables["pictures"], mesh, findings, extent.delay_frames)
         self._unrecorded = Unrecorded(extent, self.history, self._footage, findings)
         self._claims = Claims(extent.tables["served"], extent.lacking("served"), self.history, findings)

@@ -67,6 +67,8 @@ class RunInfo(Struct, omit_defaults=True):
     first_grown: tuple[int, int] | None = None
     """How many relays and links there were after the first change of mesh. One that is taken over from an
     earlier run brings those that it has removed again, which no event names."""
+    mesh_epochs: tuple[int, ...] = ()
+    """Those that have a file in meshes/, so that one which is lost is missed."""
     joined_at: Annotated[int, Meta(ge=0, lt=FOREVER)] = 0
     """If the show was running already, the first frame that this record can answer for."""
     left_at: Annotated[int, Meta(ge=0, le=FOREVER)] = FOREVER
@@ -284,6 +286,8 @@ class RecordWriter:
         if len(mesh.revisions) > len(self._mesh.revisions):  # An earlier run has grown it.
             self._take_mesh(mesh)
         self._texts.append(f"meshes/{epoch}.json", mesh_json(mesh))
+        self.info.mesh_epochs += (epoch,)
+        self._save_info()
 
     def real_viewers(self, frame: int, access_point: int | str, counts: Sequence[int]) -> None:
         """The viewers really connected to an access point, who add to its scripted ones."""

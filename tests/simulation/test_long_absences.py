@@ -8,7 +8,7 @@ from lanterncast.mac.radio import BACKLOG, FLOW
 from lanterncast.model.mesh import Radio
 from lanterncast.relay.timekeeping import Timekeeping
 from lanterncast.simulation.swarm import run_seed
-from tests.simulation.stories import sketch, unaudited
+from tests.simulation.stories import parent_of, sketch, unaudited
 from tests.simulation.watching import dark, layers_at
 
 WRAP_FRAMES = 1 << 16
@@ -123,3 +123,17 @@ def test_the_swarm_keeps_a_district_away_for_longer_than_the_frame_number_lasts(
     """Without the fix of F6, the second is dark for 10 s."""
     outcome = run_seed(seed, 12, absences=True)
     assert outcome.seconds > 1000 and not outcome.problems
+
+
+@pytest.mark.parametrize("wraps", [0.55, 0.9, 1.55])
+def test_t115_a_failure_is_repaired_after_a_cut_that_outlasts_the_dates_of_facts(wraps, tmp_path):
+    with unaudited(sketch("ga", "abd", "acd"), tmp_path) as city:
+        city.do("cut", links=[["g", "a"]])
+        city.wait(1)
+        city.skip(round(wraps * WRAP_FRAMES))
+        city.do("mend", links=["all"])
+        city.wait(5)
+        city.do("cut", links=[["a", lost := parent_of(city, "d")]])
+        city.wait(3)
+        assert parent_of(city, "d") != lost and dark(city) == []
+        assert all(fact.frame <= city.frame for fact in city.relay(0)._collector._known.values())

@@ -6,12 +6,23 @@ facts waits where it arose, and never outgrows the number of subjects.
 A crowd can take seconds to pass, so facts have three ranks. A higher is sent first, and has room of its own.
 
 Invariant: a fact leaves a radio only when the next hop has it, or a later one on its subject, at no lower a
-rank. Only a radio's death or a loop of just `PASSES` hops loses one, and its relay says it again by and by.
+rank. Only a radio's death, a loop of just `PASSES` hops or a wait so long that its date could be misread
+loses one, and its relay says it again by and by.
 """
 
 import numpy as np
 
-from lanterncast.mac.fields import FACT_HEAD, FACT_HEAD_BYTES, ITEM, ITEM_BYTES, Octets, copy, record_at, wide
+from lanterncast.mac.fields import (
+    FACT_HEAD,
+    FACT_HEAD_BYTES,
+    ITEM,
+    ITEM_BYTES,
+    Octets,
+    copy,
+    nearest,
+    record_at,
+    wide,
+)
 from lanterncast.mac.radio import (
     ACK,
     ACK_BYTES,
@@ -23,6 +34,7 @@ from lanterncast.mac.radio import (
     PASSES,
     SUBJECT_SHIFT,
 )
+from lanterncast.mac.shunning import note_answered, note_asked
 from lanterncast.mac.state import FEW_NOTES, MOST_FACTS, RECENT_FACTS, Radios, new_item, push, store_item
 from lanterncast.system.native import native_borrowing
 
@@ -32,12 +44,19 @@ ROOM_PER_RANK = MOST_FACTS // 4
 is for its own relay's."""
 FIRST_WAIT_FRAMES, MOST_DOUBLINGS = 3, 2
 """For an acknowledgement. The wait doubles with each try."""
+OLDEST_FRAMES, AHEAD_FRAMES = 0x7000, 0x400
+"""How far a fact's date may lie before and after the last frame that a radio has heard."""
 
 
 @native_borrowing
 def hold_fact(radios: Radios, relay: int, data: Octets, hops: int) -> bool:
     """`data` is an item that has come 1 hop, or 0. Says whether the radio now has it, or a later one."""
     radio, held, head = radios.each[relay], radios.facts[relay], record_at(data, ITEM_BYTES, FACT_HEAD)
+    now = wide(radio["heard_frame"])
+    frame = nearest(wide(head["frame"]), now)
+    _drop_stale(radios, relay, now)
+    if frame > now + AHEAD_FRAMES:
+        return True
     tag, is_alert = wide(head["tag"]), record_at(data, 0, ITEM)["route"] == ALERT
     rank = FIRST if tag & FOREMOST else URGENT if is_alert else ORDINARY
     subject, place = wide(head["origin"]) << 16 | tag >> SUBJECT_SHIFT, 0
@@ -49,8 +68,8 @@ def hold_fact(radios: Radios, relay: int, data: Octets, hops: int) -> bool:
     radio["facts"] += is_new
     fact = held[place]
     kept = record_at(fact["item"], ITEM_BYTES, FACT_HEAD)
-    if is_new or not (wide(head["frame"]) - fact["frame"]) & 0x8000:
-        fact["subject"], fact["frame"] = subject, head["frame"]
+    if is_new or frame >= fact["frame"]:
+        fact["subject"], fact["frame"] = subject, frame
         fact["size"], fact["tries"], fact["due_frame"] = len(data), 0, 0
         copy(fact["item"], 0, data, 0, len(data))
         kept["tag"] = tag - tag % FOREMOST + (tag % FOREMOST + hops) % PASSES
@@ -73,6 +92,7 @@ def count_due(radios: Radios, relay: int, route: int, frame: int) -> int:
 def add_facts(radios: Radios, packet: np.void, route: int, room: int) -> int:
     """Returns the bytes that they take."""
     radio, used = radios.each[packet["relay"]], 0
+    _drop_stale(radios, wide(packet["relay"]), wide(packet["frame"]))
     highest, lowest = (FIRST, URGENT) if route == ALERT else (ORDINARY, ORDINARY)
     for rank in range(highest, lowest - 1, -1):
         for fact in radios.facts[packet["relay"], : _sendable(radio)]:
@@ -87,6 +107,8 @@ def add_facts(radios: Radios, packet: np.void, route: int, room: int) -> int:
             fact["hop"], fact["due_frame"] = radio["order"]["next_hop"], packet["frame"] + _wait_frames(fact)
             fact["tries"] = min(fact["tries"] + 1, MOST_DOUBLINGS)
             packet["note_count"] += 1
+            if not used:
+                note_asked(radio, wide(packet["frame"]))
             used += size
     return used
 
@@ -125,12 +147,24 @@ def acknowledge(radios: Radios, relay: int, packet: np.void, notes: int) -> None
 @native_borrowing
 def hear_ack(radios: Radios, relay: int, sender: int, body: Octets) -> None:
     radio, held, kept = radios.each[relay], radios.facts[relay], 0
+    note_answered(radio, sender)
     for place in range(radio["facts"]):
         fact = held[place]
         if not (
             fact["tries"] and fact["hop"] == sender and fact["packet"] == body[0] and fact["place"] < body[1]
         ):
             held[kept] = fact
+            kept += 1
+    radio["facts"] = kept
+
+
+@native_borrowing
+def _drop_stale(radios: Radios, relay: int, frame: int) -> None:
+    radio, held, kept = radios.each[relay], radios.facts[relay], 0
+    for place in range(radio["facts"]):
+        if frame - held[place]["frame"] <= OLDEST_FRAMES:
+            if kept < place:
+                held[kept] = held[place]
             kept += 1
     radio["facts"] = kept
 

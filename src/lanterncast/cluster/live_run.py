@@ -307,7 +307,8 @@ class LiveRun:
         self._notes.take_mesh()
         self._believed.take_mesh(mesh)
         self._viewer_ports.update(each for group in ports.values() for each in group.items())
-        self.launchers.post(Posts(ports))
+        in_use = {g: {r: port for r, port in at.items() if r not in mesh.retired} for g, at in ports.items()}
+        self.launchers.post(Posts(in_use))
 
     def _hear_hub(self, message: air.ToConductor) -> None:
         match message:

@@ -304,11 +304,12 @@ class Keeper:
                 "this machine's mesh, or its groups of relays or head-ends, are not those that the air runs"
             )
         self.check(welcome)
-        self._unheard_deaths.clear()
         if welcome.run_id != self.cluster.run_id:
             self._begin_run(welcome)
         elif self._welcome and welcome.term != self._welcome.term:
             self._brief_a_new_conductor(welcome)
+        if not self._is_outranked():
+            self._unheard_deaths.clear()
         unheard = list(self._kept)[max(len(self._kept) - (self._told - welcome.heard), 0) :]
         processes = {node: (child.life, child.state) for node, child in self._children.items()}
         processes |= {

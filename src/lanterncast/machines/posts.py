@@ -57,14 +57,27 @@ class AddedServers:
 
     def __init__(self, cluster: Cluster, mesh: Mesh, groups: Sequence[int], held: ExitStack) -> None:
         self._cluster, self._mesh, self._groups, self._held = cluster, mesh, groups, held
-        self._served: set[Address] = set()
+        self._batches: list[tuple[dict[int, Address], list[str], ExitStack]] = []
+        """Those of one `apply`: their relays, their names and their vaults."""
 
     def __call__(self, posts: Posts) -> Iterator[tuple[str, Server]]:
         for group in self._groups:
             host, ports = self._cluster.groups[group].viewer_host, posts.viewer_ports.get(group, {})
-            new = {r: at for r, port in ports.items() if (at := Address(host, port)) not in self._served}
-            self._served.update(new.values())
-            for relay, server in zip(
-                new, viewer_servers(self._cluster, self._mesh, new, self._held), strict=False
-            ):
-                yield f"viewers:{group}+{relay - len(self._mesh.relays)}", server
+            served = {at for addresses, *_ in self._batches for at in addresses.values()}
+            if new := {r: at for r, port in ports.items() if (at := Address(host, port)) not in served}:
+                vaults = self._held.enter_context(ExitStack())
+                names = (f"viewers:{group}+{relay - len(self._mesh.relays)}" for relay in new)
+                servers = dict(
+                    zip(names, viewer_servers(self._cluster, self._mesh, new, vaults), strict=False)
+                )
+                self._batches.append((new, list(servers), vaults))
+                yield from servers.items()
+
+    def take_spent(self, posts: Posts) -> Iterator[str]:
+        """The names of those whose roofs have all been removed. Their ports close once they have ended."""
+        posted = {relay for ports in posts.viewer_ports.values() for relay in ports}
+        for batch in [batch for batch in self._batches if posted.isdisjoint(batch[0])]:
+            self._batches.remove(batch)
+            _, names, vaults = batch
+            vaults.close()
+            yield from names

@@ -7,7 +7,7 @@ import os
 import signal
 import socket
 import time
-from collections.abc import Callable, Collection, Coroutine, Iterable
+from collections.abc import Callable, Collection, Coroutine
 from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
@@ -17,6 +17,7 @@ import psutil
 
 from lanterncast.machines import keeper_messages as messages
 from lanterncast.machines import servers
+from lanterncast.machines.posts import AddedServers
 from lanterncast.machines.restarts import LONGEST_WAIT_S, BackOff, cause_of_end, when
 from lanterncast.machines.stuck import is_asleep, is_busy, watch_main_threads
 from lanterncast.net.braid import Braid
@@ -35,6 +36,8 @@ from lanterncast.net.processes import (
 from lanterncast.net.reporting import Failed, read_notes
 
 GRACE_S = 5
+FAREWELL_S = 30
+"""For the server of a removed roof to send its viewers on."""
 HUNG_SHARD_S = 6
 """As long as the air's own hub gives one."""
 
@@ -70,8 +73,8 @@ class Supervisor:
         self._conductor = Braid[messages.ToLauncher](messages.ToLauncher, self._obey)
         self._over, self._call = False, 0
         self._troubles: tuple[messages.Trouble, ...] = ()
-        self.servers_for: Callable[[messages.Posts], Iterable[tuple[str, Main]]] = lambda posts: ()
-        """Those of these viewers' servers that belong here, and have not been started."""
+        self.servers_for: AddedServers | None = None
+        self._posts = messages.Posts({})
         self._on_failure: Callable[[str], bool] = lambda reason: False
 
     def start(
@@ -169,9 +172,11 @@ class Supervisor:
             self._call = message.number
             return
         if isinstance(message, messages.Posts):
-            for name, main in self.servers_for(message):  # As a restart, whose failure ends nothing else.
+            self._posts = message
+            for name, main in self.servers_for(message) if self.servers_for else ():
                 self._parts.append(_Part(name, main, True, BackOff(servers.LONGEST_WAIT_S), starts=1))
-                self._restart(self._parts[-1])
+                self._restart(self._parts[-1])  # So its failure ends nothing else.
+            asyncio.get_running_loop().call_later(FAREWELL_S, self._end_spent_servers, message)
             return
         if isinstance(message, messages.Stop):
             self._over = True
@@ -180,6 +185,10 @@ class Supervisor:
         for pid in self._role_pids():
             if self._running[pid][0].name == message.role and not (message.unless_busy and is_busy(pid)):
                 _kill_as_hung(pid, message.role)
+
+    def _end_spent_servers(self, posts: messages.Posts) -> None:
+        if posts is self._posts and self.servers_for and (names := list(self.servers_for.take_spent(posts))):
+            self.close(0, only=names)
 
     def _role_pids(self) -> list[int]:
         return list(self._running)
@@ -193,7 +202,7 @@ class Supervisor:
 
     def _restart(self, part: _Part) -> None:
         try:
-            if not self._over:
+            if not self._over and part in self._parts:
                 self._fork(part)
         except OSError as error:
             self._restart_later(part, f"cannot start {part.name}: {error}")

@@ -1,0 +1,34 @@
+"""L112: roofs that come and go leave nothing behind in their launcher."""
+
+import asyncio
+from contextlib import ExitStack, closing
+
+import psutil
+
+from lanterncast.cluster.layout import on_this_machine
+from lanterncast.machines import supervisor as supervisor_module
+from lanterncast.machines.keeper_messages import Posts
+from lanterncast.machines.posts import AddedServers
+from lanterncast.model.mesh import load_mesh
+from lanterncast.net.config import LOOPBACK, Address, Settings
+from lanterncast.net.connections import bind
+
+
+def test_l112_the_viewer_server_of_a_removed_roof_ends_and_starts_again_with_it(ladder, monkeypatch):
+    monkeypatch.setattr(supervisor_module, "FAREWELL_S", 0)
+    mesh, own = load_mesh(ladder), psutil.Process()
+
+    async def story():
+        async def after(*relays):
+            supervisor._obey(Posts({0: {relay: ports[relay] for relay in relays}}))
+            await asyncio.sleep(0.01)
+            return len(set(own.children()) - children), len(set(own.net_connections("unix")) - lines)
+
+        children, lines = set(own.children()), set(own.net_connections("unix"))
+        return [await after(*relays) for relays in ([6], [6, 7], [7], [], [6])]
+
+    with on_this_machine(mesh, 1, Settings(), LOOPBACK, 0) as cluster, ExitStack() as held:
+        ports = {relay: held.enter_context(bind(Address(LOOPBACK, 0))).getsockname()[1] for relay in (6, 7)}
+        supervisor = held.enter_context(closing(supervisor_module.Supervisor()))
+        supervisor.servers_for = AddedServers(cluster, mesh, [0], held)
+        assert asyncio.run(story()) == [(1, 3), (2, 6), (1, 3), (0, 0), (1, 3)]

@@ -1,6 +1,7 @@
 """Standing orders across restarts of the air's command. The test stands in for the air, keepers and store."""
 
 import asyncio
+import dataclasses
 import functools
 from unittest.mock import Mock
 
@@ -13,6 +14,7 @@ from lanterncast.faults import acting
 from lanterncast.machines.keeper_messages import Order, Roster
 from lanterncast.machines.roles import Role
 from lanterncast.model.errors import UserError
+from lanterncast.model.mesh import AccessPoint
 from lanterncast.model.scenario import Event
 from lanterncast.model.standing_orders import StandingOrders
 from lanterncast.model.world import State
@@ -288,3 +290,17 @@ async def test_x2_an_apply_is_answered_once_its_gateway_has_been_started(monkeyp
     assert not asked.done()
     await show.play()
     assert await asked and "h" in show.names(show.processes)
+
+
+@story
+async def test_w440_a_withdrawal_holds_only_for_the_guarantee_that_it_withdrew():
+    def launch(least_mbps):
+        show.launch(dataclasses.replace(DIAMOND, access_points=(AccessPoint("screen", 3, 4, least_mbps),)))
+        return show.world.least_mbps
+
+    show = Show()
+    launch(0.4)
+    await show.order("guarantee", ap="screen", least_mbps=0)
+    assert (launch(0.4), launch(0.8)) == ({}, {0: 0.8})
+    await show.play()
+    assert launch(0.4) == {0: 0.4}

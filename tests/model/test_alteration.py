@@ -27,7 +27,6 @@ def test_a_document_that_reorders_drops_and_adds_moves_no_relay_or_link():
     [
         ({"radio": Radio(slots=119)}, "the radio or the layers"),
         ({"layers": MESH.layers[:-1]}, "the radio or the layers"),
-        ({"link_loss": (((0, 1), 0.1),)}, "the link_loss of a to g"),
     ],
 )
 def test_what_relays_were_installed_with_cannot_change(change, words):

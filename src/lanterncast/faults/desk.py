@@ -16,8 +16,8 @@ from collections.abc import Callable, Iterator
 from msgspec import structs
 
 from lanterncast.model.alteration import alteration, altered, bridged
-from lanterncast.model.lineage import revisions_until
-from lanterncast.model.mesh import Mesh
+from lanterncast.model.lineage import revised, revisions_until
+from lanterncast.model.mesh import Mesh, Way, link
 from lanterncast.model.standing_orders import StandingOrders
 from lanterncast.model.world import Action, State, World
 
@@ -48,6 +48,8 @@ class Desk:
         """For each revision that is stored, the first epoch that was seen to have it."""
         self._aired = 0
         """How many of those may have their roofs switched on."""
+        self._losses: dict[Way, float] = {}
+        """Those that the works have set. Each run begins with the ones that its links were installed with."""
         self.returning: set[int] = set()
         """Roofs that were switched off as removed, and are to be switched on if the mesh has them again."""
 
@@ -73,7 +75,7 @@ class Desk:
             self._wanted, self._ordered = world.mesh, bridged(world.mesh, self._ordered, self._proven)
         goal, mesh = self._wanted, self._ordered
         elsewhere = (name for name in self.orders.drained if name not in goal.relay_index)
-        least = ((point, world.least_mbps.get(n, 0)) for n, point in enumerate(goal.access_points))
+        least = [(point, world.least_mbps.get(n, 0)) for n, point in enumerate(goal.access_points)]
         orders = StandingOrders(
             self.orders.serial + 1,
             (*(goal.relays[relay].id for relay in sorted(world.drained_by_order)), *elsewhere),
@@ -81,6 +83,7 @@ class Desk:
             alteration(mesh, mesh) if mesh.installed else None,
             None if goal is mesh else alteration(goal, goal),
             self._aired,
+            withdrawn_mbps=tuple((at.id, at.least_mbps) for at, mbps in least if at.least_mbps and not mbps),
         )
         if orders.contents != self.orders.contents:
             self._offer(orders)
@@ -198,7 +201,17 @@ class Desk:
         return [
             Action("drain", at, drains=tuple(sorted(mesh.retired - world.drained)), is_works=True),
             Action("mend", at, links=tuple(sorted(world.cut & (before.retired_links - mesh.retired_links)))),
+            *self._changes_of_loss(at),
         ]
+
+    def _changes_of_loss(self, at: float) -> Iterator[Action]:
+        """A link that is being taken down stays as it is."""
+        mesh = self._wanted
+        before, standing = revised(mesh, mesh.revisions).way_loss | self._losses, set(mesh.standing_links)
+        for way in sorted(before.keys() | mesh.way_loss.keys()):
+            if (rate := mesh.way_loss.get(way, 0)) != before.get(way, 0) and link(*way) in standing:
+                self._losses[way] = rate
+                yield Action("loss", at, links=(link(*way),), rate=rate, ways=(way,))
 
     def _finish_works(self, at: float) -> list[Action]:
         world, mesh = self._world, self._ordered

@@ -13,7 +13,7 @@ from msgspec import Struct, structs
 
 from lanterncast.model.errors import UserError
 from lanterncast.model.lineage import Revision, Revisions, founding, revised
-from lanterncast.model.mesh import MAX_RELAYS, AccessPoint, Link, Mesh, link
+from lanterncast.model.mesh import MAX_RELAYS, AccessPoint, Link, Mesh, Way, link
 
 MOST_NAMED = 8
 
@@ -27,6 +27,8 @@ class Alteration(Struct, frozen=True, cache_hash=True, dict=True):
     points: tuple[AccessPoint, ...]
     """Those that differ or are new, in the altered mesh's order, so that one mesh has one alteration."""
     revisions: Revisions = ()
+    losses: tuple[tuple[Way, float], ...] = ()
+    """Where they are not those with which the link was installed or added."""
 
 
 _in_use: WeakValueDictionary[tuple[Mesh, Alteration], Mesh] = WeakValueDictionary()
@@ -53,12 +55,16 @@ def alteration(mesh: Mesh, wanted: Mesh) -> Alteration | None:
         set(mesh.access_points),
     )
     index = mesh.access_point_index
+    then = mesh.way_loss
+    now = {(place[a], place[b]): loss for (a, b), loss in wanted.way_loss.items()}
+    changed = {way for way, _ in now.items() ^ then.items() if link(*way) in kept and retired.isdisjoint(way)}
     parts = (
         retired,
         frozenset(mesh.links) - kept,
         frozenset(mesh.access_point_index.keys() - wanted.access_point_index.keys()),
         tuple(sorted((p for p in points if p not in usual), key=lambda p: index.get(p.id, len(index)))),
         mesh.revisions,
+        tuple((way, now.get(way, 0.0)) for way in sorted(changed)),
     )
     return Alteration(founding(mesh).digest, *parts) if any(parts) else None
 
@@ -126,6 +132,7 @@ def _altered(installed: Mesh, change: Alteration) -> Mesh:
         retired_links=change.retired_links,
         installed=installed,
     )
+    new = new.with_way_loss(mesh.way_loss | dict(change.losses)) if change.losses else new
     vars(new).update(
         (k, v) for k, v in vars(mesh).items() if k in ("adjacency", "neighbours", "interference")
     )
@@ -155,8 +162,12 @@ def differences(before: Mesh, after: Mesh) -> list[str]:
     kinds = (
         ("add the relays", new_sites - sites),
         ("remove the relays", sites - new_sites),
-        ("add the links", new_links - links),
-        ("remove the links", links - new_links),
+        ("add the links", new_links.keys() - links),
+        ("remove the links", links.keys() - new_links),
+        (
+            "change the link_loss of",
+            {name for name, losses in links.items() if new_links.get(name, losses) != losses},
+        ),
         ("add the access points", new_points.keys() - both),
         ("remove the access points", points.keys() - both),
         ("move the access points", {f"{name} to {new_points[name][0]}" for name in moved}),
@@ -165,11 +176,14 @@ def differences(before: Mesh, after: Mesh) -> list[str]:
     return [f"{what} {_named(names)}" for what, names in kinds if names]
 
 
-def _by_id(mesh: Mesh) -> tuple[set[str], set[str], dict[str, tuple[str, int, float]]]:
-    ids = [site.id for site in mesh.relays]
+def _by_id(mesh: Mesh) -> tuple[set[str], dict[str, dict[str, float]], dict[str, tuple[str, int, float]]]:
+    ids, loss = [site.id for site in mesh.relays], mesh.way_loss.get
     return (
         {name for relay, name in enumerate(ids) if relay not in mesh.retired},
-        {_link_name((ids[a], ids[b])) for a, b in mesh.standing_links},
+        {
+            _link_name((ids[a], ids[b])): {ids[a]: loss((a, b), 0), ids[b]: loss((b, a), 0)}
+            for a, b in mesh.standing_links
+        },
         {point.id: (ids[point.relay], point.asks, point.least_mbps) for point in mesh.access_points},
     )
 
@@ -177,19 +191,11 @@ def _by_id(mesh: Mesh) -> tuple[set[str], set[str], dict[str, tuple[str, int, fl
 def _obstacles(mesh: Mesh, wanted: Mesh) -> Iterator[str]:
     if (wanted.radio, wanted.layers) != (mesh.radio, mesh.layers):
         yield "change the radio or the layers"
-    sites, index, links = {site.id: site for site in mesh.relays}, mesh.relay_index, set(mesh.links)
+    sites = {site.id: site for site in mesh.relays}
     if len(sites.keys() | wanted.relay_index.keys()) > MAX_RELAYS:
         yield f"number more than {MAX_RELAYS:,} relays, with those that it has removed"
-    lossy = []
-    for ends in wanted.standing_links if mesh.link_loss or wanted.link_loss else ():
-        names = [wanted.relays[end].id for end in ends]
-        a, b = (index.get(name, -1) for name in names)
-        now, then = map(wanted.way_loss.get, (ends, ends[::-1])), map(mesh.way_loss.get, ((a, b), (b, a)))
-        if link(a, b) in links and [*now] != [*then]:
-            lossy.append(_link_name(names))
-    moved = [site.id for site in wanted.relays if sites.get(site.id, site) != site]
-    kinds = ("change the place or cable of", moved), ("change the link_loss of", lossy)
-    yield from (f"{what} {_named(names)}" for what, names in kinds if names)
+    if moved := [site.id for site in wanted.relays if sites.get(site.id, site) != site]:
+        yield f"change the place or cable of {_named(moved)}"
 
 
 def _link_name(ends: Sequence[str]) -> str:

@@ -29,11 +29,13 @@ class StandingOrders(Struct, frozen=True, omit_defaults=True):
     """At least so many of the mesh's revisions have been on the air."""
     succeeds: int | None = None
     """Of a claim, the serial that it must follow."""
+    withdrawn_mbps: tuple[tuple[str, float], ...] = ()
+    """For each 0 in `least_mbps`, the mesh file's guarantee that it withdrew. It holds for no other."""
 
     @property
     def contents(self) -> object:
         """What is ordered, whoever said so and when."""
-        return set(self.drained), dict(self.least_mbps), self.alteration, self.goal
+        return set(self.drained), dict(self.least_mbps), dict(self.withdrawn_mbps), self.alteration, self.goal
 
     def may_follow(self, stored: "StandingOrders") -> bool:
         return self.serial > stored.serial and self.succeeds in (None, stored.serial)
@@ -53,4 +55,7 @@ class StandingOrders(Struct, frozen=True, omit_defaults=True):
         """By access point, the guarantees in force, with those of the mesh file."""
         index = mesh.access_point_index
         ordered = {index[name]: mbps for name, mbps in self.least_mbps if name in index}
+        for name, mbps in self.withdrawn_mbps:
+            if name in index and mesh.access_points[index[name]].least_mbps != mbps:
+                del ordered[index[name]]
         return {point: mbps for point, mbps in sorted((dict(mesh.least_mbps) | ordered).items()) if mbps}

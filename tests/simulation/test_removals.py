@@ -4,6 +4,8 @@ import json
 
 import pytest
 
+from benchmarks.room import admitted
+from lanterncast.air.air import Air
 from lanterncast.model.mesh import mesh_json
 from lanterncast.model.world import State
 from tests.simulation.stories import running, sketch
@@ -92,3 +94,12 @@ def test_l108_a_guarantee_is_still_held_for_its_highest_ask_after_an_apply(tmp_p
         city.wait(1)
         leader = city.controllers[city.controllers.leader]
         assert leader.beliefs.asks[3] == 1 and leader._policy.obeying.least_mbps == ((3, 3.6),)
+
+
+def test_t200_a_roof_is_added_after_a_lost_conductor_has_grown_the_air_for_nothing(tmp_path):
+    with running(DIAMOND, tmp_path) as city:
+        city._roofs.on_air(Air.grow, admitted(DIAMOND, sketch("gacd", "gbc", "dmn")).revisions, ())
+        city.wait(1)
+        add(city, "ao")
+        city.wait(8)
+        assert layers(city, "abcdo") >= 1

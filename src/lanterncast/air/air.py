@@ -19,7 +19,7 @@ from msgspec import msgpack, structs
 from numpy.typing import NDArray
 
 from lanterncast.air.air_messages import Grow, Played, join_borders
-from lanterncast.air.channel import CHANGING, CUT, FRAMES_KEPT, UNBUILT, carry_over, new_channel, note_batch
+from lanterncast.air.channel import CHANGING, CUT, FRAMES_KEPT, UNBUILT, carry_back, carry_over, new_channel, note_batch
 from lanterncast.air.clocks import OSCILLATOR, Clocks
 from lanterncast.air.district import District
 from lanterncast.air.growth import Growth
@@ -208,10 +208,11 @@ class Air:
         bits[edges] = bits[edges] & ~CUT | CUT * cut
 
     def grow(self, revisions: Revisions, births: Sequence[int], owned: Sequence[int] | None = None) -> None:
-        """Between two steps. Both begin with those that it was told before. New radios are off.
+        """Between two steps. Both begin with those that were stored before. New radios are off.
 
         `births` has, for the first few revisions, the epoch from which their links carry and interfere.
         """
+        self._give_way_to(revisions)
         known = self._growth
         if len(revisions) >= len(known.revisions):  # A new conductor or a returning shard may know of fewer.
             births = *births, *known.births[len(births) :]
@@ -244,7 +245,9 @@ class Air:
     def restore(self, snapshots: Iterable[bytes]) -> None:
         """All are of one frame. A district that none of them holds begins with no memory."""
         arrays = {name: array for each in snapshots for name, array in np.load(io.BytesIO(each)).items()}
-        self._take_growth(msgpack.decode(arrays["growth"].tobytes(), type=Growth))
+        growth = msgpack.decode(arrays["growth"].tobytes(), type=Growth)
+        self._give_way_to(growth.revisions)
+        self._take_growth(growth)
         for name in CHANGING:
             getattr(self._channel, name)[:] = arrays[name]
         self._clocks.restore(arrays)
@@ -272,6 +275,26 @@ class Air:
         epoch = int(orders["epoch"].max(where=orders["frames"] > 0, initial=0))
         if (begun := bisect_right(self._growth.births, epoch)) > self._growth.in_force:
             self._take_growth(structs.replace(self._growth, in_force=begun))
+
+    def _give_way_to(self, revisions: Revisions) -> None:
+        """Gives up any others, which a lost conductor never stored. Every radio then loses its memory."""
+        pairs = enumerate(zip(revisions, self._growth.revisions, strict=False))
+        if (kept := next((n for n, (new, old) in pairs if new != old), None)) is None:
+            return
+        old, before, video = (
+            self._channel,
+            self._growth,
+            {name: getattr(self._radios, name) for name in _VIDEO},
+        )
+        self._growth = Growth(before.revisions[:kept], before.births[:kept], min(before.in_force, kept))
+        self._mesh = mesh = self._growth.mesh_from(self._mesh)
+        self._homes = districts_of(mesh)
+        self._clocks.take_mesh(mesh)
+        self._channel = channel = new_channel(mesh, old.seed, self._clocks)
+        carry_back(old, channel)
+        channel.boots[channel.boots > 0] += 1
+        for number in self._districts:
+            self._renew(number, video)
 
     def _take_growth(self, growth: Growth, owned: Sequence[int] | None = None) -> None:
         before, self._growth, old = self._growth, growth, self._channel

@@ -89,6 +89,14 @@ def carry_over(old: Channel, new: Channel) -> NDArray[np.int64]:
     return places
 
 
+def carry_back(old: Channel, new: Channel) -> None:
+    """Into the channel of a smaller mesh, less the radios' orders."""
+    places, count = np.searchsorted(_edge_keys(old), _edge_keys(new)), len(new.boots)
+    for name in ("cut", "loss", "burst_ns"):
+        new.edges[name][:] = old.edges[name][:, places]
+    new.live[:], new.boots[:] = old.live[:, :count], old.boots[:count]
+
+
 def _edge_keys(channel: Channel) -> NDArray[np.int64]:
     senders = np.repeat(np.arange(len(channel.boots)), np.diff(channel.first_edge))
     return np.asarray(senders * MAX_RELAYS + channel.edges["receiver"][0])

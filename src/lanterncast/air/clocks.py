@@ -34,11 +34,11 @@ class Clocks:
         """A table of reading errors, which each reception indexes by a hash."""
 
     def take_mesh(self, mesh: Mesh) -> None:
-        """It may have more relays. `offset_ns` and `rate` are then new arrays."""
+        """It may have more relays, or fewer. `offset_ns` and `rate` are then new arrays."""
         self._inexact = np.array([not site.gateway for site in mesh.relays], dtype=float)
         self._wander = self._inexact * WANDER_PER_ROOT_SECOND * math.sqrt(self._frame_ns / 1e9)
-        more = 0, len(mesh.relays) - len(self.rate)
-        self.offset_ns, self.rate = np.pad(self.offset_ns, more), np.pad(self.rate, more)
+        count = len(mesh.relays)
+        self.offset_ns, self.rate = (np.pad(each, (0, count))[:count] for each in (self.offset_ns, self.rate))
 
     def restart(self, relay: int) -> None:
         offset, rate = self._random.uniform(-1, 1, 2) * self._inexact[relay]

@@ -11,7 +11,7 @@ from lanterncast.cluster.layout import on_machines
 from lanterncast.cluster.live_run import LiveRun
 from lanterncast.controller.obeying import Inbox
 from lanterncast.faults import acting
-from lanterncast.machines.keeper_messages import Order, Roster
+from lanterncast.machines.keeper_messages import Added, Order, Roster
 from lanterncast.machines.roles import Role
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import AccessPoint
@@ -54,12 +54,15 @@ class Show:
         self.world, self.faults, self.next, self.term = live.world, live.faults, first, self.term + 1
         live.faults._to_hub = lambda _: asyncio.get_running_loop().call_soon(live.faults.in_force, 0, 1)
         live.faults.orders._to_keeper = lambda _, message: self.live is live and self._keep(message)
+        live.faults._to_keeper = live.faults.orders._to_keeper
         live.first_frame, live.record = 1, Mock()
         if self.term:
             live.faults.join(self.term)
         live._hear_keeper(KEEPER, Roster(dict(self.processes), {}, 0, 0, tuple(self.housed.values())))
 
     def _keep(self, message):
+        if isinstance(message, Added):
+            self.added = message
         if isinstance(message, Housed):
             self.housed[message.relay] = message
         for node in message.nodes if isinstance(message, Order) else ():
@@ -304,3 +307,14 @@ async def test_w440_a_withdrawal_holds_only_for_the_guarantee_that_it_withdrew()
     assert (launch(0.4), launch(0.8)) == ({}, {0: 0.8})
     await show.play()
     assert launch(0.4) == {0: 0.4}
+
+
+@story
+async def test_t201_a_keeper_still_has_an_added_roofs_site_after_it_has_met_a_new_command_twice():
+    show = Show()
+    await show.order("apply", mesh=with_roof(document(DIAMOND), "n", "d"))
+    await show.play()
+    show.restart()
+    await show.play()
+    show.live._hear_keeper(KEEPER, Roster(dict(show.processes), {}, 0))
+    assert show.names(show.added.sites) == "n"

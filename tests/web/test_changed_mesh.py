@@ -12,6 +12,9 @@ from lanterncast.cli.main import main
 from lanterncast.controller.installation import install
 from lanterncast.model.scenario import Event, parse_action
 from lanterncast.model.world import Action, Why, World
+from lanterncast.net.keepsake import Keepsake
+from lanterncast.web.front.entrance import Ways
+from lanterncast.web.front.process import _Line
 from lanterncast.web.operator.log import Log
 from lanterncast.web.operator.lookout import Lookout
 from lanterncast.web.operator.monitor import Monitor
@@ -78,3 +81,13 @@ def test_w122_a_new_roofs_wait_for_its_first_picture_is_no_failure():
 def test_f100_apply_adds_nothing_that_could_not_be_named(file):
     (world := World(DIAMOND)).admit = install(DIAMOND).admit
     assert " id " in world.resolve(Event(0, "apply", mesh=file)).refusal[1]
+
+
+def test_w112_a_front_port_that_restarts_with_no_conductor_knows_what_was_applied_to_its_own_mesh():
+    def started(mesh):
+        return _Line(CLUSTER.placed(mesh), mesh, "b", kept)
+
+    kept = Keepsake(bytes)
+    started(DIAMOND)._hear(Ways({5: ("b", 9005)}, {}, {"tent": 5}, is_stored=True))
+    assert (started(DIAMOND).ways.homes, started(DIAMOND).ways.addresses[5]) == ({"tent": 5}, ("b", 9005))
+    assert started(sketch("ga")).ways.homes is None

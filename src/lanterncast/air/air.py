@@ -19,7 +19,16 @@ from msgspec import msgpack, structs
 from numpy.typing import NDArray
 
 from lanterncast.air.air_messages import Grow, Played, join_borders
-from lanterncast.air.channel import CHANGING, CUT, FRAMES_KEPT, UNBUILT, carry_back, carry_over, new_channel, note_batch
+from lanterncast.air.channel import (
+    CHANGING,
+    CUT,
+    FRAMES_KEPT,
+    UNBUILT,
+    carry_back,
+    carry_over,
+    new_channel,
+    note_batch,
+)
 from lanterncast.air.clocks import OSCILLATOR, Clocks
 from lanterncast.air.district import District
 from lanterncast.air.growth import Growth

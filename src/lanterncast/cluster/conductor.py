@@ -226,15 +226,19 @@ class Conductor:
                 return
 
     def _can_do_without(self, absent: Sequence[Role]) -> bool:
-        """The first plan needs a gateway and a majority, and the broadcast a head-end."""
+        """The broadcast needs a majority, a head-end and a gateway. Only the store knows the gateways."""
         cluster, kinds = self._cluster, [role.kind for role in absent]
         lost_groups = {role.number for role in absent if role.kind in ("shard", "relays")}
-        gateways = (relay for relay, site in enumerate(self._mesh.relays) if site.gateway)
         return (
             kinds.count("head-end") < len(cluster.head_ends)
             and 2 * kinds.count("controller") < len(cluster.controllers)
-            and any(cluster.group_of(gateway) not in lost_groups for gateway in gateways)
+            and len(lost_groups) < len(cluster.groups)
         )
+
+    def _reaches_a_gateway(self) -> bool:
+        faults, mesh = self.live.faults, self.live.world.mesh
+        gateways = (faults.relays[relay] for relay in mesh.gateways if relay not in mesh.retired)
+        return not all(gateway.is_away(faults.out_of_reach) for gateway in gateways)
 
     async def _read_commits(self) -> None:
         live = self.live
@@ -248,7 +252,7 @@ class Conductor:
         await self._wait_wall(lambda: not self._job.term or live.running_epoch > 0, DEPOSED_S)
         on_air = live.running_epoch
         async for commit, frame in committed(self._cluster):
-            if commit.plan.epoch + 1 >= on_air:  # Orders from before that must not be carried out again.
+            if commit.plan.epoch + 1 >= on_air:  # This record has nothing of earlier ones.
                 live.hear_commit(commit, frame)
 
     async def _play(self) -> None:
@@ -308,6 +312,9 @@ class Conductor:
                 raise UserError(f"{len(unattached())} relays did not reach their shard in {patience_s:g} s")
             why = f": {live.store_waits}" if live.store_waits else ""
             raise UserError(f"the controllers committed no plan in {patience_s:g} s{why}")
+        while not await self._wait_wall(self._reaches_a_gateway, _REMIND_S):
+            log.info("waiting for a gateway of %s", ", ".join(map(str, live.faults.out_of_reach)))
+        await self._wait_wall(is_ready, patience_s)
         if not self.interrupted:
             live.hub.send(Release())
             self._released = True
@@ -322,7 +329,7 @@ class Conductor:
             await self._next_frame()
             reachable = live.world.reachable()
             dark = [p.id for p in mesh.access_points if p.relay in reachable and not live.received[p.relay]]
-            is_whole = live.world.unstarted <= mesh.retired
+            is_whole = not live.faults.awaits_new_roofs
             if live.frame and is_whole and not dark and live.world.head_end is State.LIVE:
                 break
             if self._job.open_ended and live.frame >= next_doubt:

@@ -34,6 +34,7 @@ from lanterncast.net.allegiance import hub_seats
 from lanterncast.net.config import Cluster
 from lanterncast.net.connections import REDIAL_S, listens_at
 from lanterncast.net.inquiries import running_show
+from lanterncast.net.keepsake import Keepsake
 from lanterncast.net.processes import first_of
 from lanterncast.relay.compiled import compiling
 from lanterncast.system.interrupts import heed, interrupted_by
@@ -190,9 +191,10 @@ def _mains(
 ) -> Iterator[tuple[str, Main]]:
     """What to fork, in an order that keeps the relays small and lets the rest share compiled code."""
 
-    def file_of(role: Role) -> Path | None:
+    def file_of(role: Role | str) -> Path | None:
         """For a reboot under a deputy."""
-        return state_dir / f"{role.kind}-{role.number}.show" if len(hub_seats(cluster)) > 1 else None
+        name = role if isinstance(role, str) else f"{role.kind}-{role.number}"
+        return state_dir / f"{name}.show" if len(hub_seats(cluster)) > 1 else None
 
     check_memory(sum(len(role.nodes(cluster, mesh)) for role in roles if role.kind == "relays"))
     claim_file_descriptors(max((len(role.nodes(cluster, mesh)) for role in roles), default=0))
@@ -216,9 +218,16 @@ def _mains(
         import lanterncast.relay.viewers.process  # noqa: F401
     yield from servers.items()
     for host in _side_front_hosts(cluster, roles):
-        yield SIDE_FRONT, Server(partial(_run_front, cluster, mesh, host))
+        yield (
+            SIDE_FRONT,
+            Server(
+                partial(
+                    _run_side_front, cluster, mesh, host, Keepsake[bytes](bytes, file_of(f"front-{host}"))
+                )
+            ),
+        )
     if job:
-        yield FRONT, Server(partial(_run_front, cluster, mesh, None))
+        yield FRONT, Server(partial(_run_front, cluster, mesh))
         yield _hub(cluster, mesh, job)
     place = find_place()  # It loads pyarrow, and may refuse, which should not wait for the compiler.
     if controllers or job or shards:
@@ -290,10 +299,18 @@ def _side_front_hosts(cluster: Cluster, roles: Sequence[Role]) -> set[str]:
     return {group.viewer_host for group in apart} - {cluster.front.host}
 
 
-async def _run_front(cluster: Cluster, mesh: Mesh, side_host: str | None, _on_full: object) -> None:
-    from lanterncast.web.front.process import run_front, run_side_front
+async def _run_front(cluster: Cluster, mesh: Mesh, _on_full: object) -> None:
+    from lanterncast.web.front.process import run_front
 
-    await (run_side_front(cluster, mesh, side_host) if side_host else run_front(cluster, mesh))
+    await run_front(cluster, mesh)
+
+
+async def _run_side_front(
+    cluster: Cluster, mesh: Mesh, host: str, kept: Keepsake[bytes], _on_full: object
+) -> None:
+    from lanterncast.web.front.process import run_side_front
+
+    await run_side_front(cluster, mesh, host, kept)
 
 
 @contextmanager

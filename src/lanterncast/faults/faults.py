@@ -280,10 +280,15 @@ class Faults:
         self._apply(as_in_the_file(self.world.mesh), _Pending())
 
     def _adopt(self, nodes: Iterable[Node]) -> None:
+        adopted: dict[Role, list[int]] = defaultdict(list)
         for node in nodes:
             roster = self._rosters.get(node.keeper)
             if not node.life and roster and node.number in roster.processes:
                 node.adopt(*roster.processes[node.number], self.out_of_reach)
+                adopted[node.keeper].append(node.number)
+        for role, numbers in adopted.items():  # Its successor must be able to start them with no conductor.
+            for news in self.roofs.news_for(role, numbers):
+                self.orders.give(role, news)
 
     def take_roster(self, role: Role, roster: Roster) -> None:
         nodes = self._nodes_of(role)

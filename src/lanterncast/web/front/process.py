@@ -1,18 +1,22 @@
 """A front port's process."""
 
 import asyncio
+import hashlib
 import logging
 import signal
 import socket
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from functools import partial
 
+import msgspec
 from msgspec.structs import replace
 
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.net.config import Address, Cluster
 from lanterncast.net.connections import REDIAL_S, dial, dial_once, listen
+from lanterncast.net.keepsake import Keepsake
 from lanterncast.net.processes import die_if_stuck, first_of, give_way
 from lanterncast.net.transport import Channel
 from lanterncast.system.garbage import collect_rarely
@@ -71,9 +75,9 @@ async def run_front(cluster: Cluster, mesh: Mesh) -> None:
     await first_of(_serve(door, listener), following, until_over())
 
 
-async def run_side_front(cluster: Cluster, mesh: Mesh, host: str) -> None:
+async def run_side_front(cluster: Cluster, mesh: Mesh, host: str, kept: Keepsake[bytes]) -> None:
     """On a relay machine, with the front port's number, for viewers only."""
-    line, address = _Line(cluster, mesh, host), Address(host, cluster.front.port)
+    line, address = _Line(cluster, mesh, host, kept), Address(host, cluster.front.port)
     door = door_to(mesh, lambda: line.ways, None, host, "")
 
     async def serve_when_free() -> None:
@@ -102,8 +106,15 @@ async def _serve(door: Door, listener: socket.socket) -> None:
 class _Line:
     """The show may go on without the conductor. So who is down stands only while that sees this machine."""
 
-    def __init__(self, cluster: Cluster, mesh: Mesh, side_host: str | None = None) -> None:
-        self.ways = Ways.planned(cluster, mesh)
+    def __init__(
+        self, cluster: Cluster, mesh: Mesh, side_host: str | None = None, kept: Keepsake[bytes] | None = None
+    ) -> None:
+        """It leaves the stored mesh's ways in `kept`, for a successor that finds no conductor."""
+        self.ways, self._kept, self._saved = Ways.planned(cluster, mesh), kept, kept and kept.load()
+        self._set_up = hashlib.sha256(msgspec.msgpack.encode((mesh.digest, self.ways))).digest()
+        if self._saved and self._saved.startswith(self._set_up):
+            with suppress(msgspec.DecodeError):
+                self.ways = msgspec.msgpack.decode(self._saved.removeprefix(self._set_up), type=Ways)
         self.channel = Channel[Ways](Ways, self._hear)
         self._cluster, self._side_host = cluster, side_host
 
@@ -118,6 +129,13 @@ class _Line:
 
     def _hear(self, ways: Ways) -> None:
         self.ways = ways.after(self.ways)
+        if self._kept and ways.is_stored:
+            before, self._saved = (
+                self._saved,
+                self._set_up + msgspec.msgpack.encode(replace(self.ways, down={})),
+            )
+            if self._saved != before:
+                self._kept.save(self._saved)
         if all(host != self._side_host for host, _ in ways.addresses.values()):
             self._forget_who_is_down()
 

@@ -8,4 +8,4 @@
 
 **Test.** The one named T200 in tests/simulation/test_removals.py.
 
-**Cost.** In that case every radio loses its memory, as when a district's last shard is lost.
+**Cost.** In that case every radio loses its memory, as when a district's last shard is lost. In the test that next `apply` cost viewers 2.53 s of the base layer, which the audit reports. Copying the memory back into the smaller mesh would avoid it, and has not been tried.

@@ -29,7 +29,9 @@ KEEPER = Role("relays", 0)
 
 
 @pytest.fixture(autouse=True)
-def no_wait_for_new_roofs(monkeypatch):
+def no_wall_clock(monkeypatch):
+    monkeypatch.setattr(acting, "STORED_S", 400)
+    monkeypatch.setattr(acting, "OPEN_S", 400)
     monkeypatch.setattr(acting, "STARTED_S", 0)
 
 

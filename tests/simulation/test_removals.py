@@ -97,9 +97,11 @@ def test_l108_a_guarantee_is_still_held_for_its_highest_ask_after_an_apply(tmp_p
 
 
 def test_t200_a_roof_is_added_after_a_lost_conductor_has_grown_the_air_for_nothing(tmp_path):
-    with running(DIAMOND, tmp_path) as city:
+    """The radios' memory is lost, so this one order may cost the base layer for a moment."""
+    with running(DIAMOND, tmp_path, clean=False) as city:
         city._roofs.on_air(Air.grow, admitted(DIAMOND, sketch("gacd", "gbc", "dmn")).revisions, ())
         city.wait(1)
         add(city, "ao")
         city.wait(8)
         assert layers(city, "abcdo") >= 1
+    assert set(city.report.breach_counts) <= {"order-cost-the-base"} and city.report.longest_outage_s < 3

@@ -13,4 +13,6 @@ For a lone head-end, each feed names the removed gateways, which refuse it. So t
 
 **Tests.** tests/simulation/test_removals.py. tests/wire/test_removal_model.py draws 400 histories of 40 claims with cuts, and fails if either step is left out. It restarts no node, so the rule for a head-end with no legacy rests on argument and on those stories.
 
+That test once failed in a rehearsal of CI. It built its first state before it emptied the model's caches, and so got head-ends from test_growth_model.py that knew only one gateway.
+
 **Cost.** A gateway that is put back starts one epoch later, and not at all while the only other is paused or unfed.

@@ -32,11 +32,11 @@ def walk(monkeypatch):
         return claim(tenure, frame, legacy)
 
     monkeypatch.setattr(Tenure, "claim", wishing)
-    start = tenures.launched(tenures.TWO_GATEWAYS, ["controller 0", "gateway 0", "gateway 1"], STEPS, 0)
     for _ in range(WALKS):
-        world, reach = start, [range(-1, 3)] * 2
-        tenures.answer.cache_clear()
+        tenures.answer.cache_clear()  # Another test's head-ends may know other gateways.
         tenures.granted.cache_clear()
+        world = tenures.launched(tenures.TWO_GATEWAYS, ["controller 0", "gateway 0", "gateway 1"], STEPS, 0)
+        reach = [range(-1, 3)] * 2
         for step in range(STEPS):
             seat = step % 2
             if chance.random() < 0.2:

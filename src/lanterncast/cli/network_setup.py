@@ -4,11 +4,12 @@ import argparse
 import json
 import shlex
 import sys
+import time
 from datetime import UTC, datetime
 from itertools import count
 from pathlib import Path
 
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from lanterncast.cluster.cluster_folder import UNITS_FOLDER
 from lanterncast.cluster.layout import DEFAULT_PORT, in_their_seats
@@ -40,6 +41,11 @@ def set_up(args: argparse.Namespace, mesh: Mesh, settings: Settings, earlier: Ne
                 "mesh and options, so that its roofs can restart one by one"
             )
     network, keys = _placed(args, mesh, settings, earlier), keys_for(folder, mesh.radio, args.new_key_at)
+    salt = earlier.salt if earlier and before.digest == mesh.digest else int(mesh.digest[:12], 16)
+    former = set(earlier.former_gateways if earlier else ())
+    if earlier and earlier.cables(before, keys).run_id != network.cables(mesh, keys).run_id:
+        former |= {before.relays[relay].id for relay in before.gateways}
+    network = replace(network, salt=salt, former_gateways=tuple(sorted(former)))
     cables, commands = network.cables(mesh, keys), dict[str, list[str]]()
     for role in cabled_roles(cables):
         commands.setdefault(role.host(cables), ["node", str(folder)]).append(str(role))
@@ -62,10 +68,9 @@ def set_up(args: argparse.Namespace, mesh: Mesh, settings: Settings, earlier: Ne
     print(f"Give each roof only its own file from {args.out / SITES_FOLDER}, and there:")
     print(f"  lanterncast relay SITE_FILE --interface {shlex.quote(args.interface)}")
     print(f"To start them at boot, enable each machine's unit from {args.out / UNITS_FOLDER} instead.")
-    if args.new_key_at:
-        print(
-            f"The radios change to the new key at {datetime.fromtimestamp(args.new_key_at, UTC):%F %T} UTC."
-        )
+    for frame in keys.radio:
+        if (at_s := keys.began_s + frame * mesh.radio.frame_ms / 1000) > time.time():
+            print(f"The radios change to the new key at {datetime.fromtimestamp(at_s, UTC):%F %T} UTC.")
     print(f"These files serve until {until}.")
     return 0
 

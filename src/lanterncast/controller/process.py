@@ -2,16 +2,19 @@
 
 import asyncio
 import functools
+import logging
+import time
 from pathlib import Path
 
 from lanterncast.controller import jobs
 from lanterncast.controller.controller import Controller
-from lanterncast.controller.effects import Answer, Effect, PlanJob, ReadStore, SwapStore
+from lanterncast.controller.effects import Answer, Effect, PlanJob, ReadStore, StoreRead, SwapStore
 from lanterncast.controller.installation import install
 from lanterncast.controller.planner_worker import PlannerWorker
 from lanterncast.controller.store.binary import find_etcd
 from lanterncast.controller.store.store import Store
 from lanterncast.controller.survey import Surveyor
+from lanterncast.controller.turnover import Turnover
 from lanterncast.model.mesh import Mesh
 from lanterncast.net.cables import Cables
 from lanterncast.net.config import Cluster
@@ -37,6 +40,9 @@ from lanterncast.wire.tenure import Bystander
 
 NICENESS = {"first": 0, "repair": 0, "improve": 10, "search": 10, "renew": 19}
 """Each kind of job has a process to itself, so a repair waits behind no other kind."""
+TURNOVER_LOOK_S = 0.5
+
+log = logging.getLogger(__name__)
 
 
 def preload(mesh: Mesh) -> None:
@@ -52,15 +58,25 @@ async def run_controller(
     state_dir: Path,
     watermark: Watermark,
     own: OwnTime | None = None,
+    turnover: Turnover | None = None,
 ) -> None:
     """Until killed, or a `UserError` says that no plan fits the mesh or that the store cannot be used."""
     collect_in_short_pauses()
-    await _Shell(cluster, mesh, index, Store(cluster, index, state_dir, watermark, find_etcd()), own).run()
+    store = Store(cluster, index, state_dir, watermark, find_etcd())
+    await _Shell(cluster, mesh, index, store, own, turnover).run()
 
 
 class _Shell:
-    def __init__(self, cluster: Cluster, mesh: Mesh, index: int, store: Store, own: OwnTime | None) -> None:
-        self._cluster, self._own = cluster, own
+    def __init__(
+        self,
+        cluster: Cluster,
+        mesh: Mesh,
+        index: int,
+        store: Store,
+        own: OwnTime | None,
+        turnover: Turnover | None = None,
+    ) -> None:
+        self._cluster, self._own, self._turnover = cluster, own, turnover
         self._index = index
         self._controller = Controller(
             index, len(cluster.controllers), install(mesh), cluster.run_id, cluster.settings.planned_with
@@ -139,7 +155,20 @@ class _Shell:
                 self._tasks.create_task(self._ask_store(effect))
 
     async def _ask_store(self, request: ReadStore | SwapStore) -> None:
-        self._step(await self._store.perform(request))
+        while self._awaits_turnover(answer := await self._store.perform(request)):
+            await asyncio.sleep(TURNOVER_LOOK_S)
+        self._step(answer)
+
+    def _awaits_turnover(self, answer: Answer) -> bool:
+        """A controller stands only on what it has read, so that is kept from it meanwhile."""
+        if not ((turnover := self._turnover) and isinstance(answer, StoreRead)):
+            return False
+        cables, before = self._cables, turnover.awaited
+        holds = turnover.holds(answer.commit, cables.reached, cables.take_strangers(), time.monotonic())
+        if turnover.awaited and turnover.awaited != before:
+            words = "the new set-up waits for %s; restart each with its new files, or take it out and stop it"
+            log.warning(words, ", ".join(turnover.awaited))
+        return holds
 
     def _announce(self, term: int) -> None:
         if term != self._announced_term:

@@ -4,6 +4,7 @@ from collections.abc import Callable, Sequence
 from contextlib import ExitStack, closing
 from pathlib import Path
 
+from lanterncast.controller.turnover import Turnover
 from lanterncast.field.keeping import keep, run_watched
 from lanterncast.field.network import KEYS_FILE, NETWORK_FILE, Keys, Network, load
 from lanterncast.machines.controller_folder import ControllerFolder
@@ -13,12 +14,14 @@ from lanterncast.net import names
 from lanterncast.net.connections import claim
 from lanterncast.net.own_time import OwnTime
 from lanterncast.net.watermark import Watermark, handed_on
+from lanterncast.wire.cable import GATEWAY
 
 
 class CabledNodes:
     def __init__(self, folder: Path, mesh: Mesh) -> None:
         self._mesh, self._keys = mesh, load(folder / KEYS_FILE, Keys)
-        self.cluster = load(folder / NETWORK_FILE, Network).cluster(mesh, self._keys)
+        self._network = load(folder / NETWORK_FILE, Network)
+        self.cluster = self._network.cluster(mesh, self._keys)
         self._retiring_s = 0.0
 
     def run(self, roles: Sequence[Role], state_dir: Path) -> None:
@@ -50,4 +53,9 @@ class CabledNodes:
         folder = held.enter_context(closing(ControllerFolder(state_dir / f"controller-{seat}")))
         folder.check("kept")
         preload(mesh)
-        return lambda: run_watched(run_controller(cluster, mesh, seat, folder.path, watermark, self._time()))
+        ids = {f"{GATEWAY} {relay}": mesh.relays[relay].id for relay in mesh.gateways}
+        veterans = {name: site for name, site in ids.items() if site in self._network.former_gateways}
+        turnover = Turnover(cluster.run_id, len(cluster.head_ends), veterans)
+        return lambda: run_watched(
+            run_controller(cluster, mesh, seat, folder.path, watermark, self._time(), turnover)
+        )

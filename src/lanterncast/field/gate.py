@@ -46,7 +46,7 @@ _PROGRAM = (
 
 def wrapped(packet: bytes, deadline_ns: int) -> bytes:
     """The deadline is by `steady_ns`."""
-    return HEAD.pack(max(0, deadline_ns - _shift_ns()), len(packet)) + packet
+    return HEAD.pack(max(0, deadline_ns - shift_ns()), len(packet)) + packet
 
 
 def unwrapped(data: bytes) -> bytes:
@@ -73,7 +73,7 @@ def _bpf(command: int, attributes: bytes) -> int:
 
 
 @cache
-def _shift_ns() -> int:
+def shift_ns() -> int:
     """Of this process's clock from the kernel's, in a time namespace."""
     with suppress(FileNotFoundError):
         *_, seconds, nanoseconds = Path("/proc/self/timens_offsets").read_text().split()

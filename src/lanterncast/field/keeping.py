@@ -4,7 +4,7 @@ import asyncio
 import logging
 import signal
 import socket
-from collections.abc import Callable, Coroutine, Mapping, Sequence
+from collections.abc import Callable, Container, Coroutine, Mapping, Sequence
 from contextlib import suppress
 from typing import Any
 
@@ -27,16 +27,29 @@ from lanterncast.net.reporting import Failed, HeadEndWaits, Note, read_notes
 HUNG_S, STOPPED_S, LOOK_S = 6, 1, 0.1
 LONGEST_WAIT_S = 0.5
 """Before a process that keeps ending is started again."""
+SPARE_WAIT_S = 1
+"""The same for a spare one that cannot run yet."""
 
 _decode = msgspec.msgpack.Decoder(Note).decode
 log = logging.getLogger(__name__)
 
 
 def keep(
-    mains: Mapping[str, Callable[[], object]], kept: Sequence[socket.socket] = (), retiring_s: float = 0
+    mains: Mapping[str, Callable[[], object]],
+    kept: Sequence[socket.socket] = (),
+    retiring_s: float = 0,
+    spare: Container[str] = (),
 ) -> None:
-    """Runs each under its name, until SIGINT or SIGTERM, or a failure that will not pass."""
-    run_loop(first_of(until_stopped(), *(_keep(*each, kept, retiring_s) for each in mains.items())))
+    """Runs each under its name, until SIGINT or SIGTERM, or a failure that will not pass.
+
+    The others go on without one that is `spare`, however it fails.
+    """
+    run_loop(
+        first_of(
+            until_stopped(),
+            *(_keep(name, main, kept, retiring_s, name in spare) for name, main in mains.items()),
+        )
+    )
 
 
 def run_watched(main: Coroutine[Any, Any, object]) -> None:
@@ -51,9 +64,9 @@ def run_watched(main: Coroutine[Any, Any, object]) -> None:
 
 
 async def _keep(
-    name: str, main: Callable[[], object], kept: Sequence[socket.socket], retiring_s: float
+    name: str, main: Callable[[], object], kept: Sequence[socket.socket], retiring_s: float, is_spare: bool
 ) -> None:
-    back_off = BackOff(LONGEST_WAIT_S)
+    back_off, told = BackOff(LONGEST_WAIT_S), ""
     while True:
         ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with ours:
@@ -67,7 +80,12 @@ async def _keep(
                     await asyncio.wait_for(_last_words(child, ours), retiring_s)
                 end_groups([child])
         if failed and not failed.may_pass:
-            raise UserError(failed.reason)
+            if not is_spare:
+                raise UserError(failed.reason)
+            if told != (told := failed.reason):
+                log.warning("%s waits, and the rest go on: %s", name, told)
+            await asyncio.sleep(SPARE_WAIT_S)
+            continue
         log.warning("%s starts again: %s", name, failed.reason if failed else "it died or was stopped")
         await asyncio.sleep(back_off.next_wait_s())
 

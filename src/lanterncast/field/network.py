@@ -29,6 +29,7 @@ NOWHERE = Address(LOOPBACK, 0)
 
 Key = Annotated[bytes, Meta(min_length=32, max_length=32)]
 T = TypeVar("T")
+_NEWER = ("salt",)
 
 
 class Keys(Struct, frozen=True, forbid_unknown_fields=True):
@@ -48,6 +49,10 @@ class Network(Struct, frozen=True, forbid_unknown_fields=True):
     settings: Settings = Settings()
     viewers: dict[str, Address] = {}
     """By relay, where it serves its viewers."""
+    salt: int = 0
+    """As `RelayConfig.salt`."""
+    former_gateways: tuple[str, ...] = ()
+    """Those of this folder's earlier set-ups, which may still be on the air (`controller.turnover`)."""
 
     def cables(self, mesh: Mesh, keys: Keys) -> Cluster:
         """Nodes that were set up for another mesh have another `run_id`, and are refused."""
@@ -86,9 +91,14 @@ class SiteFile(Struct, frozen=True, forbid_unknown_fields=True):
     """Only a gateway's has them."""
     checksum: str = ""
     """A relay with a turn or a slot that is not its own would collide."""
+    peers: dict[int, int] = {}
+    """For a gateway, the hops to each other one that links lead to."""
 
     def summed(self) -> "SiteFile":
-        fixed = msgspec.json.encode((self.access_points, self.config, self.began_s, self.keys))
+        """What files from before 0.4.0 lack counts only where it is set, so that their checksums hold."""
+        config = {name: value for name, value in vars(self.config).items() if value or name not in _NEWER}
+        parts = self.access_points, config, self.began_s, self.keys, *filter(None, [self.peers])
+        fixed = msgspec.json.encode(parts)
         return msgspec.structs.replace(self, checksum=hashlib.sha256(fixed).hexdigest()[:16])
 
 

@@ -5,6 +5,7 @@ it can be run again.
 """
 
 import hashlib
+import logging
 import math
 import os
 import re
@@ -12,12 +13,14 @@ import secrets
 import time
 from collections.abc import Iterator, Mapping
 from dataclasses import replace
+from datetime import UTC, datetime
 from pathlib import Path
 
 import msgspec
 
 from lanterncast.controller.installation import install
 from lanterncast.field.network import KEYS_FILE, NETWORK_FILE, Keys, Network, SiteFile, is_network, load
+from lanterncast.mac.authentication import key_frame
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh, Radio, mesh_json
 from lanterncast.net.config import MESH_FILE, new_secret
@@ -27,6 +30,8 @@ from lanterncast.system.durable import write_durably
 
 SITES_FOLDER = "sites"
 LEAST_LATENESS_NS = 20_000
+
+log = logging.getLogger(__name__)
 
 
 def network_in(folder: Path) -> Network | None:
@@ -39,7 +44,10 @@ def network_in(folder: Path) -> Network | None:
 
 
 def keys_for(folder: Path, radio: Radio, new_key_s: float | None) -> Keys:
-    """`new_key_s` is the Unix time from which radios are to use a new key."""
+    """`new_key_s` is the Unix time from which radios are to use a new key.
+
+    Any key that is due by then stays, since roofs may have it. One that is due later goes, since a thief may.
+    """
     if (folder / KEYS_FILE).exists() or (folder / SITES_FOLDER).exists():
         keys = load(folder / KEYS_FILE, Keys)
     else:
@@ -49,8 +57,15 @@ def keys_for(folder: Path, radio: Radio, new_key_s: float | None) -> Keys:
     if not time.time() < new_key_s < keys.began_s + lifetime_s(radio):
         raise UserError("--new-key-at must lie ahead, and before this folder's frame numbers run out")
     now, first = (radio.frames(at_s - keys.began_s) for at_s in (time.time(), new_key_s))
-    running = max((frame for frame in keys.radio if frame <= now), default=min(keys.radio))
-    return msgspec.structs.replace(keys, radio={running: keys.radio[running], first: secrets.token_bytes(32)})
+    if first in keys.radio:
+        log.warning("this key was drawn before, and stays; if it may be stolen too, give another time")
+        return keys
+    if first < (pending := max(keys.radio)):
+        due = datetime.fromtimestamp(keys.began_s + pending * radio.frame_ms / 1000, UTC)
+        words = "warning: this withdraws the key of %s UTC, so a roof that has that needs its new file too"
+        log.warning(words, f"{due:%F %T}")
+    kept = {at: key for at, key in keys.radio.items() if key_frame(keys.radio, now) <= at < first}
+    return msgspec.structs.replace(keys, radio=kept | {first: secrets.token_bytes(32)})
 
 
 def lateness_ns(mesh: Mesh) -> int:
@@ -82,11 +97,18 @@ def site_files(network: Network, mesh: Mesh, keys: Keys) -> Iterator[SiteFile]:
             id=site.id,
             viewers=network.viewers[site.id],
             access_points=tuple(mesh.access_points[point].id for point in mesh.access_points_at[relay]),
-            config=replace(config, lateness_ns=late_ns),
+            config=replace(config, lateness_ns=late_ns, salt=network.salt),
             began_s=keys.began_s,
             keys=keys.radio,
             cables=network.cables(mesh, keys) if site.gateway else None,
+            peers=_hops_to_peers(mesh, relay) if site.gateway else {},
         ).summed()
+
+
+def _hops_to_peers(mesh: Mesh, gateway: int) -> dict[int, int]:
+    alone = (msgspec.structs.replace(site, gateway=at == gateway) for at, site in enumerate(mesh.relays))
+    hops = replace(mesh, relays=tuple(alone)).hops()
+    return {peer: hops[peer] for peer in mesh.gateways if hops.get(peer)}
 
 
 def write_folder(folder: Path, network: Network, mesh: Mesh, keys: Keys, units: Mapping[Path, str]) -> None:

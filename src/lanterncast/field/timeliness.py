@@ -4,18 +4,15 @@ from lanterncast.mac.radio import FASTEST_DRIFT
 from lanterncast.relay.clock import BOUND_STEPS, Clock
 from lanterncast.relay.config import RelayConfig
 
-LISTENING_CYCLES = 2
-
 
 class Timeliness:
     """An operating system can hold a packet up on its way in, and that would set the clock wrong.
 
     So a packet is believed only if it keeps time with the one before it from the same sender. A gateway has
-    the true time instead. If the air that it finds at its start keeps another, one of them is wrong, and so
-    it waits until that air has fallen silent.
+    the true time instead (`precedence`).
     """
 
-    def __init__(self, config: RelayConfig, clock: Clock, boot_ns: int) -> None:
+    def __init__(self, config: RelayConfig, clock: Clock) -> None:
         self.ahead_ns = 0
         """The local clock is about so far ahead of the air's."""
         self.is_contradicted = False
@@ -23,15 +20,11 @@ class Timeliness:
         self._config, self._clock = config, clock
         self._last: dict[int, tuple[int, int]] = {}
         """By sender: a packet's nominal time, and how much later it arrived."""
-        self._listening_ns = (LISTENING_CYCLES * config.site.cycle_frames + 1) * config.radio.frame_ns
-        self._clear_ns, self._is_in_step = boot_ns + self._listening_ns, False
 
     def believes(self, sender: int, nominal_ns: int, arrival_ns: int) -> bool:
         ahead_ns, clock = arrival_ns - nominal_ns, self._clock
         if self._config.gateway:
-            if is_timely := abs(ahead_ns) <= self._config.radio.guard_us * 500:
-                self._is_in_step = True
-            return is_timely
+            return abs(ahead_ns) <= self._config.radio.guard_us * 500
         last, self._last[sender] = self._last.get(sender), (nominal_ns, ahead_ns)
         rate = min(abs(clock.rate) + clock.rate_bound, FASTEST_DRIFT)
         if not last or abs(ahead_ns - last[1]) > self._config.lateness_ns + rate * (nominal_ns - last[0]):
@@ -43,12 +36,3 @@ class Timeliness:
             1 + clock.steps_before(frame) / BOUND_STEPS
         )
         return not self.is_contradicted
-
-    def note_traffic(self, arrival_ns: int) -> None:
-        """For every packet, since the radio refuses those of another time."""
-        self._clear_ns = arrival_ns + self._listening_ns
-
-    def may_lead(self, local_ns: int) -> bool:
-        """Whether a gateway may put its time on the air. Once it may, it always may."""
-        self._is_in_step |= local_ns >= self._clear_ns
-        return self._is_in_step

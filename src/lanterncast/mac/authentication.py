@@ -23,13 +23,28 @@ from lanterncast.model.mesh import Radio
 
 Timely = Callable[[int, int, int], bool]
 """Given a true packet's sender, nominal time and arrival: whether the clock was read promptly enough."""
+Witness = Callable[[int, int], None]
+"""Given the nominal time and the arrival of each packet with a right tag, even one that is then refused."""
+
+
+def mac_of(key: bytes, words: bytes) -> bytes:
+    cmac = CMAC(AES256(key))
+    cmac.update(words)
+    return cmac.finalize()[:TAG_BYTES]
 
 
 def tag_of(key: bytes, packet: Packet, data: bytes) -> bytes:
     """`data` is the packet, encoded."""
-    cmac = CMAC(AES256(key))
-    cmac.update(b"lanterncast air 1" + pack("<QQ", packet.frame, packet.epoch) + data)
-    return cmac.finalize()[:TAG_BYTES]
+    return mac_of(key, b"lanterncast air 1" + pack("<QQ", packet.frame, packet.epoch) + data)
+
+
+def key_frame(keys: Mapping[int, bytes], frame: int) -> int:
+    """The first frame of the key that is in force in this one."""
+    return max((first for first in keys if first <= frame), default=min(keys))
+
+
+def key_at(keys: Mapping[int, bytes], frame: int) -> bytes:
+    return keys[key_frame(keys, frame)]
 
 
 class Authenticator:
@@ -52,13 +67,21 @@ class Authenticator:
         return b"" if self.is_spent else data + tag_of(self._key, packet, data)
 
     def admit(
-        self, packet: Packet, data: bytes, tag: bytes, arrival_ns: int, is_timely: Timely | None
+        self,
+        packet: Packet,
+        data: bytes,
+        tag: bytes,
+        arrival_ns: int,
+        is_timely: Timely | None,
+        witness: Witness | None = None,
     ) -> None:
         """Raises `BadPacketError`."""
         radio, slot = self._radio, (packet.frame, packet.slot)
-        if not hmac.compare_digest(tag, tag_of(self._key_at(packet.frame), packet, data)):
+        if not hmac.compare_digest(tag, tag_of(key_at(self._keys, packet.frame), packet, data)):
             raise BadPacketError("wrong tag")
         nominal_ns = packet.frame * radio.frame_ns + packet.slot * radio.frame_ns // radio.slots
+        if witness:
+            witness(nominal_ns, arrival_ns)
         then_ns, then_local_ns = self._newest or (nominal_ns, arrival_ns)
         late_ns = arrival_ns - then_local_ns - (nominal_ns - then_ns)
         drift_ns = 0 if self._exact else 2 * FASTEST_DRIFT * abs(arrival_ns - then_local_ns)
@@ -77,10 +100,7 @@ class Authenticator:
         if late_ns <= drift_ns and not self._exact:
             self._newest = nominal_ns, arrival_ns
 
-    def _key_at(self, frame: int) -> bytes:
-        return self._keys[max((first for first in self._keys if first <= frame), default=min(self._keys))]
-
     def _reach(self, frame: int) -> None:
-        self._key = self._key or self._key_at(frame)
-        self.is_spent |= self._key != self._key_at(frame)
+        self._key = self._key or key_at(self._keys, frame)
+        self.is_spent |= self._key != key_at(self._keys, frame)
         self.not_before_frame = max(self.not_before_frame, frame + 1)

@@ -15,7 +15,7 @@ from typing import NamedTuple, Protocol
 import numpy as np
 
 from lanterncast.mac import state
-from lanterncast.mac.authentication import Authenticator, Timely
+from lanterncast.mac.authentication import Authenticator, Timely, Witness
 from lanterncast.mac.codec import BadPacketError, Video, decode, encode
 from lanterncast.mac.fields import Octets
 from lanterncast.mac.hearing import RECEPTION, hear
@@ -113,6 +113,10 @@ class OneRadio:
             Slot(start_ns + round(at * slot_ns), at, layer) for at, layer in sorted(own) if order["frames"]
         ]
 
+    def is_sure_of(self, slot: Slot) -> bool:
+        """Whether it is this radio's, whatever is heard. Under a lapsed lease a stream slot may not be."""
+        return not (slot.layer and self._radios.each["order"]["lapsed"][0])
+
     def send(self, slot: Slot) -> bytes:
         """Nothing, if the radio stays silent."""
         radios, record = self._radios, np.zeros(1, state.PACKET)[0]
@@ -123,7 +127,9 @@ class OneRadio:
         packet = packet_of(radios, record, self._number)
         return self._authenticator.tagged(packet, encode(packet))
 
-    def hear(self, data: bytes, arrival_ns: int, is_timely: Timely | None = None) -> None:
+    def hear(
+        self, data: bytes, arrival_ns: int, is_timely: Timely | None = None, witness: Witness | None = None
+    ) -> None:
         """`arrival_ns` is when the packet began."""
         radios, data, tag = self._radios, data[:-TAG_BYTES], data[-TAG_BYTES:]
         near = int(radios.each["heard_frame"][0]), int(radios.each["heard_epoch"][0])
@@ -132,7 +138,7 @@ class OneRadio:
             link = self._links.get(packet.sender, len(self._links))
             if link == self._most_links or packet.sender == self._number not in self._links:
                 raise BadPacketError("no neighbour")
-            self._authenticator.admit(packet, data, tag, arrival_ns, is_timely)
+            self._authenticator.admit(packet, data, tag, arrival_ns, is_timely, witness)
         except BadPacketError as error:
             self.dropped[str(error)] += 1
             return

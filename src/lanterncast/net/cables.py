@@ -63,6 +63,7 @@ class Cables:
         self._peers: dict[str, Channel[Carried]] = {}
         self._lean: set[str] = set()
         """The gateways whose lines, by their last reports, have no room for a copy of anything."""
+        self._strangers: set[str] = set()
         self._routes = Routes(self._name)
         self._detours: Mapping[str, Route] = {}
         self._kept: deque[list[tuple[str, Message]]] = deque([[]], maxlen=KEPT_BEATS)
@@ -81,6 +82,16 @@ class Cables:
                 tasks.create_task(serve(listener, cluster.secret, self._admit))
             for name, address in dialled.items():
                 tasks.create_task(self._keep_dialling(name, address))
+
+    @property
+    def reached(self) -> set[str]:
+        """As `Routes.reached`."""
+        return self._routes.reached
+
+    def take_strangers(self) -> set[str]:
+        """The nodes of other runs that have dialled since the last call."""
+        strangers, self._strangers = self._strangers, set()
+        return strangers
 
     @property
     def kin(self) -> int:
@@ -144,6 +155,7 @@ class Cables:
         elif caller_name == OBSERVER:
             await publish(connection, self._bulletin)
         else:
+            self._strangers.add(caller_name.partition("@")[0])
             connection.close()
 
     def _bulletin(self) -> Bulletin | None:

@@ -96,6 +96,11 @@ class Routes:
         return self._routes
 
     @property
+    def reached(self) -> set[str]:
+        """The nodes that any route leads to."""
+        return set(self._search(self._views))
+
+    @property
     def kin(self) -> int:
         """How many nodes of this one's kind, itself included, it reaches through that kind alone."""
         return len(self._search(name for name in self._views if kind_of(name) == kind_of(self._name)))

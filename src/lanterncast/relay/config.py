@@ -23,6 +23,8 @@ class RelayConfig:
     """False leaves the clock uncorrected, to show that it then collides."""
     lateness_ns: int = 0
     """How long after its time a packet may leave. Only a radio in software needs any."""
+    salt: int = 0
+    """Where no conductor hands out access points, this puts them under the seal (`wire.stamps`)."""
 
     @property
     def index(self) -> int:

@@ -1,0 +1,74 @@
+"""When a gateway may put its time on the air.
+
+Two gateways whose clocks differ would collide. So one that finds air joins it only if it keeps the same time,
+and otherwise waits for silence. Silence proves little while another gateway's air may still be on its way. So
+it also waits for that to cross, and of those that start together the first in the mesh file goes first.
+
+Invariant: nobody without the key can hold a gateway back for longer than relays outlast their gateway.
+"""
+
+from collections.abc import Mapping, Set
+
+from lanterncast.net.own_time import TOLERANCE_S
+from lanterncast.relay.config import RelayConfig
+from lanterncast.wire.cable import GATEWAY, PROMISE_S
+
+LISTENING_CYCLES = 2
+HOP_CYCLES = 4
+"""A relay that has just booted hears two turns, and then needs one for its challenge and one to send in."""
+
+
+def listening_ns(config: RelayConfig) -> int:
+    """Any neighbour that is on the air is heard within this."""
+    return (LISTENING_CYCLES * config.site.cycle_frames + 1) * config.radio.frame_ns
+
+
+def lost_s(config: RelayConfig) -> float:
+    """With no word from a gateway for so long, a relay has no video left to lose, and forgets the time."""
+    return max(PROMISE_S, config.delay_s)
+
+
+class Precedence:
+    """All its times are by the gateway's own clock."""
+
+    def __init__(self, config: RelayConfig, peers: Mapping[int, int], boot_ns: int, mark_frame: int) -> None:
+        """`peers` has the hops to each other gateway. Before `mark_frame` this one was on the air itself."""
+        self.is_in_step = False
+        """The air keeps its time, or it has put that there."""
+        self.is_overtaken = False
+        """It has since heard air that is ahead of its own, which no delay or recording can be."""
+        self._config, self._peers = config, peers
+        self._newest_ns = mark_frame * config.radio.frame_ns - 1
+        self._clear_ns = boot_ns + listening_ns(config)
+        self._faded_ns = boot_ns + round(lost_s(config) * 1e9)
+        """The air that its last process fed has died away by then."""
+        self._cabled_ns: int | None = None
+        self._fed_ns: int | None = None
+
+    def hear(self, nominal_ns: int, arrival_ns: int) -> None:
+        """For every packet with a right tag, since the radio refuses those of another time."""
+        late_ns, guard_ns = arrival_ns - nominal_ns, self._config.radio.guard_us * 1000
+        if abs(late_ns) <= guard_ns / 2:
+            self.is_in_step = True
+        elif nominal_ns > self._newest_ns:
+            self._newest_ns = nominal_ns
+            self.is_overtaken |= self.is_in_step and -late_ns > guard_ns
+            if late_ns <= 2e9 * TOLERANCE_S or arrival_ns < self._faded_ns:  # No head-end feeds a later one.
+                self._clear_ns = arrival_ns + listening_ns(self._config)
+
+    def is_unopposed(self, now_ns: int) -> bool:
+        """Call with each message from a head-end."""
+        self._cabled_ns = now_ns if self._cabled_ns is None else self._cabled_ns
+        return self.is_in_step or now_ns >= self._clear_ns
+
+    def may_lead(self, now_ns: int, reached: Set[str]) -> bool:
+        """Call with each feed while unopposed, and the nodes on the cables. Once it may, it always may."""
+        config = self._config
+        self._fed_ns = now_ns if self._fed_ns is None else self._fed_ns
+        hop_ns = HOP_CYCLES * config.site.cycle_frames * config.radio.frame_ns
+        rivals = {peer: hops * hop_ns for peer, hops in self._peers.items() if f"{GATEWAY} {peer}" in reached}
+        # A later one can have begun only before it saw this one on the cables. An earlier one waits so too.
+        begun_ns = (self._cabled_ns or 0) + max(rivals.values(), default=0)
+        elders_ns = sum(crossing_ns for peer, crossing_ns in rivals.items() if peer < config.index)
+        self.is_in_step |= now_ns >= max(begun_ns, self._fed_ns + 2 * elders_ns)
+        return self.is_in_step

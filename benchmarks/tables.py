@@ -2,7 +2,7 @@
 
     python -m benchmarks.tables [RELAYS ...] [--relays-per-gateway 1000]
 
-It prints the most rows that a relay holds, the frames for which a change of every row delays a switch, how
+It prints the most bytes that a relay keeps, the frames for which a change of every row delays a switch, how
 long it takes until every relay has its page, and the rescues until every access point has video.
 """
 
@@ -27,11 +27,12 @@ def measure(mesh):
         ):
             city.step()
         paged_s, lit_s = (frames * mesh.radio.frame_ms / 1000 for frames in (city.frame, city.warm_up()))
+    kept = max(city.relay(relay)._sync._pieces._size for relay in mesh.hops())
     dispatch = Dispatch(mesh, city.installation.wards)
     dispatch.note(city.commits[1].plan)
     print(
         f"{len(mesh.relays)} relays and {len(mesh.gateways)} gateways: "
-        f"{max(len(table._entries) for table in tables)} rows, {dispatch.announce(0, 0, 0)} frames, "
+        f"{kept} bytes, {dispatch.announce(0, 0, 0)} frames, "
         f"pages in {paged_s} s, video in {lit_s} s, {len(city.rescues)} rescues",
         flush=True,
     )

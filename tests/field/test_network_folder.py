@@ -18,6 +18,7 @@ from lanterncast.field.network import Keys, load, load_site
 from lanterncast.model.mesh import load_mesh, mesh_json
 from lanterncast.trial.village import RADIO, village
 from lanterncast.web.front.entrance import Ways
+from lanterncast.wire.signing import public_key, signing_key
 
 PLACES = ["--interface", "radio0", "--head-end", "studio", "--controllers", "a", "b", "c"]
 
@@ -43,6 +44,7 @@ def test_each_roof_gets_its_own_part_and_no_key_that_it_does_not_need(folder):
         site, text = load_site(path := folder / f"sites/{place.id}.json"), path.read_text()
         assert (site.config.site, site.access_points) == (install(mesh).site(relay), (f"ap{relay}",))
         assert b64encode(keys.plans).decode() not in text and "PASSWORD" not in text
+        assert site.config.plan_key == public_key(signing_key(keys.plans, mesh))
         assert (keys.secret in text) == place.gateway
         if site.cables:
             cluster = CabledNodes(folder, mesh).cluster

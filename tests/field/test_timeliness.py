@@ -29,7 +29,7 @@ def test_lateness_that_leans_one_way_at_every_hop_silences_a_relay_before_it_cou
 
 
 def test_a_packet_that_was_held_up_is_not_believed_even_as_the_first():
-    timeliness = Timeliness(CONFIG, Clock(RADIO, exact=False), 0)
+    timeliness = Timeliness(CONFIG, Clock(RADIO, exact=False))
     late_ns = [900_000, 300_000, 0, LATENESS_NS, 0, 300_000]
     believed = [
         timeliness.believes(1, n * FRAME_NS, n * FRAME_NS + 10**12 + ns) for n, ns in enumerate(late_ns)
@@ -43,20 +43,6 @@ def test_a_packet_that_was_held_up_is_not_believed_even_as_the_first():
 def test_a_step_of_the_airs_time_is_never_taken_for_drift(step_ns, is_believed):
     (clock := Clock(RADIO, exact=False, lateness_ns=LATENESS_NS)).hear(0, 0, clock.noise_ns, 0)
     clock.learn_rate(0, 0, 20e-6)
-    timeliness = Timeliness(CONFIG, clock, 0)
+    timeliness = Timeliness(CONFIG, clock)
     believed = [timeliness.believes(1, n * FRAME_NS, n * FRAME_NS + step_ns) for n in (50, 51)]
     assert believed[1] == is_believed != timeliness.is_contradicted
-
-
-@pytest.mark.parametrize("wrong_ns", [-(10**12), -500_000, 500_000, 10**12])
-def test_a_gateway_waits_for_air_that_keeps_another_time_to_fall_silent(wrong_ns):
-    timeliness = Timeliness(replace(CONFIG, gateway=True), Clock(RADIO, exact=True), 0)
-    for at_ns in range(0, 101 * FRAME_NS, CYCLE * FRAME_NS):
-        timeliness.note_traffic(at_ns)
-        assert not timeliness.believes(1, at_ns + wrong_ns, at_ns) and not timeliness.may_lead(at_ns)
-    assert timeliness.may_lead((101 + 2 * CYCLE) * FRAME_NS)
-
-
-def test_a_gateway_joins_air_that_keeps_its_own_time_at_once():
-    timeliness = Timeliness(replace(CONFIG, gateway=True), Clock(RADIO, exact=True), 0)
-    assert not timeliness.may_lead(0) and timeliness.believes(1, 0, 50_000) and timeliness.may_lead(50_000)

@@ -1,6 +1,7 @@
 """A head-end and a line of relays with real keys, which swap only bytes, on a virtual clock."""
 
 from collections import deque
+from dataclasses import replace
 
 from lanterncast.controller.installation import install
 from lanterncast.encoding.synthetic import SyntheticSource
@@ -10,17 +11,18 @@ from lanterncast.mac.codec import Packet, Stamped, encode
 from lanterncast.mac.one_radio import OneRadio
 from lanterncast.relay.relay import Relay
 from lanterncast.wire.cable import Commit, Committed
+from lanterncast.wire.signing import public_key
 from tests.mac.shadow import KEY, config_of
 from tests.simulation.stories import sketch
 
-MESH, STOLEN = sketch("gabc", asks=1), 3
+MESH, STOLEN, PLAN_KEY = sketch("gabc", asks=1), 3, bytes(range(100, 132))
 """The last roof is off the air, but for what a test says in its name."""
 FRAME_NS = MESH.radio.frame_ns
 
 
 class Roof:
     def __init__(self, number, keys, boot=1, not_before_frame=0):
-        config = config_of(MESH, number, delay_s=0.5)
+        config = replace(config_of(MESH, number, delay_s=0.5), plan_key=public_key(PLAN_KEY))
         self.relay, self.radio = Relay(config), OneRadio(config, keys, boot, not_before_frame)
         self.boot, self.order = boot, b""
 
@@ -30,7 +32,7 @@ class Street:
         self.frame, self.sent, self._keys = 0, deque(maxlen=200), keys
         self.roofs = [Roof(number, keys) for number in range(STOLEN)]
         self.plan, self.fingerprint = install(MESH).rescue, install(MESH).site(0).fingerprint
-        self._head_end = HeadEnd(MESH, 1, 0)
+        self._head_end = HeadEnd(MESH, 1, 0, plan_key=PLAN_KEY)
         self._source = SyntheticSource(MESH.radio, MESH.layers, 0, seed=1)
         self.commit(self.plan, 1)
 

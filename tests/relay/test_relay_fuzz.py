@@ -7,7 +7,19 @@ from hypothesis import strategies as st
 
 from lanterncast.air.air import Air
 from lanterncast.mac import fields
-from lanterncast.mac.radio import BACKLOG, CALL, FLOOD_HEAD, FLOW, HEARD, INBOX, READING, RUN, TABLE, VIDEO
+from lanterncast.mac.radio import (
+    BACKLOG,
+    CALL,
+    FLOOD_HEAD,
+    FLOW,
+    HEARD,
+    INBOX,
+    OFFER,
+    READING,
+    RUN,
+    TABLE,
+    VIDEO,
+)
 from lanterncast.model.mesh import DEFAULT_LAYERS, Mesh, Radio, Site
 from lanterncast.model.plan import Plan, Row
 from lanterncast.relay.config import RelayConfig
@@ -16,9 +28,10 @@ from lanterncast.relay.table_sync import WANT
 from lanterncast.stream.packets import PREFIX_BYTES, RECORD
 from lanterncast.wire.cable import Stamp
 from lanterncast.wire.notes import CHUNK, WANT_ROWS
+from lanterncast.wire.signing import signature_of
 from lanterncast.wire.site import SiteConfig
 from lanterncast.wire.stamps import pack_stamp
-from lanterncast.wire.tables import HEAD, PAGE_KEYS
+from lanterncast.wire.tables import HEAD, PAGE_KEYS, _words
 from tests.wire.pages import announced
 
 RADIO = Radio()
@@ -32,14 +45,24 @@ slots = st.lists(numbers | st.lists(numbers, max_size=3), max_size=7)
 rows = st.lists(numbers | slots | st.tuples(slots, st.none() | numbers), max_size=3)
 small = st.integers(0, 3)
 keys = small | st.sampled_from([PAGE_KEYS, 2**32 - 1])
-heads = st.builds(
-    bytes.__add__,
-    st.builds(FLOOD_HEAD.pack, small, short, numbers),
-    st.builds(HEAD.pack, st.integers(1, 3), small, keys, keys, small, small, small),
-)
+floods = st.builds(FLOOD_HEAD.pack, small, short, numbers)
+heads = st.tuples(st.integers(1, 5), small, keys, keys, small, small, small)
+
+
+def piece(flood, head, body, is_signed):
+    epoch, base, low, high, _, _, hops = head
+    return (
+        flood
+        + HEAD.pack(*head)
+        + body
+        + signature_of(_words((epoch, low, high), base, hops, body), None) * is_signed
+    )
+
+
 bodies = (rows | st.tuples(st.lists(small | numbers, max_size=3), rows)).map(msgspec.msgpack.encode)
 wants = st.tuples(st.just(CALL), st.just(WANT_ROWS), st.just(1), st.builds(WANT.pack, keys, keys, keys))
-chunks = st.tuples(st.just(TABLE), st.just(CHUNK), st.just(1), st.builds(bytes.__add__, heads, bodies))
+pieces = st.builds(piece, floods, heads, bodies, st.booleans())
+chunks = st.tuples(st.sampled_from([TABLE, OFFER]), st.just(CHUNK), st.just(1), pieces)
 notes = st.tuples(st.integers(0, VIDEO - 1), st.integers(0, 7), st.just(1), st.binary(max_size=30))
 seqs, payloads = st.integers(0, 40) | st.integers(0, 2**32 - 1), st.binary(min_size=1, max_size=500)
 frames = st.integers(0, 200) | st.integers(0, 2**32 - 1)

@@ -1,10 +1,34 @@
-"""What the holder of the network's key can do, and how that ends."""
+"""What the holder of the network's key can and cannot do, and how that ends."""
 
-from lanterncast.mac.codec import Stamped
+import pytest
+from msgspec.structs import replace
+
+from lanterncast.mac.codec import Note, Stamped
+from lanterncast.mac.radio import CALL, EVERYONE, FLOOD, OFFER, TABLE
 from lanterncast.wire.cable import Stamp
+from lanterncast.wire.notes import CHUNK
 from lanterncast.wire.stamps import pack_stamp
 from tests.mac.shadow import KEY
-from tests.relay.street import Street
+from tests.relay.street import MESH, PLAN_KEY, Street
+from tests.wire.pages import announced
+
+
+@pytest.mark.parametrize("key", [None, KEY, PLAN_KEY], ids=["no key", "the network's", "the plan key"])
+def test_g100_only_the_plan_key_can_give_a_relay_a_slot(key):
+    (street := Street({0: KEY})).wait(100)
+    used = {slot for _, slot, _ in street.sent}
+    free = min(set(range(120)) - used)
+    rows = tuple(replace(row, slots=((free,),)) for row in street.plan.rows)
+    (piece,) = announced(MESH, (0,) * 4, replace(street.plan, epoch=3, rows=rows), plan_key=key).take()
+    for route in (FLOOD, CALL, TABLE, OFFER):
+        street.say(notes=(Note(route, CHUNK, EVERYONE, b"\x63" + piece[1:]),))
+        street.wait(5)
+    street.commit(street.plan, 3)
+    street.wait(100)
+    assert {slot for _, slot, _ in street.sent} - used == ({free} if key == PLAN_KEY else set())
+    for roof in street.roofs:
+        assert roof.relay.epoch == 3 and bool(roof.relay.refused_chunks) == (key != PLAN_KEY)
+    assert street.is_lit
 
 
 def test_a_forged_stamp_darkens_the_street_until_the_next_key_begins_and_then_no_more():

@@ -6,6 +6,7 @@ import pytest
 
 from lanterncast.head_end.head_end import HeadEnd
 from lanterncast.maps.generate import generate_city
+from lanterncast.relay.pieces import Pieces
 from lanterncast.wire import wards
 from tests.simulation.stories import running
 from tests.simulation.watching import dark
@@ -31,6 +32,9 @@ def test_whole_wards_that_reboot_under_loss_get_their_pages_from_the_head_end(an
         of_relay = city.installation.wards
         rebooted = [r for r, ward in enumerate(of_relay) if ward != of_relay[city.mesh.gateways[0]]]
         assert len(set(of_relay)) > 3
+        for sync in (city.relay(relay)._sync for relay in range(len(of_relay))):
+            sync._pieces = Pieces(sync._table.low, sync._table.high)  # Here one chunk has several pages.
+            sync._offers.clear()
         if not answers:
             monkeypatch.setattr(HeadEnd, "hear_report", lambda head_end, report: None)
         city.do("loss", rate=0.1)

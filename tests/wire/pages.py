@@ -6,8 +6,8 @@ from lanterncast.wire.cable import Report
 from lanterncast.wire.tables import Table
 
 
-def page_of(mesh, relay, ward=0):
-    return Table(mesh.radio, len(mesh.layers), ward, relay, mesh.neighbours[relay])
+def page_of(mesh, relay, ward=0, plan_key=None):
+    return Table(mesh.radio, len(mesh.layers), ward, relay, mesh.neighbours[relay], plan_key)
 
 
 def take(table, pieces):
@@ -18,9 +18,9 @@ def asking(gateway=0, ward=0, held=0):
     return Report(gateway, 0, [], wants=((ward, held),))
 
 
-def announced(mesh, wards, *plans):
+def announced(mesh, wards, *plans, plan_key=None):
     """A head-end's table after these plans, of which the first gateway has asked for the first."""
-    dispatch, gateway = Dispatch(mesh, wards), mesh.gateways[0]
+    dispatch, gateway = Dispatch(mesh, wards, plan_key), mesh.gateways[0]
     for plan in plans:
         dispatch.take()
         dispatch.note(plan)

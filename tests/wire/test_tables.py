@@ -20,8 +20,9 @@ from lanterncast.mac.radio import (
 )
 from lanterncast.model.mesh import DEFAULT_LAYERS, Mesh, Radio, Site
 from lanterncast.model.plan import Plan, Row
+from lanterncast.relay.pieces import UNFLOODED
 from lanterncast.relay.table_sync import TableSync
-from lanterncast.wire.tables import TableRow
+from lanterncast.wire.tables import HEAD, PAGE_KEYS, TableRow
 from tests.wire.pages import announced, page_of, take
 
 RELAYS, OWNER = 900, 300
@@ -60,15 +61,16 @@ def held(plan, relay=OWNER):
     return TableRow(row.slots, row.parent) if row.slots else TableRow()
 
 
-def holder(relay, *plans, mesh=MESH):
-    table = page_of(mesh, relay, WARDS[relay])
+def keeper(relay, outbox, *plans, mesh=MESH):
+    sync = TableSync(page_of(mesh, relay, WARDS[relay]), outbox)
     for count in range(len(plans)):
-        take(table, announced(mesh, WARDS, *plans[: count + 1]).take())
-    return table
+        for piece in announced(mesh, WARDS, *plans[: count + 1]).take():
+            sync.hear_chunk(FLOOD, piece)
+    return sync
 
 
-def rows_in(table):
-    return {key - table.low: table._parse(row).slots for key, _, row in table._entries.values()}
+def holder(relay, *plans, mesh=MESH):
+    return keeper(relay, [], *plans, mesh=mesh)._table
 
 
 @pytest.mark.parametrize(
@@ -84,18 +86,20 @@ def test_whatever_chunks_come_in_whatever_order_no_row_is_held_for_the_wrong_epo
         for base in {0, max(0, plan.epoch - 2), plan.epoch // 4 * 2 + 1} - {plan.epoch}:
             chunks += head_end._chunks(range(1, 2) if width > 3 else range(3), base)
     assert FLOOD_HEAD.size + max(map(len, chunks)) <= radio.slot_bytes - 44
-    first, second = holder(OWNER + 1, mesh=mesh), holder(OWNER, mesh=mesh)
+    neighbour = keeper(OWNER + 1, theirs := [], mesh=mesh)
+    first, second = neighbour._table, holder(OWNER, mesh=mesh)
     heard = chance.sample(range(len(chunks)), len(chunks) * (1 + seed % 2) // 3)
     for chunk in (chunks[place] for place in (sorted(heard) if seed % 2 else heard)):
-        first.accept(chunk)
+        neighbour.hear_chunk(FLOOD, UNFLOODED + chunk)
         if chance.random() < 20 / len(heard):
             low, high = sorted(first.low + chance.randrange(RELAYS) for _ in range(2))
-            for passed_on in first.chunks(chance.randrange(15), low, high) + first.row_of(OWNER):
-                second.accept(passed_on)
+            take(second, neighbour._answer(0, chance.randrange(15), low, high))
+            neighbour.offer(OFFER, [OWNER])
+            for _, _, piece in drain(theirs):
+                second.accept(piece[FLOOD_HEAD.size :], offered=True)
         for table, relay in ((first, OWNER + 1), (second, OWNER)):
             for plan in plans:
                 assert table.own_row(plan.epoch) in (TableRow(), held(plan, relay))
-    newest = {relay: held(plans[-1], relay).slots for relay in range(299, 601) if plans[-1].rows[relay].slots}
     for table, relay in ((first, OWNER + 1), (second, OWNER)):
         for base, _, _ in sorted(table.gaps(15), reverse=True):
             for chunk in (
@@ -103,16 +107,52 @@ def test_whatever_chunks_come_in_whatever_order_no_row_is_held_for_the_wrong_epo
             ):
                 table.accept(chunk)
         assert table.whole_epoch == 15 and table.own_row(15) == held(plans[-1], relay)
-        assert {relay: row for relay, row in rows_in(table).items() if row} == newest
+        for near in (relay - 1, relay + 1):
+            assert table.layers_of(near) == len(held(plans[-1], near).slots)
+
+
+@pytest.mark.parametrize("had", range(5))
+def test_what_a_relay_has_kept_gives_anybody_in_its_ward_its_row_from_any_epoch(had):
+    plans = history(5)
+    floods = [piece for count in range(had) for piece in announced(MESH, WARDS, *plans[: count + 1]).take()]
+    answer = keeper(OWNER, theirs := [], *plans)._answer(0, max(0, 2 * had - 1), PAGE_KEYS, 2 * PAGE_KEYS)
+    for relay in range(300, 600):
+        take(table := holder(relay), floods + answer)
+        assert (table.whole_epoch, table.own_row(9), theirs) == (9, held(plans[-1], relay), [])
 
 
 def test_a_relay_that_was_given_a_whole_page_does_not_pass_an_emptied_row_off_as_unchanged():
     plans = history(5)
-    behind, rebooted = holder(OWNER, *plans[:3]), holder(OWNER + 1, *plans[3:])
+    behind, rebooted = holder(OWNER, *plans[:3]), keeper(OWNER + 1, [], *plans[3:])
     assert held(plans[2]).slots and not held(plans[4]).slots
-    for chunk in rebooted.chunks(5, rebooted.low, rebooted.high):
-        behind.accept(chunk)
+    take(behind, rebooted._answer(0, 5, behind.low, behind.high))
     assert (behind.whole_epoch, behind.own_row(9)) == (9, TableRow())
+
+
+def test_once_the_whole_page_is_forgotten_the_head_end_sends_that_alone_and_it_serves_the_next_reboot():
+    plans, theirs = history(90), []
+    head_end, neighbour = announced(MESH, WARDS, plans[0]), keeper(5, theirs, plans[0])
+    for frame, plan in enumerate(plans[1:], 1):
+        head_end.note(plan)
+        head_end.announce(1000 * frame, 1, 20)
+        for piece in head_end.take():
+            neighbour.hear_chunk(FLOOD, piece)
+    take(table := holder(6), neighbour._answer(90_000, 0, 0, PAGE_KEYS))
+    assert not table.whole_epoch and [route for route, _, _ in drain(theirs)] == [ALERT]
+    head_end.answer(90_000, 0, 0, 0, gateway_held=179)
+    for piece in head_end.take():
+        assert HEAD.unpack_from(piece, FLOOD_HEAD.size)[3] <= PAGE_KEYS
+        neighbour.hear_chunk(FLOOD, piece)
+    take(table, neighbour._answer(91_000, 0, 0, PAGE_KEYS))
+    assert table.whole_epoch == 179 and not theirs
+
+
+@pytest.mark.parametrize("turnless", [set(), {OWNER}])
+def test_a_row_whose_proof_is_forgotten_is_fetched_only_for_a_neighbour_that_cannot_ask(turnless):
+    sync = TableSync(table := holder(OWNER + 1, *history(1)), outbox := [])
+    table.turnless = turnless
+    sync.offer(OFFER, [OWNER])
+    assert [route for route, _, _ in drain(outbox)] == [ALERT] * len(turnless)
 
 
 def test_a_repair_is_one_chunk_for_every_ward_and_a_row_that_it_leaves_alone_holds_for_both_epochs():
@@ -153,9 +193,9 @@ def test_a_long_table_goes_only_through_the_wards_that_lead_to_its_rows():
     pieces = announced(MESH, WARDS, *history(1)).take()
     scopes = [FLOOD_HEAD.unpack_from(piece)[2] for piece in pieces]
     assert scopes == sorted(scopes) and set(scopes) == {0b001, 0b011, 0b111}
-    farthest = holder(RELAYS - 1)
+    farthest, (plan,) = holder(RELAYS - 1), history(1)
     take(farthest, [piece for piece, scope in zip(pieces, scopes, strict=True) if scope & 0b100])
-    assert farthest.whole_epoch == 1 and min(rows_in(farthest)) >= 599
+    assert farthest.whole_epoch == 1 and farthest.own_row(1) == held(plan, RELAYS - 1)
 
 
 def drain(outbox):
@@ -179,7 +219,7 @@ def ask(asker, ours, neighbour, epoch=1):
 
 def test_a_newcomer_is_offered_its_row_asks_for_the_rest_and_passes_that_on_once():
     (plan,), theirs, ours = history(1), [], []
-    neighbour, table = TableSync(holder(OWNER + 1, plan), theirs), holder(OWNER)
+    neighbour, table = keeper(OWNER + 1, theirs, plan), holder(OWNER)
     newcomer = TableSync(table, ours)
     neighbour.offer(OFFER, [OWNER])
     ((route, target, chunk),) = drain(theirs)
@@ -189,7 +229,8 @@ def test_a_newcomer_is_offered_its_row_asks_for_the_rest_and_passes_that_on_once
     answer = drain(theirs)
     for route, _, chunk in answer * 2:
         newcomer.hear_chunk(route, chunk)
-    assert table.whole_epoch == 1 and drain(ours) == answer and answer[0][:2] == (TABLE, EVERYONE)
+    assert table.whole_epoch == 1 and answer[0][:2] == (TABLE, EVERYONE)
+    assert drain(ours) == [(FLOOD, EVERYONE, piece) for _, _, piece in answer]
 
 
 @pytest.mark.parametrize("asked", [OWNER + 1, OWNER - 1], ids=["of its ward", "of the ward before"])
@@ -217,13 +258,14 @@ def test_a_neighbour_in_another_ward_offers_the_row_and_asks_the_head_end_for_th
         holder(OWNER),
         TableSync(holder(0), [], gateway=True),
     )
-    neighbour, newcomer = TableSync(holder(OWNER - 1, *plans), theirs), TableSync(table, ours)
+    neighbour, newcomer = keeper(OWNER - 1, theirs, *plans), TableSync(table, ours)
     head_end.take()
     neighbour.offer(OFFER, [OWNER])
-    newcomer.hear_chunk(OFFER, drain(theirs)[0][2])
+    for route, _, piece in drain(theirs):
+        newcomer.hear_chunk(route, piece)
     assert table.own_row(3) == held(plans[1])
     ask(newcomer, ours, neighbour, epoch=3)
-    ((route, _, fact),) = drain(theirs)
+    (route, _, fact), *_ = drain(theirs)
     gateway.hear_want(105, fact, set())
     assert (route, gateway.take_wants(NOBODY)) == (ALERT, ((1, 0),))
     head_end.answer(110, 0, 1, 0)

@@ -36,6 +36,7 @@ from lanterncast.wire.cable import (
     Report,
     Rise,
 )
+from lanterncast.wire.signing import signed, signing_key
 from lanterncast.wire.tenure import Bystander
 
 NICENESS = {"first": 0, "repair": 0, "improve": 10, "search": 10, "renew": 19}
@@ -77,7 +78,7 @@ class _Shell:
         turnover: Turnover | None = None,
     ) -> None:
         self._cluster, self._own, self._turnover = cluster, own, turnover
-        self._index = index
+        self._index, self._signing_key = index, signing_key(cluster.plan_key, mesh)
         self._controller = Controller(
             index, len(cluster.controllers), install(mesh), cluster.run_id, cluster.settings.planned_with
         )
@@ -147,8 +148,10 @@ class _Shell:
                 self._cables.send(CONTROLLER, effect)
                 self._cables.send(HEAD_END, effect)
                 self._announce(effect.term)
-            case Committed() | Alarm():
-                self._cables.send("head-end", effect)
+            case Committed():
+                self._cables.send(HEAD_END, signed(effect, self._signing_key))
+            case Alarm():
+                self._cables.send(HEAD_END, effect)
             case PlanJob():
                 self._workers[effect.kind].submit(effect)
             case ReadStore() | SwapStore():

@@ -29,7 +29,7 @@ NOWHERE = Address(LOOPBACK, 0)
 
 Key = Annotated[bytes, Meta(min_length=32, max_length=32)]
 T = TypeVar("T")
-_NEWER = ("salt",)
+_NEWER = ("salt", "plan_key")
 
 
 class Keys(Struct, frozen=True, forbid_unknown_fields=True):

@@ -63,6 +63,8 @@ def run_rooftop(site: SiteFile, interface_name: str, state: Path, drift_ppm: flo
 
     mains = {"lc transmitter": interface.transmit, f"relay {site.id}": lambda: run_watched(relay())}
     log.info("relay %s listens on %s", site.id, interface_name)
+    if not config.plan_key:
+        log.warning("this site file is too old to check plans by; run `setup` again, and copy the new one")
     if site.access_points:
         mains[VIEWERS] = viewers
         log.info("its viewers are served on %s", site.viewers)
@@ -187,12 +189,15 @@ class _Rooftop:
         interface = self._interface
         while True:
             before, self._offered = interface.sent, 0
+            chunks = self._relay.refused_chunks
             self._radio.dropped.clear()
             await asyncio.sleep(TALLY_S)
             interface.check()
             if self._offered and not self._challenges.is_sure:
                 log.warning("no neighbour answers this relay, so what it hears may be a recording")
             dropped = self._radio.dropped
+            if forged := self._relay.refused_chunks - chunks:
+                log.warning("%d pieces of plans were forged: the network's key may be stolen", forged)
             late = max(0, self._offered - (interface.sent - before))
             level = (
                 logging.WARNING if 10 * max(late, dropped.total()) > self._offered + 100 else logging.DEBUG

@@ -27,6 +27,7 @@ from lanterncast.net.config import MESH_FILE, new_secret
 from lanterncast.net.own_time import lifetime_s
 from lanterncast.relay.config import RelayConfig
 from lanterncast.system.durable import write_durably
+from lanterncast.wire.signing import public_key, signing_key
 
 SITES_FOLDER = "sites"
 LEAST_LATENESS_NS = 20_000
@@ -91,13 +92,14 @@ def site_path(folder: Path, relay_id: str) -> Path:
 
 def site_files(network: Network, mesh: Mesh, keys: Keys) -> Iterator[SiteFile]:
     late_ns, installation = lateness_ns(mesh), install(mesh)
+    plan_key = public_key(signing_key(keys.plans, mesh))
     for relay, site in enumerate(mesh.relays):
         config = RelayConfig.of(mesh, installation.site(relay), delay_s=float(network.settings.delay_s))
         yield SiteFile(
             id=site.id,
             viewers=network.viewers[site.id],
             access_points=tuple(mesh.access_points[point].id for point in mesh.access_points_at[relay]),
-            config=replace(config, lateness_ns=late_ns, salt=network.salt),
+            config=replace(config, lateness_ns=late_ns, salt=network.salt, plan_key=plan_key),
             began_s=keys.began_s,
             keys=keys.radio,
             cables=network.cables(mesh, keys) if site.gateway else None,

@@ -27,7 +27,8 @@ MOST_EPOCHS_BACK = 6
 
 
 class Dispatch:
-    def __init__(self, mesh: Mesh, wards: Wards) -> None:
+    def __init__(self, mesh: Mesh, wards: Wards, plan_key: bytes | None = None) -> None:
+        self._plan_key = plan_key
         self._mesh, self._wards, self._pages = mesh, wards, pages_of(mesh, wards)
         self._rows = [EMPTY_ROW] * len(wards)
         self._changed = [0] * len(wards)
@@ -81,7 +82,7 @@ class Dispatch:
         scopes = Counter(FLOOD_HEAD.unpack_from(piece)[2] for piece in self._flood)
         return max(sum(n for scope, n in scopes.items() if scope >> bit & 1) for bit in range(WARD_BITS))
 
-    def answer(self, frame: int, gateway: int, ward: int, held: int) -> None:
+    def answer(self, frame: int, gateway: int, ward: int, held: int, gateway_held: int = 0) -> None:
         """A gateway that lacks its own page has missed the flood, and so have the wards behind it.
 
         One that has just booted is sent their pages too, since they may have booted with it.
@@ -89,7 +90,7 @@ class Dispatch:
         if held >= self._epoch or not (0 <= ward < len(self._pages) and gateway < len(self._wards)):
             return
         since, until = self._answered.get(ward, (0, 0))
-        own = self._wards[gateway] == ward
+        own = self._wards[gateway] == ward and gateway_held < self._epoch
         if own and held >= self._base and gateway not in self._repeated:
             self._repeated.add(gateway)
             self._due += self._flood
@@ -97,7 +98,9 @@ class Dispatch:
             while self._everywhere and self._everywhere[0] <= frame - self._lease_frames:
                 self._everywhere.popleft()
             chunks = (
-                self._chunks_behind(ward) if own and not held else self._chunks(range(ward, ward + 1), held)
+                self._chunks_behind(ward)
+                if own and not gateway_held and not held
+                else self._chunks(range(ward, ward + 1), held)
             )
             if everywhere := len(self._everywhere) < FEW_PIECES:
                 self._everywhere += [frame] * len(chunks)
@@ -151,7 +154,7 @@ class Dispatch:
     def _chunks(self, wards: range, base: int) -> list[bytes]:
         entries = [entry for ward in wards for entry in self._entries[ward]]
         stretch = self._epoch, wards.start * PAGE_KEYS, wards.stop * PAGE_KEYS
-        return chunks_of(self._mesh.radio, entries, stretch, base, self._hops)
+        return chunks_of(self._mesh.radio, entries, stretch, base, self._hops, self._plan_key)
 
     def _chunks_behind(self, ward: int) -> list[bytes]:
         whole = self._chunks(range(len(self._pages)), 0)

@@ -26,6 +26,7 @@ from lanterncast.net.watermark import Watermark
 from lanterncast.stream.sizes import picture_size
 from lanterncast.system.garbage import collect_in_short_pauses
 from lanterncast.wire.cable import CONTROLLER, HEAD_END, Message, Rise
+from lanterncast.wire.signing import signing_key
 
 RETIRING_S = 3 * PATIENCE_S
 """The longest that SIGTERM waits for a hand-over."""
@@ -105,6 +106,7 @@ class _Shell:
             seat=self._seat,
             seats=len(cluster.head_ends),
             controllers=len(cluster.controllers),
+            plan_key=signing_key(cluster.plan_key, self._mesh),
         )
         self._cut(tick.cut[self._seat] if tick.cut else frozenset())
         if self._tick and tick.hand_overs > self._tick.hand_overs:

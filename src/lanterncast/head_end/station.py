@@ -45,6 +45,7 @@ from lanterncast.wire.cable import (
     Voucher,
     Word,
 )
+from lanterncast.wire.signing import is_signed, signed
 from lanterncast.wire.tenure import Arbiters, added_gateways, removed_gateways
 
 KEPT_COMMITS = 4
@@ -57,8 +58,9 @@ PATIENCE_S = 1.0
 class Station:
     """A lone head-end."""
 
-    def __init__(self, mesh: Mesh, nonce: int, first_frame: int) -> None:
-        self.head_end: HeadEnd | None = HeadEnd(mesh, nonce, first_frame)
+    def __init__(self, mesh: Mesh, nonce: int, first_frame: int, plan_key: bytes | None = None) -> None:
+        self._plan_key = plan_key
+        self.head_end: HeadEnd | None = HeadEnd(mesh, nonce, first_frame, plan_key=plan_key)
         """None while it stands by."""
         self.head_end.aired_epoch = 0
         self.source_rank = 0
@@ -77,6 +79,8 @@ class Station:
         return self.head_end.ladder if self.head_end else None
 
     def hear(self, message: Message) -> list[Mail]:
+        if isinstance(message, Committed) and not is_signed(message, self._plan_key):
+            return []
         if isinstance(message, Committed) and message.commit.plan.epoch > self._newest_epoch:
             self._follow_mesh(message.commit)
         if self.head_end and isinstance(message, Committed | Alarm | Voucher):
@@ -143,8 +147,16 @@ class Station:
 class PairedStation(Station):
     """One of two."""
 
-    def __init__(self, mesh: Mesh, nonce: int, first_frame: int, seat: int, controllers: int) -> None:
-        super().__init__(mesh, nonce, first_frame)
+    def __init__(
+        self,
+        mesh: Mesh,
+        nonce: int,
+        first_frame: int,
+        seat: int,
+        controllers: int,
+        plan_key: bytes | None = None,
+    ) -> None:
+        super().__init__(mesh, nonce, first_frame, plan_key)
         self.head_end = None
         arbiters = Arbiters.of(mesh, controllers)
         self._mesh, self._seat, self._term_frames = mesh, seat, arbiters.term_frames
@@ -183,7 +195,7 @@ class PairedStation(Station):
                 message = self._peer.less_the_way_round(message)
             case Forward(gateway, feed):
                 return [(gateway, feed)]
-            case Committed(commit):
+            case Committed(commit) if is_signed(message, self._plan_key):
                 self._commits[commit.plan.epoch] = commit
                 self._commits = dict(sorted(self._commits.items())[-KEPT_COMMITS:])
                 if self.head_end and self.head_end.legacy is None:
@@ -274,7 +286,13 @@ class PairedStation(Station):
         tenure, first_frame = self._tenure, frame * (frame >= self._term_frames)
         seqs = baton.seqs if baton else ()
         self.head_end = HeadEnd(
-            self._mesh, tenure.nonce, first_frame, tenure.inherited, first_seqs=seqs, paired=True
+            self._mesh,
+            tenure.nonce,
+            first_frame,
+            tenure.inherited,
+            first_seqs=seqs,
+            paired=True,
+            plan_key=self._plan_key,
         )
         self.head_end.paced_from = first_frame + self._term_frames if first_frame and not baton else 0
         for commit in self._commits.values():
@@ -324,12 +342,19 @@ class PairedStation(Station):
         # One that was away needs the running commit, and no controller may be there to send it.
         if word and word.epoch < max(self._commits, default=0) and frame >= self._resend_frame:
             self._resend_frame = frame + self._term_frames
-            yield Committed(self._commits[max(self._commits)])
+            yield signed(Committed(self._commits[max(self._commits)]), self._plan_key)
 
 
 def open_station(
-    mesh: Mesh, nonce: int, first_frame: int, *, seat: int, seats: int, controllers: int
+    mesh: Mesh,
+    nonce: int,
+    first_frame: int,
+    *,
+    seat: int,
+    seats: int,
+    controllers: int,
+    plan_key: bytes | None = None,
 ) -> Station:
     if seats == 1:
-        return Station(mesh, nonce, first_frame)
-    return PairedStation(mesh, nonce, first_frame, seat, controllers)
+        return Station(mesh, nonce, first_frame, plan_key)
+    return PairedStation(mesh, nonce, first_frame, seat, controllers, plan_key)

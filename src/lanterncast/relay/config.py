@@ -25,6 +25,8 @@ class RelayConfig:
     """How long after its time a packet may leave. Only a radio in software needs any."""
     salt: int = 0
     """Where no conductor hands out access points, this puts them under the seal (`wire.stamps`)."""
+    plan_key: bytes | None = None
+    """The public half (`wire.signing`). Without it, as in the emulator, no signature is checked."""
 
     @property
     def index(self) -> int:

@@ -2,10 +2,10 @@
 
 Radios flood the head-end's chunks by themselves, each as a *piece* of a flood. A relay that a flood has
 missed asks a neighbour for the rows that it lacks, and passes the answer on, since those beyond it lack them
-too. Where the neighbour has the flood's own pieces it answers with these, and the flood goes on: relays would
-pass them on too slowly to beat the switch. A neighbour in another ward that cannot answer asks the head-end,
-as a gateway does. A sender without its row can ask only in its turn, so every neighbour that says less than
-its row allows is offered the row.
+too. The neighbour answers with `Pieces` that it has kept, and those of the newest flood go on as a flood:
+relays would pass them on too slowly to beat the switch. If it cannot answer it asks the head-end, as a
+gateway does. A sender without its row can ask only in its turn, so every neighbour that says less than its
+row allows is offered the row.
 """
 
 from collections import deque
@@ -26,6 +26,7 @@ from lanterncast.mac.radio import (
     WARD_BITS,
     item,
 )
+from lanterncast.relay.pieces import UNFLOODED, Name, Pieces
 from lanterncast.wire.cable import Feed
 from lanterncast.wire.leases import SLACK_FRAMES
 from lanterncast.wire.notes import CHUNK, WANT_ROWS
@@ -37,10 +38,9 @@ WARD_WANT = Struct(FACT_HEAD.format + "I")
 """A fact whose origin is a ward, with the epoch that is held."""
 WARD_SUBJECTS = 32
 """Its subject is among the last so many, where no relay's own is, and tells epochs apart."""
-MOST_WANTS, MOST_OFFERS = 8, 12
+MOST_WANTS, MOST_OFFERS = 8, 4
 """In one order."""
-MOST_KEPT = 32
-UNFLOODED = FLOOD_HEAD.pack(0, 0, 0)
+MOST_EARLY = 32
 ROUND_TRIP_FRAMES = 5
 """Each end thinks for a frame."""
 ASK_EVERY_FRAMES = 3 * ROUND_TRIP_FRAMES
@@ -57,10 +57,10 @@ class TableSync:
         self._want_frame: int | None = None
         self._ask_frames: dict[int, int] = {}
         """By ward: when the head-end may next be asked."""
-        self._flood: deque[bytes] = deque(maxlen=MOST_KEPT)
-        """The newest epoch's latest pieces, as they came."""
-        self._flood_epoch = 0
-        self._early: deque[bytes] = deque(maxlen=MOST_KEPT)
+        self._pieces = Pieces(table.low, table.high)
+        self._offers: dict[int, list[Name]] = {}
+        """By neighbour: what proves its row."""
+        self._early: deque[bytes] = deque(maxlen=MOST_EARLY)
         """Changes that overtook the rows which they change."""
         self._offered = 0
 
@@ -74,15 +74,16 @@ class TableSync:
             self._ask_head_end(frame, self._ward, held)
 
     def hear_chunk(self, route: int, body: bytes) -> None:
-        if route not in (FLOOD, TABLE):
-            self._accept(body)
-        elif len(body) > FLOOD_HEAD.size + HEAD.size:
-            news = self._accept(body[FLOOD_HEAD.size :])
-            if flooded := not body.startswith(UNFLOODED):
-                news |= self._keep(body)
-            self.sending |= news
-            if news and route == TABLE:
-                self._outbox.append(item(FLOOD if flooded else TABLE, CHUNK, EVERYONE, body))
+        if len(body) <= FLOOD_HEAD.size + HEAD.size:
+            return
+        refused, offered = self._table.refused, route not in (FLOOD, TABLE)
+        news = self._accept(body[FLOOD_HEAD.size :], offered)
+        if refused == self._table.refused:
+            news |= self._pieces.keep(body)
+            self._offers.clear()
+        self.sending |= news and not offered
+        if news and route == TABLE:
+            self._outbox.append(item(TABLE if body.startswith(UNFLOODED) else FLOOD, CHUNK, EVERYONE, body))
 
     def hear_want(self, frame: int, body: bytes, asked: set[bytes]) -> None:
         """`asked` holds the wants that were answered from the same inbox."""
@@ -111,42 +112,39 @@ class TableSync:
             self._outbox.append(item(CALL, WANT_ROWS, neighbour, want))
         return tuple(wants.items())
 
-    def offer(self, route: int, relays: Sequence[int]) -> None:
-        """Gives the next few of these neighbours their rows."""
-        for _ in relays[:MOST_OFFERS]:
+    def offer(self, route: int, relays: Sequence[int], frame: int = 0) -> None:
+        """Gives the next few of these neighbours their rows. A `CALL` costs video, and has only the news."""
+        takers: dict[Name, int] = {}
+        for _ in relays:
             self._offered += 1
             relay = relays[self._offered % len(relays)]
-            self._outbox += [item(route, CHUNK, relay, chunk) for chunk in self._table.row_of(relay)]
+            if not (proof := self._proof(relay)) and relay in self._table.turnless:
+                self._ask_head_end(frame, self._ward, 0)
+            for name in proof[-1 if route == CALL else 0 :]:
+                takers[name] = EVERYONE if name in takers else relay
+            if len(takers) >= MOST_OFFERS:
+                break
+        for name in sorted(takers):
+            for piece in self._pieces.of([name]):
+                self._outbox.append(item(route, CHUNK, takers[name], UNFLOODED + piece[FLOOD_HEAD.size :]))
 
-    def _keep(self, piece: bytes) -> bool:
-        """Says whether it is new."""
-        epoch = HEAD.unpack_from(piece, FLOOD_HEAD.size)[0]
-        if epoch > self._flood_epoch:
-            self._flood_epoch = epoch
-            self._flood.clear()
-        if new := epoch == self._flood_epoch and piece not in self._flood:
-            self._flood.append(piece)
-        return bool(new)
+    def _proof(self, relay: int) -> list[Name]:
+        table, key = self._table, self._table.low + relay
+        if relay not in self._offers and relay in table.listed_since:
+            self._offers[relay] = self._pieces.chain(
+                table.listed_since[relay], key, key + 1, table.whole_epoch
+            )
+        return self._offers.get(relay, [])
 
     def _answer(self, frame: int, held: int, first: int, end: int) -> list[bytes]:
-        """The flood's pieces if they bring all of these rows up to date, and otherwise new ones.
-
-        For another ward it has only the pieces, whose rows are of use at once.
-        """
-        is_newest = held < self._flood_epoch >= self._table.whole_epoch
-        heads = {piece: HEAD.unpack_from(piece, FLOOD_HEAD.size) for piece in self._flood if is_newest}
-        inside = [piece for piece, head in heads.items() if max(first, head[2]) < min(end, head[3])]
-        cover, covered = [], first
-        for piece in sorted(inside, key=lambda piece: (heads[piece][2], -heads[piece][3])):
-            _, base, low, high, _, parts, _ = heads[piece]
-            if base <= held and parts == 1 and low <= covered < min(end, high):
-                cover.append(piece)
-                covered = high
-        if cover and covered >= end:
-            return cover
-        if first // PAGE_KEYS == self._ward and first < end:
-            return [UNFLOODED + chunk for chunk in self._table.chunks(held, first, end)]
-        return inside if self._ask_head_end(frame, first // PAGE_KEYS, held) else []
+        """If it has too few pieces, it gives those of the newest epoch, whose rows are of use at once."""
+        pieces, is_own = self._pieces, first // PAGE_KEYS == self._ward and first < end
+        least_epoch = self._table.whole_epoch if is_own else pieces.epoch
+        chain = pieces.chain(held, first, end, least_epoch) if first < end else []
+        if chain or (is_own and held >= least_epoch):
+            return pieces.of(chain)
+        is_due = self._ask_head_end(frame, first // PAGE_KEYS, held) and held < pieces.epoch
+        return pieces.of(pieces.newest(first, end)) if is_due else []
 
     def _ask_head_end(self, frame: int, ward: int, held: int) -> bool:
         """Says whether it was time to."""
@@ -161,13 +159,13 @@ class TableSync:
             self._outbox.append(item(ALERT, WANT_ROWS, 0, body))
         return True
 
-    def _accept(self, chunk: bytes) -> bool:
-        if not self._table.accept(chunk):
+    def _accept(self, chunk: bytes, offered: bool) -> bool:
+        if not self._table.accept(chunk, offered):
             if self._table.is_early(chunk) and chunk not in self._early:
                 self._early.append(chunk)
             return False
         self._want_frame = None
         for early in sorted(self._early, key=HEAD.unpack_from):
             self._table.accept(early)
-        self._early = deque(filter(self._table.is_early, self._early), MOST_KEPT)
+        self._early = deque(filter(self._table.is_early, self._early), MOST_EARLY)
         return True

@@ -19,7 +19,9 @@ FEWEST_HOPS = 22
 class Timetable:
     def __init__(self, config: RelayConfig) -> None:
         site = config.site
-        self.table = Table(config.radio, len(config.layers), site.ward, site.relay, config.neighbours)
+        self.table = Table(
+            config.radio, len(config.layers), site.ward, site.relay, config.neighbours, config.plan_key
+        )
         self.epoch = self.coming = 0
         """The one that is running, and the newest that has been stamped."""
         self.rescuing = False

@@ -1,0 +1,56 @@
+"""When a gateway may go on the air."""
+
+from dataclasses import replace
+
+import pytest
+
+from lanterncast.field.precedence import HOP_CYCLES, Precedence
+from tests.field.test_timeliness import CONFIG, CYCLE, FRAME_NS
+
+BOOT_NS, BOTH = 10**13, {"gateway 0", "gateway 5"}
+CROSSING_NS = 3 * HOP_CYCLES * CYCLE * FRAME_NS
+
+
+def gateway(relay=0, mark_frame=0):
+    config = replace(CONFIG, gateway=True, site=CONFIG.site._replace(relay=relay))
+    return Precedence(config, {5 - relay: 3}, BOOT_NS, mark_frame)
+
+
+def leads_after_ns(precedence, reached=frozenset(), wrong_ns=None, air_frames=1000):
+    for frame in range(1000):
+        at_ns = BOOT_NS + frame * FRAME_NS
+        if wrong_ns is not None and frame % CYCLE == 0 and frame <= air_frames:
+            precedence.hear(at_ns + wrong_ns, at_ns)
+        if precedence.is_unopposed(at_ns) and precedence.may_lead(at_ns, reached):
+            return at_ns - BOOT_NS
+
+
+@pytest.mark.parametrize("wrong_ns", [-(10**12), -300_000_000, -500_000, 500_000, 10**12])
+def test_a_gateway_waits_for_air_that_keeps_another_time_to_fall_silent(wrong_ns):
+    """Air that is far behind has no head-end, so its relays last only 3 s."""
+    frames = 70 if wrong_ns == -(10**12) else 100
+    assert (
+        leads_after_ns(gateway(), BOTH - {"gateway 5"}, wrong_ns, frames)
+        == (frames + 1 + 2 * CYCLE) * FRAME_NS
+    )
+
+
+def test_a_gateway_joins_air_that_keeps_its_own_time_at_once():
+    assert leads_after_ns(gateway(5), BOTH, -50_000) == 0 < leads_after_ns(gateway(5))
+
+
+def test_g102_an_endless_recording_does_not_keep_a_gateway_silent():
+    assert leads_after_ns(gateway(), wrong_ns=-(10**12)) < 3.5e9
+    assert leads_after_ns(gateway(0, BOOT_NS // FRAME_NS), wrong_ns=-(10**12)) == leads_after_ns(gateway())
+
+
+def test_l104_of_two_that_start_together_the_second_waits_until_the_firsts_air_can_have_come():
+    first_ns, second_ns = (leads_after_ns(gateway(relay), BOTH) for relay in (0, 5))
+    assert CROSSING_NS <= first_ns <= second_ns - CROSSING_NS
+
+
+@pytest.mark.parametrize("wrong_ns", [-(10**8), 10**8])
+def test_l104_of_two_on_the_air_the_one_that_is_behind_gives_way(wrong_ns):
+    at_ns = BOOT_NS + leads_after_ns(precedence := gateway())
+    precedence.hear(at_ns + wrong_ns, at_ns)
+    assert precedence.is_overtaken == (wrong_ns > 0)

@@ -33,8 +33,8 @@ def radio_of(relay):
     return Interface(INTERFACE, 128, LATENESS_NS)
 
 
-def send_now(radio):
-    radio.socket.sendto(wrapped(b"x", 1 << 62), (INTERFACE, ETHER_TYPE, 0, 0, b"\xff" * 6))
+def send_now(radio, deadline_ns=1 << 62):
+    radio.socket.sendto(wrapped(b"x", deadline_ns), (INTERFACE, ETHER_TYPE, 0, 0, b"\xff" * 6))
 
 
 def reach(radios):
@@ -75,9 +75,15 @@ def pause_a_transmitter(radio, hearer):
 if __name__ == "__main__":
     end_with_outside()
     Wiring(MESH)
-    with closing(Capture(AIR, path := Path(sys.argv[1]))):
+    sent = Capture(
+        [*map(Wiring.of_relay, (0, 2))], sent_path := Path(f"{sys.argv[1]}.sent"), before_gates=True
+    )
+    with closing(sent), closing(Capture([AIR], path := Path(sys.argv[1]))):
         radios = [radio_of(relay) for relay in range(len(MESH.relays))]
         found = {"reach": reach(radios), "paused": pause_a_transmitter(*radios[:2])}
         for relay in [0, 2] * 100:
             send_now(radios[relay])
+        for _ in range(7):
+            send_now(radios[2], 0)
+    found["sent"] = find_overlaps(MESH, sent_path).packets
     print(json.dumps(found | {"capture": msgspec.to_builtins(find_overlaps(MESH, path))}))

@@ -25,6 +25,7 @@ def test_links_lose_their_share_no_packet_leaves_late_and_a_planted_overlap_is_f
     assert len(late_ns) >= 2 and 0 <= min(late_ns) <= max(late_ns) < 2 * on_the_links.LATENESS_NS
 
     assert found["capture"]["packets"] == 600 + len(late_ns) and found["capture"]["overlaps"] > 0
+    assert found["sent"] == found["capture"]["packets"] + 7, "W101: those that left late are seen too"
 
 
 @pytest.mark.parametrize(

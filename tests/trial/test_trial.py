@@ -1,4 +1,4 @@
-"""`lanterncast trial`. A busy machine may cost it packets and time, so nothing here is timed."""
+"""`lanterncast trial`."""
 
 import json
 import signal
@@ -20,37 +20,25 @@ TRIAL = [sys.executable, "-m", "lanterncast", "trial", "--no-window"]
 
 
 def test_twelve_relays_carry_video_round_a_killed_one_and_never_overlap(tmp_path):
-    """With two layers and slots of 2 ms, which two cores can carry."""
+    """Z101. With two layers and slots of 2 ms, which two cores can carry."""
     (mesh := tmp_path / "mesh.json").write_bytes(
         mesh_json(village(replace(RADIO, slots=20, guard_us=1500), 2))
     )
     command = [*TRIAL, str(mesh), "--seconds=4", f"--out={(out := tmp_path / 'trial')}", "--json"]
-    with subprocess.Popen(command, stdout=subprocess.PIPE) as trial:
-        overslept = share_of_late_wakes(trial)
-        outcome = json.loads(trial.stdout.read())
+    trial = subprocess.run(command, stdout=subprocess.PIPE)
+    outcome = json.loads(trial.stdout)
     assert "error" not in outcome
     capture, killed, status = outcome["capture"], outcome["killed"], outcome["status"]
     assert capture["overlaps"] == 0 and capture["packets"] == len([*read_capture(out / "air.pcap")]) > 500
     assert not [log.name for log in out.glob("logs/*") if "Traceback" in log.read_text()]
-    assert trial.returncode == bool(outcome["trouble"] or outcome["longest_pause_s"] > 3)
-    if outcome["trouble"]:
-        assert overslept > 0.1, outcome["trouble"]  # Such a machine makes every link unusable.
-    else:
-        assert killed in outcome["path_before"] and killed not in outcome["path_after"]
-        assert outcome["path_after"][0] == "r1" and len(outcome["path_after"]) >= 5
-        assert capture["senders"] == 12 and outcome["pictures"] > 30
-        assert status["ready"] and status["epoch"] > 1 and not status["emulated"]
-        assert "\nlanterncast_access_points_dark " in (out / "metrics.txt").read_text()
-
-
-def share_of_late_wakes(process):
-    """This process's own, in the worst third of the half minute before that one ended."""
-    late = []
-    while process.poll() is None:
-        began_s = time.monotonic()
-        time.sleep(0.01)
-        late.append(time.monotonic() - began_s > 0.011)
-    return max(sum(late[-back:][:1000]) for back in (1000, 2000, 3000)) / 1000
+    assert not outcome["trouble"] and outcome["longest_pause_s"] <= 3
+    assert outcome["sent"]["packets"] <= 1.01 * capture["packets"]  # Only a paused kernel lets one out late.
+    assert trial.returncode == bool(outcome["sent"]["overlaps"])
+    assert killed in outcome["path_before"] and killed not in outcome["path_after"]
+    assert outcome["path_after"][0] == "r1" and len(outcome["path_after"]) >= 5
+    assert capture["senders"] == 12 and outcome["pictures"] > 30
+    assert status["ready"] and status["epoch"] > 1 and not status["emulated"]
+    assert "\nlanterncast_access_points_dark " in (out / "metrics.txt").read_text()
 
 
 @pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGINT])

@@ -15,7 +15,7 @@ from lanterncast.cluster.cluster_folder import UNITS_FOLDER
 from lanterncast.cluster.layout import DEFAULT_PORT, in_their_seats
 from lanterncast.cluster.units import RADIO_RIGHTS, unit_name, unit_text
 from lanterncast.field.network import Network
-from lanterncast.field.setup import SITES_FOLDER, keys_for, site_name, site_path, write_folder
+from lanterncast.field.setup import SITES_FOLDER, issued_sites, keys_for, site_name, site_path, write_folder
 from lanterncast.machines.roles import cabled_roles
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh, load_mesh
@@ -28,22 +28,25 @@ def set_up(args: argparse.Namespace, mesh: Mesh, settings: Settings, earlier: Ne
     folder: Path = args.out.resolve()
     check_layers(mesh.layers)
     before = load_mesh(folder / MESH_FILE) if (folder / MESH_FILE).exists() else mesh
-    if before.radio.frame_ms != mesh.radio.frame_ms:
+    issued = [*issued_sites(folder, earlier)] if earlier else []
+    if {before.radio.frame_ms, *(site.config.radio.frame_ms for site in issued)} != {mesh.radio.frame_ms}:
         raise UserError(f"{args.out} counts frames of another length; give --out a new folder")
+    keys, run_ids = keys_for(folder, mesh.radio, None), {site.cables.run_id for site in issued if site.cables}
+    run_ids |= {earlier.cables(before, keys).run_id} if earlier else set()
+    keeps_mesh = earlier is not None and run_ids == {earlier.cables(mesh, keys).run_id}
     if args.new_key_at and earlier:
-        old, new = (
-            asdict(earlier.settings) | {"mesh": before.digest},
-            asdict(settings) | {"mesh": mesh.digest},
-        )
-        if changed := [f"{name} from {old[name]} to {new[name]}" for name in old if old[name] != new[name]]:
+        old, new = asdict(earlier.settings), asdict(settings)
+        changed = [f"{name} from {old[name]} to {new[name]}" for name in old if old[name] != new[name]]
+        if changed := changed + ["mesh"] * (not keeps_mesh):
             raise UserError(
                 f"this would also change {', '.join(changed)}; with --new-key-at, repeat the folder's "
                 "mesh and options, so that its roofs can restart one by one"
             )
     network, keys = _placed(args, mesh, settings, earlier), keys_for(folder, mesh.radio, args.new_key_at)
-    salt = earlier.salt if earlier and before.digest == mesh.digest else int(mesh.digest[:12], 16)
+    salt = earlier.salt if earlier and keeps_mesh else int(mesh.digest[:12], 16)
     former = set(earlier.former_gateways if earlier else ())
-    if earlier and earlier.cables(before, keys).run_id != network.cables(mesh, keys).run_id:
+    if earlier and run_ids != {network.cables(mesh, keys).run_id}:
+        former |= {site.id for site in issued if site.cables}
         former |= {before.relays[relay].id for relay in before.gateways}
     network = replace(network, salt=salt, former_gateways=tuple(sorted(former)))
     cables, commands = network.cables(mesh, keys), dict[str, list[str]]()

@@ -74,6 +74,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     )
     options.add_settings(parser)
     parser.add_argument("--no-record", action="store_true", help="undo the folder's earlier --record")
+    parser.set_defaults(delay=None)
 
 
 def moment(text: str) -> float:
@@ -147,6 +148,7 @@ def run(args: argparse.Namespace) -> int:
 
 
 def _settings(args: argparse.Namespace, mesh: Mesh, earlier: Cluster | Network | None) -> Settings:
+    args.delay = args.delay or (earlier.settings if earlier else Settings()).delay_s
     settings = options.settings_from(args, mesh)
     if earlier and not args.video:
         settings = replace(settings, video=earlier.settings.video)

@@ -64,7 +64,8 @@ def run(args: argparse.Namespace) -> int:
         log.info("the capture is %s", args.out / CAPTURE_FILE)
     if outcome.trouble:
         log.error("%s", outcome.trouble)
-    return int(bool(outcome.trouble) or outcome.capture.overlaps > 0 or outcome.longest_pause_s > PROMISE_S)
+    overlaps = outcome.capture.overlaps + outcome.sent.overlaps
+    return int(bool(outcome.trouble) or overlaps > 0 or outcome.longest_pause_s > PROMISE_S)
 
 
 def _compile_once(mesh: Mesh) -> None:
@@ -85,5 +86,6 @@ def _in_words(outcome: Outcome) -> str:
         f"and its longest pause was {outcome.longest_pause_s:.2f} s.\n"
         f"The plan led there by {before}. {kill if outcome.killed else 'None of those was killed.'}\n"
         f"The capture has {capture.packets:,} packets from {capture.senders} relays, "
-        f"and {capture.overlaps or 'none'} overlapped an interfering relay's.{gap}"
+        f"and {capture.overlaps or 'none'} overlapped an interfering relay's.{gap}\n"
+        f"With any that left too late for the links, {outcome.sent.overlaps or 'none'} did."
     )

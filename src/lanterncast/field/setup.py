@@ -12,6 +12,7 @@ import re
 import secrets
 import time
 from collections.abc import Iterator, Mapping
+from contextlib import suppress
 from dataclasses import replace
 from datetime import UTC, datetime
 from pathlib import Path
@@ -19,7 +20,16 @@ from pathlib import Path
 import msgspec
 
 from lanterncast.controller.installation import install
-from lanterncast.field.network import KEYS_FILE, NETWORK_FILE, Keys, Network, SiteFile, is_network, load
+from lanterncast.field.network import (
+    KEYS_FILE,
+    NETWORK_FILE,
+    Keys,
+    Network,
+    SiteFile,
+    is_network,
+    load,
+    load_site,
+)
 from lanterncast.mac.authentication import key_frame
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh, Radio, mesh_json
@@ -88,6 +98,13 @@ def site_name(relay_id: str) -> str:
 
 def site_path(folder: Path, relay_id: str) -> Path:
     return folder / SITES_FOLDER / f"{site_name(relay_id)}.json"
+
+
+def issued_sites(folder: Path, network: Network) -> Iterator[SiteFile]:
+    """What the last `setup` wrote. The folder's mesh file cannot say, since it may have been edited."""
+    for relay_id in network.viewers:
+        with suppress(UserError):
+            yield load_site(site_path(folder, relay_id))
 
 
 def site_files(network: Network, mesh: Mesh, keys: Keys) -> Iterator[SiteFile]:

@@ -4,12 +4,14 @@ The search reads only the kernel's timestamps and the senders' Ethernet addresse
 """
 
 import socket
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from itertools import chain
 from pathlib import Path
 from struct import Struct, pack, unpack
 
 from msgspec import Struct as Result
 
+from lanterncast.field.gate import ETHER_TYPE
 from lanterncast.field.interface import stamping_socket, take_stamped
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
@@ -19,25 +21,35 @@ _FILE_HEAD = pack("<IHHiIII", 0xA1B23C4D, 2, 4, 0, 0, KEPT_BYTES, 1)
 """pcap, with nanoseconds, of Ethernet."""
 _RECORD = Struct("<IIII")
 _SO_RCVBUFFORCE, _SOL_PACKET, _PACKET_STATISTICS = 33, 263, 6
+_PACKET_IGNORE_OUTGOING, _EVERY_TYPE = 23, 3
 
 
 class Capture:
-    def __init__(self, interface: str, path: Path) -> None:
-        self._socket = stamping_socket(interface, socket.SOCK_RAW)
-        self._socket.setsockopt(socket.SOL_SOCKET, _SO_RCVBUFFORCE, 256 << 20)
+    def __init__(self, interfaces: Sequence[str], path: Path, *, before_gates: bool = False) -> None:
+        """Of what comes in. Only a socket for every type of frame is served before a gate."""
+        self._sockets = [stamping_socket(name, socket.SOCK_RAW) for name in interfaces]
+        for name, each in zip(interfaces, self._sockets, strict=True):
+            each.setsockopt(socket.SOL_SOCKET, _SO_RCVBUFFORCE, 256 << 20)
+            if before_gates:
+                each.setsockopt(_SOL_PACKET, _PACKET_IGNORE_OUTGOING, 1)
+                each.bind((name, _EVERY_TYPE))
         self._file = path.open("wb")
         self._file.write(_FILE_HEAD)
 
     def save(self) -> None:
-        for data, at_ns in take_stamped(self._socket):
-            kept = data[:KEPT_BYTES]
-            self._file.write(_RECORD.pack(*divmod(at_ns, 10**9), len(kept), len(data)) + kept)
+        for data, at_ns in chain.from_iterable(map(take_stamped, self._sockets)):
+            if int.from_bytes((kept := data[:KEPT_BYTES])[12:14]) == ETHER_TYPE:
+                self._file.write(_RECORD.pack(*divmod(at_ns, 10**9), len(kept), len(data)) + kept)
 
     def close(self) -> None:
-        with self._socket, self._file:
+        with self._file:
             self.save()
-            if missed := unpack("II", self._socket.getsockopt(_SOL_PACKET, _PACKET_STATISTICS, 8))[1]:
-                raise UserError(f"the capture missed {missed} packets, so it shows nothing")
+        missed = 0
+        for each in self._sockets:
+            with each:
+                missed += unpack("II", each.getsockopt(_SOL_PACKET, _PACKET_STATISTICS, 8))[1]
+        if missed:
+            raise UserError(f"the capture missed {missed} packets, so it shows nothing")
 
 
 class Overlaps(Result):

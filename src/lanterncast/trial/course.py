@@ -31,7 +31,7 @@ from lanterncast.trial.nodes import PAGE_PORT, Nodes
 from lanterncast.trial.player import Player
 from lanterncast.trial.wiring import AIR, Wiring
 
-CAPTURE_FILE = "air.pcap"
+CAPTURE_FILE, SENT_FILE = "air.pcap", "sent.pcap"
 PATIENCE_S, LAUNCH_S = 30, 150
 LOOK_S = 0.25
 
@@ -49,6 +49,8 @@ class Wishes(Struct):
 
 class Outcome(Struct):
     capture: Overlaps
+    sent: Overlaps
+    """The same of all that left the relays, even too late for the links to carry."""
     access_point: str
     pictures: int
     longest_pause_s: float
@@ -80,7 +82,9 @@ class Course:
         self.mesh = mesh = load_mesh(self._out / MESH_FILE)
         self.nodes, self.player = Nodes(mesh, self._out, wishes.settings, wishes.head_ends), Player()
         self.status: dict[str, Any] = {}
-        self._capture = Capture(AIR, self._out / CAPTURE_FILE)
+        self._capture = Capture([AIR], self._out / CAPTURE_FILE)
+        ports = [*map(Wiring.of_relay, range(len(mesh.relays)))]
+        self._sent = Capture(ports, self._out / SENT_FILE, before_gates=True)
         self._cluster, hops = CabledNodes(self.nodes.folder, mesh).cluster, mesh.hops()
         self._far = max(mesh.access_points, key=lambda point: hops.get(point.relay, -1))
         self._plan: Plan | None = None
@@ -91,7 +95,7 @@ class Course:
 
     async def run(self) -> Outcome:
         trouble = None
-        with closing(self._capture):
+        with closing(self._capture), closing(self._sent):
             self.nodes.start_all()
             try:
                 await first_of(self.tell_story(), self._follow_page(), self._follow_plans(), self._watch())
@@ -101,6 +105,7 @@ class Course:
         sites, pause_s = self.mesh.relays, round(self.player.longest_pause_s, 2)
         return Outcome(
             capture=find_overlaps(self.mesh, self._out / CAPTURE_FILE),
+            sent=find_overlaps(self.mesh, self._out / SENT_FILE),
             access_point=self._far.id,
             pictures=self.player.pictures,
             longest_pause_s=pause_s,
@@ -139,6 +144,7 @@ class Course:
         while not holds():
             self.nodes.check()
             self._capture.save()
+            self._sent.save()
             if time.monotonic() > give_up_s:
                 raise _GaveUp(f"{complaint}, though the trial waited {PATIENCE_S + more_s:.0f} s")
             await asyncio.sleep(LOOK_S)

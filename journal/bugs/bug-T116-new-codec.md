@@ -10,4 +10,4 @@
 
 **Test.** `test_t116_a_track_…` in tests/sources/test_dead_pictures.py, for a feed, a file and the web.
 
-**Cost.** A few pictures at the change.
+**Cost.** A file loses a few pictures at the change. On a real run a live feed lost a second of them, which were late by the time it was found.

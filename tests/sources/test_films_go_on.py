@@ -2,16 +2,20 @@
 
 import http.server
 import threading
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
+from itertools import count
 
 import pytest
 
+from lanterncast.record.shows import Shows
 from lanterncast.sources import inlets, web_file
 from lanterncast.sources.sources import open_source
 from lanterncast.sources.switcher import Switcher
 from lanterncast.sources.tracks import moments
+from tests.cluster.rig import eventually
 from tests.sources.test_feeds import ffmpeg, needs_ffmpeg
 from tests.sources.test_fetching import serving
+from tests.sources.test_hls import site
 from tests.sources.test_sources import SIZE
 from tests.sources.test_switcher import Feed
 
@@ -72,3 +76,80 @@ def test_w119_a_standby_that_started_later_is_at_the_same_place_in_a_backup(film
                 standby.follow(active.places) if tick < 500 else None
                 ours = standby.moment(tick)
         assert active.lineup.on_air == 1 and (ours.picture == theirs.picture).all()
+
+
+def next_picture(source, ticks):
+    shown = []
+    eventually(lambda: shown.append(source.moment(next(ticks))) or shown[-1].shows == Shows.NEW, "a picture")
+    return shown[-1].picture
+
+
+@pytest.mark.parametrize(
+    ("name", "active_at", "standby_at"),
+    [("film.mp4", 400, 1), ("film.mp4", 1, 200), ("film.m3u8", 200, 1), ("film.m3u8", 1, 60)],
+)
+def test_d433_a_standby_goes_to_the_same_place_in_what_both_fetch(
+    film, tmp_path, name, active_at, standby_at
+):
+    ffmpeg("-i", film, "-c copy -movflags faststart -hls_list_size 0", tmp_path / name)
+
+    def with_ranges(request):
+        data, first = (
+            (tmp_path / request.path[1:]).read_bytes(),
+            int(request.headers.get("Range", "bytes=0-")[6:].partition("-")[0]),
+        )
+        return (
+            206,
+            {"Content-Range": f"bytes {first}-{len(data) - 1}/{len(data)}"},
+            data[first:].decode("latin-1"),
+        )
+
+    with site(tmp_path, with_ranges) as address, ExitStack() as stack:
+        active, standby = (stack.enter_context(closing(open_source(f"{address}/{name}", SIZE))) for _ in "ab")
+        ticks = count()
+        for source in [active] * active_at + [standby] * standby_at:
+            next_picture(source, ticks)
+        for _ in range(100):
+            standby.follow(active.place)
+            standby.moment(next(ticks))
+            next_picture(active, ticks)
+        eventually(
+            lambda: standby.follow(active.place) or abs((standby.place or 0) - active.place) <= 1,
+            "the same place",
+        )
+        ours, theirs = ([next_picture(each, ticks).tobytes() for _ in range(3)] for each in (standby, active))
+        assert ours[1] in theirs
+
+
+def test_w423_a_film_is_up_while_its_next_lap_is_opened(tmp_path):
+    ffmpeg("-f lavfi -i testsrc2=160x90:30:4", tmp_path / "film.mkv")
+    has_begun, is_asked, may_answer = (threading.Event() for _ in range(3))
+
+    def answer(_):
+        if has_begun.is_set():
+            is_asked.set()
+            may_answer.wait(100)
+
+    with site(tmp_path, answer) as address, closing(open_source(f"{address}/film.mkv", SIZE)) as source:
+        next_picture(source, ticks := count())
+        has_begun.set()
+        for _ in range(44):
+            next_picture(source, ticks)
+        try:
+            assert is_asked.wait(30)
+            assert all(source.moment(next(ticks)) and source.is_up for _ in range(105))
+        finally:
+            may_answer.set()
+
+
+def test_w428_a_still_on_the_web_is_a_slate_and_is_not_fetched_again(tmp_path):
+    ffmpeg("-f lavfi -i color=white:160x90 -frames:v 1", tmp_path / "slate.png")
+    before, ticks = set(threading.enumerate()), count()
+    with (
+        site(tmp_path, lambda _: None) as address,
+        closing(open_source(f"{address}/slate.png", SIZE, is_backup=True)) as source,
+    ):
+        readers = [each for each in set(threading.enumerate()) - before if each.name == "source"]
+        eventually(lambda: not any(each.is_alive() for each in readers), "its reader to end")
+        shown = [source.moment(next(ticks)) for _ in range(100)][-1]
+        assert source.is_up and shown.shows == Shows.SLATE and shown.picture[:90].min() > 230

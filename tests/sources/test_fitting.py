@@ -10,6 +10,7 @@ from lanterncast.sources.fitting import Fitter
 from lanterncast.sources.hdr import HLG, PQ
 from lanterncast.sources.sources import open_source
 from lanterncast.stream.sizes import Size
+from tests.sources.test_feeds import ffmpeg, needs_ffmpeg
 
 SIZE = Size(320, 180)
 GREYS = [(level,) * 3 for level in (1, 0.4, 0.1, 0)]
@@ -155,6 +156,20 @@ def test_e85_bars_in_a_rare_matrix_come_out_as_in_a_usual_one(matrix, transfer, 
     assert np.abs(bars(matrix) - bars(9)).max() <= (
         4 if transfer == 1 else 10
     )  # HDR's curves magnify rounding.
+
+
+@needs_ffmpeg
+def test_e85_ictcp_in_hlg_agrees_with_zimgs_exact_curves(tmp_path):
+    def bars(matrix):
+        coding = f"zscale=min=2020_ncl:tin=arib-std-b67:pin=2020:m={matrix}:t=arib-std-b67:p=2020:agamma=0"
+        path = tmp_path / f"{matrix}.mkv"
+        ffmpeg(f"-f lavfi -i smptebars=160x90 -frames:v 1 -vf format=yuv444p10le,{coding} -c:v ffv1", path)
+        with av.open(path) as film:
+            frame = next(film.decode())
+        frame.colorspace, frame.color_trc, frame.color_primaries = 14 if matrix == "ictcp" else 9, HLG, 9
+        return Fitter(SIZE).fit(frame, 1).astype(int)
+
+    assert np.abs(bars("ictcp") - bars("2020_ncl")).mean() < 2
 
 
 @pytest.mark.parametrize(("matrix", "spare_bits"), [(16, 2), (17, 1)])

@@ -34,6 +34,12 @@ def test_g103_no_name_or_error_has_a_password(scheme, form):
     assert "sesame" not in str(refusal.value)
 
 
+@pytest.mark.parametrize("options", ["streamid=stage@harbour&passphrase=sesame", "passphrase=P@sesame"])
+def test_g420_nor_does_an_at_sign_among_the_options_of_srt_show_any(options):
+    video = f"listen:srt://0.0.0.0:9000?{options}"
+    assert "sesame" not in name_of(video) + public_name(video)
+
+
 def test_g103_a_host_is_named_only_if_it_cannot_be_part_of_a_password():
     assert name_of("rtsp://me:2027/x@camera.test/stage") == "rtsp://..."
     assert name_of("rtsp://me:a@sesame/x@camera.test/stage") == "rtsp://..."

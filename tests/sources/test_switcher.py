@@ -215,3 +215,25 @@ def test_w59_a_backup_that_is_emptied_while_it_is_off_the_air_is_down(tmp_path):
         for tick in range(91, 181):
             backup.rest(tick)
         assert not backup.is_up
+
+
+def test_w422_a_frozen_camera_that_nothing_can_replace_gives_way_to_the_slate(feeds, switcher):
+    feeds[1].is_up = feeds[2].is_up = False
+    play(switcher, 90)
+    feeds[0].moves = False
+    play(switcher, 31)
+    assert switcher.moment(0).shows == Shows.SLATE and switcher.lineup.state != "up"
+    feeds[0].moves = True
+    play(switcher, 10)
+    assert switcher.moment(0).shows == Shows.NEW
+
+
+def test_w429_w421_a_slate_comes_last_wherever_it_is_given_and_the_lineup_calls_it_one(feeds, tmp_path):
+    still = open_source(write_video(tmp_path / "still.mp4", seconds=1 / 30), SIZE, is_backup=True)
+    feeds[0].is_up = False
+    with closing(Switcher([feeds[0], still, feeds[1]], "abc")) as switcher:
+        assert play(switcher, 3) == [2] * 3 and (switcher.lineup.rank, switcher.lineup.state) == (1, "up")
+        feeds[1].is_up = False
+        assert play(switcher, 3) == [1] * 3 and (switcher.lineup.rank, switcher.lineup.state) == (2, "slate")
+        switcher.choose(1)
+        assert switcher.lineup.state == "up"

@@ -25,6 +25,13 @@ def test_g3_through_a_proxy_anyone_looks_and_only_the_credential_acts(run, ask, 
     assert ask("/actions", KILL, from_page | BEARER).status == 200
 
 
+@pytest.mark.parametrize("origin", [{}, {"Origin": f"http://{PUBLIC}"}])
+def test_g430_the_credential_is_refused_unless_something_shows_that_the_proxy_spoke_https(run, ask, origin):  # noqa: F811
+    refusal = ask("/actions", KILL, PROXIES["rewrites Host"] | JSON | BEARER | origin)
+    assert refusal.status == 403 and "X-Forwarded-Proto" in refusal.text
+    assert not run.world.down_relays()
+
+
 def test_g3_a_site_that_points_its_name_at_loopback_cannot_pose_as_a_proxy(ask):  # noqa: F811
     """Its script can set any of a proxy's headers, but its browser names this very port in Host."""
     host = f"rebound.example:{ask.port}"

@@ -26,9 +26,9 @@ from lanterncast.model.mesh import Layer, Radio
 from lanterncast.model.plan import Ladder
 from lanterncast.record.shows import Shows
 from lanterncast.sources.film import FileSource
-from lanterncast.sources.media import Moment, Sound
+from lanterncast.sources.media import Moment, Sound, Source
 from lanterncast.sources.pattern import Picture
-from lanterncast.sources.sources import Source, open_source
+from lanterncast.sources.sources import open_source
 from lanterncast.stream.picture import PICTURES_PER_S
 from lanterncast.stream.sizes import Size, picture_size
 from lanterncast.system.cache import cache_folder, keep

@@ -30,13 +30,27 @@ class Lineup(NamedTuple):
     on_air: int = 0
     chosen: int | None = None
     """By the operator."""
+    slates: tuple[int, ...] = ()
+    """The backups that are one still picture."""
+
+    @property
+    def order(self) -> list[int]:
+        """The most wanted first."""
+        return sorted(range(len(self.names)), key=lambda at: (at != self.chosen, at in self.slates))
+
+    @property
+    def state(self) -> Literal["up", "held", "slate"]:
+        """For whoever cannot see the pictures. With no source, it does not know when the slate begins."""
+        if self.rank == MAX_SOURCES:
+            return "held"
+        return "slate" if self.on_air in self.slates and self.on_air != self.chosen else "up"
 
     @property
     def rank(self) -> int:
         """0 while the most wanted source is on the air, and `MAX_SOURCES` while none that works is."""
         if not self.standings or self.standings[self.on_air] in ("frozen", "down"):
             return MAX_SOURCES
-        return sorted(range(len(self.names)), key=lambda at: at != self.chosen).index(self.on_air)
+        return self.order.index(self.on_air)
 
 
 class Places(NamedTuple):

@@ -6,7 +6,8 @@ need the speed. A live feed whose pictures pause is given one thread, until they
 
 import math
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from functools import lru_cache
 from typing import Any, NamedTuple, cast
 
 import av
@@ -150,12 +151,16 @@ class _Stamps:
 
 
 class Resampler:
-    def __init__(self) -> None:
+    def __init__(self, note: Callable[[str], None]) -> None:
+        self._note = note
         self._kind: tuple[object, ...] = ()
         self._resampler = av.AudioResampler()
 
     def parts(self, frame: av.AudioFrame) -> Iterator[tuple[float | None, Sound]]:
         """Each after its timestamp. The resampler is shown none, since it would smooth over a step."""
+        if not _can_be_mixed(frame.layout.name):
+            self._note(f"of its {frame.layout.nb_channels} channels of sound only the first two are played")
+            frame = _first_two(frame)
         kind = (frame.format.name, frame.layout.name, frame.sample_rate)
         if kind != self._kind:
             self._kind, self._resampler = kind, av.AudioResampler("s16", "stereo", SAMPLES_PER_S)
@@ -163,3 +168,27 @@ class Resampler:
         for part in self._resampler.resample(frame):
             yield stamp_s, part.to_ndarray().reshape(-1, 2).astype(np.int16, copy=False)
             stamp_s = None
+
+
+@lru_cache
+def _can_be_mixed(layout: str) -> bool:
+    """FFmpeg refuses channels whose places it cannot guess."""
+    frame = av.AudioFrame("s16", layout, 1)
+    frame.sample_rate = SAMPLES_PER_S
+    try:
+        av.AudioResampler("s16", "stereo", SAMPLES_PER_S).resample(frame)
+    except av.FFmpegError:
+        return False
+    return True
+
+
+def _first_two(frame: av.AudioFrame) -> av.AudioFrame:
+    two, size = av.AudioFrame(frame.format.planar.name, "stereo", frame.samples), frame.format.bytes
+    two.sample_rate, two.pts = frame.sample_rate, frame.pts
+    if frame.time_base:
+        two.time_base = frame.time_base
+    together = 1 if frame.format.is_planar else frame.layout.nb_channels
+    for channel, plane in enumerate(two.planes):
+        given = np.frombuffer(bytes(frame.planes[channel // together]), f"u{size}", frame.samples * together)
+        plane.update(given[channel % together :: together].tobytes().ljust(plane.buffer_size, b"\0"))
+    return two

@@ -68,6 +68,8 @@ class Fetcher:
         path, on_the_web = place.path.lower(), place.scheme in ("http", "https")
         if path.endswith(".mpd"):
             raise ValueError("DASH is not read; give the stream's HLS address")
+        if self._film and self._film.is_read:  # Its next lap should not wait for two answers.
+            return self._as_film()
         if not self._hls and not (on_the_web and path.endswith(".m3u8")):
             try:
                 container = self._with_ffmpeg()
@@ -80,7 +82,7 @@ class Fetcher:
                     return container
                 container.close()
                 if not is_hls:
-                    return self._as_film(size)
+                    return self._as_film()
         self._hls = self._hls or Hls(self._url, self._roots, self._timeout_s)
         try:
             return self._hls.open(self._options)
@@ -94,15 +96,16 @@ class Fetcher:
         if self._film:
             self._film.close()
 
-    def _as_film(self, size: int) -> InputContainer:
+    def _as_film(self) -> InputContainer:
         """What only names other addresses, as SDP does, is left to FFmpeg and its rules for those."""
         downloads = Downloads(self._roots, self._timeout_s[1])
-        film = self._film = WebFile(self._url, size, downloads, self._patience)
+        film = self._film = WebFile(self._url, downloads, self._patience)
         try:
             film.connect()
             return av.open(film, "r", container_options=self._options | {"protocol_whitelist": "none"})
         except (av.FFmpegError, OSError):
             film.close()
+            self._film = None
             return self._with_ffmpeg()
 
     def _with_ffmpeg(self) -> InputContainer:

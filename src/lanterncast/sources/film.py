@@ -86,9 +86,7 @@ class FileSource:
                 self._last, self._tick = self._ahead.popleft().result(), self._tick + 1
                 self.place += 1
         last = self._last
-        self.is_up = not (
-            last is None or self._hangs or (isinstance(last, Moment) and last.shows == Shows.HELD)
-        )
+        self.is_up = isinstance(last, Moment) and last.shows != Shows.HELD and not self._hangs
         if isinstance(last, Moment) and tick - self._tick < PICTURES_PER_S:
             return Moment(last.picture, None, Shows.HELD) if self._hangs else last
         return Moment(slate(self._size, tick), None if isinstance(last, Moment) else last, Shows.SLATE)

@@ -1,6 +1,6 @@
 """A decoded picture of any kind, into progressive, upright BT.709 of the stream's size."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import nullcontext, suppress
 from tempfile import NamedTemporaryFile
 
@@ -8,6 +8,7 @@ import av
 import av.filter
 import numpy as np
 from av.sidedata.sidedata import Type as SideDataType
+from av.video.stream import VideoStream
 from numpy.typing import NDArray
 
 from lanterncast.sources import hdr, matrices
@@ -24,12 +25,23 @@ _PLANES_AS_RGB = [
 ]
 _BT_709, _UNSTATED, _LIMITED = 1, 2, 1
 """Their numbers in `colorspace`, and in the other tags."""
+_PARITIES = {2: "tff", 3: "bff", 4: "tff", 5: "bff"}
+"""By `field_order`, as ffmpeg writes it."""
+_MARK_THEIR_FIELDS = ("h264", "hevc", "mpeg2video", "vc1")
+
+
+def stated_parity(videos: Sequence[VideoStream]) -> str | None:
+    """Which field comes first by the container's word, for a codec that may not say."""
+    contexts = (video.codec_context for video in videos if video.codec_context.name not in _MARK_THEIR_FIELDS)
+    return next((_PARITIES.get(context.field_order) for context in contexts), None)
 
 
 class Deinterlacer:
     """Makes a picture of each field. It needs the next picture to do so, and so is one behind."""
 
-    def __init__(self) -> None:
+    def __init__(self, parity: str | None = None) -> None:
+        """With a `parity`, pictures that say nothing of themselves are interlaced so."""
+        self._parity = parity
         self._kind: tuple[object, ...] = ()
         self._graph: av.filter.Graph | None = None
 
@@ -37,8 +49,9 @@ class Deinterlacer:
         if _kind(frame) != self._kind:
             yield from self.flush()
             self._kind = _kind(frame)
-        if self._graph is None and frame.interlaced_frame:
-            self._graph = _graph(frame, [("bwdif", "mode=send_field:deint=interlaced")])
+        if self._graph is None and (frame.interlaced_frame or self._parity):
+            marking = [("setfield", self._parity)] if self._parity and not frame.interlaced_frame else []
+            self._graph = _graph(frame, [*marking, ("bwdif", "mode=send_field:deint=interlaced")])
         yield from _filtered(self._graph, frame) if self._graph else [frame]
 
     def flush(self) -> Iterator[av.VideoFrame]:

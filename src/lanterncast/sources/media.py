@@ -1,6 +1,6 @@
 """What a source gives for each tick: one upright picture and its sound."""
 
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
@@ -20,6 +20,25 @@ class Moment(NamedTuple):
     picture: Picture
     sound: Sound | None
     shows: Shows = Shows.NEW
+
+
+class Source(Protocol):
+    has_sound: bool
+    """It has, or may come to have. A viewer's tracks are fixed when it connects, so silence is sent too."""
+    is_live: bool
+    """It goes on whether or not it is read."""
+    is_up: bool
+    """As of its last moment."""
+    is_lossy: bool = False
+    """It keeps arriving with holes."""
+
+    def moment(self, tick: int) -> Moment: ...
+
+    def rest(self, tick: int) -> None:
+        """For each tick at which one that is not live is not read."""
+        return
+
+    def close(self) -> None: ...
 
 
 def silence(samples: int = SAMPLES_PER_TICK) -> Sound:

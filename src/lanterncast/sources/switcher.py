@@ -1,19 +1,21 @@
 """Which of several sources is on the air.
 
-Invariant: it is the first steady one in order of preference, or else the first that is up at all. The
-operator's choice only moves a source to the front, so no choice can leave viewers on a dead one. The encoders
-never learn of a change, so viewers' streams do not break.
+Invariant: it is the first steady one in order of preference, slates last, or else the first that is up.
+The operator's choice only moves a source to the front, so no choice can leave viewers on a dead one. The
+encoders never learn of a change, so viewers' streams do not break.
 """
 
 import logging
 from collections.abc import Container, Sequence
 
 from lanterncast.record.shows import Lineup, Places, Shows, Standing
+from lanterncast.sources.feed import FeedSource
 from lanterncast.sources.film import FileSource
 from lanterncast.sources.freezing import Freezing
-from lanterncast.sources.media import Moment
-from lanterncast.sources.sources import Source
+from lanterncast.sources.media import Moment, Source
+from lanterncast.sources.pattern import slate
 from lanterncast.stream.picture import PICTURES_PER_S
+from lanterncast.stream.sizes import Size
 
 STEADY_TICKS = 5 * PICTURES_PER_S
 """For so long a source that has failed must be up, before it displaces one that works."""
@@ -25,7 +27,7 @@ class _Input:
     def __init__(self, source: Source, has_rivals: bool) -> None:
         self.source = source
         self.standing: Standing = "down"
-        self.doubt_ticks = 0
+        self.doubt_ticks, self.is_slate = 0, False
         self.freezing = Freezing() if source.is_live and has_rivals else None
 
     def moment(self, tick: int, chosen: bool) -> Moment:
@@ -33,6 +35,8 @@ class _Input:
         moment, was_up = self.source.moment(tick), self.standing != "down"
         if self.freezing and moment.shows < Shows.HELD:
             self.freezing.see(moment)
+        if self.source.is_up:
+            self.is_slate = moment.shows == Shows.SLATE and not self.source.is_live
         if not self.source.is_up:
             self.standing = "down"
             self.doubt_ticks = STEADY_TICKS if was_up or self.doubt_ticks else 0
@@ -45,7 +49,11 @@ class _Input:
 
     @property
     def place(self) -> int | None:
-        return self.source.place if isinstance(self.source, FileSource) and self.standing == "up" else None
+        return (
+            self.source.place
+            if isinstance(self.source, FileSource | FeedSource) and self.standing == "up"
+            else None
+        )
 
     def rest(self, tick: int) -> None:
         self.source.rest(tick)
@@ -79,18 +87,21 @@ class Switcher:
         if not (ours := self.places) or len(ours.ticks_in) != len(theirs.ticks_in):
             return
         for at, (each, place) in enumerate(zip(self._inputs, theirs.ticks_in, strict=True)):
-            plays = at == theirs.on_air
-            if (
-                isinstance(each.source, FileSource)
-                and place is not None
+            source, plays, passed = each.source, at == theirs.on_air, ours.tick - theirs.tick
+            if place is None:
+                continue
+            if isinstance(source, FeedSource):
+                source.follow(place + passed)
+            elif (
+                isinstance(source, FileSource)
                 and plays == (at == ours.on_air)
                 and (plays or each.standing == "up")
             ):
-                each.source.follow(place + (ours.tick - theirs.tick) * plays)
+                source.follow(place + passed * plays)
 
     def moment(self, tick: int) -> Moment:
         """A file that works is read only while it is on the air. A feed must be drained and judged always."""
-        inputs, (_, _, before, chosen) = self._inputs, self.lineup
+        inputs, before, chosen = self._inputs, self.lineup.on_air, self.lineup.chosen
         moments = {
             at: each.moment(tick, at == chosen)
             for at, each in enumerate(inputs)
@@ -98,7 +109,10 @@ class Switcher:
         }
         for resting in (each for at, each in enumerate(inputs) if at not in moments):
             resting.rest(tick)
-        on_air = min(range(len(inputs)), key=lambda at: (self._rank(at), at != chosen, at))
+        self.lineup = self.lineup._replace(
+            slates=tuple(at for at, each in enumerate(inputs) if each.is_slate)
+        )
+        on_air = min(self.lineup.order, key=self._rank)
         if inputs[on_air].standing == "down":
             on_air = before
         moment = moments.get(on_air) or inputs[on_air].moment(tick, on_air == chosen)
@@ -106,6 +120,9 @@ class Switcher:
         self.places = Places(tick, on_air, tuple(each.place for each in inputs))
         if on_air != before:
             log.info("source %d, %s, is on the air", on_air + 1, self.lineup.names[on_air])
+        if inputs[on_air].standing == "frozen":
+            rows, width = moment.picture.shape
+            moment = Moment(slate(Size(width, rows * 2 // 3), tick), None, Shows.SLATE)
         if moment.shows == Shows.SLATE and moment.sound is None:  # A feed may have only sound.
             source = inputs[on_air].source
             if on_air == chosen and source.is_up and not source.is_live:  # A chosen still is the show.

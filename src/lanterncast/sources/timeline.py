@@ -93,7 +93,14 @@ class Timeline:
     @property
     def is_full(self) -> bool:
         """Whether its reader should wait."""
-        return not self._manner.is_live and self._is_known(self._next_tick() + PICTURES_PER_S)
+        return not self._manner.is_live and self.holds(PICTURES_PER_S)
+
+    def holds(self, ticks: int) -> bool:
+        return self._is_known(self._next_tick() + ticks)
+
+    def next_stamp_s(self, first_s: float | None) -> float:
+        """Counted on from that stamp of its first piece, or else as the pictures now state it."""
+        return self._now_s() + ((self._video.origin_s or 0) if first_s is None else first_s)
 
     @property
     def has_enough(self) -> bool:

@@ -17,7 +17,7 @@ from lanterncast.sources import reopening
 from lanterncast.sources.choosing import choose, is_sound, left_out, read_only
 from lanterncast.sources.decoding import Decoded, PictureDecoder, Resampler
 from lanterncast.sources.fetching import is_live_mp4
-from lanterncast.sources.fitting import Deinterlacer, Fitter, alpha_of
+from lanterncast.sources.fitting import Deinterlacer, Fitter, alpha_of, stated_parity
 from lanterncast.sources.inlets import Packets, packets, seconds
 from lanterncast.sources.interleaving import Backlog, read_ahead, sound_first
 from lanterncast.sources.late_tracks import with_late_track
@@ -29,6 +29,7 @@ from lanterncast.sources.splices import SPLICE_S, in_step, may_be_spliced, with_
 from lanterncast.sources.strays import Strays
 from lanterncast.sources.timeline import CUSHION_S, MAX_SKEW_S, Manner, Timeline
 from lanterncast.sources.web_file import size_of, web_file_of
+from lanterncast.sources.workload import within_means
 from lanterncast.stream.picture import PICTURES_PER_S
 from lanterncast.stream.sizes import Size
 
@@ -37,6 +38,8 @@ SCOUTED_LAG_S = 4.0
 LAG_PICTURES, PICTURE_LAG_S = 64, (30, 600)
 """A film on the web is not fetched twice for so little. Its sound is read ahead by as many pictures as an
 encoder and a decoder may hold back, within these bounds."""
+FILM_AHEAD_TICKS = 3 * PICTURES_PER_S
+"""Of a film on the web. They play while its next lap is opened."""
 LONGEST_PAUSE_S = 3600.0
 """A longer step in any file's timestamps is a splice."""
 MP4_TAGS = ("avc1", "avc3", "hvc1", "hev1", "vp09", "av01", "mp4v")
@@ -86,8 +89,11 @@ class Tracks:
         waits = self._is_hls or size_of(container) > 0
         self._is_live = is_feed and not waits
         self._may_hang_up = may_hang_up and self._is_live
-        self._is_film = not (self._is_live or is_hls or (container.file and not web_file_of(container)))
+        self.is_film = not (self._is_live or is_hls or (container.file and not web_file_of(container)))
         """It can be opened again, and read at another place."""
+        self.can_seek = bool((film := web_file_of(container)) and film.seekable())
+        self._first_s = max(start.stamp_s, (container.start_time or 0) / av.time_base)
+        self._pictures_put = 0
         self._is_apart = is_hls and len({stream.id for stream in self.streams}) > 1
         is_mp4 = any(video.codec_context.codec_tag in MP4_TAGS for video in self._videos)
         self._in_fragments = is_feed and waits and is_mp4 and bool(self._audios)
@@ -109,8 +115,8 @@ class Tracks:
         """How many packets and frames have come with holes in them."""
         self._barren: dict[bool, int] = {}
         """For each track that has worked, by whether it is the sound: its last packets that gave nothing."""
-        self._stray_pictures = Strays[Decoded](self._is_film)
-        self._stray_sounds = Strays[av.AudioFrame](self._is_film)
+        self._stray_pictures = Strays[Decoded](self.is_film)
+        self._stray_sounds = Strays[av.AudioFrame](self.is_film)
         self._sound_s: float | None = None
         self._by_arrival = self._is_live and container.format.flags & Flags.no_timestamps.value
         self._arrival_s, self._start_s = 0.0, start.stamp_s
@@ -122,9 +128,13 @@ class Tracks:
             video.codec_context.name: PictureDecoder(video, is_live=self._is_live) for video in self._videos
         }
         self._scout = None
-        if self._is_film and self._audios and len(self._videos) == 1 and not start.marks:
+        if self.is_film and self._audios and len(self._videos) == 1 and not start.marks:
             self._scout = Scout(container, start, *self._decoders.values())
-        self._deinterlacer, self._shape, self._resampler = Deinterlacer(), 1.0, Resampler()
+        self._deinterlacer, self._shape, self._resampler = (
+            Deinterlacer(stated_parity(self._videos)),
+            1.0,
+            Resampler(note),
+        )
         self._fitter: Fitter | None = None
         self._lock: AbstractContextManager[object] = nullcontext()
 
@@ -133,7 +143,20 @@ class Tracks:
         """Whether the reader of a feed should wait."""
         if self._backlog:
             return self._backlog.may_wait and self.timeline.has_enough
-        return self.timeline.is_full
+        return self.timeline.holds(FILM_AHEAD_TICKS) if self.is_film else self.timeline.is_full
+
+    @property
+    def place_s(self) -> float | None:
+        """Of the next tick, as any reader of a source that waits would count it."""
+        if self._is_live or not self.has_had_picture:
+            return None
+        return self.timeline.next_stamp_s(self._first_s if self.is_film else None)
+
+    @property
+    def is_still(self) -> bool:
+        """Whether it was a film of one picture and no sound."""
+        is_whole = self.is_film and self._start == _FROM_ITS_START
+        return is_whole and self._pictures_put == 1 and not self.manner.has_sound
 
     def gives_a_picture(self, most_packets: int) -> bool:
         """In place of `read`, which can take until the next segment to close."""
@@ -150,7 +173,13 @@ class Tracks:
             is_in_segments = self._container.format.name == "hls"
             if self._container.format.name == "mpegts" or (self._is_hls and not self._container.duration):
                 read = with_new_codecs(read, lambda kind: self._barren.get(kind, 0), stack)
+            if self._is_live:
+                read = within_means(read, self._leave_out)
             yield from self._decode(with_overlaps(read) if is_in_segments else read, stack)
+
+    def _leave_out(self) -> None:
+        self.damaged += 1
+        self._note("this machine cannot decode it in time, so pictures are left out; send smaller ones")
 
     def _in_order(self, stack: ExitStack) -> Packets:
         """The packets of both tracks, about as they are played. What it opens is closed with the stack."""
@@ -225,7 +254,7 @@ class Tracks:
             stamp_s = picture.frame.time
             self._add_judged(self._stray_pictures.add(picture, stamp_s))
             self._add_judged(self._stray_pictures.beside(self._sound_s, 0))
-            if self._sound_s is None and not self._is_film:  # Nothing would end its wait.
+            if self._sound_s is None and not self.is_film:  # Nothing would end its wait.
                 self._add_judged(self._stray_pictures.release())
             self._add_sounds(self._stray_sounds.beside(stamp_s, 1 / PICTURES_PER_S))
 
@@ -273,12 +302,13 @@ class Tracks:
             with self._lock:
                 self.timeline.put_picture(tick, fitted)
             self.has_had_picture, self._barren[False] = True, 0
+            self._pictures_put += 1
 
     def _means_alpha(self, first: av.VideoFrame) -> bool:
         """A picture that is wholly transparent begins a title that fades in, or a screen's recording."""
         if (alpha := alpha_of(first)) is None or alpha.any():
             return False
-        if self._is_film and uses_alpha(self._container):
+        if self.is_film and uses_alpha(self._container):
             return True
         self._note("its pictures are wholly transparent, so its alpha channel is taken to be unused")
         return False

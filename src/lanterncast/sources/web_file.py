@@ -4,6 +4,7 @@ Invariant: it gives the bytes of one film, each in its place, however often the 
 or not the server takes ranges. If the film's length or beginning has changed meanwhile, it fails.
 """
 
+import copy
 import os
 import time
 from collections.abc import Callable
@@ -22,23 +23,19 @@ Patience = Callable[[Exception, int], bool]
 
 
 class WebFile:
-    def __init__(self, url: str, size: int, downloads: Downloads, patience: Patience) -> None:
-        self.size = size
+    def __init__(self, url: str, downloads: Downloads, patience: Patience) -> None:
+        """Call `connect` first."""
+        self.size, self.is_read = 0, False
+        """The second says that its last byte has been given."""
         self._url, self._downloads, self._patience = url, downloads, patience
         self._answer: HTTPResponse | None = None
         self._at = self._answer_at = 0
         self._head = b""
         self._has_ranges, self._has_failed = True, False
-        self._stated_size: str | None = None
 
     def copy(self, at: int = 0) -> "WebFile":
-        other = WebFile(self._url, self.size, self._downloads, self._patience)
-        other._at, other._head, other._stated_size, other._has_ranges = (
-            at,
-            self._head,
-            self._stated_size,
-            self._has_ranges,
-        )
+        other = copy.copy(self)
+        other._at, other._answer, other._has_failed = at, None, False
         return other
 
     def connect(self) -> HTTPResponse:
@@ -47,10 +44,11 @@ class WebFile:
         is_part = answer.status == HTTPStatus.PARTIAL_CONTENT
         self._answer_at = self._at * is_part
         size = answer.getheader("Content-Range" if is_part else "Content-Length", "").rpartition("/")[2]
-        if self._stated_size is None:
-            self._stated_size = size
-            self._has_ranges = is_part or answer.getheader("Accept-Ranges") == "bytes"
-        _check_same(size == self._stated_size)
+        if not size.isdecimal():
+            raise OSError("its server no longer states its length")
+        if not self.size:
+            self.size, self._has_ranges = int(size), is_part or answer.getheader("Accept-Ranges") == "bytes"
+        _check_same(int(size) == self.size)
         return answer
 
     def seekable(self) -> bool:
@@ -90,6 +88,7 @@ class WebFile:
         while self._answer_at < self._at:
             self._take(answer, min(self._at - self._answer_at, PIECE_BYTES))
         self._at += len(data := self._take(answer, size))
+        self.is_read |= self._at >= self.size
         return data
 
     def _take(self, answer: HTTPResponse, size: int) -> bytes:

@@ -8,7 +8,7 @@ import asyncio
 import logging
 import socket
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import cache, lru_cache
 from typing import cast
 from urllib.parse import unquote
@@ -96,6 +96,7 @@ class ViewerServer:
         self._news = News("", 0, [False] * len(access_points), [])
         self._heard_s = self._left_s = self._watched_s = self._loop.time()
         self._relay_is_here, self._is_watched = asyncio.Event(), asyncio.Event()
+        self._has_news = asyncio.Event()
         self._counts: Counts = {}
         self._told: Counts = {}
         self._pacer, self._crowd = Pacer(), crowd
@@ -157,6 +158,7 @@ class ViewerServer:
         if news.seats != self._news.seats:
             self._reseat(news.seats or self._installed)
         self._news, self._heard_s = news, self._loop.time()
+        self._has_news.set()
         if news.missed:
             self._audience.show(pictures[: news.missed], self._heard_s)
         for picture in pictures[news.missed :]:
@@ -216,6 +218,8 @@ class ViewerServer:
             return pages.response(200, msgspec.json.encode(self._services()), "application/json")
         if door == "static" and typed in pages.STATIC:
             return pages.static(typed)
+        if self._names.find(typed) is None:
+            await self._learn_names()
         name = self._names.find(typed)
         if door not in ("view", "watch", "socket", "hls") or name is None:
             onward = self._front if door in ("view", "watch", "hls") else None
@@ -242,6 +246,12 @@ class ViewerServer:
         return await (self._stream if door == "watch" else self._socket)(
             request, self._positions[name], wants
         )
+
+    async def _learn_names(self) -> None:
+        """A new server knows only the founding access points, until its relay has found it."""
+        if not self._has_news.is_set() and (left_s := self._heard_s + SILENT_S - self._loop.time()) > 0:
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._has_news.wait(), left_s)
 
     async def _comes_back(self, name: str) -> bool:
         try:

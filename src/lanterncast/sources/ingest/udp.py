@@ -1,4 +1,5 @@
-"""MPEG-TS in datagrams. They have no connections, so a sender is taken to be new when its tracks are.
+"""MPEG-TS in datagrams. They have no connections, so a sender is taken to be new when its tracks are,
+or its address is.
 
 A container that is open never learns of other tracks, and would show nothing of a second encoder.
 """
@@ -7,8 +8,11 @@ import contextlib
 import queue
 import socket
 import threading
+import time
+from collections import deque
+from typing import Any
 
-from lanterncast.sources.ingest.door import Door, Sender
+from lanterncast.sources.ingest.door import SILENT_S, Door, Sender
 
 MAX_WAITING_DATAGRAMS = 4096
 
@@ -34,11 +38,27 @@ class UdpDoor(Door):
             self._listener.shutdown(socket.SHUT_RDWR)
 
     def _listen(self) -> None:
-        rest = b""
+        """A newcomer's datagrams wait, to see whether the present sender has fallen silent."""
+        rest, heard_s, waiting = b"", 0.0, deque[tuple[bytes, Any]](maxlen=MAX_WAITING_DATAGRAMS)
+        present = None
+        self._listener.settimeout(SILENT_S / 10)
         with self._listener:
             while not self._closed:
                 with contextlib.suppress(OSError):
-                    rest = self._pass_on(rest + self._listener.recv(1 << 16))
+                    data, address = self._listener.recvfrom(1 << 16)
+                    if address == (present := present or address):
+                        rest, heard_s = self._pass_on(rest + data), time.monotonic()
+                        if waiting:
+                            self.warn(f"refused a sender at {waiting[-1][1][0]}", "another sender is live")
+                        waiting.clear()
+                    elif data:
+                        waiting.append((data, address))
+                if waiting and time.monotonic() - heard_s > SILENT_S:
+                    rest, heard_s, present, self._tables = b"", time.monotonic(), waiting[-1][1], {}
+                    self._begin_sender()
+                    for data in (data for data, address in waiting if address == present):
+                        rest = self._pass_on(rest + data)
+                    waiting.clear()
 
     def _pass_on(self, data: bytes) -> bytes:
         """Returns the start of a packet that the next datagram will end."""

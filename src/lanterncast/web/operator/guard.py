@@ -29,6 +29,7 @@ HEADERS = {
 }
 _PROXY_HEADERS = ("Forwarded", "Via", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto", "X-Real-IP")
 _EXPOSED = " What you sent as a credential has crossed the network in the clear, so replace it."
+_UNLESS_HTTPS = " If you did use HTTPS, only have the proxy set X-Forwarded-Proto."
 
 
 def guard(*, on_loopback: bool, credential: str) -> Middleware:
@@ -47,8 +48,8 @@ def guard(*, on_loopback: bool, credential: str) -> Middleware:
             if request.content_type != "application/json":
                 raise web.HTTPUnsupportedMediaType(text="Send an action as application/json.\n")
             local = on_loopback and not proxied
-            if not local and not _is_private(request):
-                exposed = _EXPOSED * ("Authorization" in request.headers)
+            if not local and not _is_private(request, proxied):
+                exposed = _EXPOSED * ("Authorization" in request.headers) + _UNLESS_HTTPS * proxied
                 raise web.HTTPForbidden(text=f"Send actions to https://{request.host}/actions.{exposed}\n")
             if not local and not _holds(request, credential):
                 raise web.HTTPUnauthorized(
@@ -65,7 +66,7 @@ async def add_headers(request: web.Request, response: web.StreamResponse) -> Non
         response.headers.setdefault(name, value)
 
 
-def _is_private(request: web.Request) -> bool:
+def _is_private(request: web.Request, proxied: bool) -> bool:
     """By TLS, or from this machine, where a tunnel or an HTTPS proxy may end."""
     if request.secure:
         return True
@@ -73,7 +74,11 @@ def _is_private(request: web.Request) -> bool:
     near = request.remote == here or is_loopback(request.remote or "")
     schemes = request.headers.get("X-Forwarded-Proto", "").split(",")
     schemes += [hop.get("proto", "") for hop in request.forwarded]
-    return near and "http" not in (scheme.strip().lower() for scheme in schemes)
+    if proxied:  # A browser names the scheme that it used. Of a proxy that names none, nothing is known.
+        schemes.append(request.headers.get("Origin", "").partition(":")[0])
+    named = {scheme.strip().lower() for scheme in schemes}
+    is_in_doubt = proxied and "https" not in named and "Authorization" in request.headers
+    return near and "http" not in named and not is_in_doubt
 
 
 def _names_this_port(request: web.Request) -> bool:

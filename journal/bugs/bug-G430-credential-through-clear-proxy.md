@@ -1,0 +1,11 @@
+# G430: the credential was taken through a plain-HTTP proxy that named no scheme
+
+**Found by** an independent tester, a model, on real processes. It sent such a proxy's headers.
+
+**Cause.** Only a stated `http` was refused.
+
+**Fix.** Through a proxy, the credential counts only if the proxy or the browser's `Origin` says `https`, and neither says `http`.
+
+**Test.** `test_g430_…` in tests/web/test_proxies.py.
+
+**Cost.** A program behind an HTTPS proxy that names no scheme is refused, and is told which header to set.

@@ -33,3 +33,11 @@ Each sample is now 15% nearer. A plain film of an hour still starts in under 0.1
 **Weighed.** Reading the film through once and caching the marks would find every step. But a standby or a cleared cache would then wait seconds, which was E53.
 
 **Test.** `test_e40_…` and `test_e53_…` in tests/sources/test_late_starts.py. The second now counts the packets that are read.
+
+## Splices that samples miss
+
+**Fix.** The active head-end now [tells the standby its place](bug-W119-hand-over-in-a-backup.md). In a film that may be spliced, and in which no splice was found, that place goes by the timestamps, as a seek does. So the standby finds the same picture without knowing of the splice.
+
+**Test.** `test_e40_…` in tests/sources/test_films_go_on.py, with the samples made to miss.
+
+**Cost.** One more seek in the standby. A lone head-end that restarts is still off by the step, besides the time that it was away.

@@ -53,3 +53,5 @@ Falling back to quantizer 48 at the first picture left 3.6 and 3.9 on two of the
 **Test.** `test_e5_a_tint_that_…` allows 3 levels from the second picture on. It replaces the expected failure, which asked that of the keyframe.
 
 **Cost.** The keyframe, and the pictures until there is room, are still tinted. Mending takes one or two more encodings of the base at each try. The clips' first 15 pictures took 5 to 16% more bytes, which the rest of the second pays back.
+
+**Still open.** The quick keyframe itself, for which no way was found beyond those above. `test_e5_nor_…` is its expected failure again, and bounds the tint by 7 levels.

@@ -24,3 +24,7 @@ differ from its BT.709 ones by under 0.7 levels on average. With constant lumina
 and zimg may use other curves, and PQ's coefficients for HLG. Through a running cluster, a YCgCo film of 32, 192, 64 reached the viewer as 31, 193, 65.
 
 **Cost.** The table takes 0.1 to 0.4 s to make, and a 720p picture 9 to 23 ms. Dolby Vision's IPT needs each picture's reshaping data, and no file in SMPTE ST 2085 was at hand. Both are refused by name.
+
+## The 14 levels in HLG
+
+They were the reference's. FFmpeg's `zscale` uses approximate curves unless it is given `agamma=0`. On colour bars, our R'G'B' from its ICtCp is off by 11.5 levels on average with its default, and by 1.8 with its exact curves. The guess of PQ's coefficients was wrong: they give 23 to 26. The product is unchanged, and `test_e85_ictcp_in_hlg_…` now compares it with zimg.

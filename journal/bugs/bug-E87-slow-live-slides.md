@@ -30,3 +30,5 @@ without that still had a hole of 0.1 s at two slides of six. A sender may be sil
 delimiter was weighed: it would cut a picture that is only slow in coming, and the parser would give the next picture the delimiter's missing timestamp. docs/sources.md states both.
 
 **Cost.** When threads return in a stream of open groups, the few pictures that lead the keyframe are lost.
+
+**Still open.** The break at the first pause of each length. The only way round it is to play every feed as late as its longest pause to come, which is not known, and up to 10 s where 3 are promised. `test_e87_nor_…` is an expected failure that bounds the silence by one pause and a second.

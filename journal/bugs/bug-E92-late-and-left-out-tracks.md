@@ -12,3 +12,11 @@ so nothing waits for a keyframe. The last 8 MiB of a sender's bytes are kept for
 **Test.** tests/sources/test_late_tracks.py: either track late, in a feed, a file, on the web and in HLS, and FLV. Through a running cluster the tester's stream beeped at 6, 9 and 12 s, with its flashes.
 
 **Cost.** A live URL is fetched a second time from then on, which a camera that takes one client refuses.
+
+## A camera that takes one client
+
+**Fix.** If the second connection to a live URL fails, the first hangs up, and the next finds both tracks. That is not done twice in a row, so a track that can never be read does not keep breaking the picture.
+
+**Test.** `test_e92_…` in tests/sources/test_odd_senders.py.
+
+**Cost.** Such a camera's picture breaks until its next keyframe.

@@ -13,3 +13,5 @@ the id, and the link is dropped as one to an unknown site. Both outcomes are pri
 **Cost.** A lone remark in unusual words drops its link, with a note. `Oak (annex); Elm (annex)` still reads as two remarks, and says so.
 
 **Tests.** Those that name J19 in tests/maps/test_neighbour_cells.py.
+
+**Still open.** `Oak (behind the school)` is the same text whether it is a remark or a site that the file lacks, so no rule can get both right. The import names the link that it drops, and the option that keeps it. `test_j19_a_lone_…` is the expected failure.

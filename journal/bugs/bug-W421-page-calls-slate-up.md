@@ -4,7 +4,7 @@
 
 **Cause.** It goes by the head-end's lineup, in which a slate was a source like any other.
 
-**Fix.** The lineup names its slates.
+**Fix.** The lineup says whether the last picture was a slate, the built-in one included.
 
 **Test.** `test_w429_w421_…` in tests/sources/test_switcher.py.
 

@@ -67,6 +67,16 @@ def test_e5_a_tint_that_a_quick_keyframe_leaves_is_gone_in_the_next_picture(pitc
     assert np.array_equal(seen[-1].to_ndarray(), coded[-1][0].decoded)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="E5: the keyframe has no bytes for it")
+def test_e5_nor_is_the_quick_keyframe_itself_tinted():
+    with closing(Encoder(Radio(), DEFAULT_LAYERS)) as encoder:
+        ladder = tuple(layer.slots for layer in DEFAULT_LAYERS)
+        base, *_ = (layer.result() for layer in encoder.encode(Job(table(45), True, PICTURES_PER_S, ladder)))
+    assert tint(base) < 7
+    if tint(base) >= 3:
+        pytest.fail(f"it is off by {tint(base):.1f} levels")
+
+
 def test_e6_the_level_that_the_page_declares_allows_a_picture_of_every_layer_in_each_tick():
     script = (files("lanterncast.web") / "static/viewer-codecs.js").read_text()
     (level,), (width, height) = re.findall(r"vp09\.00\.(\d\d)", script), picture_size(DEFAULT_LAYERS)

@@ -166,7 +166,7 @@ def test_d112_a_last_sync_that_fails_is_reported(show, monkeypatch):
     files = film(RecordingFiles(show, SIZE), range(20))
     monkeypatch.setattr(os, "fsync", failing)
     files.end_file()
-    assert files.standing.trouble == os.strerror(errno.EIO)
+    assert {film(files, [tick]).standing.trouble for tick in range(20, 150)} == {os.strerror(errno.EIO)}
 
 
 @pytest.mark.parametrize("code", [errno.ENOSPC, errno.EDQUOT, errno.EIO, errno.EROFS])

@@ -111,3 +111,11 @@ def test_j19_brackets_that_describe_a_link_or_follow_several_sites_hold_a_remark
 def test_j19_so_do_those_of_a_link_that_both_ends_list_or_that_the_user_names(imported):
     assert noted(imported(town("Pier (annex)", other="Mill"))[1], "hold a remark") == ["Pier (annex)"]
     assert of_mill(imported(town("Elm; Oak (annex)"), radio_types=("Annex",))[0]) == {"Elm", "Oak"}
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="J19: it could as well be a site's name")
+def test_j19_a_lone_remark_in_unusual_words_keeps_its_link(imported):
+    mesh, notes = imported(town("Elm; Oak (behind the school)"))
+    assert "Elm" in of_mill(mesh) and ("Oak" in of_mill(mesh) or noted(notes, "unknown id"))
+    if "Oak" not in of_mill(mesh):
+        pytest.fail("it is dropped, with a note")

@@ -9,6 +9,7 @@ import pytest
 
 from lanterncast.record.shows import Shows
 from lanterncast.sources import inlets, web_file
+from lanterncast.sources.film import FileSource
 from lanterncast.sources.sources import open_source
 from lanterncast.sources.switcher import Switcher
 from lanterncast.sources.tracks import moments
@@ -153,3 +154,27 @@ def test_w428_a_still_on_the_web_is_a_slate_and_is_not_fetched_again(tmp_path):
         eventually(lambda: not any(each.is_alive() for each in readers), "its reader to end")
         shown = [source.moment(next(ticks)) for _ in range(100)][-1]
         assert source.is_up and shown.shows == Shows.SLATE and shown.picture[:90].min() > 230
+
+
+@pytest.mark.parametrize("step_s", [0, 2])
+def test_e40_a_standby_finds_the_same_picture_after_a_splice_that_samples_miss(
+    film, tmp_path, monkeypatch, step_s
+):
+    ffmpeg("-i", film, "-t 5 -c copy", tmp_path / "1.ts")
+    ffmpeg("-ss 10 -i", film, f"-c copy -output_ts_offset {5 - step_s}", tmp_path / "2.ts")
+    (path := tmp_path / "joined.ts").write_bytes(b"".join((tmp_path / f"{n}.ts").read_bytes() for n in "12"))
+    monkeypatch.setattr("lanterncast.sources.film.marks_of", lambda *_: [])
+    with ExitStack() as stack:
+        active, standby = (
+            stack.enter_context(closing(Switcher([open_source(str(path), SIZE)], "a"))) for _ in "ab"
+        )
+        theirs, seeks = [], []
+        monkeypatch.setattr(
+            FileSource, "_loop", lambda *given, loop=FileSource._loop: seeks.append(given) or loop(*given)
+        )
+        for tick in range(330):
+            theirs.append(active.moment(tick).picture.tobytes())
+            if 270 <= tick < 327:
+                standby.follow(active.places)
+                ours = standby.moment(tick).picture.tobytes()
+    assert ours in theirs[-7:] and len(seeks) == 2 + bool(step_s)

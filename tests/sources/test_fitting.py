@@ -158,6 +158,16 @@ def test_e85_bars_in_a_rare_matrix_come_out_as_in_a_usual_one(matrix, transfer, 
     )  # HDR's curves magnify rounding.
 
 
+def test_w263_bt_2020_without_hdr_gets_its_true_colours():
+    wanted = np.array([200, 60, 120])
+    wide = (TO_BT_2020 @ (wanted / 255) ** 2.4) ** (1 / 2.4) * 255
+    frame = av.VideoFrame.from_ndarray(np.full((180, 320, 3), wide.round(), np.uint8), "rgb24")
+    frame.color_primaries = 9
+    picture = av.VideoFrame.from_ndarray(Fitter(SIZE).fit(frame, 1), "yuv420p")
+    colour = picture.to_ndarray(format="rgb24", src_colorspace="itu709")[90, 160]
+    assert colour.tolist() == pytest.approx(wanted, abs=4)
+
+
 @needs_ffmpeg
 def test_e85_ictcp_in_hlg_agrees_with_zimgs_exact_curves(tmp_path):
     def bars(matrix):

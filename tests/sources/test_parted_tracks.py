@@ -95,6 +95,19 @@ def test_e87_sound_that_is_held_for_each_slide_is_unbroken_and_in_step(tmp_path,
 
 
 @needs_ffmpeg
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="E87: the sound has not been sent yet")
+def test_e87_nor_does_it_break_at_the_first_slide(tmp_path, monkeypatch):
+    slides = "color=s=160x90:r=10:d=20,select=lt(t\\,4)+not(mod(n\\,40))"
+    coding = "-fps_mode vfr -c:v libx264 -tune zerolatency -c:a aac"
+    ffmpeg("-f lavfi -i", slides, "-f lavfi -i sine=d=20", coding, path := tmp_path / "talk.flv")
+    came = fed(path, monkeypatch, lambda time_s: time_s if time_s < 4 else 4 * math.ceil(time_s / 4 - 0.05))
+    silent_s = sum(not is_loud(moment) for moment in came) / 30
+    assert silent_s < 5
+    if silent_s > 0.1:
+        pytest.fail(f"{silent_s:.1f} s are silent")
+
+
+@needs_ffmpeg
 @pytest.mark.parametrize(
     "coding", ["libx264", "libx264 -bf 0", "libx265 -x265-params log-level=0:open-gop=0", "libvpx-vp9"]
 )

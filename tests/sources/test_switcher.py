@@ -222,7 +222,7 @@ def test_w422_a_frozen_camera_that_nothing_can_replace_gives_way_to_the_slate(fe
     play(switcher, 90)
     feeds[0].moves = False
     play(switcher, 31)
-    assert switcher.moment(0).shows == Shows.SLATE and switcher.lineup.state != "up"
+    assert switcher.moment(0).shows == Shows.SLATE and switcher.lineup.state == "slate"
     feeds[0].moves = True
     play(switcher, 10)
     assert switcher.moment(0).shows == Shows.NEW
@@ -236,4 +236,4 @@ def test_w429_w421_a_slate_comes_last_wherever_it_is_given_and_the_lineup_calls_
         feeds[1].is_up = False
         assert play(switcher, 3) == [1] * 3 and (switcher.lineup.rank, switcher.lineup.state) == (2, "slate")
         switcher.choose(1)
-        assert switcher.lineup.state == "up"
+        assert play(switcher, 1) == [1] and switcher.lineup.state == "up"

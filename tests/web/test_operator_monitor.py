@@ -479,6 +479,14 @@ def test_a_backup_on_the_air_is_not_live_and_a_standbys_sources_are_watched_too(
     assert look(monitor, log)["down"] == [] and "a slate" in look(monitor, log)["health"]["text"]
 
 
+def test_w264_a_standby_that_is_dead_has_no_sources(run, monitor, log):
+    lineup = Lineup(("camera",), ("up",))
+    run.source = SourceState("up", 0, 30, 0, lineup, lineup)
+    run.world.head_ends.append(State.DEAD)
+    wait(monitor, 0.1)
+    assert monitor.source.lineup and not monitor.source.standby_lineup
+
+
 def test_darkness_from_a_broken_cable_names_the_cable(run, monitor, log):
     """W5."""
     run.ailing, run.served = [Ailment("cable", "head-end to gateway gate", unfed_gateway=0)], [0] * 4

@@ -26,7 +26,7 @@ class Job:
     """It follows at once on another run of the same command."""
     may_join: bool = True
     """False after a run that went on for as long as one can."""
-    port_of: Callable[[int], int] | None = None
+    port_of: Callable[[int, str], int] | None = None
     """In place of `Cluster.added_port`, where the run chooses its own ports."""
     launched_s: float = field(default_factory=time.monotonic)
     run_id: str = field(default_factory=lambda: secrets.token_hex(8))

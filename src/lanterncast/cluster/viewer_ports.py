@@ -9,6 +9,7 @@ import os
 import socket
 import zlib
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from functools import cache
 
@@ -69,14 +70,26 @@ def claim_viewer_ports(
     return ports
 
 
-def ports_for_added_roofs(front: Address, held: ExitStack) -> Callable[[int], int]:
-    """Gives the port of the first roof that `apply` adds, of the second, and so on."""
+def ports_for_added_roofs(front: Address, held: ExitStack) -> Callable[[int, str], int]:
+    """Gives the port of the first roof that `apply` adds, of the second, and so on. It is
+    remembered by the roof's id too, since the next run may begin with that roof."""
 
     @cache
     def batch(number: int) -> list[int]:
         return [*claim_viewer_ports(front, list(map(str, range(BLOCK))), held, number + 1).values()]
 
-    return lambda number: batch(number // BLOCK)[number % BLOCK]
+    @cache
+    def port_of(number: int, name: str) -> int:
+        if (port := batch(number // BLOCK)[number % BLOCK]) and front.port:
+            scribe.submit(remember, name, port)  # The conductor must not wait for a disk.
+        return port
+
+    def remember(name: str, port: int) -> None:
+        with _remembered() as memory:
+            memory.setdefault(front.port, {})[name] = port
+
+    scribe = held.enter_context(ThreadPoolExecutor(1, "ports"))
+    return port_of
 
 
 def _block(port: int) -> int:

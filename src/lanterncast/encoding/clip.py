@@ -127,7 +127,7 @@ def _make_master(video: str | None, size: Size) -> Rows:
         part = f"the first {seconds} s of " if length_s > seconds else f"{seconds} s of "
         log.info("encoding %s%s once, to replay it in a loop", part, video or "the built-in picture")
         rows = []
-        for picture, sound, shows in _laps(source, lap_ticks, seconds * PICTURES_PER_S):
+        for picture, sound, shows, _ in _laps(source, lap_ticks, seconds * PICTURES_PER_S):
             (packet,) = coder.encode(av.VideoFrame.from_ndarray(picture, "yuv420p"))
             rows.append([bytes(packet), b"" if sound is None else sound.tobytes(), bytes([shows])])
         return rows

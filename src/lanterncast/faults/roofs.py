@@ -22,8 +22,8 @@ from lanterncast.net.config import Cluster
 
 class Roofs:
     def __init__(self, cluster: Cluster, world: World, desk: Desk) -> None:
-        self.port_of: Callable[[int], int] = cluster.added_port
-        """For the first roof that is added, the second, and so on. 0 if none is left."""
+        self.port_of: Callable[[int, str], int] = lambda number, _: cluster.added_port(number)
+        """For the first roof that is added, the second, and so on, with its id. 0 if none is left."""
         self.viewer_ports: dict[int, dict[int, int]] = defaultdict(dict)
         """By group and relay."""
         self._world, self._desk = world, desk
@@ -37,7 +37,9 @@ class Roofs:
         """The world's relays from this one on. Each stays dead until it is ordered to start."""
         nodes = []
         for relay, group in enumerate(handed_down(self._world.mesh, self._groups)[first:], first):
-            self.viewer_ports[group][relay] = self.port_of(relay - len(self._groups))
+            self.viewer_ports[group][relay] = self.port_of(
+                relay - len(self._groups), self._world.mesh.relays[relay].id
+            )
             nodes.append(node := Node(Role("relays", group), relay, killed=True))
             node.end_life()
         return nodes
@@ -58,7 +60,7 @@ class Roofs:
 
     def _admit(self, mesh: Mesh) -> Mesh:
         for relay in range(len(self._world.mesh.relays), len(mesh.relays)):
-            if not self.port_of(relay - len(self._groups)):
+            if not self.port_of(relay - len(self._groups), mesh.relays[relay].id):
                 raise UserError(f"no port is left for the viewers of relay {mesh.relays[relay].id!r}")
         return install(self._world.mesh).admit(mesh)
 

@@ -24,7 +24,7 @@ from lanterncast.system.durable import sync
 SPARED_BYTES, SPARED_SHARE = 1_000_000_000, 0.05
 """The lesser is left free, since the same disk may hold a controller's store and the run's record."""
 LOSS_TOLD_S = 10
-"""A file that is deleted is replaced at once, but counts as trouble for long enough to be seen."""
+"""A file that is deleted, or cannot be synced, is soon replaced. It stays trouble for so long, to be seen."""
 
 
 class Standing(Struct, frozen=True):
@@ -106,9 +106,8 @@ class RecordingFiles:
             return
         status = os.fstat(file.descriptor)
         if not status.st_nlink or status.st_size < file.end.byte:
-            self._loss = f"{self._path.name} was {'cut short' if status.st_nlink else 'deleted'}"
-            self._loss += ", so the show until now is missing"
-            self._loss_told_until = self._taken + LOSS_TOLD_S * PICTURES_PER_S
+            how = "cut short" if status.st_nlink else "deleted"
+            self._tell_of_loss(f"{self._path.name} was {how}, so the show until now is missing")
             self._file = None
             self._close(file)
             self._begin_file()
@@ -119,8 +118,14 @@ class RecordingFiles:
             if syncing:
                 syncing.result()
             os.fsync(file.descriptor)
+        except OSError as error:
+            self._tell_of_loss(error.strerror or "")
+            raise
         finally:
             os.close(file.descriptor)
+
+    def _tell_of_loss(self, loss: str) -> None:
+        self._loss, self._loss_told_until = loss, self._taken + LOSS_TOLD_S * PICTURES_PER_S
 
     def _prepare(self) -> None:
         self._group = []

@@ -32,6 +32,7 @@ class Lineup(NamedTuple):
     """By the operator."""
     slates: tuple[int, ...] = ()
     """The backups that are one still picture."""
+    shows_slate: bool = False
 
     @property
     def order(self) -> list[int]:
@@ -40,10 +41,8 @@ class Lineup(NamedTuple):
 
     @property
     def state(self) -> Literal["up", "held", "slate"]:
-        """For whoever cannot see the pictures. With no source, it does not know when the slate begins."""
-        if self.rank == MAX_SOURCES:
-            return "held"
-        return "slate" if self.on_air in self.slates and self.on_air != self.chosen else "up"
+        """For whoever cannot see the pictures."""
+        return "slate" if self.shows_slate else "held" if self.rank == MAX_SOURCES else "up"
 
     @property
     def rank(self) -> int:

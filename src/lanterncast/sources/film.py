@@ -24,7 +24,7 @@ from lanterncast.sources.local_hls import rest_of
 from lanterncast.sources.media import Moment, Sound
 from lanterncast.sources.pattern import slate
 from lanterncast.sources.seeking import Start, length_s
-from lanterncast.sources.splices import Mark, marks_of
+from lanterncast.sources.splices import Mark, marks_of, seeks_by_byte
 from lanterncast.sources.tracks import moments
 from lanterncast.stream.picture import PICTURES_PER_S
 from lanterncast.stream.sizes import Size
@@ -54,6 +54,8 @@ class FileSource:
         self._measured: tuple[object, float] = (None, 0.0)
         """The file's size and stated length, and its true length."""
         self._marks: list[Mark] = []
+        self._unmarked_start_s: float | None = None
+        """Its first stamp, if it may have splices and none was found."""
         self._is_still = False
         """It is a backup of one picture, however long that lasts, and no sound."""
         self._inlet, self._size, self._is_backup, self._patience_s = Inlet(path), size, is_backup, patience_s
@@ -84,7 +86,7 @@ class FileSource:
             self._hangs = not wait([self._ahead[0]], self._patience_s).done
             if not self._hangs:
                 self._last, self._tick = self._ahead.popleft().result(), self._tick + 1
-                self.place += 1
+                self.place = self._place_of(self._last) + 1
         last = self._last
         self.is_up = isinstance(last, Moment) and last.shows != Shows.HELD and not self._hangs
         if isinstance(last, Moment) and tick - self._tick < PICTURES_PER_S:
@@ -92,13 +94,8 @@ class FileSource:
         return Moment(slate(self._size, tick), None if isinstance(last, Moment) else last, Shows.SLATE)
 
     def follow(self, place: int) -> None:
-        """A backup goes to where another head-end has it. It reads on through what a slow seek has cost."""
-        if (
-            not (self._is_backup and self._laps)
-            or self._hangs
-            or self._is_still
-            or self.lap_ticks < SHORT_LAP_MOMENTS
-        ):
+        """Goes to where another head-end has it. It reads on through what a slow seek has cost."""
+        if not self._laps or self._hangs or self._is_still or self.lap_ticks < SHORT_LAP_MOMENTS:
             return
         behind = (place - self.place) % self.lap_ticks
         if min(behind, self.lap_ticks - behind) <= FOLLOWED_TICKS:
@@ -138,6 +135,12 @@ class FileSource:
                     self._opened = now if container.streams.video else ()
             return now == self._opened
         return False
+
+    def _place_of(self, read: _Read) -> int:
+        """As a seek would find it. Samples can miss a small splice, after which that is not the count."""
+        if self._unmarked_start_s is None or not isinstance(read, Moment) or read.stamp_s is None:
+            return self.place
+        return round((read.stamp_s - self._unmarked_start_s) * PICTURES_PER_S)
 
     def _read_ahead(self, laps: Generator[_Read, None, None]) -> None:
         while len(self._ahead) < READ_AHEAD_MOMENTS:
@@ -180,6 +183,8 @@ class FileSource:
             self._is_still = self._is_backup and self._has_one_packet()
             with self._inlet.connection() as again:
                 self._marks = marks_of(again, streams := choose(again).streams)
+                is_unmarked = seeks_by_byte(again) and not self._marks
+                self._unmarked_start_s = (again.start_time or 0) / av.time_base if is_unmarked else None
                 self._measured = (stated, length_s(again, streams, self._marks))
         return self._measured[1]
 

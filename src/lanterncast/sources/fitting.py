@@ -69,7 +69,7 @@ class Fitter:
         self._size = size
         self._kind: tuple[object, ...] = ()
         self._graph = av.filter.Graph()
-        self._peak_nits = 0
+        self._peak_nits, self._is_wide = 0, False
         self._means_alpha, self._is_on_black = means_alpha, False
 
     def fit(self, frame: av.VideoFrame, pixel_shape: float) -> Picture:
@@ -79,6 +79,7 @@ class Fitter:
             is_hd = (frame.width >= 1280 or frame.height > 576) and not frame.format.is_rgb
             frame.colorspace = _BT_709 if is_hd else _UNSTATED  # As players take it. The other is BT.601.
         peak_nits = hdr.peak_nits(frame)
+        self._is_wide = not peak_nits and frame.color_primaries == hdr.BT_2020_PRIMARIES
         if coding:  # The scaler then leaves its codes alone.
             frame.color_range = _LIMITED
         if not (peak_nits or frame.format.name.startswith("xyz")):
@@ -88,7 +89,7 @@ class Fitter:
         if not self._is_on_black and (alpha := alpha_of(frame)) is not None:
             self._means_alpha = self._means_alpha or bool(alpha.any())
             self._is_on_black = self._means_alpha and alpha.min() < 0xFF
-        treatment = (coding, self._peak_nits, self._is_on_black, pixel_shape)
+        treatment = (coding, self._peak_nits, self._is_wide, self._is_on_black, pixel_shape)
         if (kind := (*_kind(frame), frame.rotation, frame.color_trc, *treatment)) != self._kind:
             with NamedTemporaryFile("w", suffix=".cube") if coding else nullcontext() as table:
                 if coding and table:
@@ -108,9 +109,10 @@ class Fitter:
         steps = [
             *([("format", f"gbrap{depth}"), *_ON_BLACK] if self._is_on_black else []),
             *turns,
-            *([("scale", inner)] if table or self._peak_nits else []),
+            *([("scale", inner)] if table or self._peak_nits or self._is_wide else []),
             *([*_PLANES_AS_RGB, ("lut3d", f"file='{table}'")] if table else []),
             *(hdr.tone_mapping(frame, self._peak_nits) if self._peak_nits else []),
+            *(hdr.narrowing() if self._is_wide else []),
             ("scale", f"{inner}:out_color_matrix=bt709:out_range=tv"),
             ("format", "yuv420p"),
             ("pad", f"{width}:{height}:-1:-1"),

@@ -15,7 +15,7 @@ PEAKS_NITS = (100, 120, 141, 170, WHITE_NITS, 400, 1000, 4000)
 KNEE = 0.5
 """The share of white above which highlights are squeezed."""
 
-_BT_709_PRIMARIES = 1
+_BT_709_PRIMARIES, BT_2020_PRIMARIES = 1, 9
 _TO_BT_709 = "rr=1.6605:rg=-0.5876:rb=-0.0728:gr=-0.1246:gg=1.1329:gb=-0.0083:br=-0.0182:bg=-0.1006:bb=1.1187"
 _NITS = {
     PQ: "10000*pow(max(st(3,pow(ld(0),1/78.84375))-0.8359375,0)/(18.8515625-18.6875*ld(3)),6.27739)",
@@ -52,6 +52,12 @@ def tone_mapping(frame: av.VideoFrame, peak: int) -> list[tuple[str, str]]:
         *([] if frame.color_primaries == _BT_709_PRIMARIES else [("colorchannelmixer", _TO_BT_709)]),
         _curve("maxval*pow(val/maxval,1/2.4)"),
     ]
+
+
+def narrowing() -> list[tuple[str, str]]:
+    """For BT.2020's primaries without HDR."""
+    light, signal = (_curve(f"maxval*pow(val/maxval,{power})") for power in ("2.4", "1/2.4"))
+    return [("format", "gbrp16le"), light, ("colorchannelmixer", _TO_BT_709), signal]
 
 
 def _curve(expression: str) -> tuple[str, str]:

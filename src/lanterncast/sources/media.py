@@ -20,6 +20,8 @@ class Moment(NamedTuple):
     picture: Picture
     sound: Sound | None
     shows: Shows = Shows.NEW
+    stamp_s: float | None = None
+    """The time that its source's own timestamps give it."""
 
 
 class Source(Protocol):

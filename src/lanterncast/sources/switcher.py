@@ -100,6 +100,11 @@ class Switcher:
                 source.follow(place + passed * plays)
 
     def moment(self, tick: int) -> Moment:
+        moment = self._best_moment(tick)
+        self.lineup = self.lineup._replace(shows_slate=moment.shows == Shows.SLATE)
+        return moment
+
+    def _best_moment(self, tick: int) -> Moment:
         """A file that works is read only while it is on the air. A feed must be drained and judged always."""
         inputs, before, chosen = self._inputs, self.lineup.on_air, self.lineup.chosen
         moments = {

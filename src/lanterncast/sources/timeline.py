@@ -70,7 +70,9 @@ class Timeline:
         """The `reach_s` at which both tracks were last on one clock."""
         self._manner = manner
         self._video, self._audio = _Track(), _Track()
-        self._pictures: deque[tuple[int, Picture]] = deque()
+        self._pictures: deque[tuple[int, Picture, float]] = deque()
+        """Each between its tick and the origin of its clock."""
+        self._shown_origin_s = 0.0
         self._sounds: deque[tuple[int, Sound]] = deque()
         """Each after the number of its first sample."""
         self._shown: Picture | None = None
@@ -126,7 +128,7 @@ class Timeline:
 
     def put_picture(self, tick: int, picture: Picture) -> None:
         self._last_tick = tick
-        self._pictures.append((tick, picture))
+        self._pictures.append((tick, picture, self._video.origin_s or 0))
 
     def add_sound(self, stamp_s: float | None, sound: Sound) -> None:
         time_s = self.place(True, stamp_s, len(sound) / SAMPLES_PER_S)
@@ -150,9 +152,9 @@ class Timeline:
             self._catch_up()
         tick, shows = self._tick, Shows.PACED
         while self._pictures and self._pictures[0][0] <= tick:
-            self._shown, shows = self._pictures.popleft()[1], Shows.NEW
+            (_, self._shown, self._shown_origin_s), shows = self._pictures.popleft(), Shows.NEW
         if self._shown is None and self._pictures:
-            self._shown = self._pictures[0][1]
+            _, self._shown, self._shown_origin_s = self._pictures[0]
         sound, self._tick = self._sound_at(tick), tick + 1
         is_heard = bool(self._sounds) and self._sounds[0][0] < self._tick * SAMPLES_PER_TICK
         self._unheard_ticks = 0 if is_heard else self._unheard_ticks + 1
@@ -160,7 +162,8 @@ class Timeline:
         if self._shown is None:
             return sound
         shows = Shows.HELD if self._has_failed() else shows
-        return Moment(self._shown, sound if self._manner.has_sound else None, shows)
+        stamp_s = tick / PICTURES_PER_S + self._shown_origin_s
+        return Moment(self._shown, sound if self._manner.has_sound else None, shows, stamp_s)
 
     def _has_failed(self) -> bool:
         """A picture that stands is a slide, unless its packets go on, or the sound stopped with it."""

@@ -20,7 +20,7 @@ from lanterncast.model.world import Action, Cable, State, World
 from lanterncast.net.bulletins import EVERY_S, Bulletin, Survey
 from lanterncast.net.config import Cluster
 from lanterncast.net.reporting import Cabled, HeadEndWaits, Lined, Recording, Seated, Sourced
-from lanterncast.record.shows import MAX_SOURCES, Lineup, SourceState
+from lanterncast.record.shows import Lineup, SourceState
 from lanterncast.relay.viewers.news import Service
 from lanterncast.web.front.entrance import Ways
 from lanterncast.web.operator.ailments import Ailments, Node
@@ -111,7 +111,7 @@ class Lookout:
         lineups: dict[bool, Lineup] = {note.standing_by: note.lineup for note in said if note}
         lineup, is_fed = lineups.get(False), self._survey and self._survey.is_fed
         found = SourceState("up" if is_fed else "none", 0, math.nan, math.nan, lineup, lineups.get(True))
-        return found._replace(state="held") if is_fed and lineup and lineup.rank == MAX_SOURCES else found
+        return found._replace(state=lineup.state) if is_fed and lineup else found
 
     def viewer_address(self, relay: int) -> tuple[str, int] | None:
         return self.addresses.get(relay)

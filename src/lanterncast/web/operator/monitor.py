@@ -251,6 +251,8 @@ class Monitor:
         if run.first_frame is not None:
             self.counted_s = min(passed_s, self.seconds(max(0, self.frame - run.first_frame)))
         self.source, self.ailments, self.belief = run.source_state(), run.ailments(), run.belief
+        if self.source.lineup and len(run.world.working_head_ends()) < len(run.world.head_ends):
+            self.source = self.source._replace(standby_lineup=None)  # Its last word outlasts a lost one.
         since_s = self.source_failed_s
         self.source_failed_s = {f[:2]: since_s.get(f[:2], self.now_s) for f in failed(self.source)}
         if (rescue := run.rescue) != self.rescue:

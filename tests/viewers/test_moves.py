@@ -10,12 +10,14 @@ from lanterncast.net.config import Address
 from lanterncast.planner.search.first_plan import find_plan
 from tests.hls.test_channel import WITHOUT_VP9
 from tests.viewers.chromium import browser, needs_chromium  # noqa: F401
-from tests.viewers.rooftop import Rooftop
+from tests.viewers.rooftop import Rooftop, eventually
 from tests.viewers.test_links import MESH
 from tests.web.staged_run import StagedRun, serving
 
 pytestmark = needs_chromium
 PATIENCE_MS = 100_000
+PAUSE_AT_A_JUMP = """video.addEventListener(
+    "seeking", () => ((window.pausedAt = video.currentTime), video.pause()), {once: true})"""
 
 
 @pytest.mark.parametrize("old_relay", ["stays", "is gone"])
@@ -46,3 +48,16 @@ def test_w262_the_page_tells_of_an_outage_that_hls_plays_through(browser):  # no
         expect(page.locator("#notice")).to_contain_text("not reaching", timeout=PATIENCE_MS)
         roof.brings = 3
         expect(page.locator("#quality")).to_contain_text("H.264", timeout=PATIENCE_MS)
+
+
+def test_t435_a_pause_that_webkit_makes_as_the_page_jumps_is_not_the_viewers(browser):  # noqa: F811
+    with browser.new_page() as page, ExitStack() as stack:
+        stack.callback((roof := Rooftop()).stop)
+        page.add_init_script('Object.defineProperty(navigator, "vendor", {get: () => "Apple"});')
+        page.goto(roof.url("/view/ap0"))
+        expect(page.locator("#quality")).to_contain_text("of 3 layers", timeout=PATIENCE_MS)
+        roof.brings = 0
+        expect(page.locator("#notice")).to_contain_text("not reaching", timeout=PATIENCE_MS)
+        page.evaluate(PAUSE_AT_A_JUMP)
+        roof.brings = 3
+        eventually(lambda: page.evaluate("video.currentTime > window.pausedAt + 1 && !video.paused"))

@@ -8,7 +8,8 @@ const Source = window.MediaSource || window.ManagedMediaSource;
 const KEEP_S = 10;
 const MAX_WAITING = 300;
 const DRIFT_S = 0.15; // further than this from where it should be, it plays a little faster or slower
-const NUDGE = /Apple/.test(navigator.vendor) ? 0 : 0.1; // WebKit freezes at each change of speed
+const IS_WEBKIT = /Apple/.test(navigator.vendor);
+const NUDGE = IS_WEBKIT ? 0 : 0.1; // WebKit freezes at each change of speed
 const JUMP_S = 0.5;
 const JUMP_EVERY_MS = 3000;
 const FRESH_S = 0.2;
@@ -80,12 +81,14 @@ export class MediaPlayer {
   }
 
   // The page never pauses, so the viewer or the system did, as when headphones are unplugged. But a browser may also
-  // pause a silent picture that nobody sees, and that should be playing when the viewer returns.
+  // pause a silent picture that nobody sees, and that should be playing when the viewer returns. And a busy WebKit
+  // pauses by itself as a jump ends.
   heedPause() {
     const video = this.video;
     if (!this.playing || !video.paused) return;
     this.playing = false;
-    this.blocked = !video.error && !(video.muted && document.hidden);
+    const isOfAJump = IS_WEBKIT && Math.abs(video.currentTime - this.jumpedToS) < FRESH_S;
+    this.blocked = !isOfAJump && !video.error && !(video.muted && document.hidden);
     if (this.blocked) this.events.paused();
   }
 
@@ -122,7 +125,7 @@ export class MediaPlayer {
     const rested = performance.now() - this.jumpedAtMs > JUMP_EVERY_MS;
     const beforeGap = startS > START_S && video.currentTime < startS - 0.01;
     if (beforeGap || (this.decoded && rested && dueS - keyS < FRESH_S && behindS > JUMP_S + FRESH_S)) {
-      video.currentTime = Math.max(startS, keyS || 0) + 0.001;
+      video.currentTime = this.jumpedToS = Math.max(startS, keyS || 0) + 0.001;
       this.jumpedAtMs = performance.now();
     }
     if (Math.abs(behindS) > DRIFT_S) this.nudge = NUDGE * Math.sign(behindS);

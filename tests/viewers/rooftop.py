@@ -92,7 +92,6 @@ class Rooftop:
             runner.run(asyncio.wait([self._serving]))
 
     async def _run(self, run_id):
-        """On the server's thread, since all of a process's lines are read through one buffer."""
         connect = partial(connect_near, self._post.address, self._secret)
         poller = Poller(lambda peer: self._loop.add_reader(peer, line.read), self._loop.remove_reader)
         line = self.line = ViewerLine(

@@ -5,6 +5,7 @@ import logging
 import mmap
 import socket
 import struct
+import threading
 from collections.abc import Callable
 from contextlib import suppress
 from typing import Any, Generic, TypeVar, cast
@@ -24,8 +25,16 @@ _ROUND_TRIP_US, _BYTES_ACKED = struct.Struct("68xI"), struct.Struct("120xQ")
 T = TypeVar("T")
 log = logging.getLogger(__name__)
 _encode = msgspec.msgpack.Encoder().encode
-_scratch = memoryview(mmap.mmap(-1, 256 << 10, mmap.MAP_PRIVATE))
-"""Every read lands here first: a buffer this large would otherwise be mapped and unmapped for each."""
+
+
+class _Scratch(threading.local):
+    """A thread's reads land here first: so large a buffer would otherwise be mapped and unmapped for each."""
+
+    def __init__(self) -> None:
+        self.view = memoryview(mmap.mmap(-1, 256 << 10, mmap.MAP_PRIVATE))
+
+
+_scratch = _Scratch()
 
 
 def framed(payload: bytes | memoryview) -> bytes:
@@ -89,12 +98,12 @@ class Deframer:
 
 def _receive(connection: socket.socket) -> memoryview:
     try:
-        count = connection.recv_into(_scratch)
+        count = connection.recv_into(_scratch.view)
     except BlockingIOError:
-        return _scratch[:0]
+        return _scratch.view[:0]
     if not count:
         raise ConnectionResetError
-    return _scratch[:count]
+    return _scratch.view[:count]
 
 
 def round_trip_s(connection: socket.socket) -> float:
@@ -176,17 +185,17 @@ class Channel(asyncio.BufferedProtocol, Generic[T]):
         if isinstance(exc, ConnectionError) and self._transport:
             # A write to a dead peer has failed, but its last words may still be waiting to be read.
             with suppress(OSError):
-                while count := self._connection.recv_into(_scratch):
+                while count := self._connection.recv_into(_scratch.view):
                     self.buffer_updated(count)
         self._transport = None
         self._closed.set()
 
     def get_buffer(self, sizehint: int) -> memoryview:
-        return _scratch
+        return _scratch.view
 
     def buffer_updated(self, nbytes: int) -> None:
         try:
-            payloads = self._deframer.feed(_scratch[:nbytes])
+            payloads = self._deframer.feed(_scratch.view[:nbytes])
         except ConnectionError as error:
             log.debug("hanging up: %s", error)
             self.close()

@@ -7,6 +7,7 @@ import pytest
 from benchmarks.room import admitted
 from lanterncast.air.air import Air
 from lanterncast.model.mesh import mesh_json
+from lanterncast.model.standing_orders import StandingOrders
 from lanterncast.model.world import State
 from tests.simulation.stories import running, sketch
 from tests.simulation.test_growth import add, layers
@@ -105,3 +106,27 @@ def test_t200_a_roof_is_added_after_a_lost_conductor_has_grown_the_air_for_nothi
         city.wait(8)
         assert layers(city, "abcdo") >= 1
     assert set(city.report.breach_counts) <= {"order-cost-the-base"} and city.report.longest_outage_s < 3
+
+
+def test_t113_a_restarted_head_end_with_no_commit_feeds_a_gateway_that_it_has_never_heard_of(tmp_path):
+    with running(sketch("gab"), tmp_path) as city:
+        add(city, "ha", gateways="h", without="g")
+        city.wait(5)
+        city.do("kill", controllers=["all"])
+        lose_the_head_end(city, 1)
+        city.wait(7)
+        assert not city.dark()
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="L105")
+def test_l105_an_added_roof_keeps_to_the_plan_when_the_store_and_the_airs_command_are_both_lost(tmp_path):
+    with running(DIAMOND, tmp_path, clean=False) as city:
+        add(city, "dn")
+        city.wait(3)
+        city.controllers._keep(StandingOrders())
+        city.do("kill", controllers=["all"])
+        city.do("restart", controllers=["all"], disk="empty")
+        city.wait(10)
+        if set(city.dark()) - {5}:
+            raise RuntimeError("only the added roof may be dark")
+    assert "slot-not-given" not in city.report.breach_counts

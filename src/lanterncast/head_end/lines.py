@@ -19,7 +19,7 @@ from collections.abc import Iterable, Iterator
 from msgspec.structs import replace
 
 from lanterncast.head_end.arrears import Arrears
-from lanterncast.model.mesh import Mesh
+from lanterncast.model.mesh import MAX_RELAYS, Mesh
 from lanterncast.stream.packets import Packet
 from lanterncast.wire.cable import DRAINING, GATEWAY, LEAN, Feed, Message, Report, is_among
 from lanterncast.wire.lag import Lag
@@ -44,15 +44,20 @@ log = logging.getLogger(__name__)
 
 class Lines:
     def __init__(self, mesh: Mesh, *, restarted: bool = False) -> None:
+        self._mesh = mesh
         self._lines = {f"{GATEWAY} {gateway}": _Line(mesh, gateway, restarted) for gateway in mesh.gateways}
 
     def take_mesh(self, mesh: Mesh, *, restarted: bool) -> None:
-        for gateway in mesh.gateways[len(self._lines) :]:
-            self._lines[f"{GATEWAY} {gateway}"] = _Line(mesh, gateway, restarted)
+        for gateway in mesh.gateways:
+            line = self._lines.setdefault(f"{GATEWAY} {gateway}", _Line(mesh, gateway, restarted))
+            line.name = mesh.relays[gateway].id
 
     def hear(self, report: Report) -> bool:
         """Whether a line has got its base layer back, and so needs a keyframe."""
-        if (line := self._lines.get(f"{GATEWAY} {report.gateway}")) is None:
+        name = f"{GATEWAY} {report.gateway}"
+        if name not in self._lines and len(self._mesh.relays) <= report.gateway < MAX_RELAYS:
+            self._lines[name] = _Line(self._mesh, report.gateway, True)  # No commit has told of it yet.
+        if (line := self._lines.get(name)) is None:
             return False
         was_draining = line.step == DRAINING
         line.hear(report)
@@ -76,7 +81,8 @@ class Lines:
 
 class _Line:
     def __init__(self, mesh: Mesh, gateway: int, restarted: bool) -> None:
-        self._name, self._frames = mesh.relays[gateway].id, mesh.radio.frames
+        self.name = mesh.relays[gateway].id if gateway < len(mesh.relays) else str(gateway)
+        self._frames = mesh.radio.frames
         self._whole = LEAN + len(mesh.layers) + 1
         """One step above all the layers, so that after one failure all are soon tried again."""
         self.step = LEAN if restarted else self._whole
@@ -143,7 +149,7 @@ class _Line:
             self._prompt_since = frame
         if standing and self.step > LEAN and (self.step < self._whole or lag > LATE_FRAMES):
             log.warning(
-                "the line to gateway %s is too slow for the video, so it gets fewer layers", self._name
+                "the line to gateway %s is too slow for the video, so it gets fewer layers", self.name
             )
             self._too_high, self._too_late = self.step, lag
             self._fall(frame)

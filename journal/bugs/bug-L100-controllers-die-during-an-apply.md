@@ -1,0 +1,8 @@
+# L100: the store kept losing its leader after two controllers died during an `apply`
+
+**Not shown. Seen once by** a tester, a model, on an overloaded machine.
+
+On real processes, the leader and a follower were killed 20, 50, 100, 150, 250 and 400 ms after an `apply`, and restarted a second later. All six orders were confirmed and stood, one leader then held for the 6 s watched, and the audit passed.
+That was after the fixes of [D107](bug-D107-orders-before-the-store-is-read.md), so it does not say whether the earlier code had a fault.
+
+The other half of this lead, a hub that died during an `apply`, was not tried.

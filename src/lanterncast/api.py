@@ -133,9 +133,12 @@ def conditions(
     usual = Conditions.of(mesh)
     dead = [_position(mesh.relay_index, name, "relay") for name in dead_relays]
     down, lost = mesh.links_at(dead) | {_link(mesh, names) for names in cut_links}, dict(usual.losses)
+    lesser = dict(usual.lesser_losses)
     for names, share in (losses or {}).items():
         checks.check_number(share, f"the loss of link {names!r}", most=1)
-        lost[_link(mesh, names)] = share
+        lost[pair := _link(mesh, names)] = share
+        for way in pair, pair[::-1]:
+            lesser.pop(way, None)
     asked, watching = list(usual.asks), list(usual.viewers)
     for name, layers in (asks or {}).items():
         checks.check_whole(layers, f"the ask of access point {name!r}", least=1, most=len(mesh.layers))
@@ -154,6 +157,7 @@ def conditions(
         down,
         lossy,
         frozenset(dead),
+        lesser_losses=tuple(lesser.items()),
         drained=frozenset(_position(mesh.relay_index, name, "relay") for name in drained),
         least_mbps=tuple(sorted(item for item in least.items() if item[1])),
     )

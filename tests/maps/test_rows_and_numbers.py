@@ -172,3 +172,17 @@ def test_no_link_is_made_up_beside_numbers_that_may_be_neighbours(imported):
     with pytest.raises(UserError, match="'neighbours' names other sites; give --column"):
         imported(table)
     assert links(imported(table, columns=(("neighbours", "neighbours"),))[0]) == {"11-13", "12-13"}
+
+
+@pytest.mark.parametrize("table", ["loss\noak,elm,0.3\noak,ash,0.5", "quality\noak,elm,70\noak,ash,50"])
+def test_w443_a_cell_that_no_scale_explains_does_not_choose_the_scale(imported, table):
+    found = losses(imported(SITES, f"source,target,{table}\noak,fir,999\n")[0])
+    assert (found["oak-elm"], found["oak-ash"]) == (0.3, 0.5)
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="W442")
+def test_w442_a_row_with_no_reading_does_not_erase_a_measured_loss(imported):
+    found = losses(imported(SITES, "source,target,loss\noak,elm,0.5\noak,elm,\noak,ash,0.1\n")[0])
+    assert found["oak-ash"] == 0.1
+    if found["oak-elm"] != 0.5:
+        pytest.fail("the blank row was taken for a perfect second radio")

@@ -7,13 +7,14 @@ from pathlib import Path
 from lanterncast import api
 from lanterncast.cli.main import main
 from lanterncast.model.mesh import Radio
-from lanterncast.model.plan import Plan, Row
+from lanterncast.model.plan import Conditions, Plan, Row
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import received_layers, score
 from lanterncast.planner.search.first_plan import find_plan
 from lanterncast.planner.what_if import score_under_loss
 from tests.planner.test_headroom import price
 from tests.planner.test_search import drawn
+from tests.simulation.stories import sketch
 
 WEAK = [
     str(Path(__file__).parents[1] / "maps" / "faults" / f"weak.{part}.csv") for part in ("sites", "links")
@@ -84,3 +85,9 @@ def test_a_tree_that_hangs_on_an_unusable_link_scores_only_the_base_there():
 def test_the_base_is_planned_even_where_its_losses_find_no_room():
     mesh = lossy(drawn([(0, 1), (1, 2)], {2: 1}, slots=3), {(0, 1): 0.2, (1, 2): 0.2})
     assert score(mesh, find_plan(mesh)).floor_mbps == 2
+
+
+def test_w441_conditions_keep_the_better_direction_of_each_link_that_they_do_not_override():
+    mesh = sketch("gab").with_way_loss({(0, 1): 0.02, (1, 0): 0.15, (1, 2): 0.15, (2, 1): 0.03})
+    assert api.conditions(mesh) == Conditions.of(mesh)
+    assert api.conditions(mesh, losses={("a", "b"): 0.1}).lesser_losses == (((0, 1), 0.02),)

@@ -52,3 +52,11 @@ def test_a_dead_gateway_leaves_everyone_the_layers_that_all_had_whole():
     for gateway in mesh.gateways:
         dead = down(mesh, relays=[gateway])
         assert common_layers(mesh, repaired(mesh, plan, dead), dead) >= score(mesh, plan).floor
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="Z104")
+def test_a_single_failure_changes_few_rows(failures):
+    rows = sorted(changed(CITY, plan, after) for plan, _, after in failures)
+    assert rows[len(rows) // 2] <= 40 and rows[-1] <= 150
+    if rows[len(rows) // 2] > 10 or rows[-1] > 60:
+        pytest.fail(f"repairs change {rows} rows")

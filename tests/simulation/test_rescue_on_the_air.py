@@ -121,6 +121,16 @@ def test_after_a_mass_failure_those_that_kept_their_path_have_their_layers_back_
     assert longest_break_s(city.report) < 1.5
 
 
+@pytest.mark.xfail(raises=pytest.fail.Exception, reason="K13")
+def test_k13_the_relays_hold_those_layers_after_two_seconds_and_not_only_after_the_delay_too(tmp_path):
+    with running(TOWN, tmp_path) as city:
+        city.do("kill", relays=["busiest"] * 12)
+        city.wait(2)
+        if fewest_held(city) <= 1:
+            assert fewest_held(city) == 1
+            pytest.fail("a relay holds only the base layer")
+
+
 def test_a_new_leader_ends_the_old_ones_rescue(tmp_path):
     with running(TOWN, tmp_path, reserve=False) as city:
         city.do("kill", relays=["busiest"] * 12, head_end=True)

@@ -33,8 +33,8 @@ def settle_qualities(survey: Survey, spans: Sequence[Span], *, etx_unit: int | N
         texts = (span.measures.get(name, "") for span in among for name in names)
         return [value for text in texts if (value := _number(text)) is not None and value > 0]
 
-    of_quality = _quality_scale(survey, bare("quality", "quality_back"))
-    loss_top = 100 if spans and max(bare("loss", "loss_back", among=every), default=0) > 1 else 1
+    of_quality = _quality_scale(survey, [n for n in bare("quality", "quality_back") if n <= 255])
+    loss_top = 100 if spans and any(1 < n <= 100 for n in bare("loss", "loss_back", among=every)) else 1
     if loss_top > 1:
         survey.note("assumed", "Losses are percentages, as some are above 1")
     if min(costs := bare("etx"), default=0) < LEAST_SCALED_ETX:

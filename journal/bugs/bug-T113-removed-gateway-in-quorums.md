@@ -12,6 +12,7 @@ For a lone head-end, each feed names the removed gateways, which refuse it. So t
 **A second cause** showed when the tester's script was run again. A restarted head-end with no commit fitted its feed to the founders' lines, and so sent nothing to an added gateway. It now opens a line for any added gateway that reports.
 
 **A wrong turn.** With the only gateway replaced while both head-ends were down, the next head-end rightly counted the old one no more, and the new one waited for an epoch to air. If only unstarted gateways are left 2 s after a stored change, the desk now stops the old ones and starts the new.
+The swarm (`--growth --relays 25`, seed 23) then showed a removed gateway that was the only live one. So it is left out only once a gateway that stays has run that epoch.
 
 **Tests.** tests/simulation/test_removals.py. tests/wire/test_removal_model.py draws 400 histories of 40 claims with cuts, and fails if either step is left out. It restarts no node, so the rule for a head-end with no legacy rests on argument and on those stories.
 

@@ -320,3 +320,30 @@ async def test_t201_a_keeper_still_has_an_added_roofs_site_after_it_has_met_a_ne
     await show.play()
     show.live._hear_keeper(KEEPER, Roster(dict(show.processes), {}, 0))
     assert show.names(show.added.sites) == "n"
+
+
+@story
+async def test_w462_an_only_path_stands_until_the_machine_of_its_replacement_is_back():
+    show = Show()
+    show.faults.lose(shard := Role("shard", 0), "gone")
+    show.world.relays[0] = State.LIVE  # As if the gateway had a machine of its own.
+    await show.order("apply", mesh=with_roof(document(DIAMOND, without="c"), "n", "a", "d"))
+    await show.play()
+    assert not show.store[-1].mesh_in(DIAMOND).retired
+    show.faults.regain(shard)
+    await show.play()
+    assert show.names(show.processes) == "abdgn"
+
+
+@story
+async def test_w463_the_drain_of_a_removed_roof_can_be_withdrawn():
+    show = Show()
+    await show.order("drain", relays=("a",))
+    await show.order("apply", mesh=document(DIAMOND, without="a"))
+    await show.play()
+    assert (await show.order("undrain", relays=("a",))).drains == (1,)
+    await show.play()
+    assert show.names(show.world.drained) == "a" and not show.store[-1].drained
+    await show.order("apply", mesh=document(DIAMOND))
+    await show.play()
+    assert not show.world.drained

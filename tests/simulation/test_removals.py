@@ -9,6 +9,7 @@ from lanterncast.air.air import Air
 from lanterncast.model.mesh import mesh_json
 from lanterncast.model.standing_orders import StandingOrders
 from lanterncast.model.world import State
+from lanterncast.simulation.swarm import run_seed
 from tests.simulation.stories import running, sketch
 from tests.simulation.test_growth import add, layers
 from tests.simulation.test_maintenance import DIAMOND, clauses, document
@@ -130,3 +131,8 @@ def test_l105_an_added_roof_keeps_to_the_plan_when_the_store_and_the_airs_comman
         if set(city.dark()) - {5}:
             raise RuntimeError("only the added roof may be dark")
     assert "slot-not-given" not in city.report.breach_counts
+
+
+def test_t113_a_removed_gateway_is_fed_until_one_that_stays_has_run_that_epoch():
+    """In this run it is the only live one, and must air the epochs for which two new ones wait."""
+    assert not run_seed(23, 25, growth=True).problems

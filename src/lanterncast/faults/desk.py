@@ -48,6 +48,7 @@ class Desk:
         """For each revision that is stored, the first epoch that was seen to have it."""
         self._aired = 0
         """How many of those may have their roofs switched on."""
+        self._issued = frozenset[int]()
         self._losses: dict[Way, float] = {}
         """Those that the works have set. Each run begins with the ones that its links were installed with."""
         self.returning: set[int] = set()
@@ -112,7 +113,9 @@ class Desk:
         yield from self._differences()
         if is_launch:  # No other plan has been on the air.
             self._aired = len(self.births)
-            yield from filter(_does_anything, [*self._begin_works(0), *self._finish_works(0)])
+            yield from filter(
+                _does_anything, [self._drain_the_removed(0), *self._begin_works(0), *self._finish_works(0)]
+            )
         if is_launch or (stored.succeeds is not None and stored == self.orders):
             self.is_open = True
             self._offer(structs.replace(stored, succeeds=None))
@@ -167,6 +170,10 @@ class Desk:
         self._aired = max(self._aired, bisect_right(self.births, running_epoch))
         waiting = sorted(world.unstarted - world.mesh.retired)
         issued = tuple(relay for relay in waiting if len(revisions_until(world.mesh, relay)) <= self._aired)
+        if self._issued.intersection(issued) and mesh is not self._wanted:  # Their machine is away.
+            self._proven_at = max(self._proven_at, at + PROOF_S)
+        self._issued = frozenset(issued)
+        due.insert(0, self._drain_the_removed(at))
         return list(filter(_does_anything, [*due, *self._returns(at), Action("restart", at, relays=issued)]))
 
     def _has_only_new_gateways(self) -> bool:
@@ -193,13 +200,17 @@ class Desk:
             ),
         ]
 
+    def _drain_the_removed(self, at: float) -> Action:
+        return Action(
+            "drain", at, drains=tuple(sorted(self._ordered.retired - self._world.drained)), is_works=True
+        )
+
     def _begin_works(self, at: float) -> list[Action]:
         world, mesh = self._world, self._ordered
         before, self._begun, self._built = self._begun, mesh, self._begun
         self._proven_at = at + LONGEST_PROOF_S
         self.returning |= before.retired - mesh.retired
         return [
-            Action("drain", at, drains=tuple(sorted(mesh.retired - world.drained)), is_works=True),
             Action("mend", at, links=tuple(sorted(world.cut & (before.retired_links - mesh.retired_links)))),
             *self._changes_of_loss(at),
         ]

@@ -36,7 +36,7 @@ def resolve(world: "World", event: Event, plan: Plan | None, leader: int | None,
     if event.do == "restart":
         relays = tuple(filter(world.can_restart, relays))
     if event.do in ("drain", "undrain"):
-        relays = tuple(relay for relay in relays if relay not in world.mesh.retired)
+        relays = tuple(r for r in relays if event.do == "undrain" or r not in world.mesh.retired)
         drains = tuple(r for r in relays if (r in world.drained_by_order) == (event.do == "undrain"))
         return _unless_it_strands(world, event, Action(event.do, event.at, drains=drains))
     controllers = _controllers(world, event.controllers or (), leader)

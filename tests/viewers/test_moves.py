@@ -16,6 +16,9 @@ from tests.web.staged_run import StagedRun, serving
 
 pytestmark = needs_chromium
 PATIENCE_MS = 100_000
+AS_WEBKIT = 'Object.defineProperty(navigator, "vendor", {get: () => "Apple"});'
+STOP_THE_CLOCK = """video.playbackRate = 0;
+    void Object.defineProperty(video, "playbackRate", {value: 1, writable: true})"""
 PAUSE_AT_A_JUMP = """video.addEventListener(
     "seeking", () => ((window.pausedAt = video.currentTime), video.pause()), {once: true})"""
 
@@ -53,7 +56,7 @@ def test_w262_the_page_tells_of_an_outage_that_hls_plays_through(browser):  # no
 def test_t435_a_pause_that_webkit_makes_as_the_page_jumps_is_not_the_viewers(browser):  # noqa: F811
     with browser.new_page() as page, ExitStack() as stack:
         stack.callback((roof := Rooftop()).stop)
-        page.add_init_script('Object.defineProperty(navigator, "vendor", {get: () => "Apple"});')
+        page.add_init_script(AS_WEBKIT)
         page.goto(roof.url("/view/ap0"))
         expect(page.locator("#quality")).to_contain_text("of 3 layers", timeout=PATIENCE_MS)
         roof.brings = 0
@@ -61,3 +64,13 @@ def test_t435_a_pause_that_webkit_makes_as_the_page_jumps_is_not_the_viewers(bro
         page.evaluate(PAUSE_AT_A_JUMP)
         roof.brings = 3
         eventually(lambda: page.evaluate("video.currentTime > window.pausedAt + 1 && !video.paused"))
+
+
+def test_t435_a_clock_that_stands_in_webkit_brings_a_new_stream(browser):  # noqa: F811
+    with browser.new_page() as page, ExitStack() as stack:
+        stack.callback((roof := Rooftop()).stop)
+        page.add_init_script(AS_WEBKIT)
+        page.goto(roof.url("/view/ap0"))
+        expect(page.locator("#quality")).to_contain_text("of 3 layers", timeout=PATIENCE_MS)
+        with page.expect_websocket(timeout=PATIENCE_MS):
+            page.evaluate(STOP_THE_CLOCK)

@@ -33,7 +33,7 @@ export class MediaPlayer {
       this.decoded = true;
       if (video.videoWidth && !this.blocked) events.shown();
     };
-    video.onplaying = () => Object.assign(this, { playing: true, blocked: false });
+    video.onplaying = () => Object.assign(this, { playing: true, blocked: false, resumedAtS: video.currentTime });
     video.onpause = () => this.heedPause();
   }
 
@@ -49,7 +49,7 @@ export class MediaPlayer {
     };
     Object.assign(this, { source, buffer: null, waiting: [header], counted: { all: 0, dropped: 0 } });
     Object.assign(this, { keyframesS: [], jumpedAtMs: -Infinity, nudge: 0, playing: false });
-    Object.assign(this, { originMs: null, moved: false, decoded: false });
+    Object.assign(this, { originMs: null, moved: false, decoded: false, jumpedToS: NaN, vainJumps: 0 });
     source.addEventListener("sourceopen", open, { once: true });
     this.video.src = URL.createObjectURL(source);
     this.video.hidden = false;
@@ -82,14 +82,18 @@ export class MediaPlayer {
 
   // The page never pauses, so the viewer or the system did, as when headphones are unplugged. But a browser may also
   // pause a silent picture that nobody sees, and that should be playing when the viewer returns. And a busy WebKit
-  // pauses by itself as a jump ends.
+  // pauses by itself as a jump or a wait ends.
   heedPause() {
     const video = this.video;
     if (!this.playing || !video.paused) return;
     this.playing = false;
-    const isOfAJump = IS_WEBKIT && Math.abs(video.currentTime - this.jumpedToS) < FRESH_S;
-    this.blocked = !isOfAJump && !video.error && !(video.muted && document.hidden);
+    const isUnasked = this.standsAt(this.jumpedToS) || this.standsAt(this.resumedAtS);
+    this.blocked = !isUnasked && !video.error && !(video.muted && document.hidden);
     if (this.blocked) this.events.paused();
+  }
+
+  standsAt(timeS) {
+    return IS_WEBKIT && Math.abs(this.video.currentTime - timeS) < FRESH_S;
   }
 
   feed() {
@@ -125,6 +129,8 @@ export class MediaPlayer {
     const rested = performance.now() - this.jumpedAtMs > JUMP_EVERY_MS;
     const beforeGap = startS > START_S && video.currentTime < startS - 0.01;
     if (beforeGap || (this.decoded && rested && dueS - keyS < FRESH_S && behindS > JUMP_S + FRESH_S)) {
+      this.vainJumps = this.standsAt(this.jumpedToS) && !this.blocked && !document.hidden ? this.vainJumps + 1 : 0;
+      if (this.vainJumps > 1) return this.events.broken(); // each shows a picture, but its clock has stopped
       video.currentTime = this.jumpedToS = Math.max(startS, keyS || 0) + 0.001;
       this.jumpedAtMs = performance.now();
     }

@@ -43,9 +43,9 @@ def test_a_record_that_joined_a_show_has_no_cold_start(stage):
     assert audit(stage.play(), in_time(), joined_at=800).cold_start_s is None
 
 
-@pytest.mark.parametrize(("last_row", "counts"), [((1324, 2, 300), {}), ((1304, 2, 300), UNHEARD)])
+@pytest.mark.parametrize(("last_row", "counts"), [((1434, 2, 325), {}), ((1414, 2, 325), UNHEARD)])
 def test_w109_a_relay_may_still_be_easing_at_the_join_but_may_not_skip_later(stage, last_row, counts):
-    rows_of_r3(delayed(stage), (4, 2, 0), (1104, 1, 250), last_row).play()
+    rows_of_r3(delayed(stage), (4, 2, 0), (1214, 1, 275), last_row).play()
     stage.pictures = [row for row in stage.pictures if row[0] >= 400]
     assert audit(stage, in_time(), joined_at=800).breach_counts == counts
 

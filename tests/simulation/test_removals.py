@@ -136,3 +136,11 @@ def test_l105_an_added_roof_keeps_to_the_plan_when_the_store_and_the_airs_comman
 def test_t113_a_removed_gateway_is_fed_until_one_that_stays_has_run_that_epoch():
     """In this run it is the only live one, and must air the epochs for which two new ones wait."""
     assert not run_seed(23, 25, growth=True).problems
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="T202")
+def test_t202_a_drain_soon_after_links_were_removed_uses_the_way_round_that_is_left():
+    outcome = run_seed(17, 20, head_ends=2, maintenance=True)
+    if outcome.longest_outage_s > 4 or len(outcome.problems) > 4:
+        raise RuntimeError(outcome)
+    assert not outcome.problems

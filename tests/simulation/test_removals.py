@@ -138,9 +138,5 @@ def test_t113_a_removed_gateway_is_fed_until_one_that_stays_has_run_that_epoch()
     assert not run_seed(23, 25, growth=True).problems
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="T202")
 def test_t202_a_drain_soon_after_links_were_removed_uses_the_way_round_that_is_left():
-    outcome = run_seed(17, 20, head_ends=2, maintenance=True)
-    if outcome.longest_outage_s > 4 or len(outcome.problems) > 4:
-        raise RuntimeError(outcome)
-    assert not outcome.problems
+    assert not run_seed(17, 20, head_ends=2, maintenance=True).problems

@@ -7,10 +7,10 @@ from contextlib import ExitStack, closing
 import pytest
 
 from lanterncast.air.air import Air
+from lanterncast.machines.tether import stay_tethered
 from lanterncast.model import districts
 from lanterncast.model.mesh import load_mesh
 from tests.air.virtual_city import CONTROLLERS, City, Conductor
-from tests.air.virtual_machines import STEP_S
 
 STUDIO = "air", "he"
 BACK_S = 2.5
@@ -102,21 +102,22 @@ def test_t220_a_recorder_joins_though_nobody_has_played_one_of_its_districts(lau
     monkeypatch.setattr(districts, "DISTRICT_RELAYS", 3)
     city = launch()
     city.power_off("g0")
-    city.boot("air")
+    city.kill("recorder")
+    city.wait(1)
+    city.start("air", "recorder", city.record())
     is_back(city)
 
 
 def test_x7_a_conductor_that_joins_hears_of_no_stall_under_the_deputy(launch, monkeypatch):
-    city, stalls, hear = launch(), [], Conductor._hear
+    """The keeper has just ended an ordered pause, and has yet to tell the shard."""
+    city, stalls, hear = launch(groups=1), [], Conductor._hear
     monkeypatch.setattr(
         Conductor, "_hear", lambda self, news: (hear(self, news), stalls.extend(self.stalled))
     )
     city.power_off("air")
     city.wait(1)
-    city.processes["relay 3"].is_stopped = True
-    while city.seen["relay 0"][1] < city.seen["relay 3"][1] + 2:
-        city.wait(STEP_S)
-    city.processes["relay 3"].is_stopped = False
+    city.start("g0", "keeper", stay_tethered(city.cluster, 0, lambda: frozenset([3])))
+    city.wait(0.5)
     city.boot("air")
     is_back(city)
     assert not stalls

@@ -144,14 +144,14 @@ class City(Machines):
             self._has_launched, term = True, show.reign.succeeded_by(0, _TERMS_AHEAD).term if show else 0
             physics = air.Physics(RUN, mesh.digest, 1, OFFSET_MS, DRIFT_PPM, cluster.settings.delay_s)
             self.start("air", "hub", run_hub(cluster, mesh, physics, term))
-            self.start("air", "recorder", self._record())
+            self.start("air", "recorder", self.record())
             await asyncio.sleep(self.meeting_s)
             line = await self.dial(cluster.hub, "", air.CONDUCTOR_AGAIN if show else air.CONDUCTOR)
             self.conductor = Conductor(cluster, mesh, self)
             await self.conductor.conduct(line, show)
             await asyncio.sleep(0.1)
 
-    async def _record(self):
+    async def record(self):
         recorder = _Copy(self.mesh, [])
         while True:
             await recorder.follow(self.cluster, self.cluster.caller_name(air.RECORDER), "air")

@@ -13,7 +13,7 @@ from types import SimpleNamespace
 from lanterncast.net.connections import CONNECT_S, DEAD_PEER_S, REDIAL_S
 
 STEP_S = 0.025
-MODULES = "air.hub", "air.deputy", "air.shard", "net.allegiance", "net.inquiries"
+MODULES = "air.hub", "air.deputy", "air.shard", "machines.tether", "net.allegiance", "net.inquiries"
 
 
 class Process(asyncio.SelectorEventLoop):

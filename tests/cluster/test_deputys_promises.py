@@ -19,6 +19,12 @@ async def hear_nothing(*_):
 launcher.running_show = hear_nothing
 import lanterncast.__main__
 """
+HEARS_THE_INTERRUPT_FIRST = """
+import asyncio
+from lanterncast.cluster.conductor import Conductor
+Conductor._until_deposed = lambda _: asyncio.Event().wait()
+import lanterncast.__main__
+"""
 HANGS_AT_A_SIGNAL = """
 import signal, time
 signal.signal(signal.SIGUSR2, lambda *_: time.sleep(600))
@@ -83,3 +89,15 @@ def test_t100_a_machine_reboots_under_a_deputy_and_t221_what_hangs_there_is_repl
     for name, process in processes.items():
         replaced(hung[name], process, name)
     eventually(lambda: Viewer(folder, "b2").watches(4), "more video than a buffer holds")
+
+
+def test_w222_a_stopped_command_that_is_ended_says_where_the_show_left_its_record(start, folder):  # noqa: F811
+    machines = start("node", folder, *ROLES, kind=Command)
+    air = start_air(start, folder, program=("-c", HEARS_THE_INTERRUPT_FIRST)).until_ready()
+    air.process.send_signal(signal.SIGSTOP)
+    eventually(lambda: "keeps the air going" in machines.stderr, "a deputy")
+    assert Viewer(folder, "b2").watches(2)
+    air.process.terminate()
+    air.process.send_signal(signal.SIGCONT)
+    air.wait()
+    assert "left_at" in (air.record / "run.json").read_text()

@@ -146,15 +146,21 @@ class Conductor:
         await self._stop(everywhere=not (self.suspended or self.needs_sequel))
 
     async def _until_deposed(self) -> None:
-        live = self.live
-        while not (news := live.hub.deposed):
+        while (frame := self._leave_if_deposed()) is None:
             await asyncio.sleep(_LOOK_S)
-        live.record.leave_show(frame := min(news.frame or live.frame, live.frame))
         why = f"the show has gone on without this machine since frame {frame}, where its record ends"
         if not self._job.open_ended:
             raise UserError(why)
         log.warning("%s; another record follows", why)
         self.needs_sequel = not self.interrupted
+
+    def _leave_if_deposed(self) -> int | None:
+        """Returns the frame at which the record then ends."""
+        live = self.live
+        if not (news := live.hub.deposed):
+            return None
+        live.record.leave_show(frame := min(news.frame or live.frame, live.frame, live.record.info.left_at))
+        return frame
 
     def _discard_empty_record(self) -> None:
         """If the air never ran, the same command may be tried again."""
@@ -419,6 +425,7 @@ class Conductor:
         while not live.halted and live.hub.is_open and waited_s < STOP_S:
             await asyncio.sleep(_LOOK_S)
             waited_s += _LOOK_S
+        self._leave_if_deposed()
         self._mark_breach()
         if everywhere:
             live.launchers.send_all(Stop())

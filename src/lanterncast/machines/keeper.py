@@ -52,7 +52,7 @@ from lanterncast.net.transport import Channel, framed, packed
 MAX_KEPT_NOTES = 20_000
 GOODBYE_S = 5
 ALONE_S = 0.5
-"""A node that has died is restarted after once or twice so long, if no conductor runs the air."""
+"""A node that has died is restarted within so long under a deputy, and within twice that with no hub."""
 REMAINS_S = 3
 """For which a keeper waits for a node that is stuck in a disk, before it ends or swaps that disk."""
 
@@ -474,7 +474,9 @@ class Keeper:
                 show = await show_after(self.cluster, Reign(self._welcome.run_id, self._welcome.term))
                 self._show = show or self._show
             if show or not self._welcomed:
-                for node, life in dead.items() & self._unheard_deaths.items():
+                for node, life in (
+                    self._unheard_deaths if show else dead
+                ).items() & self._unheard_deaths.items():
                     del self._unheard_deaths[node]
                     self._unborn[node] = life + _OWN_LIFE
                 self._start_in_turn()

@@ -97,7 +97,7 @@ def conduct(
             job = _joining_any_show(cluster, mesh, job)
             mains = _compiling_relays(mesh, roles, _mains(cluster, mesh, roles, state_dir, held, job, place))
             with _forked(mains, supervisor):
-                supervisor.servers_for = AddedServers(cluster, mesh, _groups_in(roles), held)
+                supervisor.servers_for = _added_servers(cluster, mesh, roles, state_dir, held)
                 while (conductor := _conduct_once(cluster, mesh, job, supervisor, place())).needs_sequel:
                     supervisor.close(sparing=RECORDER, only=_OF_ONE_RUN)
                     afterwards.close()
@@ -176,7 +176,7 @@ def take_part(cluster: Cluster, mesh: Mesh, roles: Sequence[Role], state_dir: Pa
         ExitStack() as held,
         _forked(_compiling_relays(mesh, roles, _mains(cluster, mesh, roles, state_dir, held))) as supervisor,
     ):
-        supervisor.servers_for = AddedServers(cluster, mesh, _groups_in(roles), held)
+        supervisor.servers_for = _added_servers(cluster, mesh, roles, state_dir, held)
         asyncio.run(_outlast(cluster, supervisor))
 
 
@@ -190,12 +190,7 @@ def _mains(
     find_place: "Callable[[], RecordPlace | None]" = lambda: None,
 ) -> Iterator[tuple[str, Main]]:
     """What to fork, in an order that keeps the relays small and lets the rest share compiled code."""
-
-    def file_of(role: Role | str) -> Path | None:
-        """For a reboot under a deputy."""
-        name = role if isinstance(role, str) else f"{role.kind}-{role.number}"
-        return state_dir / f"{name}.show" if len(hub_seats(cluster)) > 1 else None
-
+    file_of = partial(_show_file, cluster, state_dir)
     check_memory(sum(len(role.nodes(cluster, mesh)) for role in roles if role.kind == "relays"))
     claim_file_descriptors(max((len(role.nodes(cluster, mesh)) for role in roles), default=0))
     names.learn(cluster.hosts)
@@ -259,6 +254,20 @@ def _mains(
                 yield f"{COPY}:{seat}", partial(run_copy, cluster, mesh, seat)
     if job and place:
         yield from _recording(cluster, mesh, job, place)
+
+
+def _show_file(cluster: Cluster, state_dir: Path, role: Role | str) -> Path | None:
+    """For a reboot under a deputy."""
+    name = role if isinstance(role, str) else f"{role.kind}-{role.number}"
+    return state_dir / f"{name}.show" if len(hub_seats(cluster)) > 1 else None
+
+
+def _added_servers(
+    cluster: Cluster, mesh: Mesh, roles: Sequence[Role], state_dir: Path, held: ExitStack
+) -> AddedServers:
+    groups = _groups_in(roles)
+    file = _show_file(cluster, state_dir, f"viewers-{groups[0]}") if groups else None
+    return AddedServers(cluster, mesh, groups, held, file)
 
 
 def _hub(cluster: Cluster, mesh: Mesh, job: Job) -> tuple[str, Main]:

@@ -4,12 +4,14 @@ import math
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, closing
 from functools import partial
+from pathlib import Path
 
 from lanterncast.machines.keeper_messages import Posts
 from lanterncast.machines.servers import Server
 from lanterncast.model.mesh import Mesh
 from lanterncast.net.config import Address, Cluster
 from lanterncast.net.connections import bind
+from lanterncast.net.keepsake import Keepsake
 from lanterncast.relay.viewers.vault import Vault
 
 RELAYS_PER_SERVER = 40
@@ -55,12 +57,21 @@ class AddedServers:
     Their relays tell them their access points.
     """
 
-    def __init__(self, cluster: Cluster, mesh: Mesh, groups: Sequence[int], held: ExitStack) -> None:
+    def __init__(
+        self, cluster: Cluster, mesh: Mesh, groups: Sequence[int], held: ExitStack, file: Path | None = None
+    ) -> None:
+        self._kept = Keepsake[tuple[str, Posts]](tuple[str, Posts], file)
         self._cluster, self._mesh, self._groups, self._held = cluster, mesh, groups, held
         self._batches: list[tuple[dict[int, Address], list[str], ExitStack]] = []
         """Those of one `apply`: their relays, their names and their vaults."""
 
+    def recall(self) -> Posts | None:
+        """Those from before a reboot."""
+        kept = self._kept.load()
+        return kept[1] if kept and kept[0] == self._cluster.agreement(self._mesh) else None
+
     def __call__(self, posts: Posts) -> Iterator[tuple[str, Server]]:
+        self._kept.save((self._cluster.agreement(self._mesh), posts))
         for group in self._groups:
             host, ports = self._cluster.groups[group].viewer_host, posts.viewer_ports.get(group, {})
             served = {at for addresses, *_ in self._batches for at in addresses.values()}

@@ -22,7 +22,7 @@ from lanterncast.machines.restarts import LONGEST_WAIT_S, BackOff, cause_of_end,
 from lanterncast.machines.stuck import is_asleep, is_busy, watch_main_threads
 from lanterncast.net.braid import Braid
 from lanterncast.net.config import Cluster
-from lanterncast.net.connections import dial
+from lanterncast.net.connections import CONNECT_S, dial
 from lanterncast.net.inquiries import show_after
 from lanterncast.net.processes import (
     adopt_orphans,
@@ -74,7 +74,7 @@ class Supervisor:
         self._over, self._call = False, 0
         self._troubles: tuple[messages.Trouble, ...] = ()
         self.servers_for: AddedServers | None = None
-        self._posts = messages.Posts({})
+        self._posts: messages.Posts | None = None
         self._on_failure: Callable[[str], bool] = lambda reason: False
 
     def start(
@@ -101,6 +101,7 @@ class Supervisor:
                 self._stay_in_touch(cluster, near=near),
                 self._watch_servers(),
                 self._watch_shards_alone(cluster),
+                self._serve_alone(cluster),
             )
         finally:
             self._over = True
@@ -138,6 +139,15 @@ class Supervisor:
             stopped = tuple(part.name for part in self._parts if part.stopped)
             self._conductor.send(messages.Beat(roles, stopped, self._call, self._troubles))
             await asyncio.sleep(messages.BEAT_S)
+
+    async def _serve_alone(self, cluster: Cluster) -> None:
+        """Starts the added roofs' servers after a reboot under a deputy. Never returns."""
+        posts = self.servers_for.recall() if self.servers_for else None
+        while posts and self._posts is None:
+            if await show_after(cluster) and self._posts is None:
+                self._obey(posts)
+            await asyncio.sleep(CONNECT_S)
+        await asyncio.Event().wait()
 
     async def _watch_shards_alone(self, cluster: Cluster) -> None:
         """Under a deputy. One that this machine reaches would hear its shards, unless they hang."""

@@ -6,6 +6,6 @@
 
 **Cause.** There were three. The controllers alone elected a deputy, though the hub served every shard. The deposed run then ended all the roles of its machine, the head-end among them. And the next run took the air back after 30 s, only to be deposed again.
 
-**Fix.** A deputy is not elected while every shard that it hears is content. Only the hub and the recorder end with a run, and the machine's other roles run on into the next. A command does not take the air while it lacks most of the deputy's voters.
+**Fix.** A deputy is not elected while every shard and head-end that it hears is content. Only the hub and the recorder end with a run, and the machine's other roles run on into the next. A command does not take the air while it lacks most of the deputy's voters.
 
 **Tests.** `test_t108_` in `tests/air/test_who_runs_the_air.py`, and `test_t100_t107_` in `tests/cluster/test_deputys_promises.py` for the head-end that runs on. The tester's script now shows gaps of 0.3 s.

@@ -139,6 +139,13 @@ def test_t108_controllers_that_lose_the_hub_do_not_depose_it(launch):
     assert city.processes["hub"] is hub and all("controller" in name for name in city.left_out())
 
 
+def test_t461_a_deputy_takes_over_if_the_head_end_has_lost_the_hub_too(launch):
+    city = launch(groups=1)
+    city.meeting_s = 60
+    city.split(["air", "g0"], ["he", "g0", *CONTROLLERS])
+    is_back(city)
+
+
 @pytest.mark.parametrize("after_s", [0, 3])
 def test_t110_the_only_shard_dies_with_or_after_the_airs_machine(launch, after_s):
     city = launch(groups=1)
@@ -156,6 +163,17 @@ def test_t100_x5_the_show_goes_on_while_only_the_airs_command_is_stopped(launch)
     command.is_stopped = False
     is_back(city)
     assert city.processes["hub"] is not hub
+
+
+@pytest.mark.parametrize("fault", [City.power_off, City.freeze, City.cut_off], ids=lambda way: way.__name__)
+def test_z103_relays_wait_under_a_second_for_a_deputy_and_for_the_next(launch, fault):
+    city = launch(groups=3)
+    relay = f"relay {city.cluster.relays_of(2, len(city.mesh.relays))[0]}"
+    for host in ("air", "g0"):
+        fault(city, host)
+        for _ in range(60):
+            city.wait(0.05)
+            assert city.now - city.seen[relay][0] < 1
 
 
 def strike(city, chance):

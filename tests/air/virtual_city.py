@@ -118,6 +118,9 @@ class City(Machines):
         pairs = map(frozenset, combinations(self.hosts, 2))
         self.cuts = {pair for pair in pairs if not any(pair <= set(island) for island in islands)}
 
+    def cut_off(self, host):
+        self.cuts |= {frozenset((host, other)) for other in self.hosts if other != host}
+
     def left_out(self):
         """The nodes that are not being given the furthest air's frames."""
         nodes = [name for name in self.processes if name.startswith(("relay", "head-end", "controller"))]

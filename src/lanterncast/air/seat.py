@@ -1,8 +1,8 @@
 """A place where a hub may run, and its lines to the voters (`net.allegiance`).
 
 Invariant: a deputy claims a term only when most voters have lost their hub, and no two seats claim the same.
-It claims none while every shard that it hears is content, since it could only take the air from a hub that
-is serving them.
+It claims none while every shard and head-end that it hears is content, since it could only take the air from a
+hub that is serving them.
 """
 
 import asyncio
@@ -83,8 +83,11 @@ class Seat:
         for run_id, wishes in runs.items():
             new = sum(vote.follows in (Reign(""), Reign(run_id)) for vote in votes)
             in_run = [vote for vote in votes if vote.follows.is_after(Reign(run_id))]
-            shards = [vote.wish for vote in in_run if vote.holds_air]
-            if self._is_most(wishes + new) and set(shards) != {None}:
+            serves_shards = {vote.wish for vote in in_run if vote.holds_air} == {None}
+            serves_head_ends = not any(
+                v.wish for voter, v in self._votes.items() if voter.startswith(HEAD_END)
+            )
+            if self._is_most(wishes + new) and not (serves_shards and serves_head_ends):
                 return Reign(run_id, max(vote.follows.term for vote in in_run)).succeeded_by(self.number)
         return None
 

@@ -17,3 +17,7 @@ A history has twelve random splits, partial cuts, freezes, power losses and kill
 `MACHINE_SEEDS=400 pytest tests/air/test_who_runs_the_air.py` runs more than the usual 20. It found [T220](bugs/bug-T220-district-that-nobody-played.md).
 
 It is random, and not exhaustive. It has no keepers, no video and only a stand-in for the conductor, so tests of real processes cover those.
+
+Three more random histories ran on real processes in network namespaces, with five episodes each and one group of relays. All healed, with no collision. One audit found a true standstill, in which the command was stopped while no side of a split had a majority.
+
+`test_z103_` bounds a takeover at 1 s of virtual time. `test_a_second_deputy_follows_the_first`, which had failed once for no known cause, passed 6 of 6 times beside other clusters, so that failure was not traced.

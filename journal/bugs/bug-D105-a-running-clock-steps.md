@@ -12,4 +12,4 @@
 
 **Not taken.** A clock that is a pure function of seed, life and frame needs no memory, but would have changed the clocks of every seeded fault test.
 
-**What is left.** A shard on a machine of its own, apart from its relays, loses this memory if that machine reboots. If its relays were in the losing air just then, their clocks can still step.
+**What is left.** [D223](bug-D223-a-shards-own-machine-reboots.md).

@@ -10,4 +10,4 @@
 
 **Tests.** Those named `test_t100_` in `tests/air/test_who_runs_the_air.py` and `tests/cluster/test_deputys_promises.py`, and `tests/net/test_keepsake.py`.
 
-**What is left.** With no relay machine apart from the air's there is no deputy, and a stopped command stops the show as a dead one does. An empty replacement machine has no file, and waits for the air's command. A machine that missed an `apply` starts the roofs that it knew.
+**What is left.** With no relay machine apart from the air's there is no deputy, and a stopped command stops the show as a dead one does. An empty replacement machine has no file, and waits for the air's command ([T224](bug-T224-empty-machine-under-a-deputy.md)). A machine that missed an `apply` starts the roofs that it knew.

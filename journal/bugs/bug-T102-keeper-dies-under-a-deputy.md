@@ -8,4 +8,4 @@
 
 **Fix.** That of X1.
 
-**Tests.** `test_x1_` in `tests/cluster/test_lost_air.py`.
+**Tests.** `test_x1_` in `tests/cluster/test_lost_air.py`. The tester's script for a relays' keeper showed gaps of 4.5 s while three clusters shared its four cores, and of 0.5 s once they had ended. That for the head-end's passed.

@@ -7,10 +7,11 @@ from contextlib import ExitStack, closing
 import pytest
 
 from lanterncast.air.air import Air
+from lanterncast.air.shard import run_shard
 from lanterncast.machines.tether import stay_tethered
 from lanterncast.model import districts
 from lanterncast.model.mesh import load_mesh
-from tests.air.virtual_city import CONTROLLERS, City, Conductor
+from tests.air.virtual_city import CONTROLLERS, City, ClockStep, Conductor
 
 STUDIO = "air", "he"
 BACK_S = 2.5
@@ -174,6 +175,30 @@ def test_z103_relays_wait_under_a_second_for_a_deputy_and_for_the_next(launch, f
         for _ in range(60):
             city.wait(0.05)
             assert city.now - city.seen[relay][0] < 1
+
+
+@pytest.mark.xfail(raises=ClockStep, strict=True, reason="bug D223 is open")
+def test_d223_a_shards_own_machine_reboots_while_its_relays_are_in_the_air_that_loses(launch):
+    city = launch()
+    city.split([*STUDIO, "g1"], ["g0", *CONTROLLERS])
+    city.wait(2)
+    city.restart(f"relay {city.cluster.relays_of(1, len(city.mesh.relays))[0]}")
+    city.wait(1)
+    city.power_off("air")
+    city.start("g1", "shard 1", run_shard(city.cluster, city.mesh, 1))
+    city.split(city.hosts)
+    is_back(city)
+
+
+@pytest.mark.xfail(raises=TimeoutError, strict=True, reason="bug T224 is open")
+def test_t224_an_empty_machine_replaces_the_only_relay_machine_under_a_deputy(launch, tmp_path):
+    city = launch(groups=1)
+    city.power_off("air")
+    (tmp_path / "g0").unlink()
+    city.boot("g0")
+    city.wait(BACK_S)
+    if city.left_out():
+        raise TimeoutError("it waits for the air's command")
 
 
 def strike(city, chance):

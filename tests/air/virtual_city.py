@@ -35,6 +35,10 @@ RUN, OFFSET_MS, DRIFT_PPM = "run", 20, 100
 CONTROLLERS = "c0", "c1", "c2"
 
 
+class ClockStep(Exception):
+    pass
+
+
 class Conductor(_Steward):
     async def conduct(self, connection, joins):
         self.joined = set()
@@ -180,13 +184,15 @@ class City(Machines):
                         if last:
                             true_ns = (frame - last[0]) * frame_ns
                             step_ns = abs(local_ns - last[1] - true_ns) - true_ns * DRIFT_PPM / 1e6
-                            assert step_ns <= CLOCK_GRAIN_NS, (
-                                f"the clock of {name} has stepped by {step_ns} ns in frame {frame}"
-                            )
+                            assert step_ns <= OFFSET_MS * 1e6
+                            if step_ns > CLOCK_GRAIN_NS:
+                                raise ClockStep(f"{name}, by {step_ns} ns in frame {frame}")
                         last = frame, local_ns
                         radio.send(framed(b"no order"))
             await asyncio.sleep(REDIAL_S)
 
     def _see(self, name, frame):
-        assert frame >= self.seen.get(name, (0, 0))[1], f"the time of {name} has gone back"
+        if (back := self.seen.get(name, (0, 0))[1] - frame) > 0:
+            assert back < self.mesh.radio.frames(1), f"the time of {name} has gone far back"
+            raise ClockStep(f"{name}, back by {back} frames")
         self.seen[name] = self.now, frame

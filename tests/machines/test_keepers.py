@@ -21,8 +21,10 @@ from lanterncast.cluster.keepers import Keepers
 from lanterncast.cluster.layout import on_this_machine
 from lanterncast.machines import keeper as keeper_module
 from lanterncast.machines import supervisor as supervisor_module
+from lanterncast.machines.briefing import Briefing
 from lanterncast.machines.keeper import Keeper
 from lanterncast.machines.keeper_messages import (
+    Added,
     Changed,
     Obeyed,
     Order,
@@ -400,3 +402,15 @@ def test_a_killed_child_that_a_debugger_holds_is_not_waited_for():
         if int(tracer.stdout.readline()):
             pytest.skip("tracing is not allowed here")
         assert processes.end_groups([child.pid]) == [child.pid]
+
+
+def test_t464_a_keepers_successor_knows_the_roofs_that_an_earlier_conductor_added(city):
+    async def story():
+        (keeper := Sleepers(city, 1))._briefing = Briefing()
+        keeper._obey(Welcome("run", city[0].agreement(city[1])))
+        keeper._obey(Added((), {6: b"first"}, {6: 1}))
+        keeper._obey(Added((), {7: b"second"}, {6: 1, 7: 2}))
+        await asyncio.sleep(0)
+        return keeper._briefing.load()
+
+    assert asyncio.run(story())[1].sites == {6: b"first", 7: b"second"}

@@ -1,8 +1,8 @@
 """A place where a hub may run, and its lines to the voters (`net.allegiance`).
 
 Invariant: a deputy claims a term only when most voters have lost their hub, and no two seats claim the same.
-It claims none while every shard and head-end that it hears is content, since it could only take the air from a
-hub that is serving them.
+It claims none while every shard and head-end that it hears is content, since it could only take the air from
+a hub that is serving them.
 """
 
 import asyncio

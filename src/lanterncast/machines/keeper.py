@@ -110,7 +110,7 @@ class Keeper:
         self._told = 0
         self._scripted: dict[int, dict[int, Scripted | Housed | Chosen | Ordered]] = {}
         self._added: list[messages.Added] = []
-        """The last, which includes those before."""
+        """The last, with the site configurations of all. A new conductor issues only its own."""
         self._briefing: Briefing | None = None
         self._saving: asyncio.Handle | None = None
 
@@ -248,7 +248,8 @@ class Keeper:
                     self._join(message)
                 case messages.Added():
                     self._nodes = sorted({*self._nodes, *message.viewer_ports})
-                    self._added = [message]
+                    earlier = self._added[0].sites if self._added else {}
+                    self._added = [msgspec.structs.replace(message, sites=earlier | message.sites)]
                     self.add(message)
                 case messages.Taken():
                     raise UserError("another process already has this role in the run")

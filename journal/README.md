@@ -47,6 +47,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Holding back a layer that keeps breaking](holding-back-a-layer.md)
 - [A new hub](hub-takeover.md)
 - [A show that outlives the air's machine](deputy-hubs.md)
+- [Two airs, and what a node takes from one to the other](who-runs-the-air.md)
 - [Importing: decide, and say so](importing.md)
 - [Ingest from another machine](ingest.md)
 - [Judging a run that has a playout delay](judging-the-delay.md)

@@ -138,7 +138,8 @@ def test_w423_a_film_is_up_while_its_next_lap_is_opened(tmp_path):
             next_picture(source, ticks)
         try:
             assert is_asked.wait(30)
-            assert all(source.moment(next(ticks)) and source.is_up for _ in range(105))
+            # 75 are in hand. The grace runs from the end of the reading, up to 15 ticks ago.
+            assert all(source.moment(next(ticks)) and source.is_up for _ in range(85))
         finally:
             may_answer.set()
 

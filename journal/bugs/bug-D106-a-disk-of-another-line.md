@@ -20,6 +20,6 @@ which after a founding it never is.
 
 **What is left.** If only one disk has the new line, one has the given-up line and the third has neither, nothing but the clocks can tell them apart.
 
-**Cost.** Up to 1.3 kB in each `salvage`. Released files open unchanged, and have no vote until they are written again. Revisions are now much larger numbers.
+**Cost.** Up to 1.3 kB in each `salvage`. Released files open unchanged. Revisions are now much larger numbers.
 
 **Tests.** `tests/store/test_restored_disks.py`. The exhaustive model of the store now has the ancestry, and shows that the vote never drops what was shown.

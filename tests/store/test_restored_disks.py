@@ -110,3 +110,22 @@ def test_d106_the_ancestry_is_bounded_and_what_it_has_dropped_counts_as_held():
     assert len(ancestry) == keys.KEPT_ANCESTORS
     newest = Waiting("2", Salvaged(keys.revision_of(contents), ancestry=ancestry, writer=2))
     assert rules.seed_revision(waiting([at(1, 1)], [at(1, 1)]) | {2: newest}) == newest.salvaged.revision
+
+
+@pytest.mark.parametrize(
+    "own", [[[at(1, 9)], [at(1, 9), at(2, 3)]], [[at(2)], [at(3)]]], ids=["D483", "D480"]
+)
+def test_the_disk_of_an_unrelated_store_overrules_no_two_that_are_of_one(own):
+    statuses = waiting(*own, [at(900, 3)])
+    if len(own[1]) == 1:  # As 7de563e wrote them.
+        statuses |= {seat: Waiting(str(seat), Salvaged(past[0], seats=3)) for seat, past in enumerate(own)}
+    assert rules.seed_revision(statuses) == own[1][-1]
+
+
+def test_t481_a_store_shrinks_though_one_of_the_folders_left_out_is_a_strangers(tmp_path, monkeypatch):
+    commit = run_of(3, tmp_path, commit_on_each)
+    (tmp_path / "other").mkdir()
+    monkeypatch.setattr(time, "time", lambda now=time.time: now() + 60)
+    run_of(3, tmp_path / "other", lambda rig: rig.commit(2, mark=9))
+    copy(tmp_path, "other/controller", "controller", 2)
+    assert run_of(1, tmp_path, outcome) == commit

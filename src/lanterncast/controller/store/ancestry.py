@@ -52,13 +52,31 @@ def _includes(past: tuple[int, ...], revision: int) -> bool:
 
 
 def without_strangers(disks: Mapping[int, Salvaged]) -> dict[int, Salvaged]:
-    """A stranger has gone past a revision that most disks have written, and does not hold it."""
+    """A stranger has gone past a revision that most have written, without it, or is unrelated to most."""
     agreed = list(_written_by_most(disks.values()))
     return {
         seat: disk
         for seat, disk in disks.items()
         if all(disk.revision < revision or holds(disk, revision) for revision in agreed)
+        and not _is_unrelated_to_most(disk, disks.values())
     }
+
+
+def _is_unrelated_to_most(disk: Salvaged, disks: Collection[Salvaged]) -> bool:
+    """A store's first start needs every controller, so all its disks go back to one cluster."""
+    others = [each for each in disks if disk.revision and not _may_be_related(disk, each)]
+    return any(
+        sum(_may_be_related(one, each) for each in others) >= majority(max(one.seats, len(disks)))
+        for one in others
+    )
+
+
+def _may_be_related(one: Salvaged, other: Salvaged) -> bool:
+    return any(
+        left and holds(b, generation_of(left) * REVISIONS_PER_GENERATION)
+        for a, b in ((one, other), (other, one))
+        for left in (*a.ancestry, a.revision)
+    )
 
 
 def _written_by_most(disks: Collection[Salvaged]) -> Iterator[int]:

@@ -41,6 +41,8 @@ class AskSalvage(Struct, frozen=True, tag=True):
     """Answered only during that wait, or, if it is the asker's, by a member of the cluster that ends it."""
     highest: Level | None = None
     """From a founder that has heard every controller: what their disks have reached."""
+    revision: int = 0
+    """From a founder: that of the seed. A controller that has no copy of it answers with nothing."""
 
 
 class AskToRise(Struct, frozen=True, tag=True):

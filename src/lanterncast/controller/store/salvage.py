@@ -26,7 +26,7 @@ from lanterncast.wire.store import Level
 log = logging.getLogger(__name__)
 
 
-async def salvage(binary: Binary, disk: Disk, seat: int, seats: int) -> tuple[Salvaged, Contents]:
+async def salvage(binary: Binary, disk: Disk, seat: int, seats: int) -> tuple[Salvaged, list[Contents]]:
     """Controller 0 also reads the folders, beside its own, of controllers that the store no longer has."""
     own, contents = await _read(binary, disk, disk.folder, seat)
     copies, retired = [contents], {}
@@ -34,7 +34,7 @@ async def salvage(binary: Binary, disk: Disk, seat: int, seats: int) -> tuple[Sa
         if other >= seats:
             retired[other], contents = await _read(binary, disk, folder, other)
             copies.append(contents)
-    return structs.replace(own, retired=retired, clock=clock_at(time.time())), files.newest_of(copies)
+    return structs.replace(own, retired=retired, clock=clock_at(time.time())), copies
 
 
 def stray_folder(own: Path, seat: int, highest: Level) -> Path | None:
@@ -94,7 +94,7 @@ async def _read(binary: Binary, disk: Disk, folder: Path, seat: int) -> tuple[Sa
         mark_seats=mark.seats,
         mark_head_ends=mark.head_ends or 1,
         ancestry=keys.ancestry_of(contents),
-        writer=int(contents[keys.WRITER]) if keys.WRITER in contents else None,
+        writer=int(contents.get(keys.WRITER, seat)) if SEATS in contents else None,
     )
     return salvaged, contents
 

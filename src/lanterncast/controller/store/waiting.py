@@ -52,7 +52,7 @@ class Wait:
     def __init__(self, place: Place) -> None:
         self._trouble, self._retry_s = "", 0.0
         """Why this controller's last try at running a member has failed, and when it may try again."""
-        self._contents: Contents = {}
+        self._copies: list[Contents] = []
         self._objection = ""
         self._place = place
         self._name = secrets.token_hex(8)
@@ -83,7 +83,8 @@ class Wait:
             )
             if stray:
                 return None
-        return self._contents
+        wanted = [copy for copy in self._copies if revision_of(copy) == question.revision]
+        return files.newest_of(wanted or [{}])
 
     async def way_in(self) -> WayIn:
         """Raises `Unwritable` or `NoEtcd`, and may then be called again; or another `UserError`."""
@@ -117,7 +118,7 @@ class Wait:
             return WayIn(admission) if admission else None
         if not self._salvaged and self._may_read and rules.should_salvage(statuses, place.seats):
             self._may_read = False
-            salvaged, self._contents = await salvage(place.binary, place.disk, place.seat, place.seats)
+            salvaged, self._copies = await salvage(place.binary, place.disk, place.seat, place.seats)
             self._salvaged = structs.replace(salvaged, watermark=place.watermark.level)
         elif (turn_s := rules.founders_turn_s(place.seat, statuses, place.seats)) is not None:
             refusal, founding = rules.refusal(statuses, place.seats), await self._founding(statuses)
@@ -145,7 +146,9 @@ class Wait:
         highest = Level(revision, founding.generation - 1) if all(founding.waits) else None
         # Each answer also proves that its wait has lasted until all the others had begun.
         asking = (
-            self._fetch(seat, AskSalvage(wait, highest)) for seat, wait in enumerate(founding.waits) if wait
+            self._fetch(seat, AskSalvage(wait, highest, seed_revision))
+            for seat, wait in enumerate(founding.waits)
+            if wait
         )
         answers = await asyncio.gather(*asking)
         copies = [copy for copy in answers if copy is not None and revision_of(copy) == seed_revision]

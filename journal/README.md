@@ -5,6 +5,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 `video` has become `sources`, `encoding` and `stream`, and `record` and `system` have left `model`.
 
 - [What to buy or mend](advice.md)
+- [Recovering the fixes that CI refused](recovering-the-refused-fixes.md)
 - [Aiming shifts](aiming-shifts.md)
 - [Checking `served` against the air](audit.md)
 - [A backup source](backup-source.md)

@@ -6,7 +6,7 @@ A fact is state, not an event: a later one on the same subject replaces it.
 import math
 from collections.abc import Sequence
 
-from lanterncast.mac.radio import FACT_HEAD, FOREMOST, PASSES, SUBJECT_SHIFT, nearest
+from lanterncast.mac.radio import FACT_HEAD, FOREMOST, MAX_FACT_BYTES, PASSES, SUBJECT_SHIFT, nearest
 from lanterncast.wire.cable import AskFact, Fact, Light, LinksFact, LinkState
 from lanterncast.wire.notes import ASKS, LINKS
 
@@ -17,7 +17,6 @@ PAGE_LINKS = 6
 UNJUDGED, DOWN = 31, 30
 """A link's byte is a level, times 8, plus the doublings of its sample. The other levels are rates of loss."""
 LEAST_LOSS, LOSS_STEP, LEAST_SAMPLE = 0.003, 1.228, 8
-MAX_ASKING = 15
 VIEWER_STEPS_PER_DOUBLING = 8
 
 
@@ -36,10 +35,11 @@ def link_byte(state: LinkState | None) -> int:
 
 
 def ask_summary(asks: Sequence[int], viewers: int, layer_count: int) -> bytes:
-    """The viewers on a log scale, then four bits a layer: how many access points ask for it."""
-    counts = sum(min(MAX_ASKING, asks.count(layer + 1)) << 4 * layer for layer in range(layer_count))
+    """The viewers on a log scale, then a few bits a layer: how many access points ask for it."""
+    bits = _count_bits(layer_count)
+    counts = sum(min(2**bits - 1, asks.count(layer + 1)) << bits * layer for layer in range(layer_count))
     scaled = min(255, round(math.log2(1 + viewers) * VIEWER_STEPS_PER_DOUBLING))
-    return bytes([scaled]) + counts.to_bytes((layer_count + 1) // 2, "little")
+    return bytes([scaled]) + counts.to_bytes((bits * layer_count + 7) // 8, "little")
 
 
 def read_fact(kind: int, body: bytes, now: int, layer_count: int) -> Fact | None:
@@ -51,10 +51,15 @@ def read_fact(kind: int, body: bytes, now: int, layer_count: int) -> Fact | None
         links, light = tuple(map(_link_state, rest)), Light(tag // (2 * SHORT) % len(Light))
         return LinksFact(origin, frame, (tag >> SUBJECT_SHIFT) * PAGE_LINKS, links, light, bool(tag & SHORT))
     if kind == ASKS:
-        counts = int.from_bytes(rest[1:], "little")
-        asks = tuple(counts >> 4 * layer & MAX_ASKING for layer in range(layer_count))
+        counts, bits = int.from_bytes(rest[1:], "little"), _count_bits(layer_count)
+        asks = tuple((counts >> bits * layer) % 2**bits for layer in range(layer_count))
         return AskFact(origin, frame, asks, round(2 ** (rest[0] / VIEWER_STEPS_PER_DOUBLING)) - 1)
     return None
+
+
+def _count_bits(layer_count: int) -> int:
+    """Four, or as many as fit a fact."""
+    return min(4, 8 * (MAX_FACT_BYTES - FACT_HEAD.size - 1) // layer_count)
 
 
 def _link_state(byte: int) -> LinkState | None:

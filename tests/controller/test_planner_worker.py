@@ -1,6 +1,7 @@
 import asyncio
 import os
 import signal
+import time
 
 import pytest
 
@@ -31,13 +32,13 @@ def plan(job):
     return PlanDone(job, Plan(1, 1, ()), 60, (), 0, False)
 
 
-async def answers_to(*lanes, plan=plan, count=1):
+async def answers_to(*lanes, plan=plan, count=1, **options):
     """Each lane is a worker of its own, which is given its jobs one after another."""
     answers = asyncio.Queue()
     async with asyncio.timeout(60), asyncio.TaskGroup() as tasks:
         running = []
         for jobs in lanes:
-            worker = PlannerWorker(plan, answers.put_nowait)
+            worker = PlannerWorker(plan, answers.put_nowait, **options)
             running.append(tasks.create_task(worker.run()))
             for each in jobs:
                 worker.submit(each)
@@ -67,6 +68,28 @@ def test_a_job_whose_process_is_killed_is_done_by_the_next(tmp_path):
 
     first = job(1, "first")
     assert asyncio.run(answers_to([first], plan=plan_at_the_second_attempt)) == {1: PlanDone}
+
+
+@pytest.mark.parametrize(
+    ("hang", "may_wait"), [(lambda: os.kill(os.getpid(), signal.SIGSTOP), True), (signal.pause, False)]
+)
+def test_f103_a_repair_whose_process_stands_still_is_done_by_the_next(hang, may_wait, tmp_path, monkeypatch):
+    def hang_at_first(job):
+        if not (tmp_path / "tried").exists():
+            (tmp_path / "tried").touch()
+            hang()
+        return plan(job)
+
+    monkeypatch.setattr(planner_worker, "HUNG_S", 20)
+    assert asyncio.run(answers_to([job(1)], plan=hang_at_first, may_wait=may_wait)) == {1: PlanDone}
+
+
+def test_a_scheduler_that_waits_for_another_program_is_left_to_finish():
+    def wait_and_plan(job):
+        time.sleep(1)
+        return plan(job)
+
+    assert asyncio.run(answers_to([job(1)], plan=wait_and_plan)) == {1: PlanDone}
 
 
 def test_a_first_plan_that_cannot_fit_ends_the_controller():

@@ -9,6 +9,7 @@ import socket
 from collections.abc import Callable
 
 import msgspec
+import psutil
 from msgspec.structs import replace
 
 from lanterncast.controller.effects import PlanDone, PlanFailed, PlanJob
@@ -21,6 +22,8 @@ from lanterncast.system.garbage import collect_rarely
 RESTART_S = 0.1
 HUNG_S = 60.0
 """Any job but the first plan's is given up after this long."""
+LOOK_S, STILL_LOOKS = 0.1, 5
+"""A process that has stood still for so many looks in a row is replaced at once, since the dark may wait."""
 
 Outcome = PlanDone | PlanFailed | str
 """Text is why there can be no first plan."""
@@ -28,6 +31,18 @@ _THE_SAME = PlanJob("first", None, Conditions((), ()), seed=-1)
 """In an outcome it stands for the job that was given, which is longer than all the rest."""
 
 log = logging.getLogger(__name__)
+
+
+async def _kill_if_still(process: psutil.Process, *, may_wait: bool) -> None:
+    """One that only waits for a core or a disk is not still."""
+    states = {psutil.STATUS_STOPPED} if may_wait else {psutil.STATUS_STOPPED, psutil.STATUS_SLEEPING}
+    with contextlib.suppress(psutil.NoSuchProcess):
+        looks, used = 0, None
+        while looks < STILL_LOOKS:
+            await asyncio.sleep(LOOK_S)
+            before, used = used, process.cpu_times()
+            looks = looks + 1 if used == before and process.status() in states else 0
+        process.kill()
 
 
 class PlannerWorker:
@@ -38,8 +53,11 @@ class PlannerWorker:
         plan: Callable[[PlanJob], PlanDone],
         on_done: Callable[[PlanDone | PlanFailed], None],
         niceness: int = 0,
+        *,
+        may_wait: bool = True,
     ) -> None:
-        self._plan = plan
+        """A user's own scheduler `may_wait` for another program. One that only computes hangs if it waits."""
+        self._plan, self._may_wait = plan, may_wait
         self._on_done = on_done
         self._niceness = niceness
         self._next: asyncio.Queue[PlanJob] = asyncio.Queue()
@@ -55,7 +73,7 @@ class PlannerWorker:
             with far:
                 pid = self._fork(far)
             try:
-                await self._feed(near)
+                await self._feed(near, psutil.Process(pid))
             except OSError:
                 log.warning("a planner process has died or hung; starting another")
             finally:
@@ -63,12 +81,13 @@ class PlannerWorker:
                 os.waitpid(pid, 0)
             await asyncio.sleep(RESTART_S)
 
-    async def _feed(self, connection: socket.socket) -> None:
+    async def _feed(self, connection: socket.socket, process: psutil.Process) -> None:
         reader, writer = await asyncio.open_connection(sock=connection)
         with contextlib.closing(writer):
             while True:
                 job = await self._next.get()
                 writer.write(packed(job))
+                watch = asyncio.create_task(_kill_if_still(process, may_wait=self._may_wait or not job.plan))
                 try:
                     async with asyncio.timeout(HUNG_S if job.plan else None):
                         outcome = await receive(reader, Outcome)
@@ -80,6 +99,8 @@ class PlannerWorker:
                         self._retried = job
                         self.submit(job)
                     raise
+                finally:
+                    watch.cancel()
                 if not isinstance(outcome, str) and outcome.job == _THE_SAME:
                     outcome = replace(outcome, job=job)
                 self._answer(outcome)

@@ -66,10 +66,12 @@ class Watch:
             needed = self.darkness.needs_rescue(frame, plan, lease_frames, led=led)
             self._needed = needed and self._rescue_lease_frames > 0
             self.state = State.PATCHING if self.darkness.to_patch else State.SERVING
+            self.reach.note_service(frame, ordinary=not needed and self._beliefs.is_fed(frame))
             return
         if self._rescue is None or self._rescue.start != head_end.rescue_start:
             self._rescue = Rescue(self._radio, self._beliefs, self.reach, head_end.rescue_start)
         self.darkness.note_rescue(frame)
+        self.reach.note_service(frame, ordinary=False)
         self.state = State.RETURNING if self._rescue.is_over(frame) else State.RESCUING
 
     def is_outdated(self, repair: PlanDone, newest: Plan) -> bool:

@@ -35,6 +35,7 @@ KINDS = {
     "blip": "every relay reboots, with or without the gateways, and one blow may follow",
     "loss": "10 to 50% loss for 1 to 3 s, and a blow as it ends",
     "mass": "one to three blows, up to 1.5 s apart, at 0 to 2% loss",
+    "downpour": "15 to 60% of the links turn unusable at once, and the rest lossy, by five different amounts",
     "storm": "30 s of `generate storm`",
     "festival": "30 s of `generate festival`",
     "tight-festival": "60 s of it in a town of 900 relays and 110 to 120 slots",
@@ -46,6 +47,22 @@ AFTERMATH_S = 4.5
 
 def later(by_s, events):
     return [replace(event, at=round(by_s + event.at, 2)) for event in events]
+
+
+def uneven_loss(chance, mesh, shares):
+    """Each rate of loss befalls its share of the links."""
+    drawn = chance.choices(list(shares), list(shares.values()), k=len(mesh.links))
+    links = {rate: [] for rate in drawn}
+    for rate, (a, b) in zip(drawn, mesh.links, strict=True):
+        links[rate].append((mesh.relays[a].id, mesh.relays[b].id))
+    return [Event(0, "loss", rate=rate, links=tuple(those)) for rate, those in links.items()]
+
+
+def downpour(chance, mesh):
+    bad = chance.uniform(0.15, 0.6)
+    shares = {round(chance.uniform(0.22, 0.98), 3): bad / 3 for _ in range(3)}
+    shares |= {round(chance.uniform(0, 0.2), 3): (1 - bad) / 2 for _ in range(2)}
+    return uneven_loss(chance, mesh, shares)
 
 
 def draw(kind, seed, radios=False, aftermath_s=AFTERMATH_S):
@@ -73,6 +90,8 @@ def draw(kind, seed, radios=False, aftermath_s=AFTERMATH_S):
             events = [Event(0.5, "kill", relays=killed), back]
         if chance.random() < (0.7 if kind == "reboot" else 0.5):
             events += later(events[-1].at + chance.uniform(0, 1.5), chance.choice(unaimed)())
+    elif kind == "downpour":
+        events, aftermath_s = later(0.5, downpour(chance, mesh)), aftermath_s + 2
     elif kind == "loss":
         end = 0.5 + chance.uniform(1, 3)
         events = [Event(0.5, "loss", rate=chance.uniform(0.1, 0.5)), Event(round(end, 2), "loss", rate=0)]
@@ -133,7 +152,7 @@ def play(job):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, epilog=json.dumps(KINDS))
-    parser.add_argument("kinds", nargs="*", default=list(KINDS)[:4])
+    parser.add_argument("kinds", nargs="*", default=list(KINDS)[:5])
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--runs", type=int, default=24)
     parser.add_argument("--radios", action="store_true", help="draw other radios, layers and clocks too")

@@ -3,7 +3,8 @@
 A *repair* routes round the failures that are known. After several, more has failed than is known, since a
 dark district reports slowly. So whoever has lost its path gets a *patch*, and so does a relay that is
 overdue. The *rescue* takes the upper layers from the whole city. It is for relays that no leader can patch or
-no patch lights in time, unless it is known to miss more than those, and for a failure of most of the city.
+no patch lights in time, unless it is known to miss more than those, for a failure of most of the city, and
+for a `downpour`.
 
 Invariant: every cure is a committed plan, so a wrong guess costs time or quality and nothing else.
 """
@@ -92,7 +93,7 @@ class Darkness:
         afresh = {r for r in late if beliefs.word_at[r] + frames(DARK_S) >= since[r] + wait}
         callers = late if len(late) >= self.many else afresh & overdue
         too_slow = dark and frame < self._too_slow_at + frames(NEWS_S)
-        return self._has_most_failed(frame) or (helps and bool(callers or too_slow))
+        return self._has_most_failed(frame) or (helps and bool(callers or too_slow or self._is_drenched()))
 
     def begin_patch(self, frame: int, plan: Plan, lease_frames: int) -> frozenset[int]:
         """Whom the next repair is to patch. They stay so until what the patch uncovers has been heard."""
@@ -110,6 +111,7 @@ class Darkness:
     def note_rescue(self, frame: int) -> None:
         """Call in every frame of a rescue."""
         self._complaints.note_rescue(frame, self._dark)
+        self._beliefs.links.losses.downpour.note_rescue(frame)
         self.many_wait = len(self._reach.beyond_rescue) >= self.many
         self._too_slow_at, self._away_since = -self._frames(PROMISE_S), frame
         self._uncured, self._patched_until, self._cut_off_at = frozenset(), {}, {}
@@ -117,6 +119,11 @@ class Darkness:
     def note_past_rescue(self, frame: int) -> None:
         """One ran until then, while nobody looked. So what relays had said by its end calls for no other."""
         self._complaints.rescued_until = max(self._complaints.rescued_until, frame)
+
+    def _is_drenched(self) -> bool:
+        """In a heavy downpour, word of darkness would come too late."""
+        downpour, lights = self._beliefs.links.losses.downpour, self._beliefs.lights
+        return downpour.is_unmeasured and (downpour.is_heavy or not self._reach.owed.isdisjoint(lights))
 
     def _has_grown(self, frame: int) -> bool:
         return frame < self._reach.grown_at + self._frames(PROMISE_S)

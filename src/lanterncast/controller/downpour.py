@@ -1,0 +1,56 @@
+"""A *downpour*: many links have turned unusable together.
+
+Only links from senders are measured quickly. An idle one carries a packet a turn, and takes ten seconds. So
+in a downpour each repair moves relays onto links that are as bad, and only seem good. In the rescue every
+relay sends, which both brings the base layer and measures every link.
+
+Invariant: a link counts once each time that it turns unusable, so loss that lasts calls for one rescue.
+"""
+
+from lanterncast.model.mesh import Mesh, Way
+
+LEAST_LINKS, LEAST_SHARE = 3, 0.03
+TOGETHER_S = 4.0
+HEAVY_LOSS = 0.45
+"""Radios mend the base layer through less, as in a squall, so that calls for nothing until a relay is dark."""
+
+
+class Downpour:
+    def __init__(self, mesh: Mesh) -> None:
+        self.spoilt_at = 0
+        """When a link was last found to have turned unusable."""
+        self._many = max(LEAST_LINKS, LEAST_SHARE * len(mesh.links))
+        self._together_frames = mesh.radio.frames(TOGETHER_S)
+        self._spoilt: dict[Way, float] = {}
+        self._recent: dict[Way, int] = {}
+        self._frame, self._rescued_at = 0, -1
+
+    def note_unusable(self, way: Way, loss: float) -> None:
+        if self._spoilt.keys().isdisjoint((way, way[::-1])):
+            self._recent.pop(way[::-1], None)
+            self._recent[way] = self.spoilt_at = self._frame
+        self._spoilt[way] = loss
+
+    def note_usable(self, way: Way) -> None:
+        self._spoilt.pop(way, None)
+
+    def review(self, frame: int) -> None:
+        """Call in every frame."""
+        self._frame = frame
+        self._recent = {pair: at for pair, at in self._recent.items() if frame < at + self._together_frames}
+
+    def note_rescue(self, frame: int) -> None:
+        self._rescued_at = frame
+
+    @property
+    def is_on(self) -> bool:
+        return len(self._recent) >= self._many
+
+    @property
+    def is_heavy(self) -> bool:
+        return 2 * sum(self._spoilt.get(way, 0) > HEAVY_LOSS for way in self._recent) >= self._many
+
+    @property
+    def is_unmeasured(self) -> bool:
+        """Whether it has come since the last rescue."""
+        return sum(at > self._rescued_at for at in self._recent.values()) >= self._many

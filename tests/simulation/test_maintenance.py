@@ -194,7 +194,6 @@ def test_the_audit_follows_a_guarantee_that_an_apply_changes(tmp_path, monkeypat
     assert set(city.report.breach_counts) == breaches
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="M1")
 def test_m1_orders_that_each_take_one_more_layer_leave_at_most_four_changes():
     steadiness, served = Steadiness(Radio(), 2.5), []
     steadiness.notice = Notice(is_ordered=True)

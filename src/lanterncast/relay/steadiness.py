@@ -3,7 +3,8 @@
 Each order's plan may take a layer, and the search then gives it back. A fall cannot be refused, so a rise is.
 
 Invariant: within a minute of an order, a layer comes back only if that leaves room for two more falls in the
-minute's four changes. What a failure does is not counted, and what is newly asked for is not held back.
+minute's four changes, and a fall that is the fourth goes to the base layer, below which there is no fifth.
+What a failure does is not counted, and what is newly asked for is not held back.
 """
 
 from collections import deque
@@ -18,7 +19,7 @@ class Steadiness:
         """The layers to which its viewers may rise."""
         self.notice = Notice()
         self._span_frames = radio.frames(STEADY_S + delay_s)
-        self._changes = deque([-self._span_frames] * 2, maxlen=2)
+        self._changes = deque([-self._span_frames] * 3, maxlen=3)
         self._layers = self._best = 0
 
     def follow(self, frame: int, offered: int, asked: int) -> None:
@@ -27,10 +28,12 @@ class Steadiness:
             return
         had, best, layers = min(self._layers, asked), min(self._best, asked), min(offered, asked)
         is_back = had < min(layers, best)
-        is_spent = frame < self._changes[0] + self._span_frames
-        if is_back and is_spent and (self.notice.is_ordered or self.most < MAX_LAYERS):
+        changes = sum(frame < at + self._span_frames for at in self._changes)
+        if is_back and changes >= 2 and (self.notice.is_ordered or self.most < MAX_LAYERS):
             self.most = had
             return
         if is_back or layers < had:
             self._changes.append(frame)
         self.most, self._layers, self._best = MAX_LAYERS, layers, max(best, layers)
+        if layers < had and changes >= 3 and self.notice.is_ordered:
+            self.most = self._layers = 1

@@ -21,6 +21,8 @@ BASE_MARGIN_S, UPPER_MARGIN_S = 0.05, 0.15
 stall."""
 SLACK_FRAMES = 3
 """A relay may wake so much later than it meant to."""
+CUT_SPREAD_S = 1.0
+"""When a plan stops a layer, its last picture to arrive is at most so old."""
 
 _NEVER = -(1 << 40)
 
@@ -55,6 +57,11 @@ class Reassembler:
         """A keyframe waits until the last moment for so many layers."""
         self.timely = layer_count
         """No layer above these rises, since it would soon fall again."""
+        self.allowed = layer_count
+        """Any layer above these falls at once."""
+        self._cuts: list[tuple[int, int]] = []
+        """When a plan lately took layers away, and how many it left."""
+        self._cut_frames = radio.frames(CUT_SPREAD_S)
         self.is_hurried = False
         """Its viewers have waited so long that the base layer is not to wait for the others."""
         self.is_seeking = True
@@ -139,12 +146,17 @@ class Reassembler:
         if self.layers and frame > playout.due(self._encoded_frame + self._gap_frames):
             self._break(frame)
 
+    def note_cut(self, frame: int, left: int) -> None:
+        """A new plan leaves so many layers. The rest end at different pictures, but are to fall together."""
+        self._cuts = [cut for cut in self._cuts if cut[0] >= frame - self.playout.delay_frames]
+        self._cuts.append((frame, left))
+
     def _hand_over(self, due: int, may_wait: bool) -> bool:
         """Hands over the oldest picture, unless it is worth waiting for more of its layers."""
         base, count = self._base[0], 0
         number, encoded_frame, flags = base.number, base.frame, base.flags
         most = min(flags & ~KEYFRAME, max(self.layers, self.timely)) if flags & KEYFRAME else self._decodable
-        while count < min(most, len(self._scanners)):
+        while count < min(most, self.allowed):
             whole = self._scanners[count].whole
             while whole and whole[0].number < number:
                 whole.pop(0)
@@ -153,6 +165,10 @@ class Reassembler:
                     return False
                 break
             count += 1
+        if count < self.layers:
+            for frame, left in self._cuts:
+                if frame - self._cut_frames <= encoded_frame <= frame:
+                    count = min(count, left)
         if count != self.layers:
             self.playout.mark(encoded_frame)
             self._change(due, count, number)

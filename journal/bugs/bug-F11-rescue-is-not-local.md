@@ -1,6 +1,9 @@
-# F11: repairs are not local (fixed)
+# F11: repairs are not local
 
-**Fixed by** [patching the dark](../patching-the-dark.md). The rest of this entry is from before that.
+**Narrowed by** [patching the dark](../patching-the-dark.md), **and still open.** With no majority no patch can be committed, so one failure that no standby covers puts the whole city on the base layer.
+A ring on lossy links also ran the rescue, with 106 bystanders. Nothing more has been tried. `test_f11_*` in tests/simulation/test_known_costs.py shows the first, and is expected to fail.
+
+The rest of this entry is from before the patch.
 
 **Found by** the project's own scenarios.
 

@@ -12,7 +12,7 @@ from lanterncast.model.mesh import Mesh, Way
 LEAST_LINKS, LEAST_SHARE = 3, 0.03
 TOGETHER_S = 4.0
 HEAVY_LOSS = 0.45
-"""Radios mend the base layer through less, as in a squall, so that calls for nothing until a relay is dark."""
+"""Radios mend the base layer through less, as in a squall, so that waits until a relay is dark."""
 
 
 class Downpour:

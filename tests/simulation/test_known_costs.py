@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 
+from lanterncast.maps.generate import generate_city
 from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
 from tests.simulation.stories import parent_of, sketch, unaudited
 from tests.simulation.test_known_breaches import KnownBreachError, open_bug
@@ -24,6 +25,25 @@ def test_f11_with_no_majority_a_failure_spares_another_street(tmp_path):
         assert layers and layers_at(city, "c")
     if layers < 4:
         raise KnownBreachError(f"a bystander has {layers} layers")
+
+
+@open_bug("F101")
+def test_f101_restarted_relays_play_all_the_layers_that_they_are_sent(tmp_path):
+    mesh, restarted = generate_city(60, 3, "strip"), range(5, 60, 6)
+
+    def any_is_short():
+        return any(0 < city.layers(relay) < city.relay(relay).pictures.expected for relay in restarted)
+
+    with unaudited(mesh, tmp_path) as city:
+        city.do("loss", rate=0.05, burst_ms=100)
+        city.wait(4)
+        city.do("kill", relays=[mesh.relays[relay].id for relay in restarted])
+        city.wait(2)
+        city.do("restart", relays=["all"])
+        short_s = sum(readings(city, 8, any_is_short)) / 10
+        assert all(map(city.layers, restarted))
+    if short_s > 1:
+        raise KnownBreachError(f"some restarted relay was short for {short_s} s")
 
 
 @open_bug("L106")

@@ -23,6 +23,7 @@ from lanterncast.net.own_time import OwnTime
 from lanterncast.net.reporting import Leading, Seated, StoreWaits, tell_conductor
 from lanterncast.net.ticks import ticks
 from lanterncast.net.watermark import Watermark
+from lanterncast.planner.methods import METHODS
 from lanterncast.system.garbage import collect_in_short_pauses
 from lanterncast.wire.cable import (
     CONTROLLER,
@@ -97,7 +98,10 @@ class _Shell:
             first_seconds=settings.first_plan_seconds,
         )
         plan = functools.partial(jobs.run_job, mesh, options=options)
-        self._workers = {kind: PlannerWorker(plan, self._step, nice) for kind, nice in NICENESS.items()}
+        waits = settings.method not in METHODS
+        self._workers = {
+            kind: PlannerWorker(plan, self._step, nice, may_wait=waits) for kind, nice in NICENESS.items()
+        }
         self._tasks, self._orders = asyncio.TaskGroup(), OrdersLine()
         self._frame: int | None = None
         self._announced_term, self._surveyor = 0, Surveyor(mesh, self._controller)

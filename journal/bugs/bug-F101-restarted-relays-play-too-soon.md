@@ -1,0 +1,9 @@
+# F101: the storm and the worst 5 s of bad nights got worse
+
+**Open.** Found by [the project's benchmarks](../returning-districts.md). Lantern-bay's storm fell from 4.75 to 4.49 Mbps, and the worst 5 s of bad nights from 0.39 to 0.15 of the fresh rate.
+
+**Cause, as far as it is known.** Both losses are at relays that have just restarted. They start playing at once, which is too soon for upper layers that are still being mended. Which change made that worse has not been traced, and no fix has been tried.
+
+Lantern-bay-real refuses raises [because it has no airtime for them](../listeners-retries.md).
+
+**Test.** `test_f101_*` in tests/simulation/test_known_costs.py, expected to fail. It shows the restarted relays in a town of 60, and not the fall between versions. The storm itself takes minutes to simulate.

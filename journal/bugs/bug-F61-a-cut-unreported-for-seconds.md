@@ -37,4 +37,6 @@ The cuts were now known in time, but `loss` 895020 still starved 400 relays for 
 In a rescue the age of the packet that ends a break now counts toward what can be bridged. The four seeds then starve for 1.6 to 2.4 s. Bridging 0.65 of the delay there, and not 0.75, changed nothing.
 `loss` 8200452 still starves for 3.2 to 4.1 s, because its rescue misses the district. That is [F8](bug-F8-deep-and-crowded-cities.md).
 
+Those figures come from the seeds that the fix was tuned on. `loss` 895020 was later played in districts of 320 with two new seeds for its air, 7101 and 7102. Neither broke a promise, and they starved for 1.5 and 1.7 s.
+
 Tests: those named F61 in `tests/mac/test_facts.py` and `tests/relay/test_neighbours.py`, and `tests/simulation/test_backlog_in_a_rescue.py`.

@@ -52,5 +52,6 @@ class Downpour:
 
     @property
     def is_unmeasured(self) -> bool:
-        """Whether it has come since the last rescue."""
-        return sum(at > self._rescued_at for at in self._recent.values()) >= self._many
+        """Whether it has come since the last rescue. One roof's trouble says nothing of other links."""
+        new = [set(way) for way, at in self._recent.items() if at > self._rescued_at]
+        return len(new) >= self._many and not set.intersection(*new)

@@ -51,6 +51,11 @@ class Downpour:
         return 2 * sum(self._spoilt.get(way, 0) > HEAVY_LOSS for way in self._recent) >= self._many
 
     @property
+    def is_measured(self) -> bool:
+        """Whether a rescue has run in it."""
+        return self.is_on and min(self._recent.values()) <= self._rescued_at and not self.is_unmeasured
+
+    @property
     def is_unmeasured(self) -> bool:
         """Whether it has come since the last rescue. One roof's trouble says nothing of other links."""
         new = [set(way) for way, at in self._recent.items() if at > self._rescued_at]

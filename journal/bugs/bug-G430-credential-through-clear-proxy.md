@@ -9,3 +9,5 @@
 **Test.** `test_g430_…` in tests/web/test_proxies.py.
 
 **Cost.** A program behind an HTTPS proxy that names no scheme is refused, and is told which header to set.
+
+**A fault in the first fix.** It also refused a browser that came by a tunnel to loopback, which `test_the_page_asks_for_the_credential_when_it_is_needed` showed. An origin on loopback now counts as private.

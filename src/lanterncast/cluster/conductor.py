@@ -24,7 +24,7 @@ from lanterncast.cluster.record_place import RecordPlace
 from lanterncast.controller.installation import install
 from lanterncast.controller.store.reader import committed
 from lanterncast.faults.cable_watch import FIRST_DIAL_S
-from lanterncast.machines.keeper_messages import SaveDisk, Stop, Welcome
+from lanterncast.machines.keeper_messages import SaveDisk, Stop, Terms, Welcome
 from lanterncast.machines.roles import Role
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
@@ -85,6 +85,7 @@ class Conductor:
         self.live.changed.set()
 
     async def run(self) -> None:
+        self.live.launchers.post(Terms(self._cluster.agreement(self._mesh)))
         cluster, live = self._cluster, self.live
 
         async def admit(name: str, connection: socket.socket) -> None:

@@ -177,6 +177,7 @@ def take_part(cluster: Cluster, mesh: Mesh, roles: Sequence[Role], state_dir: Pa
         _forked(_compiling_relays(mesh, roles, _mains(cluster, mesh, roles, state_dir, held))) as supervisor,
     ):
         supervisor.servers_for = _added_servers(cluster, mesh, roles, state_dir, held)
+        supervisor.agreement = cluster.agreement(mesh)
         asyncio.run(_outlast(cluster, supervisor))
 
 

@@ -20,6 +20,7 @@ from lanterncast.machines.keeper_messages import (
     Died,
     FromLauncher,
     Posts,
+    Terms,
     ToLauncher,
     Trouble,
 )
@@ -57,12 +58,12 @@ class Launchers:
         self._roles = {str(role): role for role in roles_of(cluster)}
         self._on_gone, self._on_death = on_gone, on_death
         self._launchers: set[_Launcher] = set()
-        self._posts: Posts | None = None
+        self._posted: dict[type, Posts | Terms] = {}
 
-    def post(self, posts: Posts) -> None:
+    def post(self, message: Posts | Terms) -> None:
         """Tells every launcher, now and when it comes."""
-        self._posts = posts
-        self.send_all(posts)
+        self._posted[type(message)] = message
+        self.send_all(message)
 
     def send_all(self, message: ToLauncher) -> None:
         for launcher in self._launchers:
@@ -82,8 +83,8 @@ class Launchers:
         launcher = _Launcher(channel, here)
         await launcher.channel.open(connection)
         self._launchers.add(launcher)
-        if self._posts:
-            channel.send(self._posts)
+        for message in self._posted.values():
+            channel.send(message)
         await launcher.channel.until_closed()
         self._launchers.discard(launcher)
 

@@ -301,9 +301,7 @@ class Keeper:
 
     def _join(self, welcome: messages.Welcome) -> None:
         if welcome.agreement != self.cluster.agreement(self.mesh):
-            raise UserError(
-                "this machine's mesh, or its groups of relays or head-ends, are not those that the air runs"
-            )
+            raise UserError(messages.DISAGREEMENT)
         self.check(welcome)
         if welcome.run_id != self.cluster.run_id:
             self._begin_run(welcome)

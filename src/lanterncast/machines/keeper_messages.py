@@ -149,11 +149,19 @@ class Posts(_Message, frozen=True):
     viewer_ports: dict[int, dict[int, int]]
 
 
+class Terms(_Message, frozen=True):
+    """Conductor to launcher, as it comes: the run's `Cluster.agreement`."""
+
+    agreement: str
+
+
 class Stop(_Message, frozen=True):
     """Conductor to launcher: the run is over, so end every role."""
 
 
+DISAGREEMENT = "this machine's mesh, or its groups of relays or head-ends, are not those that the air runs"
+
 ToKeeper = Welcome | Added | Taken | Order | Scripted | Housed | Chosen | Ordered | SaveDisk
 FromKeeper = Roster | Obeyed | Changed | Note
-ToLauncher = Call | Replace | Posts | Stop
+ToLauncher = Call | Replace | Posts | Terms | Stop
 FromLauncher = Beat | Died

@@ -73,6 +73,8 @@ class Supervisor:
         self._conductor = Braid[messages.ToLauncher](messages.ToLauncher, self._obey)
         self._over, self._call = False, 0
         self._troubles: tuple[messages.Trouble, ...] = ()
+        self.agreement: str | None = None
+        """Of a machine that has its own copy of the cluster's folder."""
         self.servers_for: AddedServers | None = None
         self._posts: messages.Posts | None = None
         self._on_failure: Callable[[str], bool] = lambda reason: False
@@ -180,6 +182,10 @@ class Supervisor:
     def _obey(self, message: messages.ToLauncher) -> None:
         if isinstance(message, messages.Call):
             self._call = message.number
+            return
+        if isinstance(message, messages.Terms):
+            if self.agreement not in (None, message.agreement):
+                self._on_failure(messages.DISAGREEMENT)
             return
         if isinstance(message, messages.Posts):
             self._posts = message

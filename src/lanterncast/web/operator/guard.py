@@ -75,7 +75,8 @@ def _is_private(request: web.Request, proxied: bool) -> bool:
     schemes = request.headers.get("X-Forwarded-Proto", "").split(",")
     schemes += [hop.get("proto", "") for hop in request.forwarded]
     if proxied:  # A browser names the scheme that it used. Of a proxy that names none, nothing is known.
-        schemes.append(request.headers.get("Origin", "").partition(":")[0])
+        scheme, _, host = request.headers.get("Origin", "").partition("://")
+        schemes.append("https" if host and is_loopback(host_name(host)) else scheme)  # Or it used a tunnel.
     named = {scheme.strip().lower() for scheme in schemes}
     is_in_doubt = proxied and "https" not in named and "Authorization" in request.headers
     return near and "http" not in named and not is_in_doubt

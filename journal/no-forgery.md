@@ -1,8 +1,8 @@
 # Plans that are signed, and packets that cannot be replayed
 
-Tags, the refusal of replays and the change of keys are in the product. **Signed plans are built and not merged**: `paths/signed-plans.patch` applies to the commit that added it.
+Tags, the refusal of replays and the change of keys are in the product. Signed plans are too, since [G100](bugs/bug-G100-plans-were-not-signed.md).
 
-## Why the signatures are not merged
+## Why the signatures were not merged at first
 
 They change what is on the air, and `test_y3` (disaster `loss` 895020, 60 slots) failed with them on both builds that were tried. Its launch took 9 pieces.
 

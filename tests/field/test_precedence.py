@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from lanterncast.field.precedence import HOP_CYCLES, Precedence
+from lanterncast.field.precedence import HOP_CYCLES, Precedence, lost_s
 from tests.field.test_timeliness import CONFIG, CYCLE, FRAME_NS
 
 BOOT_NS, BOTH = 10**13, {"gateway 0", "gateway 5"}
@@ -54,3 +54,19 @@ def test_l104_of_two_on_the_air_the_one_that_is_behind_gives_way(wrong_ns):
     at_ns = BOOT_NS + leads_after_ns(precedence := gateway())
     precedence.hear(at_ns + wrong_ns, at_ns)
     assert precedence.is_overtaken == (wrong_ns > 0)
+
+
+@pytest.mark.xfail(raises=TimeoutError, strict=True, reason="S3: it waits until its old air has died away")
+def test_the_only_gateway_is_back_within_3_s_though_its_clock_has_moved():
+    lingering_frames = CONFIG.radio.frames(lost_s(CONFIG))
+    after_ns = leads_after_ns(gateway(), wrong_ns=2_000_000, air_frames=lingering_frames)
+    assert after_ns < 3.6e9
+    if after_ns > 3e9:
+        raise TimeoutError
+
+
+@pytest.mark.xfail(raises=TimeoutError, strict=True, reason="T482: it waits for air that cannot come")
+def test_a_rebooted_gateway_is_back_within_3_s_though_a_dead_roof_parts_it_from_the_other():
+    assert (after_ns := leads_after_ns(gateway(5), BOTH)) <= 2 * CROSSING_NS
+    if after_ns > 3e9:
+        raise TimeoutError

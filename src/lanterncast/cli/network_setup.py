@@ -48,7 +48,10 @@ def set_up(args: argparse.Namespace, mesh: Mesh, settings: Settings, earlier: Ne
     if earlier and run_ids != {network.cables(mesh, keys).run_id}:
         former |= {site.id for site in issued if site.cables}
         former |= {before.relays[relay].id for relay in before.gateways}
-    network = replace(network, salt=salt, former_gateways=tuple(sorted(former)))
+    hosts = {place.host for place in network.controllers}
+    stayed = [place.host in hosts for place in (earlier or network).controllers]
+    has_moved = (earlier or network).has_moved or 2 * sum(stayed) <= len(stayed)
+    network = replace(network, salt=salt, has_moved=has_moved, former_gateways=tuple(sorted(former)))
     cables, commands = network.cables(mesh, keys), dict[str, list[str]]()
     for role in cabled_roles(cables):
         commands.setdefault(role.host(cables), ["node", str(folder)]).append(str(role))

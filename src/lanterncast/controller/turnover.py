@@ -17,11 +17,16 @@ FADING_S = MOST_DELAY_S + 1
 
 
 class Turnover:
-    def __init__(self, run_id: str, head_ends: int, veterans: Mapping[str, str]) -> None:
-        """`veterans` are the gateways that an earlier set-up had too: each one's id, by its cable's name."""
+    def __init__(
+        self, run_id: str, head_ends: int, veterans: Mapping[str, str], has_moved: bool = False
+    ) -> None:
+        """`veterans` are the gateways that an earlier set-up had too: each one's id, by its cable's name.
+
+        `has_moved`: most controllers have been replaced, so the old ones' store and callers may be elsewhere.
+        """
         self.awaited: list[str] = []
         """Who has yet to be restarted or stopped, in words."""
-        self._run_id, self._has_past = run_id, bool(veterans)
+        self._run_id, self._has_moved = run_id, has_moved
         self._needed = {f"{HEAD_END} {seat}": f"{HEAD_END} {seat}" for seat in range(head_ends)}
         self._needed |= {name: f"{kind_of(name)} {site}" for name, site in veterans.items()}
         self._clear_s: float | None = None
@@ -31,10 +36,11 @@ class Turnover:
 
         It has `reached` some nodes of its own set-up, and `strangers` have dialled since the last call.
         """
-        if newest.run_id == self._run_id if newest else not self._has_past:
+        if newest and newest.run_id == self._run_id:
             return False
-        self.awaited = sorted(words for name, words in self._needed.items() if name not in reached)
+        needed = self._needed if newest or self._has_moved else {}  # An empty store alone shows no change.
+        self.awaited = sorted(words for name, words in needed.items() if name not in reached)
         self.awaited += sorted(f"the former {name}" for name in strangers if kind_of(name) != CONTROLLER)
-        if self.awaited or self._clear_s is None:
+        if self.awaited or (needed and self._clear_s is None):
             self._clear_s = now_s + FADING_S
-        return now_s < self._clear_s
+        return self._clear_s is not None and now_s < self._clear_s

@@ -55,7 +55,7 @@ class CabledNodes:
         preload(mesh)
         ids = {f"{GATEWAY} {relay}": mesh.relays[relay].id for relay in mesh.gateways}
         veterans = {name: site for name, site in ids.items() if site in self._network.former_gateways}
-        turnover = Turnover(cluster.run_id, len(cluster.head_ends), veterans)
+        turnover = Turnover(cluster.run_id, len(cluster.head_ends), veterans, self._network.has_moved)
         return lambda: run_watched(
             run_controller(cluster, mesh, seat, folder.path, watermark, self._time(), turnover)
         )

@@ -13,3 +13,7 @@ in `Host`, and a proxy's public address has another, so that case is still refus
 **The lead** was that anyone may act through a proxy that sets no header. That is so, and has no cure while local programs may act: the request is byte for byte one of theirs. The docs name the headers.
 
 **Cost.** A local program that sends `Via` or `X-Forwarded-Proto` now needs the credential.
+
+**Its script and G430.** After G430's fix, the tester's script for G3 got 403. It sends the credential with `Origin: http://festival.example`, which is the very request
+that G430's script wants refused, and the manual has always said that a credential sent in the clear is refused. A copy whose only change is `https://` in `Origin`
+gets 200 through both kinds of proxy, with no `X-Forwarded-Proto`. The unchanged script will go on exiting 1.

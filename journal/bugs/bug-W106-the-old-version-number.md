@@ -2,4 +2,6 @@
 
 **Found by** a tester, a model. `pip install --upgrade` from a git URL exited 0 and kept the old code.
 
-**Cause and fix.** The version in `pyproject.toml` had not been raised, and is now 0.4.0. No test covers it, and the upgrade has not been tried again from every release.
+**Cause and fix.** The version in `pyproject.toml` had not been raised, and is now 0.4.0.
+
+**Test.** `test_w106_…` in tests/released/test_upgrading.py.

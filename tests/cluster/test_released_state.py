@@ -31,7 +31,7 @@ def test_a_run_goes_on_from_the_last_epoch_that_the_release_committed(start, tmp
     assert load_plan(run.record / f"epochs/{last.epoch}.json", mesh) == last
 
 
-@pytest.mark.parametrize("release", ["0.2.0", "0.3.0"])
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0", "7de563e"])
 def test_a_cluster_is_upgraded_in_place_and_keeps_its_status_and_metrics(start, tmp_path, release):
     with tarfile.open(Path(__file__).with_name(f"released-cluster-{release}.tar.xz")) as archive:
         archive.extractall(tmp_path, filter="data")
@@ -44,8 +44,13 @@ def test_a_cluster_is_upgraded_in_place_and_keeps_its_status_and_metrics(start, 
     assert set(then["status"]) <= set(status := air.status()) and status["epoch"] > last > 1
     with urllib.request.urlopen(f"{air.url}/metrics") as answer:
         assert set(then["metrics"]) <= set(re.findall(r"# TYPE (\w+)", answer.read().decode()))
+    if release == "7de563e":
+        assert [each["relay"] for each in status["drained"]] == ["b1"]
+        assert [(each["ap"], each["least_mbps"]) for each in status["guarantees"]] == [("at-b2", 1.2)]
+        with urllib.request.urlopen(f"{air.url}/mesh") as answer:
+            assert json.load(answer)["relays"][-1]["id"] == "new"
     assert air.stop()["ok"]
-    mesh = load_mesh(folder / "mesh.json")
+    mesh = load_mesh(air.record / "mesh.json")
     assert load_plan(air.record / f"epochs/{last}.json", mesh) == load_plan(
         tmp_path / f"epochs/{last}.json", mesh
     )

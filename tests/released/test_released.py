@@ -1,5 +1,6 @@
 """What each release wrote, in the folder of its name, means the same today.
 
+7de563e is a commit after 0.3.0 that still bore that number. Its record has an `apply` and a drain.
 The plan's figures are the output of its `plan --json`, and the record is from its `run`. A simulated record
 is opened in tests/audit, and a cluster folder and a store folder in tests/cluster.
 """
@@ -29,7 +30,7 @@ def within(then, now):
     return then == now
 
 
-@pytest.fixture(autouse=True, params=["0.1.0", "0.2.0", "0.3.0"])
+@pytest.fixture(autouse=True, params=["0.1.0", "0.2.0", "0.3.0", "7de563e"])
 def in_a_copy(request, tmp_path, monkeypatch):
     monkeypatch.chdir(shutil.copytree(Path(__file__).with_name(request.param), tmp_path / "written"))
 
@@ -65,7 +66,7 @@ def test_its_record_of_a_run_gives_the_same_figures():
     Path("record/report.json").unlink()
     assert main(["audit", "record"]) == main(["report", "record"]) == 0
     assert then["repairs"] and within(then, read("record/report.json"))
-    assert read("record/report.json")["delay_s"] == 1
+    assert read("record/report.json")["delay_s"] == then.get("delay_s", 1)
 
 
 def test_its_commands_keep_their_options(capsys):

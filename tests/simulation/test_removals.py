@@ -119,18 +119,19 @@ def test_t113_a_restarted_head_end_with_no_commit_feeds_a_gateway_that_it_has_ne
         assert not city.dark()
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="L105")
-def test_l105_an_added_roof_keeps_to_the_plan_when_the_store_and_the_airs_command_are_both_lost(tmp_path):
-    with running(DIAMOND, tmp_path, clean=False) as city:
+@pytest.mark.parametrize("head_ends", [1, 2])
+def test_l105_an_added_roof_keeps_to_the_plan_when_the_store_and_the_airs_command_are_both_lost(
+    tmp_path, head_ends
+):
+    with running(DIAMOND, tmp_path, clean=False, head_ends=head_ends) as city:
         add(city, "dn")
         city.wait(3)
         city.controllers._keep(StandingOrders())
         city.do("kill", controllers=["all"])
         city.do("restart", controllers=["all"], disk="empty")
         city.wait(10)
-        if set(city.dark()) - {5}:
-            raise RuntimeError("only the added roof may be dark")
-    assert "slot-not-given" not in city.report.breach_counts
+        assert not city.dark()
+    assert not city.report.breach_counts
 
 
 def test_t113_a_removed_gateway_is_fed_until_one_that_stays_has_run_that_epoch():

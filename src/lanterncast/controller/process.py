@@ -32,6 +32,7 @@ from lanterncast.wire.cable import (
     Claim,
     Committed,
     Detour,
+    HeadEndStatus,
     Heartbeat,
     Message,
     Report,
@@ -129,6 +130,8 @@ class _Shell:
     def _hear(self, message: Message) -> None:
         if (self._own and not self._own.admits(message)) or self._frame is None:
             return
+        if self._own and isinstance(message, HeadEndStatus) and (message.serial or message.orders):
+            return  # Real radios have no standing orders, and a stolen gateway must not bring any.
         if isinstance(message, Report):
             self._surveyor.hear(self._frame, message)
         if isinstance(message, Rise):

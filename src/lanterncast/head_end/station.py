@@ -87,6 +87,8 @@ class Station:
             self.head_end.hear(message)
         elif isinstance(message, Report | Heartbeat):
             self._lookout.hear(message)
+        if isinstance(message, Heartbeat) and self.head_end:
+            self.head_end.hear_leader(message)
         if isinstance(message, Report) and self.head_end:
             self.head_end.hear_report(message)
         if isinstance(message, Report) and self._lines.hear(message) and self.head_end:

@@ -14,4 +14,9 @@ the id, and the link is dropped as one to an unknown site. Both outcomes are pri
 
 **Tests.** Those that name J19 in tests/maps/test_neighbour_cells.py.
 
-**Still open.** `Oak (behind the school)` is the same text whether it is a remark or a site that the file lacks, so no rule can get both right. The import names the link that it drops, and the option that keeps it. `test_j19_a_lone_…` is the expected failure.
+## The second fix
+
+`Oak (behind the school)` still lost its link. There is more evidence than the first fix used: sites are told apart by labels, and remarks are often prose.
+So brackets with an English article, verb or word such as `behind` or `only` now hold a remark, unless some site of the file has brackets in its name. `test_j19_a_lone_…` was the expected failure.
+
+**What no rule can settle.** A lone label, such as `Oak (leafy)`, has just the form of `Oak (annex)`, which must not be linked to `Oak`. The import names the link that it drops, and the option that keeps it.

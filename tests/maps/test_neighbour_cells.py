@@ -113,9 +113,12 @@ def test_j19_so_do_those_of_a_link_that_both_ends_list_or_that_the_user_names(im
     assert of_mill(imported(town("Elm; Oak (annex)"), radio_types=("Annex",))[0]) == {"Elm", "Oak"}
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="J19: it could as well be a site's name")
-def test_j19_a_lone_remark_in_unusual_words_keeps_its_link(imported):
-    mesh, notes = imported(town("Elm; Oak (behind the school)"))
-    assert "Elm" in of_mill(mesh) and ("Oak" in of_mill(mesh) or noted(notes, "unknown id"))
-    if "Oak" not in of_mill(mesh):
-        pytest.fail("it is dropped, with a note")
+@pytest.mark.parametrize("remark", ["behind the school", "Only in winter", "needs a ladder", "through trees"])
+def test_j19_a_lone_remark_in_unusual_words_keeps_its_link(imported, remark):
+    mesh, notes = imported(town(f"Elm; Oak ({remark})"))
+    assert (of_mill(mesh), noted(notes, "hold a remark")) == ({"Elm", "Oak"}, [f"Oak ({remark})"])
+
+
+def test_j19_but_not_in_a_file_that_names_its_sites_in_that_way(imported):
+    mesh, notes = imported(town("Elm; Oak (behind the school)", ("Oak", "Elm", "Elm (behind the inn)")))
+    assert of_mill(mesh) == {"Elm"} and noted(notes, "unknown id")

@@ -42,6 +42,7 @@ class Cells:
         self._before_brackets = {
             loosely(name.partition("(")[0].strip()) for name in self.names if "(" in name
         }
+        self.ids_have_brackets = bool(self._before_brackets)
         self._by_words: dict[Callable[[str], Words], dict[Words, set[str]]] = {}
 
     def entries(self, value: object, *, column_has_marks: bool) -> list[Entry]:

@@ -153,7 +153,7 @@ def _senders(radios: Iterable[_Entry]) -> set[int]:
 
 
 def _has_no_reading(entry: _Entry) -> bool:
-    return entry.span.is_presumed or not entry.span.is_measured
+    return not entry.span.is_measured
 
 
 def _directions_read(radios: list[_Entry]) -> int:

@@ -14,7 +14,7 @@ from lanterncast.maps.importing.headings import SHARES, TOLD, Meaning, meaning_o
 from lanterncast.maps.importing.names import is_address, is_host
 from lanterncast.maps.importing.records import flatten, names_links
 from lanterncast.maps.importing.survey import Listing, Row, Span, Survey
-from lanterncast.maps.importing.words import describes_a_link
+from lanterncast.maps.importing.words import describes_a_link, is_prose
 from lanterncast.model.errors import UserError
 
 _ID = "(key)"
@@ -85,7 +85,8 @@ def _are_on_a_network(links: Listing) -> bool:
 def _settle_brackets(survey: Survey, spans: list[Span], entries: dict[int, Entry], cells: Cells) -> None:
     """`Oak (annex)` may be a site that no file has, so brackets hold a remark only if something shows it.
 
-    Their words may, or their following other sites too, or Oak's listing this site in turn.
+    Their words may, or their following other sites too, or Oak's listing this site in turn. So may their
+    being prose, in a file that has brackets in no site's name.
     """
     remarked = {row: entry for row, entry in entries.items() if entry.remark}
     followed = defaultdict[str, set[str]](set)
@@ -97,6 +98,7 @@ def _settle_brackets(survey: Survey, spans: list[Span], entries: dict[int, Entry
         span, whole = spans[row], f"{name} {remark}"
         if (
             describes_a_link(remark)
+            or (is_prose(remark) and not cells.ids_have_brackets)
             or remark.strip("() ").lower() in survey.radio_types | survey.wired_types
             or len(followed[re.sub(r"\d+", "0", remark.casefold())]) > 1
             or tuple(ways[row][::-1]) in listed

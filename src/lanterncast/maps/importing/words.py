@@ -75,6 +75,9 @@ _OF_A_LINK = (_EQUIPMENT | ABSENT) | vocabulary(
     " backhaul downlink backup primary secondary fallback standby direct weak strong good poor bad flaky slow"
     " fast stable unstable intermittent lossy ok up down online active installed pending via by to from"
 )
+_PROSE = re.compile(
+    r"\b(an?|the|is|was|has|not|(?i:across|after|behind|if|only|since|through|until|via|when)) +\w"
+)
 _MEASURE = re.compile(r"\d[.,]\d|\d ?(%|(k?m|ft|mi|dbm?|[mg]hz|[kmg]bps|[kmg]bit)\b)|[( ]-\d", re.IGNORECASE)
 _WORD = re.compile(r"[^\W_]+")
 _FED_FROM = re.compile(r"\b(gateway|gw|uplink|connected|connection) ?[:=](?! ?(yes|true|fib))")
@@ -247,3 +250,8 @@ def _all_known(words: frozenset[str] | set[str]) -> bool:
 def describes_a_link(remark: str) -> bool:
     """By its equipment, its state or a measure. `annex` or `north` could be part of a site's name."""
     return not _OF_A_LINK.isdisjoint(words_of(remark)) or bool(_MEASURE.search(remark[:200]))
+
+
+def is_prose(remark: str) -> bool:
+    """As `behind the school` and `needs a mast` are. A label, such as `North Wing` or `Block A`, is not."""
+    return bool(_PROSE.search(remark[:200]))

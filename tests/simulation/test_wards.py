@@ -25,14 +25,20 @@ def test_no_ward_is_too_large_and_each_hangs_together(shape, gateways):
         assert len(reached) == size <= wards.WARD_RELAYS
 
 
-@pytest.mark.parametrize("answers", [True, False], ids=["as it is", "if the head-end did not answer"])
-def test_whole_wards_that_reboot_under_loss_get_their_pages_from_the_head_end(answers, tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    ("forgets", "answers"),
+    [(False, True), (True, True), (True, False)],
+    ids=["as it is", "if no neighbour had kept them", "if the head-end did not answer either"],
+)
+def test_whole_wards_that_reboot_under_loss_get_their_pages_from_the_head_end(
+    forgets, answers, tmp_path, monkeypatch
+):
     monkeypatch.setattr(wards, "WARD_RELAYS", 15)
     with running(generate_city(50, 4, "strip"), tmp_path, clean=answers, keep_plan=True) as city:
         of_relay = city.installation.wards
         rebooted = [r for r, ward in enumerate(of_relay) if ward != of_relay[city.mesh.gateways[0]]]
         assert len(set(of_relay)) > 3
-        for sync in (city.relay(relay)._sync for relay in range(len(of_relay))):
+        for sync in (city.relay(relay)._sync for relay in range(len(of_relay)) if forgets):
             sync._pieces = Pieces(sync._table.low, sync._table.high)  # Here one chunk has several pages.
             sync._offers.clear()
         if not answers:

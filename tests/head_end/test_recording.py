@@ -197,6 +197,19 @@ def test_it_leaves_room_for_the_store_and_goes_on_when_there_is_more(show, monke
     assert ticks_in(show) == [*range(30), *range(10)]
 
 
+def test_t621_a_file_that_is_deleted_on_a_nearly_full_disk_is_followed_by_only_one(show, monkeypatch):
+    disk = SimpleNamespace(f_frsize=1000, f_blocks=10**9, f_bavail=1_000_001)
+    monkeypatch.setattr(os, "statvfs", lambda _: disk)
+    files = film(RecordingFiles(show, SIZE), range(20))
+    disk.f_bavail -= 2
+    film(files, range(20, 40))
+    show.unlink()
+    film(files, range(40, 70))
+    disk.f_bavail += 2
+    film(files, range(70, 100))
+    assert list(show.parent.iterdir()) == [show] and ticks_in(show) == list(range(10))
+
+
 def test_a_sync_that_hangs_holds_up_no_picture(show, monkeypatch):
     thawed = threading.Event()
     monkeypatch.setattr(os, "fsync", lambda _: thawed.wait())

@@ -10,6 +10,7 @@ import pytest
 from lanterncast.record.shows import Shows
 from lanterncast.sources import inlets, web_file
 from lanterncast.sources.film import FileSource
+from lanterncast.sources.fitting import Fitter
 from lanterncast.sources.sources import open_source
 from lanterncast.sources.switcher import Switcher
 from lanterncast.sources.tracks import moments
@@ -79,6 +80,32 @@ def test_w119_a_standby_that_started_later_is_at_the_same_place_in_a_backup(film
         assert active.lineup.on_air == 1 and (ours.picture == theirs.picture).all()
 
 
+def with_ranges(folder, asked):
+    def answer(request):
+        asked.append(request.path)
+        data = (folder / request.path[1:]).read_bytes()
+        first = int(request.headers.get("Range", "bytes=0-")[6:].partition("-")[0])
+        headers = {"Content-Range": f"bytes {first}-{len(data) - 1}/{len(data)}"}
+        return 206, headers, data[first:].decode("latin-1")
+
+    return answer
+
+
+@pytest.mark.parametrize("layout", ["frag_keyframe+empty_moov", "faststart -chunk_duration 2000000"])
+def test_w620_a_film_whose_tracks_take_long_turns_is_not_asked_for_at_every_picture(tmp_path, layout):
+    coding = "-c:v libx264 -g 60 -b:v 3M -minrate 3M -maxrate 3M -bufsize 1M -x264-params nal-hrd=cbr"
+    tracks = "-f lavfi -i testsrc2=160x90:30:12 -f lavfi -i sine=d=12"
+    ffmpeg(tracks, coding, "-movflags", layout, tmp_path / "film.mp4")
+
+    def read(video):
+        with inlets.Inlet(video).connection() as container:
+            return sorted(bytes(packet) for packet in container.demux())
+
+    with site(tmp_path, with_ranges(tmp_path, asked := [])) as address:
+        assert read(f"{address}/film.mp4") == read(str(tmp_path / "film.mp4"))
+    assert len(asked) < 30
+
+
 def next_picture(source, ticks):
     shown = []
     eventually(lambda: shown.append(source.moment(next(ticks))) or shown[-1].shows == Shows.NEW, "a picture")
@@ -93,19 +120,7 @@ def test_d433_a_standby_goes_to_the_same_place_in_what_both_fetch(
     film, tmp_path, name, active_at, standby_at
 ):
     ffmpeg("-i", film, "-c copy -movflags faststart -hls_list_size 0", tmp_path / name)
-
-    def with_ranges(request):
-        data, first = (
-            (tmp_path / request.path[1:]).read_bytes(),
-            int(request.headers.get("Range", "bytes=0-")[6:].partition("-")[0]),
-        )
-        return (
-            206,
-            {"Content-Range": f"bytes {first}-{len(data) - 1}/{len(data)}"},
-            data[first:].decode("latin-1"),
-        )
-
-    with site(tmp_path, with_ranges) as address, ExitStack() as stack:
+    with site(tmp_path, with_ranges(tmp_path, [])) as address, ExitStack() as stack:
         active, standby = (stack.enter_context(closing(open_source(f"{address}/{name}", SIZE))) for _ in "ab")
         ticks = count()
         for source in [active] * active_at + [standby] * standby_at:
@@ -122,8 +137,25 @@ def test_d433_a_standby_goes_to_the_same_place_in_what_both_fetch(
         assert ours[1] in theirs
 
 
-def test_w423_a_film_is_up_while_its_next_lap_is_opened(tmp_path):
-    ffmpeg("-f lavfi -i testsrc2=160x90:30:4", tmp_path / "film.mkv")
+@pytest.mark.parametrize(("standby_at", "active_at"), [(590, 20), (1, 560)])
+def test_w623_a_standby_seeks_in_hls_that_has_ended(film, tmp_path, monkeypatch, standby_at, active_at):
+    ffmpeg("-i", film, "-c copy -hls_list_size 0 -hls_time 1", tmp_path / "film.m3u8")
+    with (
+        site(tmp_path, lambda _: None) as address,
+        closing(open_source(f"{address}/film.m3u8", SIZE)) as standby,
+    ):
+        for _ in range(standby_at):
+            next_picture(standby, count())
+        place = standby.place - standby_at + active_at
+        fitted, fit = [], Fitter.fit
+        monkeypatch.setattr(Fitter, "fit", lambda *given: fitted.append(1) or fit(*given))
+        eventually(lambda: standby.follow(place) or abs((standby.place or 0) - place) <= 1, "the same place")
+    assert len(fitted) < 450
+
+
+@pytest.mark.parametrize("name", ["film.mkv", "film.m3u8"])
+def test_w423_w625_a_film_is_up_while_its_next_lap_is_opened(tmp_path, name):
+    ffmpeg("-f lavfi -i testsrc2=160x90:30:4 -hls_time 10", tmp_path / name)
     has_begun, is_asked, may_answer = (threading.Event() for _ in range(3))
 
     def answer(_):
@@ -131,7 +163,7 @@ def test_w423_a_film_is_up_while_its_next_lap_is_opened(tmp_path):
             is_asked.set()
             may_answer.wait(100)
 
-    with site(tmp_path, answer) as address, closing(open_source(f"{address}/film.mkv", SIZE)) as source:
+    with site(tmp_path, answer) as address, closing(open_source(f"{address}/{name}", SIZE)) as source:
         next_picture(source, ticks := count())
         has_begun.set()
         for _ in range(44):

@@ -6,6 +6,7 @@ from contextlib import closing, suppress
 from fractions import Fraction
 from itertools import count
 from types import SimpleNamespace
+from unittest.mock import MagicMock
 
 import pytest
 
@@ -51,6 +52,7 @@ def test_f432_of_too_many_channels_the_first_two_are_played(tmp_path, channels, 
 
 def test_w424_a_second_sender_of_datagrams_is_not_heard_while_the_first_is(monkeypatch, caplog):
     monkeypatch.setattr(udp, "SILENT_S", 1000)
+    monkeypatch.setattr(udp, "SUCCESSOR_S", 100)
     listener, first, second = (socket.socket(type=socket.SOCK_DGRAM) for _ in range(3))
     listener.bind(("127.0.0.1", 0))
     with closing(udp.UdpDoor(listener, 100)) as door, first, second:
@@ -59,6 +61,52 @@ def test_w424_a_second_sender_of_datagrams_is_not_heard_while_the_first_is(monke
         with door.next_sender() as heard:
             assert [heard.read(188)[-1:] for _ in range(4)] == [b"1"] * 4
     assert "another sender is live" in caplog.text
+
+
+def heard_of(monkeypatch, datagrams):
+    """Each is a time and a sender. Returns when each was passed on, whose it was, and to which container."""
+    clock, heard, coming = SimpleNamespace(now_s=0, monotonic=lambda: clock.now_s), [], iter(datagrams)
+
+    def receive(_):
+        clock.now_s, sender = next(coming, (clock.now_s, None))
+        door._closed = sender is None
+        return b"\x47\x01".ljust(188, sender.encode()) if sender else b"", (sender, 1)
+
+    def give(to, data):
+        heard.append((clock.now_s, chr(data[-1]), containers.setdefault(to, len(containers))))
+
+    containers = {}
+    monkeypatch.setattr(udp, "time", clock)
+    monkeypatch.setattr(udp, "threading", MagicMock())
+    monkeypatch.setattr(udp._Datagrams, "give", give)
+    door = udp.UdpDoor(MagicMock(recvfrom=receive), 100)
+    door._listen()
+    return heard
+
+
+def test_w622_a_sender_that_begins_after_the_last_has_ended_goes_straight_on(monkeypatch):
+    heard = heard_of(monkeypatch, [(5, "a"), (5.1, "b"), (5.3, "b"), (5.4, "b")])
+    assert heard == [(5, "a", 0), (5.3, "b", 0), (5.3, "b", 0), (5.4, "b", 0)]
+
+
+def test_w622_but_it_gives_way_if_the_last_had_only_paused_and_is_then_a_rival(monkeypatch):
+    heard = heard_of(monkeypatch, [(5, "a"), (5.3, "b"), (5.6, "a"), (6.2, "b"), (6.4, "a"), (7.5, "b")])
+    assert heard == [(5, "a", 0), (5.3, "b", 0), (5.6, "a", 0), (6.4, "a", 0), (7.5, "b", 1)]
+
+
+@pytest.mark.parametrize("cost_s", [0.1, 0.2])
+def test_w624_a_slow_camera_with_made_up_stamps_is_not_too_heavy(monkeypatch, cost_s):
+    clock = SimpleNamespace(now_s=0, monotonic=lambda: clock.now_s)
+    monkeypatch.setattr(workload, "time", clock)
+
+    def four_a_second():
+        for at in range(400):
+            clock.now_s = max(clock.now_s, at / 4)
+            yield SimpleNamespace(stream=None, dts=at, time_base=Fraction(1, 25), is_keyframe=True)
+
+    for _ in workload.within_means(four_a_second(), lambda: pytest.fail("dropped"), has_stamps=False):
+        clock.now_s += cost_s
+    assert clock.now_s == pytest.approx(99.75 + cost_s)
 
 
 @pytest.mark.parametrize("cost", [0.9, 1.5, 4])

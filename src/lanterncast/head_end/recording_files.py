@@ -105,7 +105,7 @@ class RecordingFiles:
         if not (file := self._file):
             return
         status = os.fstat(file.descriptor)
-        if not status.st_nlink or status.st_size < file.end.byte:
+        if not status.st_nlink or (file.length_ms and status.st_size < file.end.byte):
             how = "cut short" if status.st_nlink else "deleted"
             self._tell_of_loss(f"{self._path.name} was {how}, so the show until now is missing")
             self._file = None

@@ -21,7 +21,7 @@ RETRY_S = 0.2
 DOWN_AFTER_TICKS = round(SOURCE_DOWN_S * PICTURES_PER_S)
 SLATE_AFTER_TICKS = PICTURES_PER_S
 NEAR_FILM_TICKS = range(-2 * PICTURES_PER_S, 10 * PICTURES_PER_S)
-NEAR_HLS_TICKS = range(-60 * PICTURES_PER_S, 3600 * PICTURES_PER_S)
+NEAR_LIVE_HLS_TICKS = range(-60 * PICTURES_PER_S, 3600 * PICTURES_PER_S)
 """A standby that is so far behind the active head-end waits or reads on. In a film it otherwise seeks."""
 
 log = logging.getLogger(__name__)
@@ -65,9 +65,9 @@ class FeedSource(Source):
             if (ours := self.place) is None or self._start:
                 return
             tracks, behind = self._playing[0], place - ours
-            is_near = behind in (NEAR_FILM_TICKS if tracks.is_film else NEAR_HLS_TICKS)
+            is_near = behind in (NEAR_FILM_TICKS if tracks.has_laps else NEAR_LIVE_HLS_TICKS)
             self._astray_ticks = 0 if is_near else self._astray_ticks + 1  # One may end a lap first.
-            is_astray = tracks.is_film and self._astray_ticks > PICTURES_PER_S / 2
+            is_astray = tracks.has_laps and self._astray_ticks > PICTURES_PER_S / 2
             self._waits = is_near and behind < -1
             if is_astray and (tracks.can_seek or behind < 0):
                 self._start = Start(place / PICTURES_PER_S) if tracks.can_seek else Start()
@@ -125,7 +125,7 @@ class FeedSource(Source):
                     )
                     has_hung_up = False
                     self._read(tracks)
-                goes_on = tracks.is_film and tracks.has_had_picture
+                goes_on = tracks.has_laps and tracks.has_had_picture
                 self._is_still = self._is_backup and tracks.is_still
             except Exception as error:  # whatever a sender does, the next one must find us listening
                 self._report(cause_of(error))
@@ -161,7 +161,7 @@ class FeedSource(Source):
         finally:
             timeline.ended = True
             steps.close()
-        if started and tracks.is_film:
+        if started and tracks.has_laps:
             return
         if started or not manner.has_sound:
             self._report("it ended" if started else "no picture in it can be decoded")

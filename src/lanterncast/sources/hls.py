@@ -91,6 +91,10 @@ class Hls(Opener):
     def close(self) -> None:
         self._now.end("it is closed")
 
+    def seekable(self) -> bool:
+        """Whether a stamp names one place in it."""
+        return not any("#EXT-X-DISCONTINUITY" in track.text for track in self._now.tracks.values())
+
     def alone(self, stream: Stream) -> InputContainer:
         track = self._track_of(stream)
         track.ends_s = -math.inf

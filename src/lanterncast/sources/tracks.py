@@ -18,6 +18,7 @@ from lanterncast.sources.choosing import choose, is_sound, left_out, read_only
 from lanterncast.sources.decoding import Decoded, PictureDecoder, Resampler
 from lanterncast.sources.fetching import is_live_mp4
 from lanterncast.sources.fitting import Deinterlacer, Fitter, alpha_of, stated_parity
+from lanterncast.sources.hls import Hls
 from lanterncast.sources.inlets import Packets, packets, seconds
 from lanterncast.sources.interleaving import Backlog, read_ahead, sound_first
 from lanterncast.sources.late_tracks import with_late_track
@@ -28,7 +29,7 @@ from lanterncast.sources.seeking import Start, packets_from
 from lanterncast.sources.splices import SPLICE_S, in_step, may_be_spliced, with_overlaps
 from lanterncast.sources.strays import Strays
 from lanterncast.sources.timeline import CUSHION_S, MAX_SKEW_S, Manner, Timeline
-from lanterncast.sources.web_file import size_of, web_file_of
+from lanterncast.sources.web_file import WebFile, size_of, web_file_of
 from lanterncast.sources.workload import within_means
 from lanterncast.stream.picture import PICTURES_PER_S
 from lanterncast.stream.sizes import Size
@@ -91,7 +92,10 @@ class Tracks:
         self._may_hang_up = may_hang_up and self._is_live
         self.is_film = not (self._is_live or is_hls or (container.file and not web_file_of(container)))
         """It can be opened again, and read at another place."""
-        self.can_seek = bool((film := web_file_of(container)) and film.seekable())
+        self.has_laps = self.is_film or (self._is_hls and bool(container.duration))
+        """It is a film, or HLS that had ended when it was opened."""
+        film = web_file_of(container) or container.io_open
+        self.can_seek = self.has_laps and isinstance(film, WebFile | Hls) and film.seekable()
         self._first_s = max(start.stamp_s, (container.start_time or 0) / av.time_base)
         self._pictures_put = 0
         self._is_apart = is_hls and len({stream.id for stream in self.streams}) > 1
@@ -143,7 +147,7 @@ class Tracks:
         """Whether the reader of a feed should wait."""
         if self._backlog:
             return self._backlog.may_wait and self.timeline.has_enough
-        return self.timeline.holds(FILM_AHEAD_TICKS) if self.is_film else self.timeline.is_full
+        return self.timeline.holds(FILM_AHEAD_TICKS) if self.has_laps else self.timeline.is_full
 
     @property
     def place_s(self) -> float | None:
@@ -174,7 +178,7 @@ class Tracks:
             if self._container.format.name == "mpegts" or (self._is_hls and not self._container.duration):
                 read = with_new_codecs(read, lambda kind: self._barren.get(kind, 0), stack)
             if self._is_live:
-                read = within_means(read, self._leave_out)
+                read = within_means(read, self._leave_out, has_stamps=not self._by_arrival)
             yield from self._decode(with_overlaps(read) if is_in_segments else read, stack)
 
     def _leave_out(self) -> None:

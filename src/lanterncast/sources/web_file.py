@@ -16,7 +16,9 @@ from av.container import InputContainer
 from lanterncast.sources.downloads import PIECE_BYTES, RETRY_S, Downloads
 
 NEAR_BYTES = 2**18
-"""So many are read through, to save a request."""
+"""So many are read through, to save a request, and twice as many are kept to go back to."""
+APART_BYTES, APART_AFTER_RETURNS = 2**24, 4
+"""The same for a film whose tracks lie far apart, which shows in how often its reader goes back."""
 
 Patience = Callable[[Exception, int], bool]
 """Whether to try again, after so many failures in a row."""
@@ -30,19 +32,19 @@ class WebFile:
         self._url, self._downloads, self._patience = url, downloads, patience
         self._answer: HTTPResponse | None = None
         self._at = self._answer_at = 0
-        self._head = b""
+        self._head, self._kept, self._returns = b"", bytearray(), 0
         self._has_ranges, self._has_failed = True, False
 
     def copy(self, at: int = 0) -> "WebFile":
         other = copy.copy(self)
-        other._at, other._answer, other._has_failed = at, None, False
+        other._at, other._answer, other._has_failed, other._kept = at, None, False, bytearray()
         return other
 
     def connect(self) -> HTTPResponse:
         self.close()
         answer = self._answer = self._downloads.ask(self._url, {"Range": f"bytes={self._at}-"})
         is_part = answer.status == HTTPStatus.PARTIAL_CONTENT
-        self._answer_at = self._at * is_part
+        self._answer_at, self._kept = self._at * is_part, bytearray()
         size = answer.getheader("Content-Range" if is_part else "Content-Length", "").rpartition("/")[2]
         if not size.isdecimal():
             raise OSError("its server no longer states its length")
@@ -81,9 +83,18 @@ class WebFile:
             self._answer.close()
         self._answer = None
 
+    @property
+    def _near_bytes(self) -> int:
+        return APART_BYTES if self._returns >= APART_AFTER_RETURNS else NEAR_BYTES
+
     def _read(self, size: int) -> bytes:
         answer, ahead = self._answer, self._at - self._answer_at
-        if not answer or ahead < 0 or (ahead > NEAR_BYTES and self._has_ranges):
+        if -len(self._kept) <= ahead < 0:
+            first = len(self._kept) + ahead
+            self._at += len(data := bytes(self._kept[first : first + size]))
+            return data
+        if not answer or ahead < 0 or (ahead > self._near_bytes and self._has_ranges):
+            self._returns += ahead < 0
             answer = self.connect()
         while self._answer_at < self._at:
             self._take(answer, min(self._at - self._answer_at, PIECE_BYTES))
@@ -100,6 +111,8 @@ class WebFile:
         if at == len(self._head) < PIECE_BYTES:
             self._head += data
         self._answer_at += len(data)
+        self._kept += data
+        del self._kept[: -2 * self._near_bytes]
         return data
 
 

@@ -15,6 +15,8 @@ from typing import Any
 from lanterncast.sources.ingest.door import SILENT_S, Door, Sender
 
 MAX_WAITING_DATAGRAMS = 4096
+MAX_RIVALS = 16
+SUCCESSOR_S = 0.1
 
 _PACKET_BYTES, _SYNC = 188, b"\x47"
 _PROGRAMS, _TRACKS = 0, 2
@@ -38,27 +40,41 @@ class UdpDoor(Door):
             self._listener.shutdown(socket.SHUT_RDWR)
 
     def _listen(self) -> None:
-        """A newcomer's datagrams wait, to see whether the present sender has fallen silent."""
+        """A newcomer's datagrams wait, to see whether the present sender has fallen silent. One that has not
+        sent beside it is heard sooner, as more of the same stream, unless the present sender comes back."""
         rest, heard_s, waiting = b"", 0.0, deque[tuple[bytes, Any]](maxlen=MAX_WAITING_DATAGRAMS)
-        present = None
-        self._listener.settimeout(SILENT_S / 10)
+        present: Any = None
+        successor: Any = None
+        rivals = deque[Any](maxlen=MAX_RIVALS)
+        self._listener.settimeout(SUCCESSOR_S / 2)
         with self._listener:
             while not self._closed:
                 with contextlib.suppress(OSError):
                     data, address = self._listener.recvfrom(1 << 16)
                     if address == (present := present or address):
                         rest, heard_s = self._pass_on(rest + data), time.monotonic()
-                        if waiting:
-                            self.warn(f"refused a sender at {waiting[-1][1][0]}", "another sender is live")
+                        for rival in {successor, *(sender for _, sender in waiting)} - {None}:
+                            rivals += [rival] * (rival not in rivals)
+                            self.warn(f"refused a sender at {rival[0]}", "another sender is live")
+                        successor = None
                         waiting.clear()
                     elif data:
                         waiting.append((data, address))
-                if waiting and time.monotonic() - heard_s > SILENT_S:
-                    rest, heard_s, present, self._tables = b"", time.monotonic(), waiting[-1][1], {}
+                silent_s = time.monotonic() - heard_s
+                if not waiting or silent_s <= SUCCESSOR_S:
+                    continue
+                newcomer = successor or waiting[-1][1]
+                if newcomer in rivals and silent_s <= SILENT_S:
+                    continue
+                if silent_s > SILENT_S and not successor:
+                    rest, self._tables = b"", {}
                     self._begin_sender()
-                    for data in (data for data, address in waiting if address == present):
-                        rest = self._pass_on(rest + data)
-                    waiting.clear()
+                for data in (data for data, address in waiting if address == newcomer):
+                    rest = self._pass_on(rest + data)
+                waiting.clear()
+                successor = newcomer
+                if silent_s > SILENT_S:
+                    present, successor, heard_s = newcomer, None, time.monotonic()
 
     def _pass_on(self, data: bytes) -> bytes:
         """Returns the start of a packet that the next datagram will end."""

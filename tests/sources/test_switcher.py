@@ -237,3 +237,16 @@ def test_w429_w421_a_slate_comes_last_wherever_it_is_given_and_the_lineup_calls_
         assert play(switcher, 3) == [1] * 3 and (switcher.lineup.rank, switcher.lineup.state) == (2, "slate")
         switcher.choose(1)
         assert play(switcher, 1) == [1] and switcher.lineup.state == "up"
+
+
+def test_w626_a_film_that_must_seek_when_it_is_switched_back_to_has_not_failed():
+    film, backup = Feed(), Feed()
+    film.is_live, film.rest = False, lambda _: None
+    switcher = Switcher([film, backup], "ab")
+    switcher.choose(1)
+    assert play(switcher, 3) == [1] * 3
+    switcher.choose(None)
+    film.moment = lambda tick: setattr(film, "is_up", False) or Feed.moment(film, tick)
+    assert [switcher.moment(tick).shows for tick in range(3)] == [Shows.NEW] * 3
+    del film.moment, film.is_up
+    assert play(switcher, 3) == [0] * 3

@@ -55,6 +55,11 @@ class _Input:
             else None
         )
 
+    def wake(self, tick: int, chosen: bool) -> Moment:
+        """A file that has rested may have to seek. It is down until then, but has not failed."""
+        self.standing = "down"
+        return self.moment(tick, chosen)
+
     def rest(self, tick: int) -> None:
         self.source.rest(tick)
         if not self.source.is_up:
@@ -117,10 +122,11 @@ class Switcher:
         self.lineup = self.lineup._replace(
             slates=tuple(at for at, each in enumerate(inputs) if each.is_slate)
         )
-        on_air = min(self.lineup.order, key=self._rank)
+        while (on_air := min(self.lineup.order, key=self._rank)) not in moments:
+            moments[on_air] = inputs[on_air].wake(tick, on_air == chosen)
         if inputs[on_air].standing == "down":
             on_air = before
-        moment = moments.get(on_air) or inputs[on_air].moment(tick, on_air == chosen)
+        moment = moments[on_air]
         self.lineup = self.lineup._replace(standings=tuple(each.standing for each in inputs), on_air=on_air)
         self.places = Places(tick, on_air, tuple(each.place for each in inputs))
         if on_air != before:

@@ -71,7 +71,7 @@ class UdpDoor(Door):
                     self._begin_sender()
                 for data in (data for data, address in waiting if address == newcomer):
                     rest = self._pass_on(rest + data)
-                waiting.clear()
+                waiting = deque((each for each in waiting if each[1] != newcomer), waiting.maxlen)
                 successor = newcomer
                 if silent_s > SILENT_S:
                     present, successor, heard_s = newcomer, None, time.monotonic()

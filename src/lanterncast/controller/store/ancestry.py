@@ -40,8 +40,8 @@ def holds(disk: Salvaged, revision: int) -> bool:
     return _includes((*disk.ancestry, disk.revision), revision)
 
 
-def descends_from(contents: Contents, generation: int) -> bool:
-    return _includes((*ancestry_of(contents), revision_of(contents)), generation * REVISIONS_PER_GENERATION)
+def descends_from(contents: Contents, revision: int) -> bool:
+    return _includes((*ancestry_of(contents), revision_of(contents)), revision)
 
 
 def _includes(past: tuple[int, ...], revision: int) -> bool:

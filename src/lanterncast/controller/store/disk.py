@@ -5,6 +5,7 @@ reached, written down when memory would not do (see `rules`). `member/` is the s
 member, which runs once, and is never read again. `etcd/` is an earlier release's store.
 
 Invariant: a folder has a salvage before it has a mark, so one with only a mark has lost something.
+A mark gives up a revision only if that is of another line of history, which no founding could ever show.
 Every write is made in turn by one thread, so a slow or hung disk holds up nothing but its own writes.
 """
 
@@ -23,7 +24,7 @@ from pathlib import Path
 from lanterncast.controller.store import files
 from lanterncast.controller.store.ancestry import descends_from
 from lanterncast.controller.store.files import MARK, SALVAGE, Damage, Mark
-from lanterncast.controller.store.keys import Contents, generation_of, revision_of
+from lanterncast.controller.store.keys import REVISIONS_PER_GENERATION, Contents, generation_of, revision_of
 from lanterncast.model.errors import Unavailable
 from lanterncast.system.durable import sync
 from lanterncast.wire.store import Level
@@ -87,8 +88,11 @@ class Disk:
         """Makes `contents` the salvage, durably, unless that is a later revision of the same cluster."""
         await self._do(self.folder / SALVAGE, lambda: self._keep(contents))
 
-    async def raise_mark(self, level: Level, seats: int, head_ends: int = 1) -> None:
-        await self._do(self.folder / MARK, lambda: self._raise_mark(level, seats, head_ends))
+    async def raise_mark(
+        self, level: Level, seats: int, head_ends: int = 1, *, admitted: bool = False
+    ) -> None:
+        """`admitted`: to a cluster that has just shown that it works, so no later one has written."""
+        await self._do(self.folder / MARK, lambda: self._raise_mark(level, seats, head_ends, admitted))
 
     async def drop_released_data(self) -> None:
         """Call once a majority of disks, and this one, have contents from a working cluster."""
@@ -140,25 +144,38 @@ class Disk:
             held = revision_of(files.read_salvage(self.folder) or {})
             if held >= revision and generation_of(held) == generation_of(revision):
                 return
-            if not descends_from(contents, generation_of(held)):
+            if not descends_from(contents, held - held % REVISIONS_PER_GENERATION):
                 shutil.copyfile(path, path.with_suffix(".overruled"))
                 log.warning("%s is not of this store's history, and is kept as %s.overruled", path, SALVAGE)
         except Damage:
             path.replace(path.with_suffix(".damaged"))
         _replace_durably(path, files.packed_salvage(contents))
+        self._drop_foreign_mark(contents)
 
-    def _raise_mark(self, level: Level, seats: int, head_ends: int) -> None:
+    def _drop_foreign_mark(self, contents: Contents) -> None:
+        mark = self._mark()
+        is_past = generation_of(mark.revision) < generation_of(revision_of(contents))
+        if mark.seats and is_past and not descends_from(contents, mark.revision):
+            packed = files.packed_mark(Level(0, mark.generation), mark.seats, mark.head_ends or 1)
+            _replace_durably(self.folder / MARK, packed)
+
+    def _mark(self) -> Mark:
+        with contextlib.suppress(Damage):
+            return files.read_mark(self.folder) or Mark(0, 0)
+        return Mark(0, 0)
+
+    def _raise_mark(self, level: Level, seats: int, head_ends: int, admitted: bool) -> None:
         if not any((self.folder / name).exists() for name in (SALVAGE, MARK)):
             _replace_durably(self.folder / SALVAGE, files.packed_salvage({}))
-        old = Mark(0, 0)
-        with contextlib.suppress(Damage):
-            old = files.read_mark(self.folder) or old
+        old = self._mark()
         if old.generation and not old.seats:  # Only that mark excuses a stale checksum, so mend it first.
             with contextlib.suppress(Damage):
                 if contents := files.read_salvage(self.folder, is_released=True):
                     _replace_durably(self.folder / SALVAGE, files.packed_salvage(contents))
         risen, old_counts = old.level.joined(level), (old.seats, old.head_ends or 1)
-        counts = (seats, head_ends) if level.generation >= old.generation else old_counts
+        if admitted and generation_of(old.revision) > level.generation:
+            risen = Level(level.revision, risen.generation)
+        counts = (seats, head_ends) if admitted or level.generation >= old.generation else old_counts
         if (risen, counts) != (old.level, old_counts):
             _replace_durably(self.folder / MARK, files.packed_mark(risen, *counts))
 

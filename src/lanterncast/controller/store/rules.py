@@ -133,8 +133,9 @@ def founding(
     held, seed = highest_revision(statuses), _seed(statuses)
     watermarks = [salvaged.watermark for salvaged in salvages.values() if salvaged.watermark]
     remembered = reduce(Level.joined, watermarks, witnessed or Level())
-    known = reduce(Level.joined, (disk.mark for disk in disks.values()), remembered)
-    has_known = seed.revision >= known.revision and holds(seed, remembered.revision)
+    announced = [remembered, *(disk.mark for disk in disks.values())]
+    known = reduce(Level.joined, announced)
+    has_known = seed.revision >= known.revision and all(holds(seed, each.revision) for each in announced)
     knows_newest = witnessed is not None or len(watermarks) >= majority(seats)
     recent = [disk for disk in disks.values() if disk.mark.generation >= max(generation_of(held), 1)]
     reseats = bool(_former_seats(disks) - {seats} or {disk.mark_head_ends for disk in recent} - {head_ends})

@@ -167,7 +167,7 @@ class Store:
             self._watermark.rise(level)
             if seed and admission.founding.reseats:  # Or the mark would vouch for folders that may now go.
                 await disk.keep(seed)
-            await disk.raise_mark(level, self._seats, self.witnesses.count)
+            await disk.raise_mark(level, self._seats, self.witnesses.count, admitted=seed is None)
             running.enter_context(tunnel_mouths(disk, self._others, tunnel_out))
             program, seats = await self._binary.program(), range(self._seats)
             etcd = await running.enter_async_context(

@@ -1,10 +1,27 @@
-# F280: a line that turns thin costs up to six layer changes
+# F280: a line that turned thin cost up to ten layer changes
 
-**Open. Found by** a model, by taking [K4's excuse](bug-K4-a-head-ends-word.md) out of the audit. Simulated only.
+**Found by** a model, by taking [K4's excuse](bug-K4-a-head-ends-word.md) out of the audit. Simulated only.
 
-At 2.4 Mbps viewers had 4, 1, 2, 3, 1, 2 and 3 layers within 8 s.
+**Cause.** head_end/lines.py finds what a line bears by falling to the base and climbing a layer a second, and viewers saw every step. Each minute's new try repeated that.
 
-**Cause.** head_end/lines.py finds what a line bears by falling to the base and climbing a layer a second, and falls again at the first that is too much.
-Going straight back to the last good layer would still make five changes. A probe needs to be hidden from viewers, or to end before it costs the lower layers. Neither was built.
+**Fix.**
 
-**Test.** `test_f280_...`, expected to fail, with a ceiling of six.
+- The gateway drops the layers that are on trial. Viewers get them together, after 3 s with no queue, and only while the minute has room for the change (head_end/offering.py).
+- A trial that fails goes back to what viewers have, and not to the base.
+- A trial's traffic doubles in 0.6 s. All of layer 2 at once had tripled it, and flooded a line that only just carries the base.
+- Each layer has its own queue at the head-end, so one cut ends them at different pictures. A relay now lets all that have stopped coming fall with the first.
+
+| Line | Layers before | Now |
+|---|---|---|
+| 2.4 Mbps | 4, 1, 2, 3, 1, 2, 3, and 1, 2, 3 a minute later | 4, 1, 3 |
+| 4.5 Mbps | 5, 3, 1, 2, 3, 4, 2, 1, 2, 3, 4, and 1, 2, 3, 4 a minute later | 5, 1, 4 |
+| 0.48 Mbps | 4, 1, 0, 1, 0, 1, and 0, 1 a minute later | 4, 1, 0, 1 |
+
+The proof would have held layers back too long where the fall was a false alarm, and a first version failed F35's test for that. So a lag that the lowest step has not shortened in 3 s is taken for the line's length,
+where that took 10 s, and a line whose wander explains its fall goes straight back to its step.
+
+**What is left.** A line that floods so far as to lose its base layer costs three changes, and two such floods in a minute cost more than four.
+
+**Cost.** Viewers have only the base layer for 8 to 10 s after the fall, where the second came back after 3 s.
+
+**Tests.** `test_f280_…` in tests/head_end/test_steadiness_on_slow_lines.py.

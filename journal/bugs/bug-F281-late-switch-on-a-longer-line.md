@@ -1,10 +1,19 @@
-# F281: relays switch late behind a line that has just grown longer
+# F281: relays switched late behind a line that had just grown longer
 
-**Open. Found by** a model, by taking [K4's excuse](bug-K4-a-head-ends-word.md) out of the audit. Simulated only.
+**Found by** a model, by taking [K4's excuse](bug-K4-a-head-ends-word.md) out of the audit. Simulated only.
 
 A line's delay grew by 0.3 s. At the switch that brought a longer lease, three relays used the old epoch in their turns for up to three frames. Nothing collided.
 
-**Cause.** `Lessor.switch` starts an epoch one old lease ahead, and that is the lease which has become too short.
-Waiting for the longer of the two should cure it, but would delay every repair and rescue whose lease is longer, at promise 4's cost. It needs the line's measured lag instead. Neither was built.
+**Cause.** `Lessor.switch` started an epoch one old lease ahead, and that is the lease which had become too short. At 0.6 s the head-end also stamped a rescue whose every stamp arrived expired.
 
-**Test.** `test_f281_...`, expected to fail, with a ceiling of 30 frames.
+**Fix.** A switch is later by the greatest lag that a gateway has just reported, if that is more than every lease allows for a cable. It is never beyond the commit's longest lease, which is all that a successor waits out.
+While that lease is too short for every gateway, the commit and its rescue wait for one that has a longer. At 0.6 s that also cut the starvation from 3.24 to 2.38 s.
+
+**Not built.** Always waiting for the longer of the two leases would delay every rescue on healthy lines.
+
+**What is left.** A stamp that is on its way as the line grows comes late, and no rule can prevent that. So can one, in the second before the longer lease, to a single slow gateway of several: the others' repairs do not wait for it.
+Those relays have missed the switch, and are silent in their stream slots until they hear of it.
+
+**Cost.** Behind a far line, a switch can be later by up to the difference between the rescue's lease and the plan's.
+
+**Tests.** `test_f281_…` in tests/head_end/test_steadiness_on_slow_lines.py. All three lines had late switches without the fix.

@@ -135,6 +135,7 @@ class Station:
             head_end.hear(alarm)
         for picture in pictures:
             head_end.add_picture(picture)
+        head_end.lags = self._lines.lags(frame)
         if feed := head_end.tick(frame):
             yield GATEWAY, feed
         if inquiry := head_end.stopgap and head_end.stopgap.inquiry(frame):

@@ -59,6 +59,8 @@ class Reassembler:
         """No layer above these rises, since it would soon fall again."""
         self.allowed = layer_count
         """Any layer above these falls at once."""
+        self.flowing = layer_count
+        """Those above these have stopped coming, so they fall with the first that ends."""
         self._cuts: list[tuple[int, int]] = []
         """When a plan lately took layers away, and how many it left."""
         self._cut_frames = radio.frames(CUT_SPREAD_S)
@@ -166,6 +168,7 @@ class Reassembler:
                 break
             count += 1
         if count < self.layers:
+            count = min(count, self.flowing)
             for frame, left in self._cuts:
                 if frame - self._cut_frames <= encoded_frame <= frame:
                     count = min(count, left)

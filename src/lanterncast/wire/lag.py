@@ -42,6 +42,10 @@ class Lag:
         self._swings.append(swing)
         self.wander = sorted(self._swings)[-2]
 
+    def start_afresh(self) -> None:
+        """The line has grown longer, so its earlier lags are no measure of it."""
+        self._lags.clear()
+
     def steer(self) -> None:
         """Less is being sent, so if the lag now comes back that is not the line's doing."""
         self._is_steered = True

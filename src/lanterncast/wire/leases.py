@@ -46,9 +46,15 @@ class Lessor:
         """Whether the newest epoch has started, and no horizon is further ahead than its own lease."""
         return self.stamp.start <= frame and self.stamp.horizon <= frame + self._lease_frames
 
-    def switch(self, epoch: int, frame: int, lease_frames: int) -> None:
-        """Starts a newer epoch as soon as news of it can have crossed the plan that is running."""
-        start = max(self.stamp.horizon, frame + self._crossing_frames - 1)
+    def switch(
+        self, epoch: int, frame: int, lease_frames: int, late_frames: int = 0, longest_lease_frames: int = 0
+    ) -> None:
+        """Starts a newer epoch as soon as news of it can have crossed the plan that is running.
+
+        On a slow line that is `late_frames` later. But a successor waits out only the longest lease.
+        """
+        lead = max(self._crossing_frames, min(self._crossing_frames + late_frames, longest_lease_frames))
+        start = max(self.stamp.horizon, frame + lead - 1)
         self._lease_frames, self._crossing_frames = lease_frames, max(lease_frames, self._crossing_frames)
         # Never empty, or a relay that heard only this stamp of the epoch would learn nothing from it.
         self.stamp = Stamp(epoch, start, start + 1, self.stamp.epoch)

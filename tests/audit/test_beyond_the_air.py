@@ -44,18 +44,12 @@ def test_f24_a_thin_line_is_named_but_excuses_no_outage(stage):
     assert any("to gateway r0 was thin for 5 s" in caveat for caveat in report.caveats())
 
 
-@pytest.mark.parametrize(
-    ("state", "outside", "verdict"),
-    [("thin", True, "not shown"), ("thin", False, "broken"), ("far", True, "broken")],
-)
-def test_f24_the_head_ends_own_word_for_a_thin_line_neither_blames_nor_clears_it(
-    stage, state, outside, verdict
-):
+@pytest.mark.parametrize(("state", "outside"), [("thin", True), ("thin", False), ("far", True)])
+def test_k4_the_head_ends_own_word_for_a_slow_line_excuses_no_layer_changes(stage, state, outside):
     stage.serve([3], *((frame, 1 + frame // 100 % 2) for frame in range(804, 1500, 100)))
     line = {"frame": 100, "head_end": 0, "gateway": "r0", "state": state, "outside": outside}
     report = audit_with(stage, "lines.jsonl", line)
-    assert report.verdicts[0] == verdict and not report.all_kept
-    assert ("is not shown" in report.verdict) == (verdict == "not shown")
+    assert report.breach_counts == {"unasked-switches": 1}
 
 
 def test_an_unknown_relay_is_refused(stage):

@@ -35,16 +35,10 @@ def test_w105_a_link_that_failed_long_ago_and_far_away_excuses_no_late_switch(st
     assert r1_switches_late(stage).audit().breach_counts == RAGGED
 
 
-K4 = pytest.mark.xfail(raises=AssertionError, strict=True, reason="K4")
-
-
-@pytest.mark.parametrize("gateway", ["r4", pytest.param("r0", marks=K4)])
-def test_k4_nor_does_a_head_ends_word_that_a_line_is_slow(stage, gateway):
-    line = {"frame": 100, "head_end": 0, "gateway": gateway, "state": "thin", "outside": True}
+def test_k4_nor_does_a_head_ends_word_that_its_line_is_slow(stage):
+    line = {"frame": 100, "head_end": 0, "gateway": "r0", "state": "thin", "outside": True}
     (r1_switches_late(stage).write() / "lines.jsonl").write_text(json.dumps(line) + "\n")
-    if (report := run_audit(stage.directory)).verdicts[1] == "kept":
-        pytest.fail("that is worse than K4")
-    assert report.breach_counts == RAGGED
+    assert run_audit(stage.directory).breach_counts == RAGGED
 
 
 @pytest.mark.parametrize(

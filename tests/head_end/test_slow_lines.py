@@ -35,7 +35,7 @@ MESH = sketch("gabc")
 
 def throttle(city, monkeypatch, mbps, header_bytes=0):
     """What the head-ends send to gateway 0 queues for a line of this rate, behind a buffer with no end."""
-    deliver, free_s, city.has_slow_lines = city.head_ends._to_gateway, 0, True
+    deliver, free_s = city.head_ends._to_gateway, 0
 
     def queue(gateway, message):
         nonlocal free_s
@@ -49,7 +49,7 @@ def throttle(city, monkeypatch, mbps, header_bytes=0):
 
 def lengthen(city, monkeypatch, delay_s):
     """What the head-ends send to the gateways arrives this much later."""
-    deliver, city.has_slow_lines = city.head_ends._to_gateway, True
+    deliver = city.head_ends._to_gateway
     monkeypatch.setattr(
         city.head_ends, "_to_gateway", lambda *what: city._agenda.after(delay_s, partial(deliver, *what))
     )
@@ -182,7 +182,6 @@ def test_f24_the_layers_return_and_one_that_failed_is_tried_again_after_a_long_w
 
 
 def test_t50_leases_grow_for_a_lone_head_end_that_is_far_from_its_gateway(tmp_path, monkeypatch):
-    """The switch that brings the longer lease is itself heard late."""
     with running(MESH, tmp_path, clean=False) as city:
         lengthen(city, monkeypatch, 0.3)
         city.wait(3)

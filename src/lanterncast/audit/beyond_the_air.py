@@ -29,7 +29,6 @@ class _Line(Struct):
     head_end: int
     gateway: str
     state: LineState | None
-    outside: bool = False
 
 
 class Servers:
@@ -68,12 +67,7 @@ class Servers:
 
 
 class Lines:
-    """A line that a network has slowed may be a failure, for the rules that hold only while nothing fails.
-
-    Only the head-end says so, and it could have slowed the line itself. So what would be a breach of those
-    rules behind that line is then not shown, and never kept. A thin line goes on failing, since layers are
-    tried on it again and again. A far one fails only as it changes. Neither bears on an outage.
-    """
+    """Those that a head-end called slow. That is only its own word, so it is reported and excuses nothing."""
 
     def __init__(self, extent: Extent, history: History) -> None:
         self._frame_s = history.mesh.radio.frame_ms / 1000
@@ -81,16 +75,11 @@ class Lines:
         for _, frame, line in _read(extent, "lines.jsonl", _Line):
             steps[line.head_end, line.gateway].append((frame, line))
         self._spans: dict[tuple[int, str, LineState], list[Span]] = defaultdict(list)
-        self.unsettled: dict[int, list[Span]] = defaultdict(list)
-        """By gateway."""
         for (seat, gateway), own in steps.items():
             own += [(f, None) for f, done in history.faults if done.do == "kill" and seat in done.head_ends]
             for start, end, held in lasting(sorted(own, key=lambda step: step[0])):
                 if held and held.state:
                     self._spans[seat, gateway, held.state].append((start, end))
-                    if held.outside and (relay := history.mesh.relay_index.get(gateway)) is not None:
-                        changes = [(start, start + 1), (end - 1, end)]
-                        self.unsettled[relay] += [(start, end)] if held.state == "thin" else changes
 
     def slow(self, counted: Span) -> list[SlowLine]:
         return [

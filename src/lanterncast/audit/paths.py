@@ -1,7 +1,7 @@
 """What was lately lost on a relay's own way from a gateway. Loss anywhere else excuses nothing there."""
 
 from bisect import bisect_left
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 from functools import lru_cache
 from itertools import pairwise, takewhile
 
@@ -10,7 +10,7 @@ import numpy as np
 from lanterncast.audit.commits import Commits, path_up
 from lanterncast.audit.history import SETTLE_S, History
 from lanterncast.audit.shelf import Running
-from lanterncast.audit.spans import Span, covers, value_at
+from lanterncast.audit.spans import Span, value_at
 from lanterncast.audit.tables import TableReader
 from lanterncast.model.mesh import link
 
@@ -45,11 +45,6 @@ class Paths:
         return any(
             history.has_bursts(ends, lately) or history.worst_loss(ends, lately) > most for ends in links
         )
-
-    def is_behind(self, troubled: Mapping[int, list[Span]], relay: int, frame: int) -> bool:
-        """Whether one of them ends at a gateway that has this frame among its spans."""
-        now = {gateway for gateway, spans in troubled.items() if covers(spans, frame)}
-        return bool(now) and any(path[-1] in now for path in self._of(relay, self._history.lately(frame)))
 
     def _of(self, relay: int, span: Span) -> Iterator[list[int]]:
         """Its path up the tree of each plan that ran."""

@@ -28,7 +28,6 @@ PROMISES = {
 
 
 PROMISES_PROPER = (1, 2, 3, 4)
-SLOW_LINE = "a head-end said that its line was slow, and only that could excuse"
 
 
 class Clause(Enum):

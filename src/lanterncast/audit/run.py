@@ -4,7 +4,6 @@ import weakref
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from contextlib import ExitStack
-from functools import partial
 from heapq import merge
 from itertools import chain
 from pathlib import Path
@@ -120,16 +119,10 @@ class Audit:
             self.history.unsettled(by_weather=False) + extent.lacking("events.jsonl", "lost")
         )
 
-        self._slowed = {
-            gateway: subtract([(0, FOREVER)], self._clear_of(spans, extent.delay_frames))
-            for gateway, spans in self._lines.unsettled.items()
-        }
-
         self._transmissions = 0
         self._delays: list[int] = []
         self.running, chains = self._replay_air(settled, progress)
         """The newest epoch on the air, from each frame on."""
-        self._paths = Paths(self.history, self.commits, self.running, extent.tables["lost"])
         if extent.trimmed_before and not self._transmissions:
             findings.doubt([1, 2, 3], "a size cap left no transmission in the frames that are judged")
         self._received, servers = self._verify_service(chains), Servers(extent, mesh)
@@ -160,8 +153,7 @@ class Audit:
         self._waits: Counter[int | None] = Counter()
         """How many raises waited for each number of frames, or for ever."""
         near, self.crowd = near_failures(self.history), Crowd(self.counted)
-        is_slowed = partial(self._paths.is_behind, self._slowed)
-        steadiness = Steadiness(self.history, self.commits, self.running, steady, is_slowed, self.counted)
+        steadiness = Steadiness(self.history, self.commits, self.running, steady, self.counted)
         for point, stretches in enumerate(map(self.stretches_of, range(len(mesh.access_points)))):
             steadiness.check(point, switches := quality.unasked_switches(stretches), findings)
             self.tallies.append(quality.Tally.of(mesh, stretches, switches, near))
@@ -226,7 +218,8 @@ class Audit:
         history.note_idle(lambda frame: self.commits.drained(value_at(self.running, frame)))
         maintenance = Maintenance(history, self.commits, self._findings)
         if history.maintenance:
-            maintenance.check_harm(self._outages, self._paths, self._quiet(servers), self.counted)
+            paths = Paths(history, self.commits, self.running, extent.tables["lost"])
+            maintenance.check_harm(self._outages, paths, self._quiet(servers), self.counted)
             judged = max(extent.start, extent.trimmed_before), extent.end
             maintenance.check_applied(extent.info.access_points, self.running, judged)
         return maintenance
@@ -234,7 +227,6 @@ class Audit:
     def _quiet(self, servers: Servers) -> list[Span]:
         """When nothing has lately failed. Links may lose packets, and change their loss."""
         troubled = self.history.unsettled(by_weather=False)
-        troubled += chain(*self._lines.unsettled.values())
         troubled += chain(*servers.down, *map(self._extent.lacking, ("events.jsonl", "served")))
         return intersect(self._clear_of(troubled, self._extent.delay_frames), [self.counted])
 
@@ -272,7 +264,7 @@ class Audit:
 
     def _replay_air(self, settled: list[Span], progress: Progress) -> tuple[Running, list[Chains | Viewed]]:
         findings, extent = self._findings, self._extent
-        schedule = ScheduleCheck(extent, self.history, self.commits, settled, self._slowed, findings)
+        schedule = ScheduleCheck(extent, self.history, self.commits, settled, findings)
         replay = Replay(extent, self.history, schedule, findings, progress)
         chains: list[Chains | Viewed] = []
         kills: dict[int, list[int]] = defaultdict(list)

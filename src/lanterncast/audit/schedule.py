@@ -11,7 +11,7 @@ from lanterncast.audit.extent import Extent
 from lanterncast.audit.history import History
 from lanterncast.audit.maintenance import Maintenance
 from lanterncast.audit.paths import Paths
-from lanterncast.audit.report import SLOW_LINE, Clause, Findings
+from lanterncast.audit.report import Clause, Findings
 from lanterncast.audit.shelf import Running
 from lanterncast.audit.spans import FOREVER, Span, covers, lasting, subtract
 from lanterncast.audit.tables import Ints
@@ -39,12 +39,10 @@ class ScheduleCheck:
         history: History,
         commits: Commits,
         settled: list[Span],
-        slowed: dict[int, list[Span]],
         findings: Findings,
     ) -> None:
         self._history, mesh = history, history.mesh
         self._mesh, self._commits, self._settled, self._findings = mesh, commits, settled, findings
-        self._slowed = slowed
         self._without_events, self._without_commits = map(extent.lacking, ("events.jsonl", "commits.jsonl"))
         self._grants = lru_cache(4)(self._tabulate)
         self._last_frame = np.full(len(mesh.relays), -1)
@@ -133,10 +131,6 @@ class ScheduleCheck:
                 self._report_ragged(sent, rows[~np.isin(sent.relay[rows], away)], newest[at])
 
     def _report_ragged(self, sent: Sent, rows: Ints, newest: int) -> None:
-        late = rows[sent.epoch[rows] < newest]
-        if slow := [r for r in late if self._paths.is_behind(self._slowed, sent.relay[r], sent.frame[r])]:
-            self._findings.doubt([1], f"{SLOW_LINE} a relay's late switch of epoch")
-            rows = np.setdiff1d(rows, slow)
         sent.report(
             self._findings,
             Clause.RAGGED_SWITCH,

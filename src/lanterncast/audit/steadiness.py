@@ -4,13 +4,13 @@ In a run with a delay, that does not bind a minute in which its path lost in bur
 path is the one down the tree of the running plan.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from functools import cached_property
 
 from lanterncast.audit.commits import Commits
 from lanterncast.audit.history import History
 from lanterncast.audit.quality import MAX_SWITCHES_PER_MIN, busiest_minute
-from lanterncast.audit.report import SLOW_LINE, Clause, Findings
+from lanterncast.audit.report import Clause, Findings
 from lanterncast.audit.shelf import Running
 from lanterncast.audit.spans import Span, covers, intersect, lasting, subtract, union
 from lanterncast.model.mesh import link
@@ -23,11 +23,10 @@ class Steadiness:
         commits: Commits,
         running: Running,
         steady: list[Span],
-        is_slowed: Callable[[int, int], bool],
         counted: Span,
     ) -> None:
         self._history, self._commits, self._running, self._steady = history, commits, running, steady
-        self._mesh, self._is_slowed, self._counted = history.mesh, is_slowed, counted
+        self._mesh, self._counted = history.mesh, counted
 
     def check(self, point: int, switches: list[int], findings: Findings) -> None:
         for start, end, at in self._history.housing.stays[point]:
@@ -36,14 +35,10 @@ class Steadiness:
     def _check(self, name: str, relay: int, switches: list[int], findings: Findings) -> None:
         frames = [frame for frame in switches if covers(self._steady, frame)]
         frames = [f for f in frames if not self._history.is_returning(relay, f, self._history.delay_frames)]
-        if self._worst_minute(relay, frames)[0] <= MAX_SWITCHES_PER_MIN:
-            return
-        count, last = self._worst_minute(relay, [f for f in frames if not self._is_slowed(relay, f)])
+        count, last = self._worst_minute(relay, frames)
         if count > MAX_SWITCHES_PER_MIN:
             what = f"access point {name} saw {count} unasked layer changes in a minute, with nothing failing"
             findings.add(Clause.UNSTEADY, last, relay, what)
-        else:
-            findings.doubt([0], f"{SLOW_LINE} some unasked layer changes")
 
     def _worst_minute(self, relay: int, frames: list[int]) -> tuple[int, int]:
         worst = busiest_minute(self._mesh, frames)

@@ -42,7 +42,7 @@ from lanterncast.model.lineage import descends_from
 from lanterncast.model.mesh import Link, Mesh, Way
 from lanterncast.model.plan import Plan, padded
 from lanterncast.model.scenario import Cause, Event, Verb
-from lanterncast.model.world import Action, Cable, State
+from lanterncast.model.world import Action, State
 from lanterncast.net.bulletins import Bulletin, subscribe
 from lanterncast.net.config import Cluster
 from lanterncast.net.processes import first_of
@@ -388,8 +388,7 @@ class LiveRun:
                 self._ailments.hear(role, message)
             case Lined(change) if role.kind == "head-end" and not self.ending:
                 self._ailments.hear(role, message)
-                outside = self.cable_watch.is_networked(Cable(role.number, change.gateway))
-                self.record.line(role.number, change, outside=outside)
+                self.record.line(role.number, change)
             case Sourced(lineup, standing_by) if role.kind == "head-end":
                 if self.source.hear_lineup(self.frame, message):
                     self._tell_head_ends_of_sources()

@@ -299,11 +299,10 @@ class RecordWriter:
         names = [self._mesh.relays[relay].id for relay in relays]
         self._append("unserved", {"frame": frame, "relays": names, "unserved": not is_over})
 
-    def line(self, head_end: int, change: LineChange, *, outside: bool) -> None:
-        """`outside`: it crosses a network, so the cluster cannot have slowed it by itself."""
+    def line(self, head_end: int, change: LineChange) -> None:
         gateway, lag_ms = self._mesh.relays[change.gateway].id, change.lag_frames * self._mesh.radio.frame_ms
         fields = {"frame": change.frame, "head_end": head_end, "gateway": gateway, "state": change.state}
-        self._append("lines", fields | {"lag_ms": lag_ms, "outside": outside})
+        self._append("lines", fields | {"lag_ms": lag_ms})
 
     def takeover(self, frame: int, head_end: int) -> None:
         """From this frame it is active in place of the other."""

@@ -85,8 +85,6 @@ class Simulation:
         self._agenda = Agenda(mesh.radio)
         self._roofs = Rooftops(mesh, scenario, record, self._options.delay_s, self._options.cores)
         self.misconfigured = self._roofs.misconfigured
-        self.has_slow_lines = False
-        """A story has slowed the cables, so the head-ends' word on that is not their own excuse."""
         self._relays = [_RelayNode() for _ in mesh.relays]
         for index, node in enumerate(self._relays):
             self._boot_relay(index, node)
@@ -96,7 +94,7 @@ class Simulation:
             self._chance,
             to_controllers=lambda to, message: self.controllers.hear(message, to=to),
             to_gateway=self._to_gateway,
-            on_line=lambda seat, change: record.line(seat, change, outside=self.has_slow_lines),
+            on_line=record.line,
             on_takeover=record.takeover,
         )
         self._store = Store(

@@ -9,6 +9,9 @@ A line's delay grew by 0.3 s. At the switch that brought a longer lease, three r
 **Fix.** A switch is later by the greatest lag that a gateway has just reported, if that is more than every lease allows for a cable. It is never beyond the commit's longest lease, which is all that a successor waits out.
 While that lease is too short for every gateway, the commit and its rescue wait for one that has a longer. At 0.6 s that also cut the starvation from 3.24 to 2.38 s.
 
+**A first version was unsafe.** It let a rescue too start as far ahead as its commit's longest lease, which the next commit may have forgotten. A rescue now keeps within its own.
+tests/wire/test_rescue_model.py spells that history out, and searches all short ones with every switch as late as it can be.
+
 **Not built.** Always waiting for the longer of the two leases would delay every rescue on healthy lines.
 
 **What is left.** A stamp that is on its way as the line grows comes late, and no rule can prevent that. So can one, in the second before the longer lease, to a single slow gateway of several: the others' repairs do not wait for it.

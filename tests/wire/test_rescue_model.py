@@ -155,6 +155,29 @@ def test_all_stamps_are_true_of_one_rising_function_of_committed_epochs():
     assert explore(leader()) == {1, 2, 3, 4, 5, 6}
 
 
+@pytest.mark.parametrize("standby", [False, True])
+def test_f281_that_holds_when_a_slow_line_puts_each_switch_as_late_as_it_can(standby, monkeypatch):
+    monkeypatch.setattr(HeadEnd, "lags", property(lambda _: (0, 99), lambda *_: None), raising=False)
+    assert explore(leader(), standby=standby) >= {1, 2, 3, 4}
+
+
+def test_f281_a_late_rescue_keeps_within_the_lease_that_the_next_commit_remembers():
+    """Too long a history for the search. Epoch 3 still has epoch 1's lease as its longest, but 5 has not."""
+    commit = leader()
+    first = commit(None, None, 3 * LONG, State.SERVING)
+    second = commit(first, None, SHORT, State.SERVING)
+    world = ticked(World(HeadEnd(MESH, NONCE, 0), (first, second)), 0, first, alarm=False)
+    for frame in range(1, 40):
+        world = ticked(world, frame, second, alarm=False)
+    third = commit(second, world.head_end.status, SHORT, State.SERVING)
+    world.head_end.lags = (0, 99)
+    world = ticked(world._replace(commits=(first, second, third)), 40, None, alarm=True)
+    world = world._replace(head_end=HeadEnd(MESH, NONCE, 41))
+    for frame in range(41, 60):
+        world = ticked(world, frame, third, alarm=False)
+    assert {epoch for _, epoch in world.truth} >= {3, 4, 6}
+
+
 def test_the_model_catches_a_restarted_head_end_that_does_not_start_in_the_rescue(monkeypatch):
     stamp = HeadEnd._stamp
 

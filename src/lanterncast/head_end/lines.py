@@ -40,7 +40,7 @@ STANDING_S = 0.1
 STEP_S, RETRY_S = 1.0, 60.0
 """From one step to the next, and to one that the line did not bear."""
 PROOF_S = 3.0
-"""A step that has had no queue for so long fits. A lag that the lowest has not shortened is the line's own."""
+"""A step that has had no queue for so long fits. A lag that the lowest has not shortened is no queue."""
 
 Mail = tuple[str, Message]
 """For one node, such as "gateway 17", or for all of a kind, such as "gateway"."""

@@ -53,7 +53,7 @@ def test_nothing_is_answered_if_etcd_crashes_before_the_record_is_told(asked, tm
     client.swap.return_value, client.read.return_value = StoreSwapped(7), StoreRead(7, None, commit_of(3))
     client.entries_after.side_effect = EtcdError("etcd has ended")
     store = Store(SimpleNamespace(controllers=[0], head_ends=[0], run_id="run"), 0, tmp_path, None, None)
-    store._member = SimpleNamespace(is_open=True, client=client)
+    store._member = SimpleNamespace(is_open=True, client=client, bulk=1)
     assert asyncio.run(store.perform(asked)) == StoreFailed(refused=False)
 
 

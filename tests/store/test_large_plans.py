@@ -8,7 +8,7 @@ import pytest
 from msgspec import structs
 
 from benchmarks.store_rig import PATIENCE_S, commit_of
-from lanterncast.controller.effects import StoreFailed, StoreRead, StoreSwapped
+from lanterncast.controller.effects import StoreRead, StoreSwapped
 from tests.store.stories import commit_on_each, run_of
 
 pytestmark = pytest.mark.real_time
@@ -44,8 +44,7 @@ def test_plans_of_over_4_mib_reach_a_member_that_rejoins_and_outlast_a_founding(
     run_of(3, tmp_path, story)
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, reason="T60: it takes longer than a swap's deadline of 1 s")
-def test_a_plan_of_nearly_8_mib_is_committed(tmp_path):
+def test_t60_a_plan_of_nearly_8_mib_is_committed(tmp_path):
     async def story(rig):
         last = await commit_on_each(rig)
         while not isinstance(seen := await rig.read(0), StoreRead):
@@ -53,6 +52,4 @@ def test_a_plan_of_nearly_8_mib_is_committed(tmp_path):
         large = padded(last.plan.epoch + 1, 7_500_000)
         return await rig.swap(0, seen, large)
 
-    if (answer := run_of(3, tmp_path, story)) == StoreFailed(refused=False):
-        pytest.fail("the swap was not answered in time")
-    assert isinstance(answer, StoreSwapped)
+    assert isinstance(run_of(3, tmp_path, story), StoreSwapped)

@@ -119,7 +119,7 @@ class _Shell:
             async for tick in self._own.ticks() if self._own else ticks(self._cluster, name):
                 self._frame = self._store.readers.frame = tick.frame
                 self._isolate(self._index in tick.isolated)
-                self._controller.note_reach(self._cables.kin, self._store.peers.stretch)
+                self._controller.note_reach(self._cables.kin, self._store.stretch)
                 if orders := self._orders.read():
                     self._controller.obey(orders)
                 self._step(None)

@@ -74,12 +74,12 @@ class Client:
             return []
         return await self._entries(epoch + 1, version.head.epoch)
 
-    async def swap(self, swap: SwapStore) -> StoreSwapped | StoreFailed:
+    async def swap(self, swap: SwapStore, entry: Entry | None) -> StoreSwapped | StoreFailed:
+        """`entry` is that of its commit."""
         version = Version(max(swap.revision + 1, self._base_revision), swap.head, os.urandom(8))
         written = msgspec.msgpack.encode(version)
         changes = list(parts.puts({keys.REVISION: b"%d" % version.revision, keys.HEAD: written}))
-        if swap.commit:
-            entry = Entry.of(swap.commit, swap.head.run_id)
+        if entry:
             kept_from = keys.epoch_key(max(entry.epoch - keys.KEPT_EPOCHS + 1, 0))
             changes += [
                 *parts.puts({keys.epoch_key(entry.epoch): msgspec.msgpack.encode(entry)}),

@@ -37,6 +37,10 @@ class Copying:
         lag = f"{self._disk.folder} does not keep up with the commits" if is_stuck else None
         return self._failure or self._disk.stall or lag
 
+    @property
+    def bulk(self) -> float:
+        return keys.bulk_of(max(map(len, self._contents.values())))
+
     async def keep(self, revision: int) -> None:
         """Returns once the disk has `revision` or a later one, which a member that lags must first learn."""
         while self._kept_revision < revision:

@@ -29,6 +29,8 @@ EPOCHS = b"epoch/"
 KEPT_EPOCHS = 32
 KEPT_ANCESTORS = 64
 MAX_REQUEST_BYTES = 8 << 20
+QUICK_BYTES = 500_000
+"""The store's deadlines allow for a plan of this size, which is twice that of the largest mesh's rows."""
 REVISIONS_PER_GENERATION = 1 << 32
 
 
@@ -54,6 +56,11 @@ class Entry(Struct, frozen=True):
 
     def commit(self) -> Commit:
         return msgspec.msgpack.decode(zlib.decompress(self.packed_commit), type=Commit)
+
+
+def bulk_of(plan_bytes: int) -> float:
+    """By how much longer the deadlines are for it."""
+    return max(1, plan_bytes / QUICK_BYTES)
 
 
 def epoch_key(epoch: int) -> bytes:

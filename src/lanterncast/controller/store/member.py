@@ -80,6 +80,11 @@ class Member:
         return self._copying.trouble
 
     @property
+    def bulk(self) -> float:
+        """Of the largest plan that it holds."""
+        return self._copying.bulk
+
+    @property
     def is_silent(self) -> bool:
         return self._missed_probes > 0
 
@@ -164,7 +169,7 @@ class Member:
     async def keep(self, question: AskToKeep) -> bool:
         if question.cluster == self.status.founding.cluster:
             with contextlib.suppress(EtcdError, TimeoutError):
-                async with asyncio.timeout(KEEP_S * self._peers.stretch):
+                async with asyncio.timeout(KEEP_S * self._peers.stretch * question.bulk):
                     await self._copying.keep(question.revision)
                 return True
         return False
@@ -180,8 +185,9 @@ class Member:
 
     async def _settle(self, revision: int) -> None:
         """Returns once a majority of disks, this one among them, have `revision`, and it is announced."""
-        question = AskToKeep(self.status.founding.cluster, revision)
-        await _first(2, [self._copying.keep(revision), self._convince(question, majority(self._seats) - 1)])
+        cluster, others = self.status.founding.cluster, majority(self._seats) - 1
+        kept_elsewhere = self._convince(lambda: AskToKeep(cluster, revision, self.bulk), others)
+        await _first(2, [self._copying.keep(revision), kept_elsewhere])
         await self._announce(revision)
 
     async def _announce(self, revision: int) -> None:
@@ -203,11 +209,11 @@ class Member:
             if self.etcd.ended.done():
                 raise EtcdError("the member has ended")
             await asyncio.sleep(POLL_S)
-        await self._convince(question, count - 1)
+        await self._convince(lambda: question, count - 1)
 
-    async def _convince(self, question: AskToRise | AskToKeep, others: int) -> None:
+    async def _convince(self, question: Callable[[], AskToRise | AskToKeep], others: int) -> None:
         async def convince(seat: int) -> None:
-            while not await self._peers.ask(seat, question, bool, RISE_S):
+            while not await self._peers.ask(seat, question(), bool, RISE_S * self.bulk):
                 await asyncio.sleep(POLL_S)
 
         await _first(others, [convince(seat) for seat in range(self._seats) if seat != self._seat])

@@ -59,6 +59,8 @@ class AskToKeep(Struct, frozen=True, tag=True):
 
     cluster: str
     revision: int
+    bulk: float = 1
+    """As `keys.bulk_of`."""
 
 
 class AskEtcd(Struct, frozen=True, tag=True):

@@ -17,7 +17,7 @@ from lanterncast.controller.store import rules
 from lanterncast.controller.store.binary import Binary, NoEtcd
 from lanterncast.controller.store.disk import Disk, Unwritable
 from lanterncast.controller.store.etcd import EtcdError, running_etcd
-from lanterncast.controller.store.keys import Contents, revision_of
+from lanterncast.controller.store.keys import Contents, Entry, bulk_of, revision_of
 from lanterncast.controller.store.leaving import reason_to_stop
 from lanterncast.controller.store.member import Member
 from lanterncast.controller.store.mouths import tunnel_mouths
@@ -80,7 +80,14 @@ class Store:
         self._member: Member | None = None
         self._opened = asyncio.Event()
         self._left_because = ""
-        self._slow_starts = 0
+        self._slow_starts = self._proposed_bytes = 0
+
+    @property
+    def stretch(self) -> float:
+        """By how much longer than usual a request may take."""
+        return self.peers.stretch * max(
+            bulk_of(self._proposed_bytes), self._member.bulk if self._member else 1
+        )
 
     @property
     def status(self) -> Status:
@@ -89,15 +96,18 @@ class Store:
         return Running(self._way_in.admission.founding, starting=True) if self._way_in else self._wait.status
 
     async def perform(self, request: ReadStore | SwapStore) -> StoreRead | StoreSwapped | StoreFailed:
-        """Answers within `DEADLINE_S`, stretched for far controllers."""
+        """Answers within `DEADLINE_S`, stretched for far controllers and for a very large plan."""
+        swap = request if isinstance(request, SwapStore) else None
+        commit = swap.commit if swap else None
+        entry = await asyncio.to_thread(Entry.of, commit, swap.head.run_id) if swap and commit else None
+        self._proposed_bytes = len(entry.packed_commit) if entry else 0
         with contextlib.suppress(EtcdError, TimeoutError):
-            async with asyncio.timeout(DEADLINE_S * self.peers.stretch):
+            async with asyncio.timeout(DEADLINE_S * self.stretch):
                 while not (self._member and self._member.is_open):
                     await self._opened.wait()
                 client = self._member.client
-                swap = request if isinstance(request, SwapStore) else None
-                with self.readers.proposing(swap.commit if swap else None):
-                    answer = await (client.swap(swap) if swap else client.read())
+                with self.readers.proposing(commit):
+                    answer = await (client.swap(swap, entry) if swap else client.read())
                     # The record hears of a commit before anything can act on it.
                     await self.readers.update(client)
                 return answer
@@ -205,7 +215,7 @@ class Store:
         caught_up = None
         while True:
             with contextlib.suppress(EtcdError, TimeoutError):
-                async with asyncio.timeout(DEADLINE_S * self.peers.stretch):
+                async with asyncio.timeout(DEADLINE_S * self.stretch):
                     caught_up = caught_up or await member.catch_up()
                     await self.witnesses.keep_trusted(self._watermark.level, member.catch_up)
                     await self.readers.update(member.client)

@@ -56,6 +56,13 @@ def test_a_gateway_on_an_island_brings_in_its_access_points():
     assert (cabled.gateway, cabled.score.access_points, cabled.score.floor) == ("r5", 4, 3)
 
 
+def test_w640_a_new_gateway_is_weighed_round_the_drained_roofs():
+    mesh = sketch("gabc", "gs")
+    drained = frozenset({mesh.relay_index["a"]})
+    cabled = prospect(mesh, mesh.relay_index["s"], seconds=0.2, seed=0, reserve=True, drained=drained)
+    assert cabled.score.access_points == len(mesh.access_points) - 2
+
+
 def test_a_run_darkens_and_starves_just_those_that_were_foretold(tmp_path):
     """W84. Relay a is the only way to f, and the plan's way to b and c."""
     mesh = sketch("gabc", "af", "gxyzc")

@@ -226,8 +226,8 @@ def test_both_judges_catch_it_in_a_rescue_that_soon_follows_the_drain(tmp_path, 
 
 
 def unmarked(note):
-    return lambda dispatch, plan, mesh: note(
-        dispatch, replace(plan, rows=tuple(replace(row, drained=False) for row in plan.rows)), mesh
+    return lambda dispatch, plan, *rest: note(
+        dispatch, replace(plan, rows=tuple(replace(row, drained=False) for row in plan.rows)), *rest
     )
 
 

@@ -63,7 +63,7 @@ def nothing_waits(monkeypatch):
     for name, value in (("SHORTEST_EPOCH_FRAMES", 1), ("IDLE_S", 0), ("STATUS_EVERY_FRAMES", 1)):
         monkeypatch.setattr(head_end_module, name, value)
     video = SimpleNamespace(take=lambda *when, paced: [], can_shrink=lambda *how: True)
-    table = SimpleNamespace(note=lambda plan, mesh: None, announce=lambda *when: 1, take=tuple)
+    table = SimpleNamespace(note=lambda *epoch: None, announce=lambda *when: 1, take=tuple)
     monkeypatch.setattr(head_end_module, "Packetizer", lambda *radio: video)
     monkeypatch.setattr(head_end_module, "Dispatch", lambda *mesh: table)
 

@@ -75,6 +75,7 @@ def run(args: argparse.Namespace) -> int:
                 seed=0,
                 reserve=not args.no_reserve,
                 whole_layers=args.whole_layers,
+                drained=plan.drained,
             )
             for roof in bar.track([None, *roofs] if roofs else [], description="Planning")
         ]

@@ -8,7 +8,7 @@ Invariant: a piece that is lost or goes astray costs only time, since a ward ask
 """
 
 from collections import Counter, deque
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 from functools import reduce
 from operator import or_
 
@@ -35,9 +35,10 @@ class Dispatch:
         """No row has changed since."""
         self._entries: list[list[Entry]] = []
         """The same, by ward."""
-        self._heard: list[tuple[Plan, Mesh]] = []
+        self._heard: list[tuple[Plan, Mesh, Set[int]]] = []
         """Since the last that was announced."""
         self._entered: Plan | None = None
+        self._guaranteed: Set[int] = frozenset()
         self._announced: deque[Plan] = deque(maxlen=2)
         self._replaced: deque[tuple[int, int]] = deque(maxlen=MOST_EPOCHS_BACK)
         """The last few epochs, each after the frame in which the next was announced."""
@@ -53,9 +54,9 @@ class Dispatch:
         """When each of the last lease's answers went there."""
         self._due: list[bytes] = []
 
-    def note(self, plan: Plan, mesh: Mesh | None = None) -> None:
+    def note(self, plan: Plan, mesh: Mesh | None = None, guaranteed: Set[int] = frozenset()) -> None:
         """Call with each ordinary epoch. Any row may have differed in one that is left out."""
-        self._heard.append((plan, mesh or self._mesh))
+        self._heard.append((plan, mesh or self._mesh, guaranteed))
 
     def announce(self, frame: int, hops: int, lease_frames: int) -> int:
         """Floods the newest plan's changes. Returns the most pieces that any relay has to pass on.
@@ -63,15 +64,15 @@ class Dispatch:
         The city may well hold a head-end's first table already, so that waits for a gateway to ask.
         """
         self._base, self._hops, self._lease_frames = self._epoch, min(hops, 0xFF), lease_frames
-        for plan, mesh in self._heard:
+        for plan, mesh, guaranteed in self._heard:
             if len(mesh.revisions) > len(self._mesh.revisions):
                 self._grow(mesh, plan.epoch)
-            self._enter(plan)
+            self._enter(plan, guaranteed)
         self._entries = [
             [(ward * PAGE_KEYS + relay, self._changed[relay], self._rows[relay]) for relay in page]
             for ward, page in enumerate(self._pages)
         ]
-        self._announced += [plan for plan, _ in self._heard[-1:]]
+        self._announced += [plan for plan, *_ in self._heard[-1:]]
         self._heard, self._corridors, self._repeated, self._answered = [], [], set(), {}
         chunks = self._changes(frame)
         self._position = FLOOD_POSITIONS
@@ -124,14 +125,15 @@ class Dispatch:
         self._mesh, self._wards, self._entered = mesh, assign_wards(mesh), None
         self._pages = pages_of(mesh, self._wards)
 
-    def _enter(self, plan: Plan) -> None:
+    def _enter(self, plan: Plan, guaranteed: Set[int]) -> None:
+        marked_anew, self._guaranteed = guaranteed ^ self._guaranteed, guaranteed
         before, missed = self._entered, plan.epoch > self._epoch + 2
         self._entered, self._epoch = plan, plan.epoch
         neighbours, amendments = neighbours_by_age(self._mesh), amendments_of(self._mesh)
         alike = before.rows if before else None
         for relay, row in enumerate(plan.rows):
-            if not (alike and row == alike[relay]):
-                data = pack_row(row, neighbours[relay], amendments.get(relay))
+            if not (alike and row == alike[relay]) or relay in marked_anew:
+                data = pack_row(row, neighbours[relay], amendments.get(relay), relay in guaranteed)
                 if data != self._rows[relay]:
                     self._rows[relay], self._changed[relay] = data, plan.epoch
         if missed:

@@ -9,6 +9,7 @@ from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions, Plan, ladder_of
 from lanterncast.model.score import Score, heard_layers, score, served_layers, unusable_links
 from lanterncast.planner.best_plan import best_plan
+from lanterncast.planner.drains import silenced
 from lanterncast.planner.graphs import Flags, Ints
 from lanterncast.planner.local.dependence import dependants
 from lanterncast.planner.local.draft import Draft
@@ -119,16 +120,17 @@ def prospect(
     seed: int,
     reserve: bool,
     whole_layers: bool = False,
+    drained: frozenset[int] = frozenset(),
 ) -> Prospect:
     """Plans afresh with `roof` cabled as a gateway. With None it gives the fair thing to compare that to."""
     if roof is not None:
         sites = list(mesh.relays)
         sites[roof] = structs.replace(sites[roof], gateway=True)
         mesh = replace(mesh, relays=tuple(sites))
-    plan = best_plan(mesh, seconds=seconds, seed=seed, reserve=reserve, whole_layers=whole_layers)
-    return Prospect(
-        None if roof is None else mesh.relays[roof].id, score_under_loss(mesh, plan), most_cut_off(mesh)
-    )
+    now = structs.replace(Conditions.of(mesh), drained=drained)
+    plan = best_plan(mesh, now, seconds=seconds, seed=seed, reserve=reserve, whole_layers=whole_layers)
+    served = score_under_loss(mesh, silenced(mesh, plan, drained))
+    return Prospect(None if roof is None else mesh.relays[roof].id, served, most_cut_off(mesh, drained))
 
 
 def most_cut_off(mesh: Mesh, drained: frozenset[int] = frozenset()) -> int:

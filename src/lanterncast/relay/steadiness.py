@@ -4,7 +4,7 @@ Each order's plan may take a layer, and the search then gives it back. A fall ca
 
 Invariant: within a minute of an order, a layer comes back only if that leaves room for two more falls in the
 minute's four changes, and a fall that is the fourth goes to the base layer, below which there is no fifth.
-What a failure does is not counted, and what is newly asked for is not held back.
+What a failure does is not counted, and what is newly asked for or guaranteed is not held back.
 """
 
 from collections import deque
@@ -17,7 +17,7 @@ class Steadiness:
     def __init__(self, radio: Radio, delay_s: float) -> None:
         self.most = MAX_LAYERS
         """The layers to which its viewers may rise."""
-        self.notice = Notice()
+        self.notice, self.is_guaranteed = Notice(), False
         self._span_frames = radio.frames(STEADY_S + delay_s)
         self._changes = deque([-self._span_frames] * 3, maxlen=3)
         self._layers = self._best = 0
@@ -28,7 +28,7 @@ class Steadiness:
             return
         had, best, layers = min(self._layers, asked), min(self._best, asked), min(offered, asked)
         is_back = had < min(layers, best)
-        changes = sum(frame < at + self._span_frames for at in self._changes)
+        changes = 0 if self.is_guaranteed else sum(frame < at + self._span_frames for at in self._changes)
         if is_back and changes >= 2 and (self.notice.is_ordered or self.most < MAX_LAYERS):
             self.most = had
             return

@@ -1,0 +1,39 @@
+"""Nothing of the system's own holds an order up."""
+
+import pytest
+
+from lanterncast.controller.rescue import Rescue
+from lanterncast.model.mesh import Radio
+from tests.simulation.stories import running, sketch
+from tests.simulation.test_maintenance import DIAMOND
+
+
+def test_f601_a_guaranteed_roof_is_not_held_back_for_the_changes_that_earlier_orders_made(tmp_path):
+    mesh = sketch("gabcd", "gpqrs", asks=4, radio=Radio(slots=50, interference_m=50_000))
+    with running(mesh, tmp_path, reserve=False) as city:
+        seen = []
+        for ap, mbps in [("at-d", 6), ("at-d", 0), ("at-d", 6), ("at-d", 0), ("at-s", 6)]:
+            city.do("guarantee", ap=ap, least_mbps=mbps)
+            city.wait(5.5)
+            seen.append(city.layers(mesh.relay_index["s"]))
+        assert seen[3] < seen[1] == seen[4] == 4
+
+
+@pytest.mark.parametrize(
+    "order", [{"do": "drain", "relays": ["a"]}, {"do": "guarantee", "ap": "at-d", "least_mbps": 1.2}]
+)
+@pytest.mark.parametrize("trouble", ["a rescue goes on", "no gateway lives"])
+def test_w604_any_order_is_stored_in_time(tmp_path, monkeypatch, order, trouble):
+    monkeypatch.setattr(Rescue, "is_over", lambda *_: False)
+    with running(DIAMOND, tmp_path) as city:
+        if trouble == "no gateway lives":
+            city.do("kill", relays=["g"])
+        else:
+            city.do("kill", head_end=True)
+            city.do("restart", head_end=True)
+        city.wait(3)
+        assert city.rescuing or trouble == "no gateway lives"
+        epoch = city.plan.epoch
+        city.do(order["do"], **{key: order[key] for key in order.keys() - {"do"}})
+        city.wait(3)
+        assert city.plan.epoch > epoch

@@ -28,6 +28,7 @@ from lanterncast.net.inquiries import running_show
 from lanterncast.net.processes import first_of
 from lanterncast.net.ticks import LastTick, ticks
 from lanterncast.net.transport import Deframer, framed
+from lanterncast.relay.shell import POWER_CUT, WOKEN
 from tests.air.virtual_machines import Machines
 from tests.cluster.rig import eventually
 
@@ -175,10 +176,13 @@ class City(Machines):
         self.seen.pop(name := f"relay {relay}", None)
         shard = self.cluster.groups[self.cluster.group_of(relay)].shard
         while True:
-            with await self.dial(shard, "", f"{name} {life}@{RUN}") as radio, suppress(OSError):
+            caller = f"{name} {life}{WOKEN * bool(last)}@{RUN}"
+            with await self.dial(shard, "", caller) as radio, suppress(OSError):
                 deframer = Deframer()
                 while data := await loop.sock_recv(radio, 1 << 16):
                     for inbox in deframer.feed(data):
+                        if inbox == POWER_CUT:
+                            return self.restart(name)
                         frame = round((local_ns := INBOX.unpack_from(inbox)[0]) / frame_ns)
                         self._see(name, frame)
                         if last:

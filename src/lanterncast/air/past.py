@@ -6,6 +6,8 @@ nothing of that. So for as long as it runs, three things hold, whichever airs an
 - Its time never goes back.
 - Its oscillator never steps.
 - It uses no lease from another air, whose head-end this one's may know nothing of.
+
+A shard that has a machine of its own loses all this in a reboot. Those processes then join no air again.
 """
 
 from pathlib import Path
@@ -50,6 +52,9 @@ class Past:
             self._kept.save(self._last)
             self._kept_run.save((physics, self._growth))
         return replace(self._last, growth=self._growth)
+
+    def knows(self, relay: int, life: int) -> bool:
+        return bool(self._lives[relay] == life)
 
     def note_life(self, relay: int, life: int) -> None:
         self._lives[relay] = life

@@ -14,6 +14,7 @@ import logging
 import select
 import socket
 from collections.abc import Sequence
+from contextlib import suppress
 from typing import Literal
 
 from msgspec.structs import replace
@@ -27,7 +28,8 @@ from lanterncast.net.allegiance import SEATS, Allegiance
 from lanterncast.net.config import Cluster
 from lanterncast.net.connections import REDIAL_S, listen, serve
 from lanterncast.net.processes import first_of
-from lanterncast.net.transport import LENGTH, Deframer
+from lanterncast.net.transport import LENGTH, Deframer, framed
+from lanterncast.relay.shell import POWER_CUT, WOKEN
 
 STALL_S = 2
 MAX_ORDER_BYTES = 4 << 20
@@ -105,12 +107,17 @@ class Shard(Replica):
         if name == TETHER:
             await self.tether.admit(connection, self._hear_keeper)
             return
-        name, _, life = (self._cluster.name_in_run(name) or "").rpartition(" ")
+        caller = self._cluster.name_in_run(name) or ""
+        name, _, life = caller.removesuffix(WOKEN).rpartition(" ")
         number = name.removeprefix("relay ")
         relay = int(number) if number != name and number.isdecimal() and int(number) in self._relays else None
         before = None if relay is None else self._radios.get(relay)
         if relay is None or not life.isdecimal() or (before and before.life > int(life)):
             connection.close()
+            return
+        if caller.endswith(WOKEN) and not self._past.knows(relay, int(life)):
+            with connection, suppress(OSError):
+                connection.send(framed(POWER_CUT))
             return
         if before:
             self._detach(before)

@@ -1,5 +1,6 @@
 """A `Relay` in its process: what it tells its viewers' server and the conductor at each wake."""
 
+import signal
 import socket
 from collections.abc import Callable, Sequence
 
@@ -22,6 +23,11 @@ from lanterncast.relay.relay import Relay
 from lanterncast.relay.seats import Seats
 from lanterncast.relay.viewers.line import Poller, ViewerLine
 
+WOKEN = " woken"
+"""Ends the name under which it dials its radio, once it has been told the time."""
+POWER_CUT = b""
+"""In place of an inbox: the radio's clock has been lost, so this process must not go on."""
+
 _decode_scripted = msgspec.msgpack.Decoder(Scripted | Housed | Piece).decode
 
 
@@ -38,7 +44,7 @@ class Shell:
         self.viewers = ViewerLine(
             self._seats, run_id, len(config.asks), dial_viewers, poller, self._count_real
         )
-        self._complained = False
+        self.has_woken = self._complained = False
         self._pieces: list[bytes] = []
         self._serving: bool | None = None
 
@@ -47,6 +53,9 @@ class Shell:
         size = LENGTH.unpack_from(_receive(radio, LENGTH.size))[0]
         if size > MAX_MESSAGE_BYTES:
             raise ConnectionError(f"an inbox of {size} bytes is past the limit")
+        if size == len(POWER_CUT):
+            signal.raise_signal(signal.SIGKILL)
+        self.has_woken = True
         order = self.step(_receive(radio, size))
         radio.sendall(LENGTH.pack(len(order)) + order)
         self.tend()

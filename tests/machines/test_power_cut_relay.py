@@ -1,0 +1,53 @@
+"""A relay's real process, with the test standing in for its shard."""
+
+import os
+import signal
+import socket
+
+import pytest
+
+from lanterncast.cluster.layout import on_this_machine
+from lanterncast.controller.installation import install
+from lanterncast.model.mesh import load_mesh
+from lanterncast.net.config import LOOPBACK, Address, Settings
+from lanterncast.net.processes import fork
+from lanterncast.net.transport import framed
+from lanterncast.relay import process
+from lanterncast.relay.config import RelayConfig
+from lanterncast.relay.shell import POWER_CUT, Shell
+
+
+class Thoughtless(Shell):
+    def step(self, inbox):
+        return b"no order"
+
+    def tend(self):
+        pass
+
+
+@pytest.mark.parametrize("relay", [0, 1], ids=["gateway", "roof"])
+def test_d223_it_tells_the_next_shard_that_it_has_a_clock_and_ends_if_that_is_lost(
+    ladder, tmp_path, monkeypatch, relay
+):
+    mesh, said, held = load_mesh(ladder), [b"", framed(b"an inbox"), framed(POWER_CUT)], []
+
+    def dial(address, secret, name, near):
+        with (tmp_path / "names").open("a") as names:
+            print(name.partition("@")[0], file=names)
+        radio, shard = socket.socketpair()
+        shard.sendall(said.pop(0)) if said else os._exit(1)
+        shard.shutdown(socket.SHUT_WR)
+        held.append(shard)
+        return radio
+
+    monkeypatch.setattr(process, "dial_blocking", dial)
+    config = RelayConfig.of(mesh, install(mesh).site(relay))
+    ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+    with ours, theirs, on_this_machine(mesh, 1, Settings(), LOOPBACK, 0) as cluster:
+        places = cluster.groups[0], Address(LOOPBACK, cluster.relays[mesh.relays[relay].id].viewer_port)
+        pid = fork(
+            "relay", lambda: process.run_relay(cluster, config, 7, *places, theirs, Thoughtless), theirs
+        )
+        assert os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]) == -signal.SIGKILL
+    name = f"relay {relay} 7"
+    assert (tmp_path / "names").read_text().splitlines() == [name, name, f"{name} woken"]

@@ -5,13 +5,18 @@ import random
 from contextlib import ExitStack, closing
 
 import pytest
+from msgspec.structs import replace
 
 from lanterncast.air.air import Air
+from lanterncast.air.past import Past
 from lanterncast.air.shard import run_shard
 from lanterncast.machines.tether import stay_tethered
 from lanterncast.model import districts
 from lanterncast.model.mesh import load_mesh
-from tests.air.virtual_city import CONTROLLERS, City, ClockStep, Conductor
+from lanterncast.net.config import Address
+from lanterncast.net.inquiries import running_show
+from tests.air.virtual_city import CONTROLLERS, City, Conductor
+from tests.air.virtual_machines import STEP_S
 
 STUDIO = "air", "he"
 BACK_S = 2.5
@@ -109,16 +114,28 @@ def test_t220_a_recorder_joins_though_nobody_has_played_one_of_its_districts(lau
     is_back(city)
 
 
-def test_x7_a_conductor_that_joins_hears_of_no_stall_under_the_deputy(launch, monkeypatch):
-    """The keeper has just ended an ordered pause, and has yet to tell the shard."""
-    city, stalls, hear = launch(groups=1), [], Conductor._hear
+def miss_two_frames(city):
+    city.processes["relay 3"].is_stopped = True
+    while city.seen["relay 0"][1] < city.seen["relay 3"][1] + 2:
+        city.wait(STEP_S)
+    city.processes["relay 3"].is_stopped = False
+
+
+def end_a_pause(city):
+    """The keeper has yet to tell the shard."""
+    city.start("g0", "keeper", stay_tethered(city.cluster, 0, lambda: frozenset([3])))
+    city.wait(0.5)
+
+
+@pytest.mark.parametrize(("falter", "layout"), [(miss_two_frames, {}), (end_a_pause, {"groups": 1})])
+def test_x7_a_conductor_that_joins_hears_of_no_stall_under_the_deputy(launch, monkeypatch, falter, layout):
+    city, stalls, hear = launch(**layout), [], Conductor._hear
     monkeypatch.setattr(
         Conductor, "_hear", lambda self, news: (hear(self, news), stalls.extend(self.stalled))
     )
     city.power_off("air")
     city.wait(1)
-    city.start("g0", "keeper", stay_tethered(city.cluster, 0, lambda: frozenset([3])))
-    city.wait(0.5)
+    falter(city)
     city.boot("air")
     is_back(city)
     assert not stalls
@@ -177,7 +194,6 @@ def test_z103_relays_wait_under_a_second_for_a_deputy_and_for_the_next(launch, f
             assert city.now - city.seen[relay][0] < 1
 
 
-@pytest.mark.xfail(raises=ClockStep, strict=True, reason="bug D223 is open")
 def test_d223_a_shards_own_machine_reboots_while_its_relays_are_in_the_air_that_loses(launch):
     city = launch()
     city.split([*STUDIO, "g1"], ["g0", *CONTROLLERS])
@@ -190,15 +206,44 @@ def test_d223_a_shards_own_machine_reboots_while_its_relays_are_in_the_air_that_
     is_back(city)
 
 
-@pytest.mark.xfail(raises=TimeoutError, strict=True, reason="bug T224 is open")
-def test_t224_an_empty_machine_replaces_the_only_relay_machine_under_a_deputy(launch, tmp_path):
+def test_d223_the_only_shards_own_machine_reboots_under_its_deputy(launch, tmp_path):
     city = launch(groups=1)
     city.power_off("air")
+    city.wait(2)
+    city.restart("relay 1")
+    city.wait(1)
+    city.restart("deputy 0")
+    city.start("g0", "shard 0", run_shard(city.cluster, city.mesh, 0, Past(tmp_path / "g0")))
+    is_back(city)
+
+
+@pytest.mark.parametrize("after_s", [0, 2])
+def test_t224_an_empty_machine_replaces_the_only_relay_machine_under_a_deputy(launch, tmp_path, after_s):
+    city = launch(groups=1)
+    city.power_off("air")
+    city.wait(after_s)
     (tmp_path / "g0").unlink()
     city.boot("g0")
+    is_back(city)
+
+
+@pytest.mark.parametrize("is_empty", [False, True])
+def test_d540_a_machine_that_was_set_up_otherwise_does_not_revive_the_last_show(launch, tmp_path, is_empty):
+    city = launch(groups=1)
+    city.power_off("air")
+    if is_empty:
+        (tmp_path / "g0").unlink()
+    city._idle = paired = replace(city._idle, standby=Address("he2", 1))
+    city.boot("g0")
     city.wait(BACK_S)
-    if city.left_out():
-        raise TimeoutError("it waits for the air's command")
+
+    async def ask():
+        found.append(await running_show(paired, city.mesh))
+
+    found = []
+    city.start("air", "command", ask())
+    city.wait(BACK_S)
+    assert found == [None]
 
 
 def strike(city, chance):

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from lanterncast.air import air_messages as air
 from lanterncast.air.air import warm_up
-from lanterncast.air.deputy import _Copy, _Steward, run_copy, run_deputy
+from lanterncast.air.deputy import Deputy, _Copy, _Steward, run_copy
 from lanterncast.air.hub import run_hub
 from lanterncast.air.past import Past
 from lanterncast.air.shard import run_shard
@@ -92,7 +92,7 @@ class City(Machines):
         else:
             group, past = int(host[1]), Past(self._folder / host)
             mains = {f"shard {group}": lambda: run_shard(self._idle, mesh, group, past)}
-            mains[f"deputy {group}"] = lambda: run_deputy(self._idle, mesh, group + 1)
+            mains[f"deputy {group}"] = lambda: Deputy(self._idle, mesh, group + 1, None).run()
             if district_count(mesh) > 1:
                 mains[f"copy {group}"] = lambda: run_copy(self._idle, mesh, group + 1)
             for relay in cluster.relays_of(group, len(mesh.relays)):

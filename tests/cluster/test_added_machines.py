@@ -3,7 +3,6 @@
 import json
 
 import psutil
-import pytest
 
 from tests.cluster.rig import Command, eventually
 from tests.cluster.test_growth import address_with_video, grown
@@ -35,11 +34,6 @@ def test_t112_a_launch_needs_neither_a_removed_gateways_machine_nor_an_added_roo
     assert address_with_video(second, "at-a1")
 
 
-class NotStartedError(Exception):
-    pass
-
-
-@pytest.mark.xfail(raises=NotStartedError, strict=True, reason="X2")
 def test_x2_a_deputy_starts_a_roof_whose_plan_reaches_the_air_only_under_it(start, folder):  # noqa: F811
     head_end = start("node", folder, ALL_ROLES[0], kind=Command)
     machines = start("node", folder, *ALL_ROLES[1:], kind=Command)
@@ -54,5 +48,5 @@ def test_x2_a_deputy_starts_a_roof_whose_plan_reaches_the_air_only_under_it(star
         process.resume()
 
     eventually(lambda: Viewer(folder, "b2").watches(4), "the others' video")
-    if "relay mill" not in {process.name() for process in machines.family()}:
-        raise NotStartedError
+    assert machines.named("relay mill")
+    eventually(lambda: Viewer(folder, "mill", by="a2").watches(1), "its own video")

@@ -19,10 +19,10 @@ SECOND_BYTES = 40_000
 class Viewer(threading.Thread):
     """It comes by a relay machine's front port, and never reconnects."""
 
-    def __init__(self, folder, point):  # noqa: F811
+    def __init__(self, folder, point, by=None):  # noqa: F811
         super().__init__(daemon=True)
         cluster, self.got = load_cluster(folder), 0
-        host = cluster.groups[cluster.relays[point].group].viewer_host
+        host = cluster.groups[cluster.relays[by or point].group].viewer_host
         self._url = f"http://{host}:{cluster.front.port}/watch/at-{point}?layers=1"
         self.start()
 

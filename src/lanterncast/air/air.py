@@ -147,6 +147,12 @@ class Air:
         return int(self._channel.orders["stamp"].astype(np.uint32).max())
 
     @property
+    def epoch(self) -> int:
+        """The newest in any radio's standing order."""
+        orders = self._channel.orders
+        return int(orders["epoch"].max(where=orders["frames"] > 0, initial=0))
+
+    @property
     def growth(self) -> Grow:
         """The part that has been stored, on which all airs of a run agree."""
         return Grow(self._growth.revisions[: len(self._growth.births)], self._growth.births)
@@ -280,9 +286,7 @@ class Air:
 
     def _bring_in(self) -> None:
         """An epoch begins in the first frame for which a radio's order has it."""
-        orders = self._channel.orders
-        epoch = int(orders["epoch"].max(where=orders["frames"] > 0, initial=0))
-        if (begun := bisect_right(self._growth.births, epoch)) > self._growth.in_force:
+        if (begun := bisect_right(self._growth.births, self.epoch)) > self._growth.in_force:
             self._take_growth(structs.replace(self._growth, in_force=begun))
 
     def _give_way_to(self, revisions: Revisions) -> None:

@@ -89,6 +89,8 @@ class Physics(_Message, frozen=True):
     """Batches then travel deflated."""
     packs_borders: bool = False
     """All replicas do if any is far, so that the hub only passes them on."""
+    agreement: str = ""
+    """Of the cluster that launched the run. One that has been set up otherwise since does not revive it."""
 
 
 class AskSnapshot(_Message, frozen=True):

@@ -1,7 +1,8 @@
 """A hub in waiting on a shard's machine. It keeps the air going while the air's own machine is away.
 
 It stands in for the conductor only so far as to keep each radio on while its relay answers, and to say
-which nodes hang. Keepers restart those by themselves. It records nothing, and plays no scenario.
+which nodes hang. Keepers restart those by themselves, and its understudy (`faults.understudy`) tells them
+what should run. It records nothing, and plays no scenario.
 
 In the recorder's place it has a copy of every district beside it, so that no frame waits for its borders to
 cross the network.
@@ -11,7 +12,7 @@ import asyncio
 import gc
 import logging
 import socket
-from collections.abc import Collection
+from collections.abc import Awaitable, Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
 
 from msgspec.structs import replace
@@ -29,6 +30,7 @@ from lanterncast.net.allegiance import BEAT_S, VOTER, hub_seats
 from lanterncast.net.config import Address, Cluster
 from lanterncast.net.connections import listen, serve
 from lanterncast.net.inquiries import INQUIRER, Show
+from lanterncast.net.ledger import LEDGER
 from lanterncast.net.processes import first_of
 from lanterncast.net.transport import Channel
 from lanterncast.system.durable import FOREVER
@@ -43,12 +45,6 @@ def seats_beside(cluster: Cluster, shards: Collection[int]) -> list[int]:
     """Each deputy goes with the first shard of its machine."""
     hosts = [group.shard.host for group in cluster.groups]
     return [n for n, seat in enumerate(hub_seats(cluster)) if n and hosts.index(seat.host) in shards]
-
-
-async def run_deputy(cluster: Cluster, mesh: Mesh, number: int) -> None:
-    districts_of(mesh)  # So that no takeover waits for it.
-    deputy = _Deputy(cluster, mesh, seat := Seat(cluster, number))
-    await first_of(deputy.serve(hub_seats(cluster)[number]), seat.run(), deputy.stand_by())
 
 
 async def run_copy(cluster: Cluster, mesh: Mesh, number: int) -> None:
@@ -74,15 +70,30 @@ class _Copy(Replica):
             self.hub.send(air.Recorded(self.air.frame, 0, 0))
 
 
-class _Deputy:
-    def __init__(self, cluster: Cluster, mesh: Mesh, seat: Seat) -> None:
-        self._cluster, self._mesh, self._seat = cluster, mesh, seat
-        self._agreement = cluster.agreement(mesh)
+class Deputy:
+    def __init__(
+        self,
+        cluster: Cluster,
+        mesh: Mesh,
+        number: int,
+        admit_reader: Callable[[socket.socket], Awaitable[None]],
+    ) -> None:
+        """`admit_reader` serves those who follow its ledger."""
+        self.seat = seat = Seat(cluster, number)
+        self._cluster, self._mesh, self._admit_reader = cluster, mesh, admit_reader
         self._hub: Hub | None = None
         self._steward = _Steward(cluster, mesh, seat)
         self._over = asyncio.Event()
 
-    async def serve(self, address: Address) -> None:
+    async def run(self) -> None:
+        districts_of(self._mesh)  # So that no takeover waits for it.
+        address = hub_seats(self._cluster)[self.seat.number]
+        await first_of(self._serve(address), self.seat.run(), self._stand_by())
+
+    def command(self, commands: list[air.Command]) -> None:
+        self._steward.command(commands)
+
+    async def _serve(self, address: Address) -> None:
         warned = False
         while True:
             try:
@@ -96,9 +107,11 @@ class _Deputy:
     async def _welcome(self, name: str, connection: socket.socket) -> None:
         role, _, voter = name.partition(" ")
         if role == VOTER:
-            await self._seat.admit(voter, connection)
+            await self.seat.admit(voter, connection)
         elif name == INQUIRER:
-            await self._seat.answer(connection, self._show())
+            await self.seat.answer(connection, self.show())
+        elif name == LEDGER:
+            await self._admit_reader(connection)
         elif name == air.COPY:
             while not (self._hub and self._hub.has_begun):
                 await asyncio.sleep(BEAT_S)
@@ -108,14 +121,15 @@ class _Deputy:
         else:
             connection.close()
 
-    def _show(self) -> Show | None:
-        if self._hub and self._hub.has_begun and self._seat.reign:
+    def show(self) -> Show | None:
+        if self._hub and self._hub.has_begun and self.seat.reign:
             hung = frozenset(self._hub.followers.stalled | {f"relay {r}" for r in self._steward.stalled})
-            return Show(self._seat.reign, self._agreement, self._hub.physics.delay_s, self._seat.heard, hung)
+            physics = self._hub.physics
+            return Show(self.seat.reign, physics.agreement, physics.delay_s, self.seat.heard, hung)
         return None
 
-    async def stand_by(self) -> None:
-        seat = self._seat
+    async def _stand_by(self) -> None:
+        seat = self.seat
         while reign := await seat.until_elected():
             log.warning("the air's hub is lost, so this machine keeps the air going, unrecorded")
             cluster = replace(self._cluster, run_id=reign.run_id)
@@ -156,11 +170,11 @@ class _Steward:
             (self.stalled.add if message.news == "stalled" else self.stalled.discard)(message.relay)
         match message:
             case air.ShardNews(shard, "left" | "stalled"):
-                self._switch([air.Desert(self._cluster.relays_of(shard, len(self._mesh.relays)))])
+                self.command([air.Desert(self._cluster.relays_of(shard, len(self._mesh.relays)))])
             case air.RadioNews(relay, life, "attached" | "answering"):
-                self._switch([air.Switch(relay, "boot", life)])
+                self.command([air.Switch(relay, "boot", life)])
             case air.RadioNews(relay):
-                self._switch([air.Switch(relay, "silence")])
+                self.command([air.Switch(relay, "silence")])
 
-    def _switch(self, switches: list[air.Command]) -> None:
-        self._line.send(air.Apply(switches, (), (), ()))
+    def command(self, commands: list[air.Command]) -> None:
+        self._line.send(air.Apply(commands, (), (), ()))

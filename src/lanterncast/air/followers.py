@@ -43,7 +43,7 @@ class Followers:
     def __init__(
         self, to_conductor: Callable[[object], None], on_change: Callable[[], None], head_ends: int
     ) -> None:
-        self.news = Tick(0)
+        self.news, self.physics = Tick(0), b""
         """What every tick says besides its frame."""
         self.pictures: dict[int, int] = {}
         """By a head-end's process, the number of the last that the conductor has been sent."""
@@ -78,7 +78,7 @@ class Followers:
             follower.done_frame, follower.owes_answer, follower.silent_s = None, False, 0
 
     def tick(self, frame: int) -> None:
-        self._frame, tick = frame, packed(replace(self.news, frame=frame))
+        self._frame, tick = frame, packed(replace(self.news, frame=frame, physics=self.physics))
         for name, follower in self._followers.items():
             resting = name in self._resting
             follower.owes_answer = not resting

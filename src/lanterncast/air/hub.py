@@ -25,6 +25,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from functools import lru_cache
 
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from lanterncast.air import air_messages as air
@@ -112,6 +113,7 @@ class Hub:
         self._cluster, self._mesh, self._seat, self._term = cluster, mesh, seat, term or SEATS
         self.physics = replace(
             physics,
+            agreement=cluster.agreement(mesh),
             recorders_districts=recorders_districts(cluster, mesh),
             packs_borders=any(is_far(cluster, shard) for shard in range(len(cluster.groups))),
         )
@@ -135,7 +137,7 @@ class Hub:
         self._applied = 0
         self._boot_frames = [0] * MAX_RELAYS
         self.followers = Followers(self._conductor.send, self._changed.set, len(cluster.head_ends))
-        self._takeover = Takeover(physics.run_id, district_count(mesh), seat)
+        self._takeover = Takeover(self.physics, district_count(mesh), seat)
         self._conductor_at, self._owed = -1, list[air.Command]()
         """A frame that an earlier hub has told the conductor of, and its commands that reached no replica."""
 
@@ -161,6 +163,7 @@ class Hub:
     async def _play(self) -> None:
         has_begun = self._takeover.is_under_way
         due_s = await (self._take_over() if has_begun else self._await_release())
+        self.followers.physics = msgpack.encode(self.physics)
         batch, beginnings_s = b"", deque[float](maxlen=CATCH_UP_FRAMES)
         while not self._halting:
             began_s = time.monotonic()

@@ -59,6 +59,21 @@ class Seat:
         ours = (v for v in self._votes.values() if v.follows == self.reign or self._has_granted(v))
         return max((vote.frame for vote in ours), default=0)
 
+    @property
+    def run_id(self) -> str:
+        """The run that most of the voters whom it hears are in, if any has begun."""
+        runs = Counter(vote.follows.run_id for vote in self._votes.values() if vote.follows.term)
+        return max(sorted(runs), key=runs.__getitem__, default="")
+
+    @property
+    def running_epoch(self) -> int:
+        return max((vote.epoch for vote in self._votes.values() if vote.follows == self.reign), default=0)
+
+    def hearsay(self, run_id: str) -> bytes:
+        """What its followers know of a run's physics, unless a shard knows better."""
+        votes = [vote for vote in self._lines.values() if vote and vote.follows.run_id == run_id]
+        return b"" if any(vote.holds_air for vote in votes) else max((v.physics for v in votes), default=b"")
+
     def _has_granted(self, vote: Vote) -> bool:
         return vote.wish == self.number and self.reign is not None and self.reign.is_after(vote.follows)
 

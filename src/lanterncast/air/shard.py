@@ -47,6 +47,7 @@ async def run_shard(cluster: Cluster, mesh: Mesh, group: int, past: Past | None 
     allegiance: Allegiance = Allegiance(
         cluster, f"shard {group}", address.host, lambda: shard.knows_run(allegiance.reign.run_id)
     )
+    allegiance.running_epoch = lambda: shard.air.epoch if shard.reached else 0
 
     async def stay_in_step() -> None:
         while True:
@@ -86,7 +87,7 @@ class Shard(Replica):
         relays = [*relays, *range(len(mesh.relays), MAX_RELAYS)]
         super().__init__(mesh, relays)
         self.tether = Tether()
-        self._cluster, self._past = cluster, past
+        self._cluster, self._past, self._agreement = cluster, past, cluster.agreement(mesh)
         past.recall()
         self._relays = frozenset(relays)
         self._radios: dict[int, _Radio] = {}
@@ -155,7 +156,7 @@ class Shard(Replica):
 
     def remains(self) -> Remains | None:
         remains = self._past.remains
-        return remains if remains and remains.physics.mesh_fingerprint == self._mesh.digest else None
+        return remains if remains and remains.physics.agreement == self._agreement else None
 
     def knows_run(self, run_id: str) -> bool:
         return (remains := self.remains()) is not None and remains.physics.run_id == run_id

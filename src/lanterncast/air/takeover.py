@@ -13,6 +13,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from lanterncast.air import air_messages as air
@@ -46,10 +47,11 @@ class _Offer:
 
 
 class Takeover:
-    def __init__(self, run_id: str, districts: int, seat: Seat) -> None:
+    def __init__(self, physics: air.Physics, districts: int, seat: Seat) -> None:
         self.is_decided = asyncio.Event()
         self.is_under_way = True
-        self._run_id, self._districts, self._seat = run_id, districts, seat
+        self._run_id, self._districts, self._seat = physics.run_id, districts, seat
+        self._agreement = physics.agreement
         self._recall: air.Recall | None = None
         self._orders: list[air.FromConductor] = []
         """What else the conductor has said meanwhile."""
@@ -139,11 +141,18 @@ class Takeover:
         return self._offers.pop(feed).missed
 
     def _may_begin_anew(self) -> bool:
-        return bool(self._remains and self._recall and not self._recall.began)
+        return bool(self._all_remains() and self._recall and not self._recall.began)
+
+    def _all_remains(self) -> list[air.Remains]:
+        """If every shard's machine is new, only head-ends and controllers remember the run."""
+        if self._remains or not (told := self._seat.hearsay(self._run_id)):
+            return list(self._remains.values())
+        physics = msgpack.decode(told, type=air.Physics)
+        return [air.Remains(physics, 0)] if physics.agreement == self._agreement else []
 
     def _newest(self) -> air.Resume:
         if not self._offers:
-            last = max(self._remains.values(), key=lambda remains: remains.frame)
+            last = max(self._all_remains(), key=lambda remains: remains.frame)
             return air.Resume(last.physics, max(last.frame, self._seat.furthest_frame) + 1, 0, (), {})
         return max((offer.resume for offer in self._offers.values()), key=lambda at: (at.term, at.frame))
 

@@ -33,6 +33,7 @@ from lanterncast.net.allegiance import hub_seats
 from lanterncast.net.config import Address, Cluster
 from lanterncast.net.connections import CONNECT_S, listen, serve
 from lanterncast.net.inquiries import running_show
+from lanterncast.net.ledger import Ledger, follow_ledgers
 from lanterncast.net.processes import first_of
 from lanterncast.record.breach_mark import breach_mark
 from lanterncast.record.record import LINGER_S, RecordWriter
@@ -132,7 +133,7 @@ class Conductor:
         if self._job.open_ended:
             record.mark(OPEN_ENDED)
             live.restarts = self._place.restarts
-        sites = tuple(installation.site(relay).pack() for relay in range(len(self._mesh.relays)))
+        sites = installation.packed_sites()
         agreement = self._cluster.agreement(self._mesh)
         places = self._cluster.head_ends, self._cluster.groups
         live.begin(
@@ -183,7 +184,7 @@ class Conductor:
             await self._wait_wall(lambda: live.fronts.port is not None, float("inf"))
             self._url = f"http://{Address(cluster.front.host, live.fronts.port or 0)}/"
             if self._job.term:
-                await self._meet_the_show()
+                await first_of(self._meet_the_show(), follow_ledgers(cluster, self._hear_ledger))
             else:
                 await first_of(self._await_roles(), self._claim_the_air())
 
@@ -231,6 +232,12 @@ class Conductor:
             allowed = len(show.voters) // 2 if time.monotonic() > patient_until_s else 0
             if len(absent & show.voters) <= allowed:
                 return
+
+    def _hear_ledger(self, ledger: Ledger) -> None:
+        """Each controller is told the standing orders as it starts, since the whole store may be lost."""
+        desk = self.live.faults.desk
+        if ledger.run_id == self._job.run_id and ledger.orders.serial > desk.orders.serial:
+            desk.orders = ledger.orders
 
     def _can_do_without(self, absent: Sequence[Role]) -> bool:
         """The broadcast needs a majority, a head-end and a gateway. Only the store knows the gateways."""

@@ -228,9 +228,10 @@ def _mains(
     place = find_place()  # It loads pyarrow, and may refuse, which should not wait for the compiler.
     if controllers or job or shards:
         from lanterncast.air.air import airs_parts
-        from lanterncast.air.deputy import run_copy, run_deputy, seats_beside
+        from lanterncast.air.deputy import run_copy, seats_beside
         from lanterncast.air.past import Past
         from lanterncast.air.shard import run_shard
+        from lanterncast.faults.understudy import Stored, run_understudy
         from lanterncast.model.districts import district_count
 
         parts = planners_parts() if controllers else {}
@@ -250,7 +251,8 @@ def _mains(
         for role in shards:
             yield str(role), partial(run_shard, cluster, mesh, role.number, Past(file_of(role)))
         for seat in seats_beside(cluster, [role.number for role in shards]):
-            yield f"deputy:{seat}", partial(run_deputy, cluster, mesh, seat)
+            stored = Keepsake[Stored](Stored, file_of(f"deputy-{seat}"))
+            yield f"deputy:{seat}", partial(run_understudy, cluster, mesh, seat, stored)
             if district_count(mesh) > 1:
                 yield f"{COPY}:{seat}", partial(run_copy, cluster, mesh, seat)
     if job and place:

@@ -76,6 +76,10 @@ class Installation:
             birth_epoch=birth_epoch if revisions else 0,
         )
 
+    def packed_sites(self) -> tuple[bytes, ...]:
+        """The founders'."""
+        return tuple(self.site(relay).pack() for relay in range(len(founding(self.mesh).relays)))
+
     def plans_of(self, commit: Commit) -> list[Plan]:
         """What it commits: its own plan and, as the next epoch, the rescue plan under the same ladder."""
         if self.without_room and commit.site_fingerprint == self.without_room.fingerprint:

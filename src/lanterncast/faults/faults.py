@@ -15,12 +15,12 @@ from typing import Literal
 
 from msgspec.structs import replace
 
-from lanterncast.air.air_messages import Apply, Command, Cut, FollowerNews, Loss, RadioNews, Switch
+from lanterncast.air.air_messages import Apply, Command, FollowerNews, RadioNews, Switch
 from lanterncast.faults.desk import Desk
 from lanterncast.faults.housing import Housing
 from lanterncast.faults.nodes import Node, action_on
 from lanterncast.faults.orders import Orders, processes_after
-from lanterncast.faults.roofs import Roofs, as_in_the_file
+from lanterncast.faults.roofs import Roofs, as_in_the_file, on_the_links
 from lanterncast.machines.keeper_messages import Changed, Order, Roster, ToKeeper
 from lanterncast.machines.restarts import when
 from lanterncast.machines.roles import Role, roles_of
@@ -141,7 +141,7 @@ class Faults:
                 gone = (relay for relay in action.mesh.retired if self.world.relays[relay] is State.DEAD)
                 self.keep_dead(Action("kill", relays=tuple(gone)))
                 self.on_new_mesh()
-            commands += self._commands(action, nodes)
+            commands += on_the_links(action) or [s for node in nodes for s in node.switch_radio(self.world)]
             done.append(action)
         return done, self._apply(commands, _Pending([(action, None) for action in done], orders=orders))
 
@@ -450,13 +450,6 @@ class Faults:
         )
         self._pending.append(pending)
         return pending.done
-
-    def _commands(self, action: Action, nodes: Iterable[Node]) -> Sequence[Command]:
-        if action.do in ("cut", "mend"):
-            return [Cut(action.links or (), action.do == "cut")]
-        if action.do == "loss":
-            return [Loss(action.rate, action.links, action.burst_ms, action.ways)]
-        return [switch for node in nodes for switch in node.switch_radio(self.world)]
 
     def named(self, action: Action) -> list[Node]:
         nodes = [self.relays[relay] for relay in action.relays]

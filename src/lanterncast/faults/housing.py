@@ -6,8 +6,8 @@ Positions follow from every `apply` of a show, so one that joins goes on from wh
 
 from collections.abc import Iterable
 
-from lanterncast.model.lineage import founding
-from lanterncast.model.world import World, reseated
+from lanterncast.machines.rehousing import as_installed, rehoused
+from lanterncast.model.world import World
 from lanterncast.net.reporting import Housed, Scripted
 
 
@@ -26,12 +26,7 @@ class Housing:
         """Returns those of them that must be told anew."""
         mesh, changed = self._world.mesh, []
         for relay in relays:
-            here = {
-                mesh.access_points[p].id: mesh.access_points[p].asks for p in mesh.access_points_at[relay]
-            }
-            seats = reseated((before := self._held_by(relay)).seats, here)
-            asks = tuple(here[name] for name in seats if name is not None)
-            if (now := Housed(relay, seats, asks, relay in mesh.retired)) != before:
+            if (now := rehoused(mesh, before := self._held_by(relay))) != before:
                 self.told[relay] = now
                 changed.append(relay)
         return changed
@@ -50,8 +45,4 @@ class Housing:
         ]
 
     def _held_by(self, relay: int) -> Housed:
-        if relay in self.told:
-            return self.told[relay]
-        mesh = founding(self._world.mesh)
-        points = [mesh.access_points[p] for at in mesh.access_points_at[relay : relay + 1] for p in at]
-        return Housed(relay, tuple(at.id for at in points), tuple(at.asks for at in points))
+        return self.told.get(relay) or as_installed(self._world.mesh, relay)

@@ -16,7 +16,7 @@ from lanterncast.machines.roles import Role
 from lanterncast.model.errors import UserError
 from lanterncast.model.lineage import handed_down
 from lanterncast.model.mesh import Mesh, Way
-from lanterncast.model.world import World
+from lanterncast.model.world import Action, World
 from lanterncast.net.config import Cluster
 
 
@@ -29,7 +29,8 @@ class Roofs:
         self._world, self._desk = world, desk
         self._groups = [cluster.group_of(relay) for relay in range(len(world.mesh.relays))]
         """The founders'."""
-        self._sites: dict[int, bytes] = {}
+        self.sites: dict[int, bytes] = {}
+        """Those that have been issued."""
         self._grown = Grow((), ())
         world.admit = self._admit
 
@@ -49,9 +50,14 @@ class Roofs:
         if keeper.kind != "relays" or keeper.number not in self.viewer_ports:
             return []
         mesh, ports = self._world.mesh, self.viewer_ports[keeper.number]
-        new = [relay for relay in starting or () if relay in ports and relay not in self._sites]
-        self._sites |= {relay: install(mesh).site(relay, self._desk.birth_of(relay)).pack() for relay in new}
-        return [Added(mesh.revisions, dict(self._sites), dict(ports))] if new or starting is None else []
+        is_news = self.issue(starting or ()) or starting is None
+        return [Added(mesh.revisions, dict(self.sites), dict(ports))] if is_news else []
+
+    def issue(self, relays: Iterable[int]) -> bool:
+        """Returns whether any of them had yet to be given its site configuration."""
+        mesh, new = self._world.mesh, [r for r in relays if r >= len(self._groups) and r not in self.sites]
+        self.sites |= {relay: install(mesh).site(relay, self._desk.birth_of(relay)).pack() for relay in new}
+        return bool(new)
 
     def growth(self) -> list[Command]:
         """What the air has yet to be told."""
@@ -63,6 +69,12 @@ class Roofs:
             if not self.port_of(relay - len(self._groups), mesh.relays[relay].id):
                 raise UserError(f"no port is left for the viewers of relay {mesh.relays[relay].id!r}")
         return install(self._world.mesh).admit(mesh)
+
+
+def on_the_links(action: Action) -> list[Command]:
+    if action.do in ("cut", "mend"):
+        return [Cut(action.links or (), action.do == "cut")]
+    return [Loss(action.rate, action.links, action.burst_ms, action.ways)] if action.do == "loss" else []
 
 
 def as_in_the_file(mesh: Mesh, first: int = 0) -> list[Command]:

@@ -12,6 +12,7 @@ from lanterncast.model.mesh import Mesh
 from lanterncast.net.config import Address, Cluster
 from lanterncast.net.connections import bind
 from lanterncast.net.keepsake import Keepsake
+from lanterncast.net.ledger import Ledger
 from lanterncast.relay.viewers.vault import Vault
 
 RELAYS_PER_SERVER = 40
@@ -69,6 +70,18 @@ class AddedServers:
         """Those from before a reboot."""
         kept = self._kept.load()
         return kept[1] if kept and kept[0] == self._cluster.agreement(self._mesh) else None
+
+    def with_a_deputys(self, ledger: Ledger, posts: Posts | None) -> Posts | None:
+        """None if it adds nothing. It takes nothing away, since it may have been deposed."""
+        if not (works := ledger.works) or works.show.agreement != self._cluster.agreement(self._mesh):
+            return None
+        old = {group: posts.viewer_ports.get(group, {}) if posts else {} for group in self._groups}
+        new = {
+            group: ports
+            | {r: at for r, at in works.viewer_ports.get(group, {}).items() if r not in works.off}
+            for group, ports in old.items()
+        }
+        return Posts(new) if new != old else None
 
     def __call__(self, posts: Posts) -> Iterator[tuple[str, Server]]:
         self._kept.save((self._cluster.agreement(self._mesh), posts))

@@ -6,7 +6,7 @@ into every relay.
 
 import math
 import socket
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import Literal, NamedTuple, get_args
@@ -18,14 +18,19 @@ from lanterncast.machines.keeper import Keeper
 from lanterncast.machines.keeper_messages import Added, Welcome
 from lanterncast.machines.machine import usable_cores
 from lanterncast.machines.misconfiguring import misconfigured
+from lanterncast.machines.rehousing import as_installed, rehoused
 from lanterncast.machines.tether import stay_tethered
+from lanterncast.model.alteration import altered
 from lanterncast.model.errors import Unavailable, UserError
 from lanterncast.model.lineage import revised
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.scenario import Disk
+from lanterncast.model.standing_orders import StandingOrders
 from lanterncast.net.config import Address, Cluster
 from lanterncast.net.connections import claim, listens_at
+from lanterncast.net.ledger import Works
 from lanterncast.net.processes import first_of, run_loop
+from lanterncast.net.reporting import Housed
 from lanterncast.net.ticks import LastTick
 from lanterncast.net.watermark import Watermark, handed_on
 from lanterncast.relay.compiled import shell_class
@@ -124,6 +129,21 @@ class _RelayKeeper(Keeper):
         self._viewers_at |= {
             r: Address(self._place.viewer_host, port) for r, port in added.viewer_ports.items()
         }
+
+    def news_in(
+        self, orders: StandingOrders, works: Works, housed: Mapping[int, Housed]
+    ) -> Iterator[Added | Housed]:
+        mesh, ports = (
+            altered(self.mesh, orders.goal or orders.alteration),
+            works.viewer_ports.get(self._group, {}),
+        )
+        if new := {
+            relay: site for relay, site in works.issued.items() if relay in ports and relay not in self.issued
+        }:
+            yield Added(mesh.revisions, new, ports)
+        for relay in (*self.viewer_ports, *ports) if works.is_current else ():
+            if (now := rehoused(mesh, before := housed.get(relay) or as_installed(mesh, relay))) != before:
+                yield now
 
     def check(self, welcome: Welcome) -> None:
         """A machine that serves on all its addresses can tell only by its name whether it is meant."""

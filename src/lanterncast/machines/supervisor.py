@@ -24,6 +24,7 @@ from lanterncast.net.braid import Braid
 from lanterncast.net.config import Cluster
 from lanterncast.net.connections import CONNECT_S, dial
 from lanterncast.net.inquiries import show_after
+from lanterncast.net.ledger import Ledger, follow_ledgers
 from lanterncast.net.processes import (
     adopt_orphans,
     end_groups,
@@ -104,6 +105,7 @@ class Supervisor:
                 self._watch_servers(),
                 self._watch_shards_alone(cluster),
                 self._serve_alone(cluster),
+                follow_ledgers(cluster, self._hear_ledger),
             )
         finally:
             self._over = True
@@ -150,6 +152,10 @@ class Supervisor:
                 self._obey(posts)
             await asyncio.sleep(CONNECT_S)
         await asyncio.Event().wait()
+
+    def _hear_ledger(self, ledger: Ledger) -> None:
+        if self.servers_for and (posts := self.servers_for.with_a_deputys(ledger, self._posts)):
+            self._obey(posts)
 
     async def _watch_shards_alone(self, cluster: Cluster) -> None:
         """Under a deputy. One that this machine reaches would hear its shards, unless they hang."""

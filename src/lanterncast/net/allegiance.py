@@ -50,6 +50,10 @@ class Vote(Struct, frozen=True, array_like=True):
     """It is a shard from which a new hub could go on."""
     frame: int = 0
     """The furthest that a head-end or a controller has lived through. A shard says so as it joins."""
+    physics: bytes = b""
+    """From its last tick."""
+    epoch: int = 0
+    """The newest in a shard's air."""
 
 
 def hub_seats(cluster: Cluster) -> list[Address]:
@@ -65,6 +69,8 @@ class Allegiance:
         self._secret, self._name, self._host, self._seats = cluster.secret, name, host, hub_seats(cluster)
         self._lines: dict[int, Channel[Reign | None]] = {}
         self.frame = self._beats = self._ruled_at = 0
+        self.physics = b""
+        self.running_epoch: Callable[[], int] = lambda: 0
         self._heard_at: dict[int, int] = {}
         self._hub: Channel[Any] | None = None
         self._moved = asyncio.Event()
@@ -99,9 +105,7 @@ class Allegiance:
         is_new_run = claim.run_id != self.reign.run_id and not (seat and self.reign.run_id)
         if is_new_run or claim.is_after(self.reign):
             has_moved, self.reign = claim.seat != self.reign.seat, claim
-            self._tell(
-                Vote(claim, None, self._holds_air(), self.frame)
-            )  # So that the last hub stops at once.
+            self._tell(self._vote_for(None))  # So that the last hub stops at once.
             if has_moved:
                 self._moved.set()
                 if self._hub:
@@ -114,7 +118,10 @@ class Allegiance:
         self._beats += 1
         heard = (seat for seat, at in self._heard_at.items() if seat and self._beats - at < LOST_BEATS)
         is_lost = self.reign.term and self._beats - self._ruled_at > LOST_BEATS
-        return Vote(self.reign, min(heard, default=None) if is_lost else None, self._holds_air(), self.frame)
+        return self._vote_for(min(heard, default=None) if is_lost else None)
+
+    def _vote_for(self, wish: int | None) -> Vote:
+        return Vote(self.reign, wish, self._holds_air(), self.frame, self.physics, self.running_epoch())
 
     async def _beat(self) -> None:
         while True:

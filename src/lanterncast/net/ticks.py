@@ -29,6 +29,8 @@ class Tick(Struct, frozen=True, array_like=True):
     """For each head-end, the names on the cables that it is cut off from."""
     hand_overs: int = 0
     """How many have been asked for in this run."""
+    physics: bytes = b""
+    """Followers only hand it on, to a deputy that finds the air lost from every shard's machine."""
 
 
 class Pictures(Struct, frozen=True, tag=True, array_like=True):
@@ -92,7 +94,7 @@ async def ticks(
     try:
         async for tick in _from_each_hub(allegiance, cluster.caller_name(name), on_line):
             if tick.frame > allegiance.frame or not allegiance.frame:
-                allegiance.frame = tick.frame
+                allegiance.frame, allegiance.physics = tick.frame, tick.physics
                 if last_tick:
                     last_tick.save((cluster.run_id, tick.frame))
                 yield tick

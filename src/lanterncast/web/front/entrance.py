@@ -73,6 +73,12 @@ class Ways(Struct, frozen=True, array_like=True):
         ports += map(cluster.added_port, range(len(mesh.relays) - len(places)))
         return Ways({relay: at for relay, at in enumerate(zip(hosts, ports, strict=True)) if at[1]})
 
+    @staticmethod
+    def stored(cluster: Cluster, mesh: Mesh) -> "Ways":
+        """For the mesh in force, by the cluster file."""
+        homes = _homes(mesh) if mesh.installed else None
+        return Ways(Ways.planned(cluster, mesh).addresses, {}, homes, True, len(mesh.relays))
+
     def after(self, earlier: "Ways") -> "Ways":
         """The relays of a machine that is away keep their addresses, and count as dead."""
         missing = earlier.addresses.keys() - self.addresses.keys()

@@ -12,11 +12,13 @@ from functools import partial
 import msgspec
 from msgspec.structs import replace
 
+from lanterncast.model.alteration import altered
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.net.config import Address, Cluster
 from lanterncast.net.connections import REDIAL_S, dial, dial_once, listen
 from lanterncast.net.keepsake import Keepsake
+from lanterncast.net.ledger import Ledger, follow_ledgers
 from lanterncast.net.processes import die_if_stuck, first_of, give_way
 from lanterncast.net.transport import Channel
 from lanterncast.system.garbage import collect_rarely
@@ -93,7 +95,9 @@ async def run_side_front(cluster: Cluster, mesh: Mesh, host: str, kept: Keepsake
             else:
                 await _serve(door, listener)
 
-    await first_of(serve_when_free(), line.follow(FRONT, near=False))
+    await first_of(
+        serve_when_free(), line.follow(FRONT, near=False), follow_ledgers(cluster, line.hear_ledger)
+    )
 
 
 async def _serve(door: Door, listener: socket.socket) -> None:
@@ -115,17 +119,31 @@ class _Line:
         if self._saved and self._saved.startswith(self._set_up):
             with suppress(msgspec.DecodeError):
                 self.ways = msgspec.msgpack.decode(self._saved.removeprefix(self._set_up), type=Ways)
-        self.channel = Channel[Ways](Ways, self._hear)
-        self._cluster, self._side_host = cluster, side_host
+        self.channel = Channel[Ways](Ways, self._hear_conductor)
+        self._cluster, self._mesh, self._side_host = cluster, mesh, side_host
+        self._conductors_ways, self._by_seat = self.ways, 0
+        """The second is that of the deputy by whose word it goes, if any."""
 
     async def follow(self, name: str, *, near: bool) -> None:
         while True:
             connection = await dial(self._cluster.conductor, self._cluster.secret, name, near=near)
-            self.channel = Channel[Ways](Ways, self._hear)
+            self.channel = Channel[Ways](Ways, self._hear_conductor)
             await self.channel.open(connection)
             await self.channel.until_closed()
             self._forget_who_is_down()
             await asyncio.sleep(REDIAL_S)
+
+    def hear_ledger(self, ledger: Ledger) -> None:
+        works, orders = ledger.works, ledger.orders
+        if works and works.is_current and works.show.agreement == self._cluster.agreement(self._mesh):
+            self._by_seat = ledger.seat
+            self._hear(Ways.stored(self._cluster, altered(self._mesh, orders.goal or orders.alteration)))
+        elif not works and ledger.seat == self._by_seat and self.channel.is_open:
+            self._hear_conductor(self._conductors_ways)  # It spoke before it knew that it was deposed.
+
+    def _hear_conductor(self, ways: Ways) -> None:
+        self._conductors_ways, self._by_seat = ways, 0
+        self._hear(ways)
 
     def _hear(self, ways: Ways) -> None:
         self.ways = ways.after(self.ways)

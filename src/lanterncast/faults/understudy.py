@@ -1,0 +1,153 @@
+"""A deputy's share of the conductor's work: it follows the store, and says what should run (`net.ledger`).
+
+Invariant: all that it says follows from the cluster's folder, the store and the epoch on the air. So a deputy
+on an empty machine says the same as any other. Its desk never opens, so it gives no order of its own.
+"""
+
+import asyncio
+import socket
+import time
+from contextlib import aclosing
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from lanterncast.air.air_messages import Command
+from lanterncast.air.deputy import Deputy
+from lanterncast.controller.installation import install
+from lanterncast.controller.store.reader import committed
+from lanterncast.faults.desk import Desk
+from lanterncast.faults.roofs import Roofs, on_the_links
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.standing_orders import StandingOrders
+from lanterncast.model.world import Action, State, World
+from lanterncast.net.allegiance import BEAT_S
+from lanterncast.net.config import Cluster
+from lanterncast.net.inquiries import Show
+from lanterncast.net.keepsake import Keepsake
+from lanterncast.net.ledger import Ledger, Works
+from lanterncast.net.processes import first_of
+from lanterncast.net.transport import Channel, packed
+
+
+class Stored(Struct, frozen=True, array_like=True):
+    run_id: str = ""
+    orders: StandingOrders = StandingOrders()
+    epochs: tuple[int, ...] = ()
+    """The first and the last that were seen to have them."""
+
+
+class Foreman:
+    """Matches the city to the stored mesh, for one reign of a deputy."""
+
+    def __init__(self, cluster: Cluster, mesh: Mesh, show: Show, founders: tuple[bytes, ...]) -> None:
+        self.show = replace(show, voters=frozenset(), hung=frozenset())
+        self._cluster, self._founders, self._world = cluster, founders, World(mesh)
+        self._desk = Desk(self._world, lambda _: None)
+        self._desk.term = show.reign.term
+        self._roofs = Roofs(cluster, self._world, self._desk)
+        self._stored, self._running_epoch = Stored(), 0
+
+    def look(self, stored: Stored, running_epoch: int, now_s: float) -> tuple[list[Command], Works]:
+        """The air must have the commands before anybody hears of the works."""
+        world, desk, commands = self._world, self._desk, list[Command]()
+        running_epoch = self._running_epoch = max(self._running_epoch, running_epoch)
+        for epoch in stored.epochs if stored is not self._stored else ():
+            desk.hear_stored(epoch, stored.orders)
+            for action in desk.inherited():
+                commands += self._take(action)
+        self._stored = stored
+        commands += self._roofs.growth()
+        for _ in range(2):  # To begin them, and to finish those that are overdue.
+            for action in desk.works_due(running_epoch, now_s):
+                commands += self._take(action)
+        first, last = stored.epochs or (0, -1)
+        return commands, Works(
+            self.show,
+            self._cluster.head_ends,
+            self._cluster.groups,
+            self._founders,
+            dict(self._roofs.sites),
+            {group: dict(ports) for group, ports in self._roofs.viewer_ports.items()},
+            frozenset(r for r in stored.orders.mesh_in(world.mesh).retired if world.relays[r] is State.DEAD),
+            is_current=0 < running_epoch <= last + 1,
+            has_aired=running_epoch >= first,
+        )
+
+    def _take(self, action: Action) -> list[Command]:
+        known = len(self._world.relays)
+        self._world.apply(action)
+        if action.mesh:
+            self._roofs.place(known)
+        if action.do == "restart":
+            self._roofs.issue(action.relays)
+        return on_the_links(action)
+
+
+async def run_understudy(cluster: Cluster, mesh: Mesh, seat: int, kept: Keepsake[Stored]) -> None:
+    """Together with its deputy."""
+    await _Understudy(cluster, mesh, seat, kept).run()
+
+
+class _Understudy:
+    def __init__(self, cluster: Cluster, mesh: Mesh, seat: int, kept: Keepsake[Stored]) -> None:
+        self._cluster, self._mesh, self._kept = cluster, mesh, kept
+        self._deputy = Deputy(cluster, mesh, seat, self._admit)
+        self._stored = kept.load() or Stored()
+        self._ledger = Ledger(seat, self._stored.run_id, self._stored.orders)
+        self._readers: set[Channel[None]] = set()
+
+    async def run(self) -> None:
+        await first_of(self._deputy.run(), self._read_each_run(), self._keep_the_ledger())
+
+    async def _admit(self, connection: socket.socket) -> None:
+        await (line := Channel[None](None, lambda _: None)).open(connection)
+        line.send(self._ledger)
+        self._readers.add(line)
+        await line.until_closed()
+        self._readers.remove(line)
+
+    async def _read_each_run(self) -> None:
+        """Afresh, since the next may have another store."""
+
+        async def until_another_than(run_id: str) -> None:
+            while self._deputy.seat.run_id in ("", run_id):
+                await asyncio.sleep(BEAT_S)
+
+        while True:
+            await until_another_than("")
+            await first_of(self._read(run_id := self._deputy.seat.run_id), until_another_than(run_id))
+
+    async def _read(self, run_id: str) -> None:
+        async with aclosing(committed(self._cluster)) as commits:
+            async for commit, _ in commits:
+                known, epoch = self._stored_in(run_id), commit.plan.epoch
+                first, last = known.epochs or (epoch, 0)
+                if commit.run_id == run_id and epoch > last:
+                    orders = replace(commit.orders, succeeds=None)
+                    if orders == known.orders:
+                        self._stored = replace(known, epochs=(first, epoch))
+                    else:
+                        self._stored = Stored(run_id, orders, (epoch, epoch))
+                        self._kept.save(self._stored)
+
+    def _stored_in(self, run_id: str) -> Stored:
+        return self._stored if self._stored.run_id == run_id else Stored(run_id)
+
+    async def _keep_the_ledger(self) -> None:
+        founders = await asyncio.to_thread(lambda: install(self._mesh).packed_sites())
+        seat, agreement, foreman = self._deputy.seat, self._cluster.agreement(self._mesh), None
+        while True:
+            stored, works = self._stored, None
+            if (show := self._deputy.show()) and show.agreement == agreement:
+                if not foreman or foreman.show.reign != show.reign:
+                    foreman = Foreman(self._cluster, self._mesh, show, founders)
+                stored = self._stored_in(show.reign.run_id)
+                commands, works = foreman.look(stored, seat.running_epoch, time.monotonic())
+                if commands:
+                    self._deputy.command(commands)
+            if (ledger := Ledger(seat.number, stored.run_id, stored.orders, works)) != self._ledger:
+                self._ledger, data = ledger, packed(ledger)
+                for line in self._readers:
+                    line.send_packed(data)
+            await asyncio.sleep(BEAT_S)

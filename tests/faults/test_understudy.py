@@ -1,0 +1,151 @@
+"""What a deputy's ledger makes keepers and front ports do. No node is forked."""
+
+import asyncio
+import json
+
+import pytest
+from msgspec.structs import replace
+
+from lanterncast.air.air_messages import Cut, Grow
+from lanterncast.cluster.layout import on_machines
+from lanterncast.controller.installation import install
+from lanterncast.faults.understudy import Foreman, Stored
+from lanterncast.machines.brood import Brood
+from lanterncast.machines.keeper import Keeper
+from lanterncast.machines.keeper_messages import Order, Welcome
+from lanterncast.machines.roles import Role, _RelayKeeper
+from lanterncast.model.alteration import alteration
+from lanterncast.model.mesh import mesh_json
+from lanterncast.model.scenario import Event
+from lanterncast.model.standing_orders import StandingOrders
+from lanterncast.model.world import World
+from lanterncast.net.allegiance import Reign
+from lanterncast.net.config import Address, Settings
+from lanterncast.net.inquiries import Show
+from lanterncast.net.ledger import Ledger
+from lanterncast.net.orders_line import in_parts
+from lanterncast.web.front.process import _Line
+from tests.faults.test_desk import story
+from tests.simulation.stories import sketch
+
+MESH = sketch("gab", "gb", "bh", gateways="gh")
+GROWN = sketch("gab", "gb", "bh", "an", gateways="gh")
+PLACES = {"air": "air", "head_ends": ["he"], "controllers": ["c"], "groups": ["roofs"]}
+CLUSTER = on_machines(MESH, Settings(), **PLACES, first_port=9000)
+SHOW = Show(Reign("run", 11), CLUSTER.agreement(MESH), 2.5, frozenset())
+
+
+@pytest.fixture(autouse=True)
+def unforked(monkeypatch):
+    monkeypatch.setattr(Brood, "_start_in_turn", lambda _: None)
+    monkeypatch.setattr(_RelayKeeper, "in_starting_order", lambda _, nodes: nodes)
+
+
+@pytest.fixture
+def foreman():
+    return Foreman(CLUSTER, MESH, SHOW, install(MESH).packed_sites())
+
+
+@pytest.fixture
+def keeper():
+    return _RelayKeeper(CLUSTER, MESH, Role("relays", 0), {r: Address("roofs", 1 + r) for r in range(4)})
+
+
+def stored(wanted, epoch):
+    world = World(MESH)
+    world.admit = install(MESH).admit
+    mesh = world.resolve(Event(0, "apply", mesh=json.loads(mesh_json(wanted)))).mesh or MESH
+    return Stored("run", StandingOrders(epoch, alteration=alteration(mesh, mesh)), (epoch, epoch))
+
+
+def ledger(foreman, store, running_epoch):
+    return Ledger(1, "run", store.orders, foreman.look(store, running_epoch, 0)[1])
+
+
+def running(keeper, *look):
+    keeper._hear_ledger(ledger(*look))
+    return "".join(GROWN.relays[relay].id for relay in sorted(keeper._brood.processes))
+
+
+@story
+async def test_t224_an_empty_machine_starts_its_nodes_though_the_store_is_out_of_reach(keeper, foreman):
+    assert running(keeper, foreman, Stored("run"), 41) == "gabh"
+    assert keeper._welcome.sites == install(MESH).packed_sites() and keeper.cluster.run_id == "run"
+
+
+@story
+async def test_t224_a_machine_of_another_set_up_starts_nothing(keeper):
+    assert not running(keeper, Foreman(CLUSTER, MESH, replace(SHOW, agreement="other"), ()), Stored("run"), 1)
+
+
+@story
+async def test_x2_an_added_roof_starts_once_its_plan_is_on_the_air_and_not_before(keeper, foreman):
+    store = stored(GROWN, 7)
+    assert foreman.look(store, 6, 0)[0] == [Grow(store.orders.alteration.revisions, (7,))]
+    assert running(keeper, foreman, store, 6) == "gabh"
+    lives = keeper._brood.processes
+    assert running(keeper, foreman, store, 7) == "gabhn"
+    assert lives.items() < keeper._brood.processes.items()
+    assert [housed.seats for housed in keeper._housed()] == [("at-n",)]
+
+
+@story
+async def test_x2_a_gateway_is_stopped_and_put_back_only_with_the_plans_for_that(keeper, foreman):
+    without = stored(sketch("gab", "gb"), 7)
+    assert running(keeper, foreman, without, 6) == "gabh"
+    assert running(keeper, foreman, without, 7) == "gab"
+    successor, back = Foreman(CLUSTER, MESH, replace(SHOW, reign=Reign("run", 17)), ()), stored(MESH, 9)
+    assert running(keeper, successor, back, 8) == "gab"
+    assert running(keeper, successor, back, 9) == "gabh"
+    assert running(keeper, foreman, without, 7) == "gabh"
+
+
+def test_x2_a_removed_link_is_taken_down(foreman):
+    store = stored(sketch("gabh", gateways="gh"), 7)
+    assert [foreman.look(store, epoch, 0)[0] for epoch in (6, 7, 8)] == [[], [Cut(((0, 2),), True)], []]
+
+
+@story
+async def test_a_deputy_that_lags_the_store_undoes_nothing_and_an_ordered_kill_stands(keeper, foreman):
+    keeper._obey(Welcome("run", SHOW.agreement))
+    keeper._obey(Order("restart", (0, 1, 2, 3), life=1))
+    keeper._obey(Order("kill", (1,)))
+    foreman.look(old := stored(sketch("gab", "gb"), 7), 7, 0)
+    assert running(keeper, foreman, old, 9) == "gbh" and not keeper._housed()
+
+
+@story
+async def test_l105_an_empty_controller_is_told_the_orders_that_any_deputy_has_kept(foreman):
+    keeper, orders = Keeper(CLUSTER, MESH, "controller:0", [0]), stored(GROWN, 7).orders
+    keeper._hear_ledger(Ledger(2, "run", orders))
+    keeper._hear_ledger(Ledger(3, "another run", StandingOrders(99)))
+    keeper._hear_ledger(ledger(foreman, Stored("run"), 7))
+    assert list(keeper._brood._passed(0)) == in_parts(orders) and keeper._brood.processes
+
+
+@story
+async def test_t541_a_node_that_could_not_start_under_a_deputy_is_tried_again(foreman, monkeypatch):
+    async def show_after(*_):
+        return SHOW
+
+    def fail_once(_):
+        del keeper.check_disk
+        raise OSError("the disk is not mounted yet")
+
+    monkeypatch.setattr("lanterncast.machines.keeper.ALONE_S", 0)
+    monkeypatch.setattr("lanterncast.machines.keeper.show_after", show_after)
+    monkeypatch.setattr(Keeper, "title", lambda *_: "controller 0")
+    keeper = Keeper(CLUSTER, MESH, "controller:0", [0])
+    keeper.check_disk = fail_once
+    assert not running(keeper, foreman, Stored("run"), 1)
+    healing = asyncio.create_task(keeper._restart_alone())
+    for _ in range(10):
+        await asyncio.sleep(0)
+    healing.cancel()
+    assert list(keeper._brood.processes) == [0]
+
+
+@story
+async def test_x2_an_empty_machines_front_port_finds_an_added_roof(foreman):
+    (line := _Line(CLUSTER, MESH, "roofs")).hear_ledger(ledger(foreman, stored(GROWN, 7), 7))
+    assert line.ways.addresses[line.ways.homes["at-n"]] == ("roofs", CLUSTER.added_port(0))

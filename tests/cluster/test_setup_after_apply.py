@@ -5,6 +5,7 @@ import json
 import pytest
 
 from lanterncast.controller.installation import install
+from lanterncast.model.lineage import added_roofs
 from lanterncast.model.mesh import load_mesh, mesh_json
 from lanterncast.model.scenario import Event
 from lanterncast.model.world import World
@@ -40,8 +41,19 @@ def test_w118_with_the_same_mesh_and_more_roles(setup, ladder):  # noqa: F811
         assert addresses(setup(controllers, "pq", "--head-end", "x", "y"), mesh) == before
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="W118")
-def test_w118_though_an_added_roof_was_removed_again(setup, ladder):  # noqa: F811
+@pytest.mark.parametrize("controllers", ["abc", "abcde"])
+def test_w118_though_an_added_roof_was_removed_again(setup, ladder, controllers):  # noqa: F811
     before = addresses(setup(), mesh := applied(ladder, ["a2", "b2"], ["b2"]))
-    ladder.write_bytes(mesh_json(mesh))
-    assert addresses(setup(), load_mesh(ladder)) == before
+    ladder.write_bytes(mesh_json(mesh, added_roofs(mesh)))
+    for _ in range(2):
+        assert addresses(setup(controllers), load_mesh(ladder)) == before
+
+
+def test_w118_though_the_neighbour_that_gave_it_its_machine_is_gone(setup, ladder):  # noqa: F811
+    cluster, mesh = setup(), applied(ladder, ["b2"])
+    file = json.loads(mesh_json(mesh, added_roofs(mesh)))
+    other = next(name for name, at in cluster.relays.items() if at.group != cluster.relays["b2"].group)
+    file["links"] = [ends for ends in file["links"] if "b2" not in ends] + [["by-b2", other]]
+    file["relays"] = [site for site in file["relays"] if site["id"] != "b2"]
+    ladder.write_text(json.dumps(file | {"access_points": []}))
+    assert addresses(setup(), load_mesh(ladder)).items() < addresses(cluster, mesh).items()

@@ -139,15 +139,18 @@ def on_machines(
 
 
 def _as_if_applied(mesh: Mesh, earlier: Cluster) -> dict[str, RelayPlace]:
-    """New relays at the end of the mesh, as `GET /mesh` lists them, are where `apply` would have put them."""
-    places, sites = dict(earlier.relays), mesh.relays
+    """The roofs that the mesh names as added are where `apply` put them, and other new relays at its end
+    are where it would have put them next."""
+    places, sites, ports = dict(earlier.relays), mesh.relays, earlier.added_ports()
+    if all(name not in places and host in places for name, host in mesh.added_roofs):
+        for (name, founder), port in zip(mesh.added_roofs, ports, strict=False):
+            places[name] = RelayPlace(places[founder].group, port)
     first = sum(site.id in places for site in sites)
-    if not first or any(site.id not in places for site in sites[:first]):
-        return places
-    for relay, port in zip(range(first, len(sites)), earlier.added_ports(), strict=False):
-        host = nearest(mesh, relay, [other for other in mesh.neighbours[relay] if other < relay])
-        places[sites[relay].id] = RelayPlace(places[sites[host].id].group, port)
-    return places
+    if first and all(site.id in places for site in sites[:first]):
+        for relay, port in zip(range(first, len(sites)), ports, strict=False):
+            host = nearest(mesh, relay, [other for other in mesh.neighbours[relay] if other < relay])
+            places[sites[relay].id] = RelayPlace(places[sites[host].id].group, port)
+    return {name: at for name, at in places.items() if name in mesh.relay_index or name in earlier.relays}
 
 
 def _first_ports(earlier: Cluster | None) -> tuple[int, int]:

@@ -15,7 +15,7 @@ from functools import lru_cache
 
 from msgspec import Struct
 
-from lanterncast.model.mesh import Mesh, Site, Way, link
+from lanterncast.model.mesh import AddedRoofs, Mesh, Site, Way, link
 from lanterncast.model.plan import Row
 
 
@@ -98,6 +98,12 @@ def handed_down(mesh: Mesh, founders: Sequence[int]) -> list[int]:
         for relay in added:
             groups.append(groups[nearest(mesh, relay, earlier[relay])])
     return groups
+
+
+def added_roofs(mesh: Mesh) -> AddedRoofs:
+    founders, ids = len(founding(mesh).relays), [site.id for site in mesh.relays]
+    hosts = (ids[founder] for founder in handed_down(mesh, range(founders)))
+    return tuple(zip(ids, hosts, strict=True))[founders:]
 
 
 def nearest(mesh: Mesh, relay: int, earlier: Sequence[int]) -> int:

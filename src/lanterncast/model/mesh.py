@@ -38,6 +38,9 @@ Link = tuple[int, int]
 Way = tuple[int, int]
 """One direction of a link: its sender, and then its hearer."""
 
+AddedRoofs = tuple[tuple[str, str], ...]
+"""Each roof that `apply` has ever added, in order, with the founder whose machine it shares."""
+
 Mbps = Annotated[float, Meta(ge=0, le=1e6)]
 
 Losses = tuple[tuple[Link, float], ...]
@@ -126,6 +129,8 @@ class Mesh:
     """In a mesh that `apply` has altered: the relays and other links taken down, and the mesh as it was."""
     revisions: "Revisions" = ()
     """What it has added to that."""
+    added_roofs: AddedRoofs = ()
+    """Of the cluster from which its file was taken."""
 
     @property
     def standing_links(self) -> list[Link]:
@@ -289,6 +294,7 @@ class _MeshFile(Struct, kw_only=True, omit_defaults=True):
     links: list[tuple[str, str]]
     link_loss: list[_LossEntry] = []
     access_points: list[_AccessPointEntry]
+    added_roofs: AddedRoofs = ()
 
 
 def load_mesh(path: Path | str, *, recorded: bool = False) -> Mesh:
@@ -318,11 +324,12 @@ def parse_mesh(text: str, where: Path | str = "mesh", *, recorded: bool = False)
             AccessPoint(p.id, index[p.relay], p.asks, p.least_mbps or 0) for p in file.access_points
         ),
         origin=file.origin,
+        added_roofs=file.added_roofs,
         listed_backward=frozenset(ends for ends, way in listed.items() if way != ends),
     ).with_way_loss(losses)
 
 
-def mesh_json(mesh: Mesh) -> bytes:
+def mesh_json(mesh: Mesh, added_roofs: AddedRoofs = ()) -> bytes:
     ids = [site.id for site in mesh.relays]
     losses: list[Any] = []
     standing = dict.fromkeys(mesh.standing_links)
@@ -337,6 +344,7 @@ def mesh_json(mesh: Mesh) -> bytes:
         relays=[site for relay, site in enumerate(mesh.relays) if relay not in mesh.retired],
         links=[(ids[a], ids[b]) for a, b in map(mesh.as_listed, mesh.standing_links)],
         link_loss=losses,
+        added_roofs=added_roofs,
         access_points=[
             _AccessPointEntry(p.id, ids[p.relay], p.asks, p.least_mbps or 0) for p in mesh.access_points
         ],

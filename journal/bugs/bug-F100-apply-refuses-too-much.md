@@ -2,7 +2,7 @@
 
 **Fixed in part. Found by** testers, which are models.
 
-**`link_loss`.** It was fixed when a link was installed. An alteration now carries the losses that differ, and the run sets them as `loss` events. So `advise`'s mended links can be applied. The controllers learn of the change by measuring, as of any other.
+**`link_loss`.** It was fixed when a link was installed. An alteration now carries the losses that differ, and the run sets them as `loss` events. So `advise`'s mended links can be applied.
 
 **Ids.** A new one may not be empty.
 

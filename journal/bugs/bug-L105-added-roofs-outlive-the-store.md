@@ -1,11 +1,20 @@
 # L105: added roofs outlive a store that is lost whole
 
-**Open. Found by** a developer, a model, by reading. Shown in the simulator only.
+**Found by** a developer, a model, by reading. Shown in the simulator only.
 
 If every controller's disk is emptied under a running show, the air's command or a keeper gives the orders again, and nothing is lost. If those have restarted too, the leader commits a plan for the founding mesh. An added roof that is still on is then dark, and goes on sending in a turn that the plan does not know, so it could collide.
 
-**Not tried.** The head-end could refuse a commit whose mesh does not descend from the one on the air. That would leave the city with no repairs until a new launch, and a head-end that had restarted too could not tell. A whole fix needs the lineage in every stamp.
+**Fix.** Two more parties hold the standing orders.
 
-Until then, launch the city anew after the loss of the whole store.
+- The head-end has them in its commit. Its status gives their serial, and a leader that is behind commits nothing. The leader's heartbeat shows that, and the head-end then sends the orders.
+- A show outlives its command only under a deputy, and [every deputy now keeps them](bug-T224-empty-machine-under-a-deputy.md). A controller's keeper, and a command that joins, take the newest that any deputy has.
 
-**Test.** The one named L105 in tests/simulation/test_removals.py is expected to fail.
+So the added roofs stay lit, and drains and guarantees survive too.
+
+**Not chosen.** A lineage in every stamp would only silence the added roofs. Added links also make founders interfere, so a plan for the founding mesh could still collide.
+
+**Limit.** The orders are still lost if the store, the active head-end and every deputy that had read them are all lost or out of reach together.
+
+**Cost.** A few bytes in each heartbeat and status. Controllers with real radios ignore a status that names orders, since a stolen gateway could forge one.
+
+**Tests.** Those named L105 in `tests/simulation/test_removals.py`, `tests/faults/test_understudy.py` and `tests/cluster/test_empty_machines.py`.

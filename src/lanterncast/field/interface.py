@@ -1,11 +1,12 @@
 """A network interface as a radio: packets leave at given times, and arrive with the kernel's timestamps.
 
-The transmitter is a process of its own, with a real-time priority, so that no thinking holds it up.
+The transmitter is a process of its own, above the relay in priority, so that no thinking holds it up.
 
 Invariant: a packet never leaves early, and one that would leave late is dropped (`gate`).
 """
 
 import gc
+import logging
 import mmap
 import os
 import socket
@@ -23,7 +24,7 @@ from lanterncast.net.own_time import STEP_NS, steady_ns, wall_lead_ns
 
 SPIN_NS = 220_000
 """The transmitter wakes so early, and then watches the clock."""
-PRIORITY = 50
+TRANSMITTER_PRIORITY, RELAY_PRIORITY = 50, 10
 
 _SO_TIMESTAMPNS_NEW = 64
 _TIMESTAMP, _START = Struct("qq"), Struct("q")
@@ -31,6 +32,8 @@ _MOST_BYTES = 1 << 14
 _MOST_AT_ONCE = 4096
 """More than the socket holds, but an end to a flood."""
 _EVERYONE = b"\xff" * 6
+
+log = logging.getLogger(__name__)
 
 
 class Interface:
@@ -78,8 +81,7 @@ class Interface:
         ethernet = _EVERYONE + raw.getsockname()[4] + ETHER_TYPE.to_bytes(2)
         open_gate(self._name)
         gc.disable()
-        with suppress(PermissionError):  # More packets are then late.
-            os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(PRIORITY))
+        run_in_real_time(TRANSMITTER_PRIORITY)
         while job := self.queue[1].recv(_MOST_BYTES):
             (start_ns,), data = _START.unpack_from(job), ethernet + job[_START.size :]
             if (wait_ns := start_ns - SPIN_NS - steady_ns()) > 0:
@@ -101,6 +103,14 @@ class Interface:
         before_ns, self._lead_ns = self._lead_ns, wall_lead_ns()
         for data, at_ns in waiting if abs(self._lead_ns - before_ns) <= STEP_NS else ():
             yield unwrapped(data), at_ns - self._lead_ns - self._lateness_ns // 2
+
+
+def run_in_real_time(priority: int) -> None:
+    """Ahead of all ordinary work. Later threads are too, so none waits for a core with Python's lock."""
+    try:
+        os.sched_setscheduler(0, os.SCHED_RR, os.sched_param(priority))
+    except PermissionError:
+        log.warning("a real-time priority (CAP_SYS_NICE) was refused, so other work will cost packets")
 
 
 def stamping_socket(interface: str, kind: socket.SocketKind) -> socket.socket:

@@ -11,7 +11,7 @@ from functools import partial
 from pathlib import Path
 
 from lanterncast.field.challenge import Challenges
-from lanterncast.field.interface import Interface
+from lanterncast.field.interface import RELAY_PRIORITY, Interface, run_in_real_time
 from lanterncast.field.keeping import keep, run_watched
 from lanterncast.field.network import NOWHERE, SiteFile
 from lanterncast.field.precedence import Precedence, listening_ns, lost_s
@@ -52,7 +52,9 @@ def run_rooftop(site: SiteFile, interface_name: str, state: Path, drift_ppm: flo
     warm_up(config)
 
     async def relay() -> None:
-        await _Rooftop(site, cluster, interface, ReplayMark(state, site), drift_ppm / 1e6).run()
+        rooftop = _Rooftop(site, cluster, interface, ReplayMark(state, site), drift_ppm / 1e6)
+        run_in_real_time(RELAY_PRIORITY)
+        await rooftop.run()
 
     def viewers() -> None:
         from lanterncast.relay.viewers.process import Post, run_viewers

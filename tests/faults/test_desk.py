@@ -297,16 +297,17 @@ async def test_x2_an_apply_is_answered_once_its_gateway_has_been_started(monkeyp
     assert await asked and "h" in show.names(show.processes)
 
 
+@pytest.mark.parametrize("ordered", [{}, {0: 0.2}], ids=["withdrawn", "W521: lowered"])
 @story
-async def test_w440_a_withdrawal_holds_only_for_the_guarantee_that_it_withdrew():
+async def test_w440_a_withdrawal_holds_only_for_the_guarantee_that_it_withdrew(ordered):
     def launch(least_mbps):
         show.launch(dataclasses.replace(DIAMOND, access_points=(AccessPoint("screen", 3, 4, least_mbps),)))
         return show.world.least_mbps
 
     show = Show()
     launch(0.4)
-    await show.order("guarantee", ap="screen", least_mbps=0)
-    assert (launch(0.4), launch(0.8)) == ({}, {0: 0.8})
+    await show.order("guarantee", ap="screen", least_mbps=ordered.get(0, 0))
+    assert (launch(0.4), launch(0.8)) == (ordered, {0: 0.8})
     await show.play()
     assert launch(0.4) == {0: 0.4}
 

@@ -108,11 +108,11 @@ class Guarantees:
 
 
 def _least(stays: list[Stay], ordered: list[tuple[int, float]]) -> Iterator[tuple[int, float]]:
-    """An ordered rate stands until the access point goes, and an ordered 0 until a file changes it."""
+    """An ordered rate stands until the access point goes, or a file changes to a higher one."""
     before = {end: at.least_mbps for _, end, at in stays}
     filed = [(start, False, at.least_mbps) for start, _, at in stays if before.get(start) != at.least_mbps]
-    stands = False
+    standing = 0.0
     for frame, is_order, mbps in sorted([*filed, *((f, True, m) for f, m in ordered)], key=lambda c: c[0]):
-        if is_order or not (stands and frame in before):
-            stands = is_order and mbps > 0
+        if is_order or not (standing and frame in before) or mbps > standing:
+            standing = mbps if is_order else 0
             yield frame, mbps

@@ -77,14 +77,15 @@ class Desk:
         goal, mesh = self._wanted, self._ordered
         elsewhere = (name for name in self.orders.drained if name not in goal.relay_index)
         least = [(point, world.least_mbps.get(n, 0)) for n, point in enumerate(goal.access_points)]
+        least = [(at, mbps) for at, mbps in least if mbps != at.least_mbps or at.id in world.guaranteed]
         orders = StandingOrders(
             self.orders.serial + 1,
             (*(goal.relays[relay].id for relay in sorted(world.drained_by_order)), *elsewhere),
-            tuple((at.id, mbps) for at, mbps in least if mbps != at.least_mbps or at.id in world.guaranteed),
+            tuple((at.id, mbps) for at, mbps in least),
             alteration(mesh, mesh) if mesh.installed else None,
             None if goal is mesh else alteration(goal, goal),
             self._aired,
-            withdrawn_mbps=tuple((at.id, at.least_mbps) for at, mbps in least if at.least_mbps and not mbps),
+            withdrawn_mbps=tuple((at.id, at.least_mbps) for at, _ in least),
         )
         if orders.contents != self.orders.contents:
             self._offer(orders)
@@ -136,7 +137,10 @@ class Desk:
         world.drained_by_order &= drained
         if drains := tuple(sorted(drained - world.drained_by_order)):
             yield Action("drain", drains=drains)
-        least, ordered = stored.least_mbps_in(goal), {name for name, mbps in stored.least_mbps if mbps}
+        least, index = stored.least_mbps_in(goal), goal.access_point_index
+        ordered = {
+            name for name, mbps in stored.least_mbps if name in index and least.get(index[name]) == mbps
+        }
         unknown = ordered - world.guaranteed
         for point, at in enumerate(goal.access_points):
             if least.get(point) != world.least_mbps.get(point) or at.id in unknown:

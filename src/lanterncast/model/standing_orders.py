@@ -30,7 +30,7 @@ class StandingOrders(Struct, frozen=True, omit_defaults=True):
     succeeds: int | None = None
     """Of a claim, the serial that it must follow."""
     withdrawn_mbps: tuple[tuple[str, float], ...] = ()
-    """For each 0 in `least_mbps`, the mesh file's guarantee that it withdrew. It holds for no other."""
+    """For each in `least_mbps`, the mesh file's guarantee that it replaced. It lowers no other."""
 
     @property
     def contents(self) -> object:
@@ -56,6 +56,6 @@ class StandingOrders(Struct, frozen=True, omit_defaults=True):
         index = mesh.access_point_index
         ordered = {index[name]: mbps for name, mbps in self.least_mbps if name in index}
         for name, mbps in self.withdrawn_mbps:
-            if name in index and mesh.access_points[index[name]].least_mbps != mbps:
-                del ordered[index[name]]
+            if name in index and (filed := mesh.access_points[index[name]].least_mbps) != mbps:
+                ordered[index[name]] = max(ordered[index[name]], filed)
         return {point: mbps for point, mbps in sorted((dict(mesh.least_mbps) | ordered).items()) if mbps}

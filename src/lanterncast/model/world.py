@@ -70,7 +70,7 @@ class World:
         self.least_mbps = dict(mesh.least_mbps)
         """By access point, the guarantees in force."""
         self.guaranteed: set[str] = set()
-        """The ids of those that were given by an order, which no mesh file overrides."""
+        """The ids of those that were ordered. Only a mesh file with a new, higher rate replaces one."""
         self.cut: set[Link] = set()
         self.unbuilt: frozenset[Link] = frozenset()
         """Added links whose epoch has yet to begin. Only a record can tell."""
@@ -200,13 +200,13 @@ class World:
             self.seats[relay] = reseated(seats, here)
         moves = {before: index[point.id] for before, point in enumerate(old) if point.id in index}
         self.guaranteed.intersection_update(index)
-        same = (
-            (before, after)
-            for before, after in moves.items()
-            if old[before].id in self.guaranteed
-            or old[before].least_mbps == mesh.access_points[after].least_mbps
-        )
-        least = dict(mesh.least_mbps) | {after: self.least_mbps.get(before, 0) for before, after in same}
+        least = dict(mesh.least_mbps)
+        for before, after in moves.items():
+            was, filed, standing = old[before], least.get(after, 0), self.least_mbps.get(before, 0)
+            if filed == was.least_mbps or (was.id in self.guaranteed and filed <= standing):
+                least[after] = standing
+            else:
+                self.guaranteed.discard(was.id)
         self.least_mbps = {point: mbps for point, mbps in least.items() if mbps}
         self.mesh, self.viewers = mesh, {moves[p]: counts for p, counts in self.viewers.items() if p in moves}
 

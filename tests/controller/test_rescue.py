@@ -331,13 +331,18 @@ def test_f38_a_district_has_not_returned_if_the_way_to_it_is_through_the_dead():
     assert watch.starts == []
 
 
-@pytest.mark.parametrize("lit", [True, False])
-def test_f39_in_bursts_a_lit_relay_behind_a_link_belies_the_report_that_it_is_down(lit):
-    """Word of the link's return has been lost."""
+def cut_in_bursts():
     watch = Watch()
     watch.darkness.many = 2
     watch.after(1, about(MESH, G, X, watch.frame, DOWN), about(MESH, G, P, watch.frame, DOWN))
     watch.after(1, *(about(MESH, G, relay, watch.frame, LinkState(0.1, 100)) for relay in (X, P)))
     watch.after(50, watch.page(A, lost=[B]), watch.page(P, lost=[Q]))
     assert watch.starts == []
+    return watch
+
+
+@pytest.mark.parametrize("lit", [True, False])
+def test_f39_in_bursts_a_lit_relay_behind_a_link_belies_the_report_that_it_is_down(lit):
+    """Word of the link's return has been lost."""
+    watch = cut_in_bursts()
     assert watch.after(65, *([watch.page(C)] if lit else [watch.page(r, Light.DARK) for r in (B, C)])) != lit

@@ -68,6 +68,7 @@ def test_heavy_bursts_on_a_short_row_keep_nobody_dark_for_long(tmp_path):
 def test_bad_leaves_cost_the_lossless_ones_only_the_airtime_for_their_base_layer(extra_slots, kept, tmp_path):
     seen = layers_seen(Line(leaves=20, weak_leaves=5, weak_loss=0.4, extra_slots=extra_slots), tmp_path)
     assert all(min(own) >= kept for own in seen[:-5])
+    assert all(sum(a != b for a, b in pairwise(own)) <= 4 for own in seen[:-5])  # K12
 
 
 def test_a_bad_leaf_gets_the_base_layer_if_there_is_room(tmp_path):

@@ -1,10 +1,12 @@
 """An excuse rests on the air's record, and covers only the access points and frames that it touches."""
 
 import json
+from pathlib import Path
 
 import pytest
 
 from lanterncast.audit import run_audit
+from lanterncast.cli.main import main
 from tests.audit.stage import LAST_FRAME, WITH_SPARE_SLOT, revised
 from tests.audit.test_delay import UNHEARD, delayed, lose, rows_of_r3
 from tests.audit.test_deputies import audit
@@ -21,8 +23,14 @@ def r1_switches_late(stage):
 
 @pytest.mark.parametrize(
     ("lost", "counts"),
-    [((901, 119, 4, 5), RAGGED), ((300, 119, 1, 0), RAGGED), ((900, 119, 1, 0), {})],
-    ids=["far away", "long ago", "on its way"],
+    [
+        ((901, 119, 4, 5), RAGGED),
+        ((300, 119, 1, 0), RAGGED),
+        ((900, 119, 1, 0), {}),
+        ((951, 119, 1, 0), RAGGED),
+        ((999, 119, 1, 0), RAGGED),
+    ],
+    ids=["far away", "long ago", "on its way", "W522: just after it", "W522: later in that second"],
 )
 def test_w105_only_a_loss_on_its_own_way_excuses_a_late_switch(stage, lost, counts):
     stage.event(200, "loss", rate=0.01)
@@ -57,6 +65,20 @@ def test_w105_what_a_drain_costs_on_lossy_links_is_a_breach_or_is_named_as_not_j
     assert report.breach_counts == counts
     assert [(each.clause, each.ap_s) for each in report.not_judged] == [(*HARM, 1)] * (not counts)
     assert any("not judged for 1 access-point" in caveat for caveat in report.caveats()) == (not counts)
+
+
+def test_w524_what_was_not_judged_is_nowhere_called_kept(stage, capsys):
+    delayed(stage).event(100, "loss", rate=0.15)
+    stage.event(900, "drain", relays=["r5"])
+    report = rows_of_r3(stage, (250, 2, 0), (1150, 0, 225), (1250, 2, 250)).play().audit()
+    assert (report.ok, report.all_kept, report.verdicts[0]) == (True, False, "not judged")
+    assert main(["audit", str(stage.directory)]) == 3
+    assert "NOT JUDGED  Steady quality" in capsys.readouterr().out
+    assert main(["report", str(stage.directory), "--json"]) == 0
+    found = json.loads(capsys.readouterr().out)
+    page = Path(found["page"]).read_text()
+    assert found["verdicts"]["0"] == "not judged"
+    assert "1 access-point seconds were not judged" in page and "Every promise was kept" not in page
 
 
 @pytest.mark.parametrize(("was_cut_off", "dark_s"), [(False, 2), (True, 1)])

@@ -35,8 +35,9 @@ def recompute(record: Record, world: World, hearing: Hearing, service: Service) 
     counted, window = slice(record.first, record.last + 1), 5 * record.second
     mbps, whole = worth(record, hearing)
     best_mbps = record.mesh["layers"][-1]["mbps"]
-    means, worst_5s, waits, switches, viewer_mbps, viewer_frames = [], [], [], {}, 0.0, 0
+    means, worst_5s, switches, viewer_mbps, viewer_frames = [], [], {}, 0.0, 0
     rates = {spot["id"]: [np.zeros(0)] for spot in record.mesh["access_points"]}
+    lives = {name: np.zeros((3, record.last + 1), np.int8) for name in rates}
     for spot in record.stays:
         relay = record.index[spot["relay"]]
         stay = slice(max(record.first, spot["start"]), min(record.last + 1, spot["end"]))
@@ -47,7 +48,9 @@ def recompute(record: Record, world: World, hearing: Hearing, service: Service) 
         viewers = service.viewers(spot["id"]).sum(0)[:, stay]
         viewer_mbps += (viewers * np.minimum(mbps[1:, frames], mbps[serves, frames])[:, stay]).sum()
         viewer_frames += int(viewers.sum())
-        waits += _waits(stay, asks, serves, reachable)
+        raised = (np.diff(asks, prepend=asks[0]) > 0) & reachable & (serves < asks)
+        raised[spot["start"]] = False  # An `apply` did that, and no viewer.
+        lives[spot["id"]][:, stay] = asks[stay], serves[stay], raised[stay]
         switches.setdefault(spot["id"], []).extend(service.unasked_switches(spot))
     for rate in map(np.concatenate, rates.values()):
         if len(rate) >= 10 * record.second:
@@ -55,6 +58,7 @@ def recompute(record: Record, world: World, hearing: Hearing, service: Service) 
         if len(rate) >= window:
             total = np.cumsum(np.append(0, rate))
             worst_5s.append((total[window:] - total[:-window]).min() / window)
+    waits = [wait for life in lives.values() for wait in _waits(*life)]
     granted = [wait / record.second for wait in waits if wait is not None]
     dark = dark_access_points(record, service.dark)[counted]
     since_0_4_0 = {
@@ -129,23 +133,23 @@ def _longest_stall_s(record):
     return max([0, *gaps])
 
 
-def _waits(stay, asks, serves, reachable):
-    """For each raise above what the relay had, the frames until it was met, or None."""
-    waits = []
-    for frame in np.flatnonzero(np.diff(asks) > 0) + 1:
-        if stay.start <= frame < stay.stop and reachable[frame] and serves[frame] < asks[frame]:
-            rest = slice(frame, stay.stop)
-            met, lowered = (
-                np.flatnonzero(serves[rest] >= asks[frame]),
-                np.flatnonzero(asks[rest] < asks[frame]),
-            )
-            waits.append(int(met[0]) if len(met) and met[0] < lowered.min(initial=NEVER) else None)
-    return waits
+def _waits(asks, serves, raised):
+    """For each raise above what the relay had, the frames until it was met at any relay, or None."""
+    for frame in np.flatnonzero(raised):
+        met, lowered = (
+            np.flatnonzero(serves[frame:] >= asks[frame]),
+            np.flatnonzero(asks[frame:] < asks[frame]),
+        )
+        yield int(met[0]) if len(met) and met[0] < lowered.min(initial=NEVER) else None
 
 
 def _slowest_picture(record, hearing, service):
     slowest, layer = 0, np.arange(1, record.top + 1)[:, None]
-    for ready, due, serves in zip(hearing.ready, service.due, service.claimed, strict=True):
+    for ready, lives, due, serves in zip(
+        hearing.ready, hearing.lives, service.due, service.claimed, strict=True
+    ):
+        for born, own in lives[1:] if record.delay else ():  # What it had before a restart must come again.
+            ready = np.where(due >= born, own, ready)
         when = due if record.delay else ready
         served = (when >= record.first) & (when <= record.last) & (serves[when.clip(0, record.last)] >= layer)
         served &= ready <= when

@@ -6,8 +6,8 @@ import numpy as np
 
 from .airtime import running_epoch
 from .hearing import Hearing
-from .record import BACKDATED_S, Breach, Record, World
-from .service import Service, first_aired, head_end_is_new
+from .record import BACKDATED_S, NEVER, Breach, Record, World, stretches
+from .service import OUTAGE_S, Service, first_aired, head_end_is_new
 from .takeover import changing_head_end
 
 FOLLOW_S = 1
@@ -48,6 +48,8 @@ def check_ladders(record: Record, world: World, hearing: Hearing, service: Servi
     off_air = head_end_is_new(record, world)  # it runs no epoch yet, and nor may a successor
     for change in world.head_end_changes() if record.head_ends > 1 else ():
         off_air[change : first_aired(record, change)] = True
+    for born, _ in stretches(head_end_is_new(record, world)):
+        off_air[born : _learns_the_plan(record, world, born)] = True
     planned[:, off_air] = record.whole_slots[:, None]
     planned = planned[:, hearing.made.clip(0, record.frames - 1)]
     wrong = (hearing.bytes >= 0) & ((hearing.slots < 1) | (hearing.slots > planned))
@@ -72,6 +74,15 @@ def check_ladders(record: Record, world: World, hearing: Hearing, service: Servi
                 names = [record.names[relay] for relay in relays[:3]]
                 detail = f"epoch {new['epoch']} in frame {switch}: {len(relays)} relays, such as {names}"
                 yield Breach("ladder costs-no-picture", detail)
+
+
+def _learns_the_plan(record, world, born):
+    """With no majority, a new head-end runs a rescue on the gateways' word, which has no ladder in it."""
+    if world.majority[born] or record.head_ends > 1:
+        return born
+    running, majority = running_epoch(record), np.flatnonzero(world.majority[born:]).min(initial=NEVER)
+    ordinary = np.flatnonzero((running > running[born]) & (running % 2 == 1))
+    return ordinary.min(initial=born + majority + OUTAGE_S * record.second)
 
 
 def _undisturbed(record, world, running, frames):

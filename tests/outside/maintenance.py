@@ -4,6 +4,7 @@ import copy
 import math
 import random
 from collections.abc import Iterator
+from itertools import product
 
 import numpy as np
 
@@ -47,19 +48,22 @@ def check_drains(record: Record, world: World, service: Service) -> Iterator[Bre
 
 def check_applied(record: Record, world: World) -> Iterator[Breach]:
     applies, running = [event for event in world.faults if event["do"] == "apply"], running_epoch(record)
-    for event in applies:
-        due = event["frame"] + OUTAGE_S * record.second
-        wanted = [_contents(each["mesh"]) for each in applies if event["frame"] <= each["frame"] <= due]
-        if due < record.last and world.majority[event["frame"] : due].all():
-            has_air = world.reachable[:, event["frame"] : due].any(0).all()  # Or it can only be stored.
-            last = running[due] if has_air else max(c["epoch"] for c in record.commits if c["frame"] <= due)
-            newest = max((epoch for epoch in record.meshes if epoch <= last), default=None)
-            if _contents(record.meshes.get(newest) or _at_launch(record)) not in wanted:
-                yield Breach("apply in-force-in-3-s", f"that of frame {event['frame']} is not in meshes/")
-        if due < record.last and (world.majority & world.reachable.any(0))[event["frame"] : due].all():
-            kept = (set(roofs) for roofs, _, _ in wanted)
-            if world.unstarted[[record.index[name] for name in set.intersection(*kept)], due].any():
-                yield Breach("apply starts-its-roofs", f"that of frame {event['frame']} left one off")
+    limit, able = OUTAGE_S * record.second, world.majority & world.reachable.any(0)
+    stored = np.zeros_like(running)
+    for commit in record.commits:
+        stored[commit["frame"] :] = commit["epoch"]
+    for event, (chance, epochs) in product(applies, [(world.majority, stored), (able, running)]):
+        start = event["frame"]
+        chances = [a for a, b in stretches(chance[start:]) if b - a >= limit]
+        if (due := start + min(chances, default=record.frames) + limit) >= record.last:
+            continue
+        wanted = [_contents(each["mesh"]) for each in applies if start <= each["frame"] <= due]
+        newest = max((epoch for epoch in record.meshes if epoch <= epochs[due]), default=None)
+        if _contents(record.meshes.get(newest) or _at_launch(record)) not in wanted:
+            yield Breach("apply in-force-in-3-s", f"that of frame {start} is not in meshes/")
+        kept = [record.index[name] for name in set.intersection(*(set(roofs) for roofs, _, _ in wanted))]
+        if chance is able and world.unstarted[kept, due].any():
+            yield Breach("apply starts-its-roofs", f"that of frame {start} left one off")
 
 
 def _at_launch(record):

@@ -297,7 +297,8 @@ class World:
             and self.drained[nodes, min(event["frame"], record.frames - 1)].all()
         ):
             return False
-        return record.marked(sent["epoch"][sent["frame"] <= event["frame"]].max(initial=0))[nodes].all()
+        running = sent["epoch"][sent["frame"] <= event["frame"]].max(initial=0)
+        return record.marked((running - 1) | 1)[nodes].all()
 
     def reached(self, frame: int, passes_on: np.ndarray | bool = True) -> np.ndarray:
         """The relays to which video could come in this frame."""

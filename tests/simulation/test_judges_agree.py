@@ -1,15 +1,32 @@
-"""The outside checker and the audit, on a run of the swarm."""
+"""Where the outside checker once disputed the audit's report."""
 
-import pytest
+from types import SimpleNamespace
+
+import numpy as np
 
 from lanterncast.simulation.swarm import run_seed
-from tests.outside.verdict import judge_folder
+from tests.outside.figures import _slowest_picture
+from tests.simulation.stories import running
+from tests.simulation.test_maintenance import DIAMOND, clauses, document
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="W284")
 def test_w284_both_judges_find_the_same_figures(tmp_path):
-    problems = run_seed(7, keep_in=tmp_path, maintenance=True, lossy=True).problems
-    clauses = {breach.clause for breach in judge_folder(tmp_path)[0]}
-    if problems:
-        pytest.fail(f"{problems} is worse than W284")
-    assert not clauses
+    assert not run_seed(7, keep_in=tmp_path, maintenance=True, lossy=True).problems
+    assert not clauses(tmp_path)
+
+
+def test_w284_an_access_point_that_is_moved_has_raised_no_ask(tmp_path):
+    with running(DIAMOND, tmp_path, reserve=False) as city:
+        city.do("kill", relays=["c"])
+        city.do("restart", relays=["c"])
+        city.do("apply", mesh=document(DIAMOND, points=[("at-a", "c")]))
+        city.wait(4)
+    assert not city.report.raises and not clauses(tmp_path)
+
+
+def test_w284_a_picture_is_as_slow_as_it_was_in_the_life_that_served_it():
+    early, again = np.array([[105]]), np.array([[318]])
+    record = SimpleNamespace(top=1, delay=250, first=0, last=399)
+    hearing = SimpleNamespace(made=np.array([100]), ready=[early], lives=[[(0, early), (300, again)]])
+    service = SimpleNamespace(due=[np.array([350])], claimed=[np.ones(400)])
+    assert _slowest_picture(record, hearing, service) == 218

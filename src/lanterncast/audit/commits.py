@@ -118,8 +118,8 @@ class Commits:
         return changed_rows(self._mesh, old, new, among) if old and new else frozenset()
 
     def drained(self, epoch: int) -> frozenset[int]:
-        """The relays that its plan marks."""
-        if self.is_trimmed(epoch) and not self.is_rescue(epoch):
+        """The relays that its plan marks, or the plan whose rescue it is."""
+        if self.is_trimmed(epoch := epoch - self.is_rescue(epoch)):
             return self._drains[bisect_right(self._drains, epoch, key=lambda step: step[0]) - 1][1]
         plan = self.plan(epoch) if epoch in self else None
         return plan.drained if plan else frozenset()

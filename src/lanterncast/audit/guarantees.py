@@ -39,15 +39,27 @@ class _Debt(NamedTuple):
     gets: int
 
 
+class _Change(NamedTuple):
+    frame: int
+    side: int
+    """0 for a file's. An order's is -1 if an `apply` follows it in the same frame, and otherwise 1."""
+    mbps: float
+
+
 class Guarantees:
-    def __init__(self, history: History, stretches_of: Callable[[int], list[Stretch]]) -> None:
+    def __init__(
+        self, history: History, stretches_of: Callable[[int], list[Stretch]], orders_last: bool
+    ) -> None:
+        """Unless `orders_last`, a file that changes to a lower rate replaces an order too."""
         self._history, self._mesh = history, history.mesh
-        ordered: dict[int, list[tuple[int, float]]] = defaultdict(list)
-        for frame, action in history.faults:
+        ordered: dict[int, list[_Change]] = defaultdict(list)
+        applies = {frame: n for n, (frame, action) in enumerate(history.faults) if action.do == "apply"}
+        for number, (frame, action) in enumerate(history.faults):
             if action.do == "guarantee":
-                ordered[action.access_point].append((frame, action.least_mbps))
+                side = -1 if number < applies.get(frame, 0) else 1
+                ordered[action.access_point].append(_Change(frame, side, action.least_mbps))
         spells = {
-            point: [spell for spell in lasting(_least(stays, ordered[point])) if spell[2]]
+            point: [spell for spell in lasting(_least(stays, ordered[point], orders_last)) if spell[2]]
             for point, stays in enumerate(history.housing.stays)
         }
         self._last_mbps = {point: some[-1][2] for point, some in spells.items() if some}
@@ -107,12 +119,12 @@ class Guarantees:
         return round(frames * self._mesh.radio.frame_ms / 1000, 3)
 
 
-def _least(stays: list[Stay], ordered: list[tuple[int, float]]) -> Iterator[tuple[int, float]]:
+def _least(stays: list[Stay], ordered: list[_Change], orders_last: bool) -> Iterator[tuple[int, float]]:
     """An ordered rate stands until the access point goes, or a file changes to a higher one."""
     before = {end: at.least_mbps for _, end, at in stays}
-    filed = [(start, False, at.least_mbps) for start, _, at in stays if before.get(start) != at.least_mbps]
+    filed = [_Change(start, 0, at.least_mbps) for start, _, at in stays if before.get(start) != at.least_mbps]
     standing = 0.0
-    for frame, is_order, mbps in sorted([*filed, *((f, True, m) for f, m in ordered)], key=lambda c: c[0]):
-        if is_order or not (standing and frame in before) or mbps > standing:
-            standing = mbps if is_order else 0
+    for frame, side, mbps in sorted(filed + ordered, key=lambda change: change[:2]):
+        if side or frame not in before or mbps > standing or not (standing and orders_last):
+            standing = mbps if side else 0
             yield frame, mbps

@@ -23,6 +23,8 @@ from lanterncast.record.blame import NOBODY, Amiss
 
 SETTLE_S = 5.0
 """How long after the last event or loss a run counts as one in which nothing fails."""
+LEAD_S = 0.5
+"""A break is dated from the last good picture, which may be so long before its fault."""
 SHORT_BURST_MS = 100
 """Longer bursts can block a link, and in a record with no delay they are a failure."""
 

@@ -1,7 +1,7 @@
 """What the operator's orders promise: a drained relay sends no video, and no order costs a base picture."""
 
 import dataclasses
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 import numpy as np
 
@@ -42,8 +42,7 @@ class Maintenance:
                 continue
             due = subtract(union((self._deadline(start, self._able), end) for start, end in spans), unknown)
             late = [
-                covers(due, frame)
-                or (covers(spans, frame) and self._marks(epoch - self._commits.is_rescue(epoch), relay))
+                covers(due, frame) or (covers(spans, frame) and self._marks(epoch, relay))
                 for frame, epoch in zip(sent.frame[rows].tolist(), sent.epoch[rows].tolist(), strict=True)
             ]
             sent.report(
@@ -51,16 +50,26 @@ class Maintenance:
             )
 
     def check_harm(
-        self, outages: dict[int, list[Span]], paths: Paths, quiet: list[Span], counted: Span
+        self,
+        outages: dict[int, list[Span]],
+        paths: Paths,
+        aired: list[Span],
+        quiet: list[Span],
+        counted: Span,
     ) -> None:
-        """`quiet` is when nothing has lately failed. An outage on sound paths is then the order's doing."""
+        """`quiet` is when nothing has lately failed. An outage on sound paths is then the order's doing.
+
+        One on a path that a failure has struck is that failure's, and promise 4 judges it.
+        """
         history, reach = self._history, self._limit + self._history.delay_frames
         ordered = (history.faults[number][0] for number in history.maintenance)
         judged = intersect(union((frame, frame + reach) for frame in ordered), [counted])
         for relay, spans in outages.items() if judged else ():
             relighting = union((end, end + reach) for _, end in history.unreachable[relay])
             for start, end in (s for s in spans if covers(judged, s[0]) and not covers(relighting, s[0])):
-                if not (is_quiet := covers(quiet, start)) or paths.may_cost_a_picture(relay, start):
+                if not (is_quiet := covers(quiet, start)) and paths.was_struck(relay, start, aired):
+                    continue
+                if not is_quiet or paths.may_cost_a_picture(relay, start):
                     why, points = LOSSY if is_quiet else FAILING, history.housing.points_at(relay, start)
                     self._findings.pass_over(Clause.ORDER_HARMS, why, points, end - start)
                 else:
@@ -68,28 +77,35 @@ class Maintenance:
                     self._findings.add(Clause.ORDER_HARMS, start, relay, what)
 
     def check_applied(self, at_launch: int | None, running: Running, judged: Span) -> None:
-        """After 3 s with a majority, its mesh or a later one runs, or is stored if nothing could run it."""
+        """Its mesh or a later one is stored after 3 s with a majority, and runs after 3 s with air too."""
         growth, files, mesh = self._history.growth, self._history.growth.files, self._mesh
         later = frozenset(range(growth.at_launch.relays, len(mesh.relays)))
         first = dataclasses.replace(
             growth.mesh_of(0), access_points=mesh.access_points[:at_launch], retired=later
         )
         applied, epochs = self._history.applied, [*files, *growth.lacking]
-        for number, (start, _) in enumerate(applied):
-            if start < judged[0] or (due := self._deadline(start, self._with_majority)) >= judged[1]:
-                continue
-            wanted = [each for frame, each in applied[number:] if frame <= due]
-            has_air = not subtract([(due - self._limit, due)], self._on_air)
-            stored = (epoch for epoch in epochs if self._commits.frame(epoch) <= due)
-            newest = max((e for e in epochs if e <= value_at(running, due)) if has_air else stored, default=0)
+
+        def is_late(number: int, due: int, reached: Iterable[int]) -> bool:
+            newest = max(reached, default=0)
             in_force = load_mesh(files[newest], recorded=True) if newest in files else first
-            if newest not in growth.lacking and all(left := [differences(in_force, each) for each in wanted]):
+            left = [differences(in_force, each) for frame, each in applied[number:] if frame <= due]
+            if late := newest not in growth.lacking and all(left):
                 self._findings.add(Clause.NOT_APPLIED, due, None, f"an apply had yet to {'; '.join(left[0])}")
-            if (due := self._deadline(start, self._able)) >= judged[1]:
+            return late
+
+        for number, (start, _) in enumerate(applied):
+            stored_by, due = (self._deadline(start, able) for able in (self._with_majority, self._able))
+            if start < judged[0] or stored_by >= judged[1]:
                 continue
-            wanted = [each for frame, each in applied[number:] if frame <= due]
-            unstarted = self._history.situation_at(due).unstarted
-            for relay in sorted(unstarted.difference(*(each.retired for each in wanted))):
+            is_unstored = is_late(
+                number, stored_by, (e for e in epochs if self._commits.frame(e) <= stored_by)
+            )
+            if due >= judged[1]:
+                continue
+            if not is_unstored:
+                is_late(number, due, (epoch for epoch in epochs if epoch <= value_at(running, due)))
+            retired = (each.retired for frame, each in applied[number:] if frame <= due)
+            for relay in sorted(self._history.situation_at(due).unstarted.difference(*retired)):
                 self._findings.add(Clause.NOT_APPLIED, due, relay, "was added, but not switched on")
 
     def drains(self, running: Running, counted: Span) -> list[Drain]:

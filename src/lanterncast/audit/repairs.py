@@ -86,7 +86,7 @@ def blame_of(
         if not isinstance(change, Change):
             blame.switch(frame, partial(commits.plan, change))
         elif change.event is not None and _harms(history.faults[change.event][1]):
-            blame.note(frame, change.amiss, change.event)
+            blame.note(frame, change.amiss, change.event, is_order=change.event in history.maintenance)
         else:
             blame.note(frame, change.amiss)
     return blame

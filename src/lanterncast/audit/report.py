@@ -14,7 +14,8 @@ from lanterncast.record.lines import LINE_WORDS, LineState
 
 EXAMPLES_PER_CLAUSE = 10
 
-Verdict = Literal["kept", "broken", "not shown"]
+Verdict = Literal["broken", "not shown", "not judged", "kept"]
+"""The gravest first. What is not judged lacks no evidence: the audit cannot tell what was owed."""
 
 PROMISES = {
     1: "One epoch, no collision",
@@ -104,7 +105,8 @@ class Findings:
 
     def pass_over(self, clause: Clause, why: str, points: Iterable[int], frames: int) -> None:
         """These access points lacked something, and the record cannot tell whether it was owed to them."""
-        self._passed_over.setdefault((clause, why), Counter()).update(dict.fromkeys(points, frames))
+        for point in points:
+            self._passed_over.setdefault((clause, why), Counter())[point] += frames
 
     def not_judged(self) -> list[NotJudged]:
         return [
@@ -137,7 +139,11 @@ class Findings:
         return EXAMPLES_PER_CLAUSE - len(self._examples[clause])
 
     def verdicts(self) -> dict[int, Verdict]:
-        unbroken: dict[int, Verdict] = {k: "not shown" if k in self._doubts else "kept" for k in PROMISES}
+        unjudged = {clause.value[0] for clause, _ in self._passed_over}
+        unbroken: dict[int, Verdict] = {
+            k: "not shown" if k in self._doubts else "not judged" if k in unjudged else "kept"
+            for k in PROMISES
+        }
         return unbroken | {clause.value[0]: "broken" for clause, count in self.counts.items() if count}
 
     def breaches(self) -> list[Breach]:
@@ -344,6 +350,10 @@ class Report(Struct, kw_only=True):
         return set(self.verdicts.values()) == {"kept"}
 
     @property
+    def unjudged_ap_s(self) -> float:
+        return round(sum(each.ap_s for each in self.not_judged), 3)
+
+    @property
     def failures(self) -> list[Repair]:
         return sorted(
             self.repairs + self.head_end_failures + self.other_failures, key=lambda repair: repair.frame
@@ -353,7 +363,13 @@ class Report(Struct, kw_only=True):
     def verdict(self) -> str:
         if not self.ok:
             return "A promise was broken"
-        words = "Every promise was kept" if self.all_kept else f"{self._unshown}; nothing else was broken"
+        words = "Every promise was kept"
+        if self.not_shown:
+            words = f"{self._unshown}; nothing else was broken"
+        elif self.not_judged:
+            words = (
+                f"No breach was found, but {self.unjudged_ap_s:,.10g} access-point seconds were not judged"
+            )
         return words.capitalize() + ("" if self.whole else " in the part of the record that is whole")
 
     @property
@@ -410,7 +426,8 @@ class Report(Struct, kw_only=True):
         ignored = f"; not counting {self.unreachable_aps:,} while unreachable" if self.unreachable_aps else ""
         where += ignored if self.unreachable_aps > self.worst_served_leaves_out else ""
         briefly = f"; {leaves_out(self.unreachable_aps, self.access_points)} while they were unreachable"
-        void = "" if self.all_kept else f"; void, since a promise is {'not shown' if self.ok else 'broken'}"
+        counts = self.ok and not self.not_shown
+        void = "" if counts else f"; void, since a promise is {'not shown' if self.ok else 'broken'}"
         video = _amount(self.video_mbps, "Mbps in all layers")
         if self.worst_served_video_mbps is not None:
             video += f"; {self.worst_served_ap} got {_amount(self.worst_served_video_mbps, 'Mbps')}"

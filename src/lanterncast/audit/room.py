@@ -30,7 +30,8 @@ FILL = 0.9
 
 
 class Room:
-    def __init__(self, history: History, plan: Plan, frame: int) -> None:
+    def __init__(self, history: History, plan: Plan, frame: int, is_thorough: bool) -> None:
+        self._tries, self._tree_count = (TRIES, TREES) if is_thorough else (1, 0)
         self._fitted: dict[frozenset[tuple[int, int]], bool] = {}
         self._history, self._mesh, self.plan = history, history.growth.mesh_in(frame), plan
         self._trees = cache(self._grow)
@@ -38,7 +39,9 @@ class Room:
 
     def fits(self, owed: Mapping[int, int]) -> bool:
         """`owed` has whole layers by relay. They go down the plan's own tree, or the cheapest paths."""
-        ways = chain([partial(path_up, self.plan)], (partial(self.cheap_path, tree=n) for n in range(TREES)))
+        ways = chain(
+            [partial(path_up, self.plan)], (partial(self.cheap_path, tree=n) for n in range(self._tree_count))
+        )
         routes = (tuple((tuple(way(relay)), layers) for relay, layers in owed.items()) for way in ways)
         if (key := frozenset(owed.items())) not in self._fitted:
             self._fitted[key] = any(map(cache(self._carries), routes))
@@ -107,17 +110,23 @@ class Room:
         return {sender: len(rows[sender].slots[0]) for sender in sorted(senders) if rows[sender].slots}
 
     def _packs(self, need: dict[int, int]) -> bool:
-        order = sorted(need, key=lambda sender: -need[sender])
-        for _ in range(TRIES):
-            if (stuck := self._first_fit(order, need)) is None:
+        """With the base layer where the plan has it, which first fit may never match, or else anew."""
+        order, kept = sorted(need, key=lambda sender: -need[sender]), self._turns.copy()
+        bases = {sender: list(chain(*self.plan.rows[sender].slots[:1])) for sender in need}
+        for sender, slots in bases.items():
+            kept[sender, [slot for slot in slots if 0 <= slot < kept.shape[1]]] = True
+        if self._first_fit(order, {s: need[s] - len(bases[s]) for s in need}, kept) is None:
+            return True
+        for _ in range(self._tries):
+            if (stuck := self._first_fit(order, need, self._turns.copy())) is None:
                 return True
             order.insert(0, order.pop(order.index(stuck)))
         return False
 
-    def _first_fit(self, order: list[int], need: dict[int, int]) -> int | None:
+    def _first_fit(self, order: list[int], need: dict[int, int], held: NDArray[np.bool_]) -> int | None:
         """The first sender for which there is no room."""
-        clash, held = self._mesh.interference, self._turns.copy()
-        for sender in order:
+        clash = self._mesh.interference
+        for sender in filter(need.get, order):
             near = clash.indices[clash.indptr[sender] : clash.indptr[sender + 1]]
             free = np.flatnonzero(~(held[near].any(axis=0) | held[sender]))
             if len(free) < need[sender]:

@@ -21,7 +21,7 @@ from lanterncast.audit.decoding import Chains, Decoding
 from lanterncast.audit.extent import Extent
 from lanterncast.audit.guarantees import Guarantees
 from lanterncast.audit.hearing import Hearing
-from lanterncast.audit.history import SETTLE_S, History
+from lanterncast.audit.history import LEAD_S, SETTLE_S, History
 from lanterncast.audit.ladders import worth_over_time
 from lanterncast.audit.maintenance import Maintenance
 from lanterncast.audit.outages import MAX_OUTAGE_S, check_outages, find_outages, head_end_excuses
@@ -159,7 +159,7 @@ class Audit:
             self.tallies.append(quality.Tally.of(mesh, stretches, switches, near))
             self.crowd.add(stretches)
             self._waits.update(quality.raise_waits(stretches))
-        guarantees = Guarantees(self.history, self.stretches_of)
+        guarantees = Guarantees(self.history, self.stretches_of, orders_last=extent.info.version >= 4)
         shortfalls = Shortfalls(self.history, self.commits, self.running, self._quiet(servers), findings)
         guarantees.check(shortfalls)
         if self.playout:  # Earlier releases owed nothing there.
@@ -219,7 +219,7 @@ class Audit:
         maintenance = Maintenance(history, self.commits, self._findings)
         if history.maintenance:
             paths = Paths(history, self.commits, self.running, extent.tables["lost"])
-            maintenance.check_harm(self._outages, paths, self._quiet(servers), self.counted)
+            maintenance.check_harm(self._outages, paths, self._aired, self._quiet(servers), self.counted)
             judged = max(extent.start, extent.trimmed_before), extent.end
             maintenance.check_applied(extent.info.access_points, self.running, judged)
         return maintenance
@@ -259,7 +259,7 @@ class Audit:
 
     def _clear_of(self, troubled: list[Span], delay_frames: int = 0) -> list[Span]:
         settle = self.mesh.radio.frames(SETTLE_S) + delay_frames
-        lead = self.mesh.radio.frames(0.5)  # a break is dated from the last good picture before a fault
+        lead = self.mesh.radio.frames(LEAD_S)
         return subtract([(0, FOREVER)], union((start - lead, end + settle) for start, end in troubled))
 
     def _replay_air(self, settled: list[Span], progress: Progress) -> tuple[Running, list[Chains | Viewed]]:

@@ -9,9 +9,10 @@ from lanterncast.audit.history import History
 from lanterncast.audit.report import Clause, Findings
 from lanterncast.audit.room import Room
 from lanterncast.audit.shelf import Running
-from lanterncast.audit.spans import Span, subtract, value_at
+from lanterncast.audit.spans import Span, intersect, subtract, value_at
 
 MOST_LOOKS = 32
+"""That are thorough and find no room, in one quiet spell of a lack."""
 FAILING = "something had lately failed"
 NO_ROOM = "the audit found no plan with room for it"
 NO_PLAN = "the record lacks the plan that ran"
@@ -35,27 +36,30 @@ class Shortfalls:
     ) -> Iterator[Span]:
         """The parts of a lack that outlast `patience` with no doubt.
 
-        It is looked at once a second. In a long lack many looks share one search for room.
+        It is looked at once a second, and each look has a search of its own. In a long lack, only some are
+        thorough after one that found no room.
         """
-        step = self._second << ((span[1] - span[0]) // (MOST_LOOKS * self._second)).bit_length()
+        if span[1] - span[0] <= patience:
+            return
+        for start, end in subtract([span], self._quiet):
+            self.findings.pass_over(clause, FAILING, points, end - start)
+        for first, last in intersect([span], self._quiet):
+            end = first
+            for reason, alike in groupby(self._doubts(range(first, last, self._second), doubt)):
+                start, end = end, min(end + len(list(alike)) * self._second, last)
+                if reason is None and end - start > patience:
+                    yield start, end
+                else:
+                    self.findings.pass_over(clause, reason or BRIEF, points, end - start)
 
-        def why(frame: int) -> str | None:
-            if subtract([(frame, min(frame + self._second, span[1]))], self._quiet):
-                return FAILING
-            shared = self._room_in(frame // step * step) if step > self._second else None
-            if shared and doubt(shared, frame) == NO_ROOM:
-                return NO_ROOM
-            return doubt(own, frame) if (own := self._room_in(frame)) else NO_PLAN
+    def _doubts(self, looks: range, doubt: Doubt) -> Iterator[str | None]:
+        thorough_from = 0
+        for number, frame in enumerate(looks):
+            room = self._room_in(frame, is_thorough := number >= thorough_from)
+            yield (why := doubt(room, frame) if room else NO_PLAN)
+            if why == NO_ROOM and is_thorough:
+                thorough_from = number + 1 + len(looks) // MOST_LOOKS
 
-        looks = range(*span, self._second)
-        for reason, alike in groupby(looks if span[1] - span[0] > patience else (), why):
-            frames = list(alike)
-            start, end = frames[0], min(frames[-1] + self._second, span[1])
-            if reason is None and end - start > patience:
-                yield start, end
-            else:
-                self.findings.pass_over(clause, reason or BRIEF, points, end - start)
-
-    def _find_room(self, frame: int) -> Room | None:
+    def _find_room(self, frame: int, is_thorough: bool) -> Room | None:
         plan = self._commits.plan(value_at(self._running, frame))
-        return Room(self._history, plan, frame) if plan else None
+        return Room(self._history, plan, frame, is_thorough) if plan else None

@@ -34,7 +34,7 @@ def run(args: argparse.Namespace) -> int:
 def audit_and_print(directory: Path, as_json: bool, not_shown: int = 0) -> int:
     """How every command that makes a record ends. Returns the exit code, which is 1 only for a breach.
 
-    A broadcast on a slow machine has still been made, so only `audit` itself fails for "not shown".
+    A broadcast on a slow machine has still been made, so only `audit` itself fails for what it cannot tell.
     """
     report = examine_with_progress(directory).report
     try:

@@ -45,7 +45,7 @@ COMMANDS = {
 }
 EXIT_CODES = (
     "exit codes: 0 done, 1 a promise or rule is broken, 2 bad input or could not go on, "
-    "3 (audit) a promise is not shown, 130 interrupted"
+    "3 (audit) something is not shown or not judged, 130 interrupted"
 )
 LIBRARY_BYTES = 256 << 20
 

@@ -6,8 +6,9 @@ import json
 from collections.abc import Hashable, Iterator
 from contextlib import suppress
 from pathlib import Path
+from typing import get_args
 
-from lanterncast.audit.report import as_sentence
+from lanterncast.audit.report import Verdict, as_sentence
 from lanterncast.cli.audit_command import examine_with_progress
 from lanterncast.model.errors import UNJUDGEABLE, UserError
 from lanterncast.record.record import RUN_MARK
@@ -60,7 +61,7 @@ def run(args: argparse.Namespace) -> int:
         "page": str(out),
         "ok": all(report.ok for report in reports),
         "verdicts": {
-            promise: min((r.verdicts[promise] for r in reports), key=["broken", "not shown", "kept"].index)
+            promise: min((r.verdicts[promise] for r in reports), key=get_args(Verdict).index)
             for promise in reports[0].verdicts
         },
         "began_at": next(filter(None, (report.began_at for report in reports)), None),

@@ -72,7 +72,8 @@ def run(args: argparse.Namespace) -> int:
 def _summarise(outcomes: list[Outcome], args: argparse.Namespace) -> int:
     ran = [outcome for outcome in outcomes if not outcome.unplannable]
     failed = [outcome for outcome in ran if outcome.problems]
-    clean, refused = len(ran) - len(failed), len(outcomes) - len(ran)
+    unjudged = {each.seed: each.unjudged_ap_s for each in ran if each.unjudged_ap_s and not each.problems}
+    clean, refused = len(ran) - len(failed) - len(unjudged), len(outcomes) - len(ran)
     air_s = round(sum(outcome.seconds for outcome in ran))
     outage_s = max((outcome.longest_outage_s for outcome in ran), default=0)
     slow = sum(outcome.longest_outage_s > AIM_S for outcome in ran)
@@ -85,9 +86,12 @@ def _summarise(outcomes: list[Outcome], args: argparse.Namespace) -> int:
             "unplannable": refused,
         }
         summary |= {"longest_outage_s": outage_s, "over_2_s": slow, "dark_ap_s": dark_ap_s}
-        print(msgspec.json.encode(summary | {"failed": failed}).decode())
+        print(msgspec.json.encode(summary | {"not_judged": unjudged, "failed": failed}).decode())
         return int(bool(failed))
     print(f"{len(ran)} runs, {air_s} s of air time: {clean} clean, {len(failed)} failed")
+    if unjudged:
+        amount = f"{sum(unjudged.values()):.10g} access-point seconds that were not judged"
+        print(f"the other {len(unjudged)} had no breach, but {amount}, first with seed {min(unjudged)}")
     print(f"the longest outage or starvation was {outage_s:g} s, and {slow} runs had one of over {AIM_S:g} s")
     print(f"access points were dark for {dark_ap_s} s in all, counting those that were out of reach")
     if refused:

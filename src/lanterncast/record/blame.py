@@ -110,7 +110,7 @@ class _Moment:
     failure: int = NOBODY
     """The one that began it."""
     gravity: int = 0
-    """2 if that took something down, 1 if it can otherwise stop video."""
+    """2 if that took something down, 1 if it can otherwise stop video, and -1 if it was maintenance."""
     is_weather: bool = False
     """Whether it began with nothing but a change of loss."""
     found: dict[int, dict[int, int]] = field(default_factory=dict)
@@ -145,7 +145,15 @@ class Blame:
         """One that has grown."""
         self._mesh, self._joined = mesh, mesh.hops()
 
-    def note(self, frame: int, amiss: Amiss, failure: int = NOBODY, *, stops_video: bool = False) -> None:
+    def note(
+        self,
+        frame: int,
+        amiss: Amiss,
+        failure: int = NOBODY,
+        *,
+        stops_video: bool = False,
+        is_order: bool = False,
+    ) -> None:
         """Whatever is newly amiss is `failure`'s doing. `stops_video` is for harm that no world shows."""
         before, moments, self._amiss = self._amiss, self._moments, amiss
         old, links = moments[-1].faults, moments[-1].faults.links
@@ -164,7 +172,7 @@ class Blame:
         )
         took_down = failure in (*faults.unfed.values(), *faults.relays.values()) or failure in links.values()
         is_weather = bool(amiss.touched) or amiss.blocked != before.blocked
-        gravity = 2 if took_down else stops_video or is_lossier
+        gravity = -1 if is_order else 2 if took_down else stops_video or is_lossier
         if is_weather and len(moments) > 1:
             first, second = moments[-2:]
             if first.is_weather and second.is_weather and frame - first.frame <= self._weather:

@@ -27,9 +27,9 @@ from lanterncast.record.tables import FOLDERS, TableWriter
 from lanterncast.record.text_files import TextFiles
 from lanterncast.system.durable import FOREVER, NO_ROOM, End, Part, Saver, in_time, make_folder
 
-VERSION = 3
+VERSION = 4
 """Of the record. `audit` checks from 2 on that relays take time to forward and to think, and from 3 on that
-layers are steady under standing loss."""
+layers are steady under standing loss. From 4 on an ordered guarantee outlasts a file's lower one."""
 RUN_MARK = "whole/run-"
 """Begins the name of an empty file that no other real run makes."""
 PACE_GAP_S = 0.1

@@ -40,6 +40,8 @@ class Outcome(Struct, frozen=True):
     """The worst recovery that was worked out from the first plan."""
     unplannable: bool = False
     """The planner refused the city, so nothing ran."""
+    unjudged_ap_s: float = 0
+    """Access-point seconds of a lack that the audit could neither blame on the run nor clear."""
 
 
 def run_seed(
@@ -82,6 +84,7 @@ def run_seed(
         problems=(*map(str, audit.report.breaches), *unshown),
         longest_outage_s=max(audit.report.longest_outage_s, audit.report.longest_starvation_s or 0),
         dark_ap_s=audit.report.dark_ap_s,
+        unjudged_ap_s=audit.report.unjudged_ap_s,
         foreseen_s=worst_recovery_s(mesh, simulation.commits[1].plan),
     )
 

@@ -26,7 +26,10 @@ class Chapter(Run):
 
 def gravest(night: Night[Chapter]) -> Chapter:
     """The run whose verdict is the night's."""
-    return min(night.runs, key=lambda run: (run.report.ok, run.report.all_kept, run.report.whole))
+    return min(
+        night.runs,
+        key=lambda run: (run.report.ok, not run.report.not_shown, run.report.all_kept, run.report.whole),
+    )
 
 
 def night_page(night: Night[Chapter], left_out: Sequence[str] = ()) -> str:

@@ -38,7 +38,12 @@ MAX_TABLE_ROWS = 200
 WORST_SHOWN = 8
 ABSENT = -2
 WORST, MEAN, COMMIT = "#ffb547", "#7f9cff", "#4cd9a4"
-BADGES = {"kept": ("✓ {}", "kept"), "broken": ("✗ {}", "broken"), "not shown": ("? {}: not shown", "warned")}
+BADGES = {
+    "kept": ("✓ {}", "kept"),
+    "broken": ("✗ {}", "broken"),
+    "not shown": ("? {}: not shown", "warned"),
+    "not judged": ("? {}: not judged in part", "warned"),
+}
 WHY_COLOURS = {
     Why.HEAD_END_DOWN: "#e9edf7",
     Why.GATEWAY_DOWN: "#ffb547",

@@ -1,0 +1,100 @@
+"""What once excused an order that was not obeyed, though the contract does not."""
+
+import pytest
+
+from lanterncast.audit import shortfalls
+from lanterncast.controller.obeying import Obeying
+from lanterncast.controller.rescue import Rescue
+from lanterncast.model.mesh import Radio
+from lanterncast.model.world import Action, World
+from lanterncast.record.blame import Amiss, Blame
+from lanterncast.record.record import VERSION
+from lanterncast.wire.cable import Committed
+from tests.simulation.stories import running, sketch
+from tests.simulation.test_maintenance import DIAMOND, clauses, document
+
+TIGHT = sketch("gacd", "gbc", "gef", "ghi", asks=4, radio=Radio(slots=34))
+UNMET = {"guarantee-not-met": 1}
+
+
+def test_w520_a_moment_off_the_air_does_not_excuse_an_apply_that_is_stored_and_never_runs(tmp_path):
+    with running(DIAMOND, tmp_path, clean=False) as city:
+        tell = city.controllers._to_head_end
+        city.controllers._to_head_end = lambda message: isinstance(message, Committed) or tell(message)
+        city.do("apply", mesh=document(DIAMOND, points=[("new", "d")]))
+        city.do("pause", relays=["g"])
+        city.wait(0.01)
+        city.do("resume", relays=["g"])
+        city.wait(3.2)
+    assert city.report.breach_counts == {"apply-not-in-force": 1}
+    assert "apply in-force-in-3-s" in clauses(tmp_path)
+
+
+@pytest.mark.parametrize("is_ignored", [False, True])
+def test_w521_an_ordered_guarantee_gives_way_to_a_later_files_higher_one(tmp_path, is_ignored):
+    with running(TIGHT, tmp_path, clean=not is_ignored, reserve=False, keep_plan=is_ignored) as city:
+        city.do("guarantee", ap="at-d", least_mbps=0.4)
+        (file := document(TIGHT))["access_points"][3]["least_mbps"] = 3.6
+        city.do("apply", mesh=file)
+        city.wait(10)
+    assert city.report.guarantees[0].least_mbps == 3.6
+    assert city.report.breach_counts == (UNMET if is_ignored else {})
+
+
+def test_w523_a_failure_excuses_no_more_of_a_shortfall_than_the_time_to_settle(tmp_path, monkeypatch):
+    monkeypatch.setattr(Obeying, "note_asks", lambda *_: None)
+    with running(TIGHT, tmp_path, clean=False, reserve=False) as city:
+        city.do("guarantee", ap="at-d", least_mbps=3.6)
+        city.wait(0.6)
+        city.do("kill", controllers=["follower"])
+        city.wait(7.5 + 8.7)
+    assert city.report.breach_counts == UNMET
+
+
+def test_w523_nor_does_a_want_of_room_at_another_time(tmp_path, monkeypatch):
+    monkeypatch.setattr(Obeying, "note_asks", lambda *_: None)
+    monkeypatch.setattr(shortfalls, "MOST_LOOKS", 1)
+    with running(TIGHT, tmp_path, clean=False, reserve=False) as city:
+        city.do("loss", rate=0.2)
+        city.wait(2)
+        city.do("guarantee", ap="at-d", least_mbps=3.6)
+        city.wait(4)
+        city.do("loss", rate=0)
+        city.wait(18)
+    assert city.report.breach_counts == UNMET and city.report.not_judged
+
+
+def test_w527_a_link_that_an_apply_takes_down_is_not_blamed_for_what_a_failure_did_elsewhere():
+    blame, world = Blame(DIAMOND), World(DIAMOND)
+    blame.note(100, Amiss.of(world), 0, stops_video=True)
+    world.apply(Action("cut", links=(DIAMOND.links[-1],)))
+    blame.note(150, Amiss.of(world), 1, is_order=True)
+    assert blame.for_loss(0, 1, 170, 190) == 0
+
+
+def test_w528_to_switch_off_a_drained_roof_is_no_failure_in_a_rescue_either(tmp_path, monkeypatch):
+    monkeypatch.setattr(Rescue, "is_over", lambda *_: False)
+    with running(DIAMOND, tmp_path) as city:
+        city.do("drain", relays=["a"])
+        city.wait(1)
+        city.do("kill", head_end=True)
+        city.do("restart", head_end=True)
+        city.wait(2)
+        assert city.rescuing
+        city.do("kill", relays=["a"])
+        city.wait(2)
+    assert not city.report.repairs and "report repairs" not in clauses(tmp_path)
+
+
+@pytest.mark.parametrize(("version", "mbps"), [(3, 0.4), (VERSION, 1.2)])
+def test_w641_in_an_earlier_record_a_files_lower_guarantee_replaces_an_order_too(
+    tmp_path, monkeypatch, version, mbps
+):
+    monkeypatch.setattr("lanterncast.record.record.VERSION", version)
+    with running(DIAMOND, tmp_path) as city:
+        city.do("guarantee", ap="at-d", least_mbps=1.2)
+        (file := document(DIAMOND))["access_points"][3]["least_mbps"] = 0.4
+        city.wait(0.5)
+        city.do("apply", mesh=file)
+        city.wait(0.5)
+    assert city.report.guarantees[0].least_mbps == mbps

@@ -17,9 +17,9 @@ def sounds(tick):
     return [Sound(at, np.tile(np.arange(at, at + PACKET_SAMPLES, dtype=np.float32), (2, 1))) for at in starts]
 
 
-def play(arrivals):
+def play(arrivals, last_segment_s=0):
     """Each is a picture's tick and that of the clock as it comes. Gives the pictures shown and the sound."""
-    steadier, now_s, made = Steadier(BLANK, 0), 0, []
+    steadier, now_s, made = Steadier(BLANK, 0, last_segment_s), 0, []
     for tick, clock in arrivals:
         while (late_s := now_s + steadier.patience_s(now_s)) < clock / 30:
             made += steadier.hold(now_s := late_s)
@@ -38,6 +38,16 @@ def test_an_outage_is_filled_with_the_last_picture_in_silence():
     assert shown == [*range(30), *[29] * 120, *range(150, 180)]
     assert not heard[30 * SAMPLES_PER_TICK : 150 * SAMPLES_PER_TICK].any()
     assert np.array_equal(heard[150 * SAMPLES_PER_TICK :], np.arange(150 * SAMPLES_PER_TICK, len(heard)))
+
+
+def test_t101_a_successor_whose_players_have_run_dry_gives_a_segment_with_its_first_picture():
+    assert play([(300, 0)], last_segment_s=-1.5)[0] == [300]
+    assert play([(300, 0)], last_segment_s=-2.5)[0] == [300] * 31
+    shown, heard = play(((300 + n, n) for n in range(90)), last_segment_s=-2.5)
+    assert shown[30:] == list(range(300, 390))
+    assert np.array_equal(
+        heard[30 * SAMPLES_PER_TICK :], np.arange(300 * SAMPLES_PER_TICK, 390 * SAMPLES_PER_TICK)
+    )
 
 
 def test_time_that_a_busy_machine_has_lost_is_not_made_good():

@@ -6,6 +6,7 @@ its access point until it has stopped asking. A server's successor goes on with 
 
 import asyncio
 import logging
+import math
 import os
 import secrets
 import socket
@@ -170,8 +171,9 @@ class HlsChannel:
     def _replace_transcoder(self) -> None:
         self.begin_again()
         self._era = self._last_era + 1
+        last_s = self._window.segments[-1].made_s if self._window.segments else math.inf
         try:
-            self._transcoder = Transcoder(self._audience, self._muxer, self._next_number, self._keep)
+            self._transcoder = Transcoder(self._audience, self._muxer, self._next_number, last_s, self._keep)
         except OSError as error:
             log.warning("cannot start a transcoder for HLS: %s", error.strerror)
 

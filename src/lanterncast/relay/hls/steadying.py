@@ -4,6 +4,7 @@ Invariant: every tick has one picture and its share of sound, and the ticks keep
 placed by the same shift as the picture that it came with, so the two never part. Nothing here reads a clock.
 """
 
+import math
 from collections.abc import Iterator
 from typing import Generic, NamedTuple, TypeVar
 
@@ -17,6 +18,8 @@ LATE_TICKS = PICTURES_PER_S // 2
 """So far behind the clock, with nothing to show, the last picture is held."""
 EARLY_TICKS = PICTURES_PER_S
 """So far ahead of it, pictures are left out. Their time has been filled already."""
+OVERDUE_S = 2
+"""Players are three segments behind. After so long with none, they cannot wait a second more."""
 SAMPLES_PER_TICK = SAMPLES_PER_S // PICTURES_PER_S
 
 Image = TypeVar("Image")
@@ -33,8 +36,10 @@ class Sound(NamedTuple):
 class Steadier(Generic[Image]):
     """Its methods yield each next picture, with the sound that continues the sound before it."""
 
-    def __init__(self, blank: Image, now_s: float) -> None:
+    def __init__(self, blank: Image, now_s: float, last_segment_s: float = math.inf) -> None:
+        """If a forerunner's last segment is overdue, the first picture fills the next at once."""
         self._image, self._began_s = blank, now_s
+        self._is_overdue = now_s > last_segment_s + OVERDUE_S
         self._ticks = self._samples = 0
         self._last_tick: int | None = None
 
@@ -50,6 +55,9 @@ class Steadier(Generic[Image]):
     def show(
         self, tick: int, image: Image, sounds: list[Sound], now_s: float
     ) -> Iterator[tuple[Image, Samples]]:
+        if self._is_overdue and not self._ticks:
+            self._image, self._began_s = image, self._began_s - 1
+            yield from self._repeat(PICTURES_PER_S)
         missing, self._last_tick = tick - 1 - (tick if self._last_tick is None else self._last_tick), tick
         yield from self._repeat(min(missing, self._behind(now_s), LATE_TICKS))
         if self._behind(now_s) > -EARLY_TICKS:

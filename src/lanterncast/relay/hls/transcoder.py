@@ -44,7 +44,12 @@ def take_seat(cluster: str) -> socket.socket | None:
 
 class Transcoder:
     def __init__(
-        self, audience: Audience, muxer: Muxer, first_number: int, give: Callable[[bytes], None]
+        self,
+        audience: Audience,
+        muxer: Muxer,
+        first_number: int,
+        last_segment_s: float,
+        give: Callable[[bytes], None],
     ) -> None:
         self._loop, self._audience, self._give = asyncio.get_running_loop(), audience, give
         self._line, theirs = socket.socketpair()
@@ -55,7 +60,7 @@ class Transcoder:
                     "-P",
                     "-m",
                     f"{__package__}.transcoding",
-                    *map(str, (*muxer.size, first_number)),
+                    *map(str, (*muxer.size, first_number, last_segment_s)),
                 ],
                 stdin=theirs.fileno(),
                 env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},

@@ -126,7 +126,7 @@ def _black(size: Size) -> av.VideoFrame:
     return av.VideoFrame.from_ndarray(planes, "yuv420p")
 
 
-def transcode(line: socket.socket, size: Size, first_number: int) -> None:
+def transcode(line: socket.socket, size: Size, first_number: int, last_segment_s: float) -> None:
     waiting = queue.Queue[Decoded](WAITING_PICTURES)
 
     def read() -> None:
@@ -148,7 +148,7 @@ def transcode(line: socket.socket, size: Size, first_number: int) -> None:
     threading.Thread(target=read, daemon=True).start()
     line.sendall(packed(b""))
     came = next_picture(FIRST_PICTURE_S)
-    steadier = Steadier(_black(size), time.monotonic())
+    steadier = Steadier(_black(size), time.monotonic(), last_segment_s)
     while True:
         now_s = time.monotonic()
         for image, samples in steadier.show(*came, now_s) if came else steadier.hold(now_s):
@@ -158,7 +158,7 @@ def transcode(line: socket.socket, size: Size, first_number: int) -> None:
 
 if __name__ == "__main__":
     os.nice(NICER)
-    width, height, number = map(int, sys.argv[1:])
+    width, height, number = map(int, sys.argv[1:4])
     with suppress(ConnectionError):
-        transcode(socket.socket(fileno=0), Size(width, height), number)
+        transcode(socket.socket(fileno=0), Size(width, height), number, float(sys.argv[4]))
     os._exit(0)

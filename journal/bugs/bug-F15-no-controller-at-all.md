@@ -43,8 +43,6 @@ It needs no controller. The first proven commit goes on from the stopgap's stamp
 **Cost.** Two new messages, 5 bytes in each feed, and a field in each commit. The city has only the base layer until a majority returns.
 The audit and the outside checker no longer excuse this wait (W63).
 
-**Two head-ends** have no stopgap. If both restart with no majority, the city is dark until there is one, though every gateway stayed up. That is not shown to be impossible, and is an expected failure.
-
 ## Behind a slow line
 
 An independent tester, a model, put the head-end 0.15 s away, and the stopgap lit nobody in 14 s. The installation's lease does not allow for a line's lag, so the stamps arrived expired.
@@ -60,8 +58,18 @@ The tester's script gave 14 s of 14 dark before, and 2.4 s after.
 **A lead that did not show.** A lone head-end that restarted while it could not hear its gateway's machine was said to be dark for 12 s. No connection can be made across such a cut, so its cable is broken for as long as that lasts.
 On real processes, after cuts of 1, 4 and 7 s, video was back within 0.9 s of the mend. An earlier run of the same script passed its deadline of 100 s on a busy machine, and its output was not kept.
 
-## Limits, and what is still open
+## Limits
 
 The two cases under "What is left with no majority" are now limits in the README. Their tests check that the city waits and then goes on by itself, and a lone head-end names the gateways that cannot vouch.
 
-Two head-ends that both restart are still open. Their stopgap would need the arbiters' approval, and a successor that inherits its epoch but no commit would need one too. That wants its own model, and was not built.
+## Two head-ends that both restart
+
+They had no stopgap, since one seemed to need the arbiters' approval, and a way to be inherited. It needs neither if nobody can inherit anything. A head-end inherits only if its own arbiter remembers.
+So while both head-ends' arbiters grant the frame with no legacy, every later tenure begins as a lone head-end's restart does, until a proven commit brings the first legacy. That is the case that the stopgap's model has.
+The other's grant also shows that it is not active, whatever gateways have been added. Both now call an epoch settled only once a gateway runs it, as a lone one does.
+
+**A first version** went dark if head-end 0 restarted again. It stood for ever against an active one that had no legacy to outrank it with, and so withheld its grant. It now stands by.
+
+**What is left.** If one restarts and the other stays away, it waits, and names the controllers that it does not hear. The other may only be paused, and would go on with the epoch that it remembers. Promise 4 allows that wait. It is not shown to be necessary.
+
+**Tests.** `test_f15_both_head_ends_restart_with_no_majority` was a strict expected failure. Two more follow it. The second fails if a head-end's own forgetting is taken to be enough. No model has both tenures and vouchers.

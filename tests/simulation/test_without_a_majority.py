@@ -98,13 +98,42 @@ def test_f15_a_relay_that_the_rescue_has_no_slot_for_is_lit_again(dead, tmp_path
     assert len(dead) > 1 or longest_break_s(city.report) < 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F15: only a lone head-end has a stopgap")
 def test_f15_both_head_ends_restart_with_no_majority(tmp_path):
     with running(sketch("ga"), tmp_path, head_ends=2) as city:
         city.do("kill", controllers=[0, 1], head_ends=["all"])
         city.do("restart", head_ends=["all"])
         city.wait(4)
     assert longest_break_s(city.report) < 3
+
+
+def test_f15_their_stopgap_outlasts_a_takeover_and_ends_with_the_majority(tmp_path):
+    with running(sketch("gah", gateways="gh"), tmp_path, head_ends=2) as city:
+        city.do("kill", controllers=["all"], head_ends=["all"])
+        city.do("restart", head_ends=["all"])
+        for fault, remedy in (("kill", "restart"), ("pause", "resume")):
+            city.wait(4)
+            assert (dark(city), city.rescuing) == ([], True)
+            city.do(fault, head_end=True)
+            city.wait(0.5)
+            city.do(remedy, head_ends=["all"])
+        city.wait(4)
+        city.do("restart", controllers=["all"])
+        city.wait(5)
+        assert (dark(city), city.rescuing) == ([], False)
+    assert not city.report.excused and longest_break_s(city.report) < 3
+
+
+def test_f15_no_stopgap_overtakes_a_head_end_that_is_away_and_remembers(tmp_path):
+    with running(sketch("ga"), tmp_path, head_ends=2, clean=False) as city:
+        city.do("pause", head_ends=["standby"])
+        city.do("kill", controllers=["all"], head_ends=[0])
+        city.do("restart", head_ends=[0])
+        city.wait(3)
+        city.do("kill", head_ends=[0])
+        city.do("resume", head_ends=["all"])
+        city.wait(4)
+        assert (dark(city), city.rescues) == ([], [])
+    assert {breach.promise for breach in city.report.breaches} <= {4}
 
 
 def test_w63_the_audit_sees_a_stopgap_that_fails(tmp_path, monkeypatch):

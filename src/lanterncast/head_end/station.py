@@ -138,7 +138,7 @@ class Station:
         head_end.lags = self._lines.lags(frame)
         if feed := head_end.tick(frame):
             yield GATEWAY, feed
-        if inquiry := head_end.stopgap and head_end.stopgap.inquiry(frame):
+        if head_end.may_stop_the_gap and head_end.stopgap and (inquiry := head_end.stopgap.inquiry(frame)):
             yield GATEWAY, inquiry
         if status := head_end.take_status():
             yield CONTROLLER, status
@@ -218,6 +218,7 @@ class PairedStation(Station):
         mail: list[Mail] = []
         if head_end := self.head_end:
             head_end.approved_epoch = self._tenure.approved_epoch
+            head_end.may_stop_the_gap = self._tenure.have_both_forgotten
             mail += self._lines.fit(self._act(frame, self._numbered(self._held)))
             self._tenure.remove_gateways(head_end.gateways_removed(self._tenure.removals.leaving), frame)
             self._held = []
@@ -261,7 +262,8 @@ class PairedStation(Station):
         cabled = bool(self._peer.gateways(frame)) if frame >= self._term_frames else self._seat == 0
         if head_end:
             tenure.add_gateways(head_end.gateways_added_by(frame))
-        tenure.begin(frame, may_stand=cabled and not self._retiring)
+        needs_our_grant = word is not None and word.active and not word.remembers  # For its stopgap.
+        tenure.begin(frame, may_stand=cabled and not (self._retiring or needs_our_grant))
         if head_end and tenure.standing is Standing.ACTIVE and self._leaving and head_end.is_at_rest:
             seqs = head_end.packetizer.next_seqs
             self._given = Baton(frame, self._picture_frame, self._number, seqs, head_end.ladder)
@@ -298,6 +300,7 @@ class PairedStation(Station):
             plan_key=self._plan_key,
         )
         self.head_end.paced_from = first_frame + self._term_frames if first_frame and not baton else 0
+        self.head_end.aired_epoch = 0
         for commit in self._commits.values():
             self.head_end.hear(Committed(commit))
 

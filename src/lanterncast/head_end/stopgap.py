@@ -1,4 +1,4 @@
-"""The rescue that a lone head-end stamps after a restart, for as long as no leader proves a commit to it.
+"""The rescue that a head-end stamps after a restart, for as long as no leader proves a commit to it.
 
 Invariant: it is committed, no relay can hear of a newer epoch, and it starts past every horizon that one can.
 
@@ -6,6 +6,8 @@ Stamps reach the air only through gateways, so their vouchers together cover all
 The newest epoch in those is a rescue, or was committed together with one. The stopgap has that commit's lease
 for a rescue, or a later one's, which allows for a slow line. Every commit since allows for that lease, until
 a gateway has run a newer epoch (`HeadEndStatus.running_epoch`). From then on the vouchers name that one.
+
+One of two head-ends stamps it only if both have restarted (`Tenure.have_both_forgotten`).
 
 An added gateway starts only once an earlier one has been fed its epoch, so that one's voucher tells of it.
 So does one that comes back. One that every voucher calls removed has taken no feed as new as theirs.

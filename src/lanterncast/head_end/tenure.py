@@ -41,6 +41,13 @@ class Tenure:
         approved = (e for e in known.values() if self._is_quorum({n for n in known if known[n] >= e}))
         return max(approved, default=0)
 
+    @property
+    def have_both_forgotten(self) -> bool:
+        """Whether both head-ends grant this frame, with no legacy. Each needs its own to inherit one, so
+        until a commit has been proven every tenure begins as a lone head-end's restart does."""
+        grants = (self._grants.get(f"{HEAD_END} {seat}") for seat in (0, 1))
+        return all(grant and not grant.legacy for grant in grants)
+
     def hear_claim(self, claim: Claim, frame: int) -> Grant:
         """From the other head-end."""
         self._outranked = claim.stands and (claim.legacy is not None or claim.seat < self._seat)

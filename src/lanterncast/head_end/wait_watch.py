@@ -37,6 +37,8 @@ class WaitWatch:
             return self._look_alone(head_end)
         self._frame, arbiters, peer = frame, self._arbiters, self._peer
         answering = {f"{HEAD_END} {self._seat}", *peer.gateways(frame), *peer.controllers(frame)}
+        if head_end and head_end.may_stop_the_gap and head_end.stopgap and head_end.stopgap.lessor:
+            return None
         if head_end and not (head_end.legacy or arbiters.has_majority(answering)):
             silent = self._named(arbiters.controllers - answering)
             return f"only most controllers can tell it the newest epoch, and it does not hear {silent}"

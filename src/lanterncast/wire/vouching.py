@@ -1,4 +1,4 @@
-"""What a gateway remembers of its feeds, for a lone head-end that restarts and finds no majority.
+"""What a gateway remembers of its feeds, for a head-end that restarts and finds no majority.
 
 Invariant: a voucher covers every stamp that this gateway has taken from an earlier head-end, or ever will.
 

@@ -232,3 +232,20 @@ def test_f61_only_the_first_word_of_a_broken_link_overtakes_other_alerts():
         reports.look(frame, dark=frame > 140, serving=frame < 140, blank=False)
         foremost += [frame for *_, body in reports.take(frame) if FACT_HEAD.unpack_from(body)[2] & FOREMOST]
     assert foremost == [103]
+
+
+def loss_after_a_gap(frames, counted):
+    neighbours = Neighbours(Radio(), [5])
+    listen(neighbours, range(300), lambda frame: 12)
+    neighbours.hear(HEARD.pack(5, 1200, counted, 300 + frames, 15, 1, 1, frames + 1), 301 + frames)
+    neighbours.judge(400, CYCLE, True, lambda relay: 0)
+    return neighbours.loss_of(5)
+
+
+@pytest.mark.parametrize("frames", [22, 30, 45, 60])
+def test_l112_a_burst_is_counted_whole_though_the_count_wraps(frames):
+    assert loss_after_a_gap(frames, 12 * frames % 256) == loss_after_a_gap(frames, 12 * frames) > 0.1
+
+
+def test_l112_a_silent_sender_has_not_wrapped_its_count():
+    assert loss_after_a_gap(22, 1) < 0.001

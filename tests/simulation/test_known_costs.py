@@ -1,4 +1,4 @@
-"""Open bugs that cost layers or mislead, and fail no audit."""
+"""Bugs that cost layers or mislead, and fail no audit."""
 
 from dataclasses import replace
 
@@ -58,7 +58,6 @@ def test_l106_a_child_whose_link_turns_weak_costs_its_sibling_no_layer(tmp_path)
         raise KnownBreachError(f"the sibling fell to {min(layers)} layers")
 
 
-@open_bug("L112")
 def test_l112_a_longer_burst_is_measured_as_more_loss(tmp_path):
     def measured(seconds):
         mesh = replace(sketch("ga", asks=5), layers=DEFAULT_LAYERS)
@@ -70,6 +69,4 @@ def test_l112_a_longer_burst_is_measured_as_more_loss(tmp_path):
             return max(readings(city, 1, lambda: city.relay(1)._neighbours.loss_of(0)))
 
     short, long = measured(0.1), measured(0.25)
-    assert short > 0.02
-    if long <= short:
-        raise KnownBreachError(f"{long:.1%} after the long burst, and {short:.1%} after the short")
+    assert long > short > 0.02

@@ -242,3 +242,12 @@ def test_a_loss_that_was_learnt_just_before_the_weather_is_not_counted_twice():
     losses = clear_city()
     assert lose(losses, [LINK], 0.15, 1000, hurried=True) == {LINK: 0.15}
     assert lose(losses, WAYS, 0.15, 1100) == dict.fromkeys(MESH.links, 0.15)
+
+
+@pytest.mark.parametrize(("rate", "packets"), [(0.6257, 1024), (0.7684, 64)])
+def test_f283_a_link_is_weak_while_rounding_or_chance_explains_the_rest(rate, packets):
+    losses = clear_city()
+    lose(losses, [LINK], rate, 1000, packets)
+    assert after(losses, 1000 + STANDING) == {LINK: 0.6}
+    lose(losses, [LINK], 0.7684, 2000)
+    assert after(losses, 2000 + DRIFT) == {LINK: 0.77}

@@ -75,10 +75,9 @@ def test_w282_the_base_layer_is_owed_behind_a_weak_link_if_it_fits(
     assert has_planner or report.not_judged
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="F283")
 def test_f283_a_link_that_is_only_just_weak_gets_slots_for_repairs(tmp_path):
-    if (report := behind_a_weak_link(tmp_path, 0.6)).breach_counts.keys() - {"dark-behind-a-weak-link"}:
-        pytest.fail(f"{report.breach_counts} is worse than F283")
+    report = behind_a_weak_link(tmp_path, 0.6)
+    assert not report.breaches
     assert report.weak_base_share_min > 0.8
 
 

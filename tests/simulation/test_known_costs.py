@@ -46,16 +46,13 @@ def test_f101_restarted_relays_play_all_the_layers_that_they_are_sent(tmp_path):
         raise KnownBreachError(f"some restarted relay was short for {short_s} s")
 
 
-@open_bug("L106")
 def test_l106_a_child_whose_link_turns_weak_costs_its_sibling_no_layer(tmp_path):
     mesh = sketch("gabc", "bd", "bef", asks=4, radio=Radio(slots=36))
     with unaudited(mesh, tmp_path) as city:
         city.wait(3)
         city.do("loss", rate=0.55, links=[["b", "e"]])
         layers = list(readings(city, 12, lambda: city.layers(mesh.relay_index["c"])))
-    assert min(layers) >= 2 and layers[-1] == 4
-    if min(layers) < 4:
-        raise KnownBreachError(f"the sibling fell to {min(layers)} layers")
+    assert set(layers) == {4}
 
 
 def test_l112_a_longer_burst_is_measured_as_more_loss(tmp_path):

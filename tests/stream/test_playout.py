@@ -29,10 +29,11 @@ def test_a_long_delay_keeps_nobody_waiting_for_over_five_seconds_from_the_launch
     assert playout.due(100) == 500
 
 
-def restarted(boot_frame):
+def restarted(boot_frame=1050, *, is_lossy=False):
     """Upper layers are now and then held up for repairs."""
     channel = Channel(first_frame=1000)
     channel.relay.playout.reboot(boot_frame)
+    channel.relay.playout.is_lossy = is_lossy
     channel.run(80, lambda frame, layer: None)
     return channel.run(900, lambda frame, layer: 45 if layer > 1 and frame % 100 == 50 else 5)
 
@@ -46,6 +47,21 @@ def test_a_relay_that_has_video_soon_after_a_restart_waits_for_repairs_and_does_
 def test_that_wait_never_takes_darkness_past_a_second(earliest, due):
     playout = Playout(Radio(), 2.5)
     playout.reboot(1000)
+    playout.start(earliest - 20, earliest)
+    assert playout.due(earliest - 20) == due
+
+
+def test_a_relay_that_restarts_among_lossy_links_waits_for_repairs_and_does_not_flicker():
+    hasty, patient = restarted(is_lossy=False), restarted(is_lossy=True)
+    assert len(hasty.levels) > 2 and patient.levels == [5]
+    assert patient.changes[0] - hasty.changes[0] == 35
+
+
+@pytest.mark.parametrize(("earliest", "due"), [(1100, 1135), (1130, 1150), (1280, 1280)])
+def test_that_wait_never_takes_darkness_past_half_of_the_promise(earliest, due):
+    playout = Playout(Radio(), 2.5)
+    playout.reboot(1000)
+    playout.is_lossy = True
     playout.start(earliest - 20, earliest)
     assert playout.due(earliest - 20) == due
 

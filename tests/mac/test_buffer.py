@@ -70,6 +70,16 @@ def test_a_break_too_long_to_make_good_is_not_fetched_and_holds_nothing_up():
     assert tree.seqs(1) == [*range(10), *range(230, 240)] and len(tree.sent[0]) == 240
 
 
+@pytest.mark.parametrize(("age", "is_fetched"), [(10, True), (70, False)])
+def test_f8_a_late_packet_does_not_make_a_long_break_seem_short(age, is_fetched):
+    tree = Tree(0)
+    tree.stream(range(10))
+    tree.stream(range(10, 170), missed_by=[1])
+    tree.wait(age)
+    tree.stream(range(170, 180), age=age)
+    assert (len(tree.sent[0]) > 180) == is_fetched
+
+
 @pytest.mark.parametrize(("ripeness", "sent"), [(20, 60), (DELAY_FRAMES - 30, 110)])
 def test_a_break_in_an_upper_layer_is_fetched_only_if_the_relay_could_still_play_it(ripeness, sent):
     tree = Tree(0)

@@ -175,12 +175,17 @@ def take(radios: Radios, relay: int, place: int) -> None:
 def _bridged_frames(radios: Radios, relay: int, layer: int, born: int) -> float:
     """A relay that plays sooner than the delay, as after a restart, bridges less of an upper layer.
 
-    A rescue may have no slot to catch up in, so there the age of the packet that ends the break counts too.
+    The packet that ends a break may itself be late. Base packets from before it would then come at their last
+    moment, and keep newer ones waiting until theirs. A rescue, with its few slots, allows for less.
     """
     delay, ripeness = radios.delay_frames, radios.each[relay]["order"]["ripeness"] * (layer > 1)
-    epoch = radios.each[relay]["order"]["epoch"]
-    age = radios.each[relay]["heard_frame"] - born if epoch and epoch % 2 == 0 else 0
-    longest = max(BRIDGED_SHARE * delay - age, LONG_SHARE * delay)
+    epoch, age = radios.each[relay]["order"]["epoch"], radios.each[relay]["heard_frame"] - born
+    longest = BRIDGED_SHARE * delay
+    if epoch and epoch % 2 == 0:
+        longest -= age
+    elif layer == 1:
+        longest = min(longest, LATE_SHARE * delay - age)
+    longest = max(longest, LONG_SHARE * delay)
     return float(min(longest, max(ripeness, SHORT_SHARE * delay) if ripeness else delay))
 
 

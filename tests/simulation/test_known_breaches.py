@@ -1,7 +1,6 @@
 """What still fails the audit. Where `plan` warns of a disaster that breaks promise 4, that must hold."""
 
 import dataclasses
-import math
 
 import pytest
 
@@ -50,13 +49,11 @@ def test_a_disaster(disaster):
     raise_if_late(run["breaches"], max(run["outage_s"], run["starvation_s"]), at_most_s=4.3)
 
 
-@TOO_CROWDED
 @pytest.mark.long
-def test_a_cut_after_loss_in_a_crowded_frame():
-    """The outage outlasts the run, so no ceiling could bind."""
-    run = play(("loss", 8200452, True))
+def test_f8_a_cut_after_loss_in_a_crowded_frame():
+    run = play(("loss", 8200452, True, 7))
     assert run["warned"]
-    raise_if_late(run["breaches"], max(run["outage_s"], run["starvation_s"]), at_most_s=math.inf)
+    assert run["breaches"] == []
 
 
 @pytest.mark.long

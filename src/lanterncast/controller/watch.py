@@ -9,6 +9,7 @@ from lanterncast.controller.beliefs import Beliefs
 from lanterncast.controller.darkness import Darkness
 from lanterncast.controller.effects import PlanDone
 from lanterncast.controller.reach import Reach
+from lanterncast.controller.relighting import Relighting
 from lanterncast.controller.rescue import Rescue
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Plan
@@ -34,6 +35,7 @@ class Watch:
         self.state = State.SERVING
         self.reach = Reach(mesh, beliefs, widest)
         self.darkness = Darkness(mesh, beliefs, self.reach)
+        self.relighting = Relighting(beliefs, self.reach)
         self._radio, self._beliefs, self._widest = mesh.radio, beliefs, widest
         self._rescue_lease_frames = rescue_lease_frames
         self._rescue: Rescue | None = None
@@ -75,15 +77,17 @@ class Watch:
         self.state = State.RETURNING if self._rescue.is_over(frame) else State.RESCUING
 
     def is_outdated(self, repair: PlanDone, newest: Plan) -> bool:
-        """Whether news that came while it was planned shows that it would darken many who have video."""
+        """Whether news that came while it was planned shows that it would darken many, or be in vain."""
         running, plan = (
             (self.state is State.RETURNING and self._widest) or newest,
             repair.patched or repair.plan,
         )
-        harm = self.reach.harm(plan, repair.job.conditions.down_links, running)
-        return harm >= self.darkness.many
+        down, many = repair.job.conditions.down_links, self.darkness.many
+        is_harmful = self.reach.harm(plan, down, running) >= many
+        return is_harmful or self.relighting.is_in_vain(plan, down, running, many)
 
     def take_alarm(self, frame: int) -> Alarm | None:
         """For what the last look found. A relay that turns up beside a sender needs only a keyframe."""
         joined, self._welcomed_at = self._joined_at > self._welcomed_at, self._joined_at
+        joined |= self.relighting.take_keyframe(frame)
         return Alarm(frame, rescue=self._needed) if self._needed or joined else None

@@ -18,7 +18,7 @@ from lanterncast.cluster.recorder_watch import RecorderWatch
 from lanterncast.cluster.source_watch import SourceWatch
 from lanterncast.cluster.waiting_viewers import count_waiting_viewers
 from lanterncast.controller.installation import Installation, install
-from lanterncast.controller.recovery import recovery_warning
+from lanterncast.controller.recovery import delay_warning, recovery_warning
 from lanterncast.faults.acting import Acting
 from lanterncast.faults.cable_watch import CableWatch
 from lanterncast.faults.failure_count import FailureCount
@@ -289,8 +289,10 @@ class LiveRun:
                 self.faults.hear_stored(commit.plan.epoch, commit.orders, self.record)
                 self.fronts.look_again()
             if descends_from(self.world.mesh, mesh):
-                if not self.commits and (warning := recovery_warning(mesh, commit.plan)):
-                    log.warning("%s", warning)
+                if not self.commits:
+                    too_short = delay_warning(mesh, commit.plan, self.delay_s)
+                    for warning in filter(None, (recovery_warning(mesh, commit.plan), too_short)):
+                        log.warning("%s", warning)
                 self.commits.append(padded(commit.plan, self.world.mesh))
             frame = self.frame if seen_frame is None else min(seen_frame, self.frame)
             self._commit_frame = max(frame, self._commit_frame)

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from lanterncast.controller.recovery import longest_recovery_s, recovery_warning
+from lanterncast.controller.recovery import delay_warning, longest_recovery_s, recovery_warning
 from lanterncast.model.left_out import leaves_out
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Ladder, Plan
@@ -19,6 +19,7 @@ from lanterncast.planner.what_if import (
     most_cut_off,
     score_under_loss,
 )
+from lanterncast.stream.picture import DELAY_S
 from lanterncast.web.report.charts import Chart
 from lanterncast.web.report.map import draw_map, tree_order
 from lanterncast.web.report.page import (
@@ -60,7 +61,8 @@ def thinning(mesh: Mesh, ladder: Ladder) -> str:
 
 def warnings(mesh: Mesh, plan: Plan) -> list[str]:
     """What every form of `plan` and `explain` must say beside its figures."""
-    return list(dict.fromkeys(filter(None, (guard_warning(mesh, plan), recovery_warning(mesh, plan)))))
+    found = guard_warning(mesh, plan), recovery_warning(mesh, plan), delay_warning(mesh, plan, DELAY_S)
+    return list(dict.fromkeys(filter(None, found)))
 
 
 def plan_figures(mesh: Mesh, plan: Plan) -> list[tuple[str, str]]:

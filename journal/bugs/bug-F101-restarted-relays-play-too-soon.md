@@ -7,3 +7,7 @@
 Lantern-bay-real refuses raises [because it has no airtime for them](../listeners-retries.md).
 
 **Test.** `test_f101_*` in tests/simulation/test_known_costs.py, expected to fail. It shows the restarted relays in a town of 60, and not the fall between versions. The storm itself takes minutes to simulate.
+
+**Traced** in the test's town, with three seeds. For about 3 s after the restart, upper layers become whole only 0.6 to over 1.8 s after they left the encoder, while the district recovers from the failure. Relays with a full buffer hide that.
+A restarted relay plays at a lag of 0.7 to 1 s, which may grow only by a tenth. It was short for 3.0 to 4.6 s. Waiting 0.35 s longer among lossy links did not change that.
+To play every layer it would have to stay dark for about 2 s, where it now has the base layer within 0.9 s. That trade was not made.

@@ -20,3 +20,9 @@ The second gave the bottleneck its third slot, but the queues moved to the sende
 **Not tried.** A base layer that shrinks under loss, which would break the floor of 80% of its budget. Calling no rescue that is known to reach fewer relays than the running plan.
 
 **Test.** The expected failure in tests/simulation/test_heavy_loss.py.
+
+**A bound, and no exact warning.** A link that is the only way in delivers 1 − *q* of its sender's slots. With no slot beyond the base layer's, that is under the encoder's 84% once *q* passes 16%, and under the contract's 80% only past 20%.
+So physics does not forbid this run, at 15%. A warning for just those meshes whose backbone cannot hold a third slot was built and dropped: this mesh's can, until its links are cut and a gateway is paused.
+The warning of a crowded frame now names heavy loss too.
+
+After [F8's third attempt](bug-F8-deep-and-crowded-cities.md#a-third-attempt) the outage is 3.8 s, and the starvation still lasts as long as the loss. Unrelated changes have moved the outage between that and 6.6 s.

@@ -2,6 +2,8 @@
 
 **Found by** the project's own disasters and swarm. This is also what is left of F2, [F16](bug-F16-seeds-that-left-the-documents.md) and Y3.
 
+The table is from before [the third attempt](#a-third-attempt), which cured its last two rows.
+
 | Run | Longest outage, s | Kind |
 |---|---|---|
 | `reboot` 1000, 20038 | 3.99, 3.46 | 81 and 63 hops |
@@ -134,3 +136,60 @@ What still applies is that no improvement overtakes a relighting relay's table. 
 
 **Longer than was thought.** The test's run of `loss` 8200452 ends 4.5 s after its cut, which hid the outage's length. With 14 s more of the same scenario,
 the longest outage is 14.4 s in 0.3.0, and 16.9 s with facts acknowledged hop by hop (one run of each). The other known breaches end within their runs, and their tests have ceilings.
+
+## A third attempt
+
+Each case was traced five times a second: how many relays lacked the time, a lease, a table or video, and what the leader believed. All figures are of single simulated runs.
+
+### `loss` 8101036: a long lease in an empty frame (fixed)
+
+The only layer takes one slot of 240, and each sender held just that. So a stamp waited half a frame at each hop, the lease was 88 frames of 20 ms, and a second of loss left a backlog that nothing could clear.
+A first or renewed plan whose lease is over 1.2 s now gives each sender idle slots, up to four. Two made the lease 61 frames, three 44, four 39 and eight 29.
+The outage fell from 3.54 to 0.36 s, and the starvation from 2.64 to 1.52 s. It takes only free slots, so it costs no rate. `plan` does not do this, so its estimate for such a mesh is too long.
+
+### `loss` 8200452: three causes (fixed, with little to spare)
+
+The leader knows of every cut after 1.3 to 1.5 s. The rest went as follows.
+
+1. **Epochs overtook their tables.** As the stale reports of 50% loss were taken back, the leader committed a repair every 0.2 s. Each silenced the dark district's senders until its table had followed.
+   Repairs that bring nobody the base layer now wait for 2.5 s after one that reconnects many whom the rescue misses, and keyframes are frequent meanwhile. This is rule G, made narrow.
+   Its first version did nothing in three seeds of four, because it counted only relays behind links that were believed usable.
+2. **A repair in vain went first.** It leant on the last cut to be reported, and its six pieces then went ahead of the right table at every hop. Such a repair is now dropped.
+3. **A late packet made a long break seem short.** The first packet to cross was 0.8 s old, so a break of 2.5 s read as 1.7 s and was fetched. Two slots then carried only packets at their last moment, for 1.4 s.
+   The packet's age now counts outside a rescue too.
+
+| Longest starvation, s | The seed itself | The same faults with seed 1 | 2 | 3 |
+|---|---|---|---|---|
+| Before, with L106, L112 and F283 fixed | 5.06 | 4.84 | 3.35 | 3.93 |
+| With 1 | 3.10 | 3.34 | 3.16 | 3.71 |
+| With all three | 2.65 | 2.96 | 2.82 | 2.64 |
+
+The changes were chosen on these runs, and 2 and 3 were not measured apart. The frequent keyframes made no difference in the one run that was played without them.
+Freezing the believed losses instead of holding repairs gave 5.19 s. Nineteen other crowded disasters with cuts, of 300 relays from seed 8200000, already kept the promise before the changes.
+
+**Cost.** In such a district, an answer to new loss and the return of upper layers can come 2.5 s later.
+
+**Tests.** tests/controller/test_relighting.py, and those named F8 in tests/mac/test_buffer.py, tests/simulation/test_recovery.py and tests/simulation/test_known_breaches.py.
+
+### `mass` 9401010 (open)
+
+270 links near the only gateway are cut, and 891 relays hang on a way that has no rescue slots.
+
+| Seconds after the cut | What is awaited |
+|---|---|
+| 0 to 0.8 | Listeners miss four turns, of 18 frames each. |
+| To 1.9 | Their reports cross that way in turns alone. |
+| To 3.5 | Tables cross it in two slots. A few cut links stay unreported, so each plan still misses 240 relays. |
+| To 5.1 | The links are mended, and the rescue reaches all. Some have no video for another 1.3 s, probably behind floods, which never wait. |
+
+The fixes above took its starvation from 5.83 to 4.58 s, and its outage from 5.07 to 3.34 s. Nothing shows 3 s to be impossible. Not tried: dropping a superseded flood's pieces, and letting a dark relay name the neighbour that carries it.
+
+### Deep reboots (open)
+
+`reboot` 1000 spends 0.86 s until the rescue starts, 2.95 s on 81 hops, and 0.2 s on a picture. `reboot` 20074 spends 1.15 s, 2.15 s on 40 hops, and 0.35 s. The first 0.64 s is a wait that promise 2 needs.
+
+A rough estimate says why tuning the relay's clock cannot be enough. Let the front take 2 + *e* frames a hop. What a relay knows of the link *d* hops back is 2*d* frames old, and rests on *ed* frames of readings.
+With three readings a frame, each bounded by 0.4 µs, that link adds 1.6 µs / sqrt(*e*³*d*). Summed in quadrature over 80 hops, that fits 4 µs only if *e* is about 0.9. So 81 hops need about 3.4 s in all.
+
+That is no proof, and it does not bind a radio that keeps the time by itself. Such a radio could reach two frames a hop, or about 2.7 s. It moves what promise 1 rests on into the radio, and was not built.
+The only proven bound is still two frames a hop, which `plan` states where it passes 3 s.

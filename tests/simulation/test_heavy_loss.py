@@ -13,7 +13,7 @@ from lanterncast.simulation.swarm import run_seed
 from lanterncast.stream.picture import DELAY_S
 from tests.simulation.lossy import Line
 from tests.simulation.stories import running, sketch, unaudited
-from tests.simulation.test_known_breaches import KnownBreachError, open_bug, raise_if_late
+from tests.simulation.test_known_breaches import open_bug, raise_if_late
 from tests.simulation.watching import held_at, layers_at, layers_of, play_out
 
 
@@ -27,7 +27,7 @@ from tests.simulation.watching import held_at, layers_at, layers_of, play_out
 def test_a_run_of_the_swarm(seed, relays, lossy):
     """The starvation lasts as long as the loss, which outlasts the run. The ceiling bounds only its start."""
     mesh, _, _ = draw_run(seed, relays, lossy=lossy)
-    assert recovery_warning(mesh, find_plan(mesh, steps=5))
+    assert "heavy loss" in recovery_warning(mesh, find_plan(mesh, steps=5))
     run = run_seed(seed, relays, lossy=lossy)
     raise_if_late(run.problems, run.longest_outage_s, at_most_s=7.3 + DELAY_S)
 
@@ -51,10 +51,16 @@ def test_y4_relays_20_hops_deep_that_heavy_bursts_darken_are_soon_lit_again(tmp_
 
 @open_bug("F54")
 def test_a_short_delay_keeps_promise_4_under_heavy_bursts(tmp_path):
-    report = under_bursts(Line(hops=12, leaves=2), tmp_path, 0.2, 10, delay_s=0.5)
-    assert report.breach_counts.keys() <= {"starvation", "outage"}
-    if report.breaches:
-        raise KnownBreachError(report.breaches[0])
+    """The starvation can last as long as the loss, but must end with it."""
+    with running(Line(hops=12, leaves=2).mesh(), tmp_path, clean=False, delay_s=0.5) as city:
+        city.do("loss", rate=0.2, burst_ms=100)
+        city.wait(10)
+        play_out(city)
+        city.do("loss", rate=0)
+        city.wait(5)
+    report = city.report
+    assert report.breach_counts.keys() <= {"starvation", "outage"} and report.longest_outage_s <= 9
+    raise_if_late([*map(str, report.breaches)], report.longest_starvation_s, at_most_s=13)
 
 
 def test_f9_rare_bursts_at_a_hub_make_at_most_four_changes_a_minute(tmp_path):

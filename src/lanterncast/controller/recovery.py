@@ -57,8 +57,8 @@ def recovery_warning(mesh: Mesh, plan: Plan) -> str | None:
     if left_out := _left_out(installation):
         return (
             f"{opening} the frame is too crowded to give {left_out:,} of the relays a rescue slot, so a mass "
-            "failure that only they can bridge waits for reports and repairs. More slots, a smaller base "
-            "layer or less interference would make room."
+            "failure that only they can bridge waits for reports and repairs, and heavy loss may find no "
+            "slots to mend it. More slots, a smaller base layer or less interference would make room."
         )
     hops = sender_hops(mesh, installation.rescue or plan)
     if (seconds := _recovery_s(installation, plan, hops)) > PROMISE_S:

@@ -2,7 +2,7 @@
 
 **Found by** the project's own disasters and swarm. This is also what is left of F2, [F16](bug-F16-seeds-that-left-the-documents.md) and Y3.
 
-The table is from before [the third attempt](#a-third-attempt), which cured its last two rows.
+The table is from before [the third attempt](#a-third-attempt), which cured `loss` 8101036 and shortened the crowded ones.
 
 | Run | Longest outage, s | Kind |
 |---|---|---|
@@ -147,7 +147,7 @@ The only layer takes one slot of 240, and each sender held just that. So a stamp
 A first or renewed plan whose lease is over 1.2 s now gives each sender idle slots, up to four. Two made the lease 61 frames, three 44, four 39 and eight 29.
 The outage fell from 3.54 to 0.36 s, and the starvation from 2.64 to 1.52 s. It takes only free slots, so it costs no rate. `plan` does not do this, so its estimate for such a mesh is too long.
 
-### `loss` 8200452: three causes (fixed, with little to spare)
+### `loss` 8200452: three causes fixed, and still at the limit
 
 The leader knows of every cut after 1.3 to 1.5 s. The rest went as follows.
 
@@ -164,6 +164,7 @@ The leader knows of every cut after 1.3 to 1.5 s. The rest went as follows.
 | With 1 | 3.10 | 3.34 | 3.16 | 3.71 |
 | With all three | 2.65 | 2.96 | 2.82 | 2.64 |
 
+Unrelated changes to the head-end and to playout then moved the seed itself to 3.12 s, so its test is still an expected failure.
 The changes were chosen on these runs, and 2 and 3 were not measured apart. The frequent keyframes made no difference in the one run that was played without them.
 Freezing the believed losses instead of holding repairs gave 5.19 s. Nineteen other crowded disasters with cuts, of 300 relays from seed 8200000, already kept the promise before the changes.
 

@@ -61,7 +61,7 @@ def thinning(mesh: Mesh, ladder: Ladder) -> str:
 
 def warnings(mesh: Mesh, plan: Plan) -> list[str]:
     """What every form of `plan` and `explain` must say beside its figures."""
-    found = guard_warning(mesh, plan), recovery_warning(mesh, plan), delay_warning(mesh, plan, DELAY_S)
+    found = guard_warning(mesh, plan), recovery_warning(mesh, plan) or delay_warning(mesh, plan, DELAY_S)
     return list(dict.fromkeys(filter(None, found)))
 
 

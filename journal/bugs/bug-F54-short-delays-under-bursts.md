@@ -39,4 +39,4 @@ The last column binds any system. The one before it is about what binds a stream
 
 By the code, a relay gives a hole up 0.11 s before it is due, each burst adds a request and a catch-up, and a late picture costs all until the next keyframe.
 
-**The warning.** `plan` and `run` ask for the mean wait, four deviations, one lease and 0.3 s. The last was fitted to those rows, so it is an estimate and no guarantee. Its test is `test_f54_*` in tests/simulation/test_recovery.py.
+**The warning.** `plan` and `run` ask for the mean wait, four deviations, one lease and 0.3 s. The last was fitted to those rows, so it is an estimate and no guarantee. Its test is `test_f54_*` in tests/controller/test_slow_paths.py.

@@ -170,7 +170,7 @@ Freezing the believed losses instead of holding repairs gave 5.19 s. Nineteen ot
 
 **Cost.** In such a district, an answer to new loss and the return of upper layers can come 2.5 s later.
 
-**Tests.** tests/controller/test_relighting.py, and those named F8 in tests/mac/test_buffer.py, tests/simulation/test_recovery.py and tests/simulation/test_known_breaches.py.
+**Tests.** tests/controller/test_relighting.py, and those named F8 in tests/mac/test_buffer.py and tests/controller/test_slow_paths.py.
 
 ### `mass` 9401010 (open)
 

@@ -3,17 +3,9 @@ from dataclasses import replace
 import pytest
 
 from benchmarks.takeovers import UNPLANNED_S, Freezes
-from lanterncast.controller.effects import PlanJob
-from lanterncast.controller.jobs import PlannerOptions, run_job
-from lanterncast.controller.recovery import (
-    delay_warning,
-    longest_recovery_s,
-    recovery_warning,
-    worst_recovery_s,
-)
+from lanterncast.controller.recovery import longest_recovery_s, recovery_warning, worst_recovery_s
 from lanterncast.maps.generate import generate_city
 from lanterncast.model.mesh import Layer, Radio, link
-from lanterncast.model.plan import Conditions
 from lanterncast.planner.search.first_plan import find_plan
 from tests.simulation.stories import quick_line, running, sketch
 from tests.simulation.watching import longest_break_s, play_out
@@ -129,18 +121,3 @@ def test_the_warning_says_when_no_plan_could_be_in_time(hops, forbidden):
     assert (
         "No plan can do it in under 3.2 s" in recovery_warning(mesh, find_plan(mesh, steps=1))
     ) == forbidden
-
-
-def test_f8_idle_slots_keep_a_deep_citys_lease_short_enough_for_the_rescue():
-    mesh = replace(ring(100, 20), layers=(Layer(0.4, 1),))
-    done = run_job(mesh, PlanJob("first", None, Conditions.of(mesh), 0), PlannerOptions(first_steps=1))
-    assert done.lease_frames <= mesh.radio.frames(1.2)
-
-
-@pytest.mark.parametrize(
-    ("hops", "frame_ms", "delay_s", "warned"),
-    [(12, 10, 0.5, True), (12, 10, 1, True), (12, 10, 2.5, False), (3, 10, 1, False), (3, 50, 1, True)],
-)
-def test_f54_a_delay_that_bursts_on_the_path_outlast_is_warned_of(hops, frame_ms, delay_s, warned):
-    mesh = chain(hops, frame_ms)
-    assert bool(delay_warning(mesh, find_plan(mesh, steps=1), delay_s)) == warned

@@ -10,6 +10,7 @@ commits them. A roof or link that they retire is taken down only once a plan run
 roof that they add is switched on only once a plan has been on the air that was made with it.
 """
 
+import dataclasses
 from bisect import bisect_right
 from collections.abc import Callable, Iterator
 
@@ -19,6 +20,7 @@ from lanterncast.model.alteration import alteration, altered, bridged
 from lanterncast.model.lineage import revised, revisions_until
 from lanterncast.model.mesh import Mesh, Way, link
 from lanterncast.model.standing_orders import StandingOrders
+from lanterncast.model.stranding import Hindrances
 from lanterncast.model.world import Action, State, World
 
 PROOF_S, LONGEST_PROOF_S = 0.8, 2.0
@@ -48,7 +50,7 @@ class Desk:
         """For each revision that is stored, the first epoch that was seen to have it."""
         self._aired = 0
         """How many of those may have their roofs switched on."""
-        self._issued = frozenset[int]()
+        self._starting: set[int] = set()
         self._losses: dict[Way, float] = {}
         """Those that the works have set. Each run begins with the ones that its links were installed with."""
         self.returning: set[int] = set()
@@ -73,7 +75,8 @@ class Desk:
         if not self.is_open:
             return
         if world.mesh is not self._wanted or self._ordered is self._proven:
-            self._wanted, self._ordered = world.mesh, bridged(world.mesh, self._ordered, self._proven)
+            self._ordered = bridged(world.mesh, self._ordered, self._proven, Hindrances.of(world))
+            self._wanted = world.mesh
         goal, mesh = self._wanted, self._ordered
         elsewhere = (name for name in self.orders.drained if name not in goal.relay_index)
         least = [(point, world.least_mbps.get(n, 0)) for n, point in enumerate(goal.access_points)]
@@ -105,6 +108,13 @@ class Desk:
         if self.is_open and orders.serial > self.orders.serial:
             self.is_open, self.closings = False, self.closings + 1
         return None if self._stored_mesh is before else self._stored_mesh
+
+    def losses_by_hearsay(self) -> list[Action]:
+        """Of the founding links, by the `orders` that a deputy has told of. The store may be out of reach."""
+        founders, orders = self._world.mesh, self.orders
+        ordered, links = altered(founders, orders.goal or orders.alteration).way_loss, set(founders.links)
+        mesh = founders.with_way_loss({way: loss for way, loss in ordered.items() if link(*way) in links})
+        return list(self._changes_of_loss(dataclasses.replace(mesh, installed=founders), 0))
 
     def inherited(self) -> Iterator[Action]:
         """What brings the world into line with the store. It must take each before the next is drawn."""
@@ -174,11 +184,12 @@ class Desk:
         self._aired = max(self._aired, bisect_right(self.births, running_epoch))
         waiting = sorted(world.unstarted - world.mesh.retired)
         issued = tuple(relay for relay in waiting if len(revisions_until(world.mesh, relay)) <= self._aired)
-        if self._issued.intersection(issued) and mesh is not self._wanted:  # Their machine is away.
+        self._starting = {r for r in self._starting - world.mesh.retired if world.relays[r] is State.DEAD}
+        if self._starting and mesh is not self._wanted:  # Their machine is away.
             self._proven_at = max(self._proven_at, at + PROOF_S)
-        self._issued = frozenset(issued)
-        due.insert(0, self._drain_the_removed(at))
-        return list(filter(_does_anything, [*due, *self._returns(at), Action("restart", at, relays=issued)]))
+        due = [self._drain_the_removed(at), *due, *self._returns(at), Action("restart", at, relays=issued)]
+        self._starting.update(relay for action in due if action.do == "restart" for relay in action.relays)
+        return list(filter(_does_anything, due))
 
     def _has_only_new_gateways(self) -> bool:
         mesh, waiting = self._ordered, self._world.unstarted | self.returning
@@ -216,12 +227,11 @@ class Desk:
         self.returning |= before.retired - mesh.retired
         return [
             Action("mend", at, links=tuple(sorted(world.cut & (before.retired_links - mesh.retired_links)))),
-            *self._changes_of_loss(at),
+            *self._changes_of_loss(self._wanted, at),
         ]
 
-    def _changes_of_loss(self, at: float) -> Iterator[Action]:
+    def _changes_of_loss(self, mesh: Mesh, at: float) -> Iterator[Action]:
         """A link that is being taken down stays as it is."""
-        mesh = self._wanted
         before, standing = revised(mesh, mesh.revisions).way_loss | self._losses, set(mesh.standing_links)
         for way in sorted(before.keys() | mesh.way_loss.keys()):
             if (rate := mesh.way_loss.get(way, 0)) != before.get(way, 0) and link(*way) in standing:

@@ -278,6 +278,8 @@ class Faults:
         for node in self.relays:
             node.presume_running()
         self._apply(as_in_the_file(self.world.mesh), _Pending())
+        if applied := self.desk.losses_by_hearsay():
+            self.carry_out(applied)
 
     def _adopt(self, nodes: Iterable[Node]) -> None:
         adopted: dict[Role, list[int]] = defaultdict(list)

@@ -14,6 +14,7 @@ from msgspec import Struct, structs
 from lanterncast.model.errors import UserError
 from lanterncast.model.lineage import Revision, Revisions, founding, revised
 from lanterncast.model.mesh import MAX_RELAYS, AccessPoint, Link, Mesh, Way, link
+from lanterncast.model.stranding import Hindrances
 
 MOST_NAMED = 8
 
@@ -89,23 +90,12 @@ def check_new_ids(before: Mesh, after: Mesh) -> None:
         raise UserError(f"a new relay cannot have the id {name!r}, by which no order could name it")
 
 
-def bridged(mesh: Mesh, last: Mesh, proven: Mesh) -> Mesh:
-    """With all that stands in the `last` mesh left standing, if some access point would else have a path
-    only over links that are not in the `proven` one. Otherwise it is `mesh`."""
-    before, after = set(proven.standing_links), set(mesh.standing_links)
-    if after <= before:
+def bridged(mesh: Mesh, last: Mesh, proven: Mesh, now: Hindrances) -> Mesh:
+    """With all that stands in the `last` mesh left standing, if some access point would else have a working
+    path only by what is not in the `proven` one. Otherwise it is `mesh`."""
+    if not now.relies_on_the_new(proven, mesh):
         return mesh
-    old, new, both = (
-        mesh.hops(set(mesh.links) - links, {*each.retired, *range(len(proven.relays), end)}).keys()
-        for each, links, end in (
-            (proven, before, len(mesh.relays)),
-            (mesh, after, 0),
-            (mesh, before & after, len(mesh.relays)),
-        )
-    )
-    change = alteration(mesh, mesh)
-    if not (change and any(mesh.access_points_at[relay] for relay in (old & new) - both)):
-        return mesh
+    change = alteration(mesh, mesh) or Alteration(mesh.digest, frozenset(), frozenset(), frozenset(), ())
     held = {relay for relay in mesh.retired - last.retired if relay < len(last.relays)}
     links = (mesh.retired_links | mesh.links_at(held)) - {*last.standing_links}
     retired = mesh.retired - held

@@ -4,6 +4,7 @@ Invariant: a failure never excuses an order. What is down is no way round, and w
 the moment must still have a path once that is over.
 """
 
+import dataclasses
 from collections.abc import Collection
 from typing import TYPE_CHECKING, NamedTuple
 
@@ -33,6 +34,9 @@ class Hindrances(Struct, frozen=True):
 
     drained: frozenset[int]
     failures: Failures
+    lingering_relays: frozenset[int] = frozenset()
+    lingering_links: frozenset[Link] = frozenset()
+    """What the mesh has lost, and yet carries video until its replacement does."""
 
     @staticmethod
     def of(world: "World") -> "Hindrances":
@@ -45,21 +49,52 @@ class Hindrances(Struct, frozen=True):
             ),
             frozenset(world.unfed_gateways() if world.working_head_ends() else ()),
         )
-        return Hindrances(frozenset(world.drained_by_order), failures)
+        lingering = mesh.retired - world.down_relays() - world.drained, mesh.retired_links - world.cut
+        return Hindrances(frozenset(world.drained_by_order), failures, *lingering)
 
     def stranded_by_drain(self, mesh: Mesh, relays: Collection[int]) -> list[str]:
         """The access points whose every path leads through these relays, drained yet or not."""
         before = structs.replace(self, drained=self.drained.difference(relays))
-        return before._stranded(mesh, mesh, self.drained.union(relays)) if relays else []
+        meshes = [mesh] if relays else []
+        if relays and (self.lingering_relays or self.lingering_links):
+            retired, links = mesh.retired - self.lingering_relays, mesh.retired_links - self.lingering_links
+            meshes.append(standing := dataclasses.replace(mesh, retired=retired, retired_links=links))
+            vars(standing)["neighbours"] = mesh.neighbours
+        lost = {name for each in meshes for name in before._stranded(each, each, self.drained.union(relays))}
+        return [point.id for point in mesh.access_points if point.id in lost]
+
+    def relies_on_the_new(self, before: Mesh, after: Mesh) -> bool:
+        """Whether some access point's path is replaced by one with a link that is new or newly mended."""
+        return any(self._relies_on_the_new(before, after, failures) for failures in self._outlooks(before))
+
+    def _outlooks(self, mesh: Mesh) -> set[Failures]:
+        now = self.failures
+        return {Failures(), now._replace(relays=now.relays.difference(mesh.gateways), unfed=frozenset()), now}
+
+    def _relies_on_the_new(self, before: Mesh, after: Mesh, now: Failures) -> bool:
+        old = set(before.standing_links)
+        new, surveyed = frozenset(after.standing_links) - old, dict(after.link_loss)
+        mended = {(ends, loss) for ends, loss in before.link_loss if loss > surveyed.get(ends, 0)}
+        if not (new or mended):
+            return False
+        old_relays = frozenset(relay for relay in now.relays - before.retired if relay < len(before.relays))
+        hoped = now._replace(relays=old_relays, cut=now.cut - new, losses=now.losses - mended)
+        new_relays = before.retired.union(range(len(before.relays), len(after.relays)))
+        sure = Failures(now.relays, now.cut | new, now.losses | mended, now.unfed | new_relays)
+        return any(
+            after.access_points_at[relay]
+            for most_loss in (USABLE_LOSS, WEAK_LOSS)
+            for relay in _joined(before, self.drained, now, most_loss)
+            & _joined(after, self.drained, hoped, most_loss) - _joined(after, self.drained, sure, most_loss)
+        )
 
     def stranded_by_apply(self, before: Mesh, after: Mesh) -> list[str]:
         """With those that it adds where the mesh has no path."""
         return self._stranded(before, after, self.drained)
 
     def _stranded(self, before: Mesh, after: Mesh, drained: frozenset[int]) -> list[str]:
-        now, lost = self.failures, set[str]()
-        with_gateways = now._replace(relays=now.relays.difference(before.gateways), unfed=frozenset())
-        for failures in {Failures(), with_gateways, now}:
+        lost = set[str]()
+        for failures in self._outlooks(before):
             has_weak_links = failures.losses or after.link_loss
             for most_loss in (USABLE_LOSS, WEAK_LOSS) if has_weak_links else (USABLE_LOSS,):
                 had = _with_a_path(before, self.drained, failures, most_loss)
@@ -70,7 +105,11 @@ class Hindrances(Struct, frozen=True):
 
 
 def _with_a_path(mesh: Mesh, drained: frozenset[int], failures: Failures, most_loss: float) -> set[str]:
+    joined = _joined(mesh, drained, failures, most_loss)
+    return {point.id for point in mesh.access_points if point.relay in joined}
+
+
+def _joined(mesh: Mesh, drained: frozenset[int], failures: Failures, most_loss: float) -> set[int]:
     lossy = {ends for ends, loss in (*mesh.link_loss, *failures.losses) if loss > most_loss}
     down = lossy | failures.cut | mesh.retired_links
-    joined = mesh.hops(down, mesh.retired, failures.unfed, drained | failures.relays)
-    return {point.id for point in mesh.access_points if point.relay in joined}
+    return set(mesh.hops(down, mesh.retired, failures.unfed, drained | failures.relays))

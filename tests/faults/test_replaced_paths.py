@@ -1,0 +1,88 @@
+"""An old path stands until the one that replaces it works."""
+
+import pytest
+
+from lanterncast.faults.faults import Faults
+from lanterncast.machines.roles import Role
+from lanterncast.model.errors import UserError
+from tests.faults.test_desk import Show, no_wall_clock, story, with_roof  # noqa: F401
+from tests.simulation.stories import sketch
+from tests.simulation.test_maintenance import DIAMOND, document
+
+SHARD = Role("shard", 0)
+
+
+def keep_new_roofs_away(show):
+    """As if all the others had machines of their own."""
+    show.faults.out_of_reach[SHARD] = "gone"
+
+
+def removed(show):
+    return show.names(show.store[-1].mesh_in(show.world.mesh).retired)
+
+
+@pytest.mark.parametrize(
+    ("verb", "fields"),
+    [
+        ("drain", {"relays": ("b",)}),
+        ("kill", {"relays": ("b",)}),
+        ("cut", {"links": (("b", "c"),)}),
+        ("loss", {"links": (("b", "c"),), "rate": 0.9}),
+        ("loss", {"links": (("b", "c"),), "rate": 0.5}),
+    ],
+)
+@story
+async def test_w600_a_way_that_does_not_work_is_no_second_path(verb, fields):
+    show = Show()
+    await show.order(verb, **fields)
+    keep_new_roofs_away(show)
+    await show.order("apply", mesh=with_roof(document(DIAMOND, without="a"), "n", "g", "c"))
+    await show.play()
+    assert not removed(show)
+    show.faults.regain(SHARD)
+    await show.play()
+    assert removed(show) == "a"
+
+
+@story
+async def test_w542_the_path_also_waits_for_a_roof_that_is_put_back():
+    show = Show()
+    await show.order("apply", mesh=document(DIAMOND, without="b"))
+    await show.play()
+    keep_new_roofs_away(show)
+    await show.order("apply", mesh=document(DIAMOND, without="a"))
+    await show.play()
+    assert not removed(show)
+    show.faults.regain(SHARD)
+    await show.play()
+    assert removed(show) == "a"
+
+
+@story
+async def test_w606_a_drain_on_the_old_path_names_those_who_still_need_it():
+    (show := Show()).launch(sketch("gab"))
+    keep_new_roofs_away(show)
+    await show.order(
+        "apply", mesh=with_roof(document(sketch("gab")) | {"links": [["g", "a"]]}, "n", "g", "b")
+    )
+    await show.play()
+    with pytest.raises(UserError, match=r"nothing was changed: at-b$"):
+        await show.order("drain", relays=("a",), may_strand=())
+    show.faults.regain(SHARD)
+    await show.play()
+    assert (await show.order("drain", relays=("a",), may_strand=())).drains
+
+
+@story
+async def test_t605_a_command_that_joins_leaves_a_mended_link_so_though_it_cannot_read_the_store(monkeypatch):
+    (show := Show()).launch(surveyed := DIAMOND.with_way_loss({(0, 1): 0.95}))
+    await show.order("apply", mesh=document(DIAMOND))
+    await show.play()
+
+    def join_with_a_deputys_word(faults, term, join=Faults.join):
+        faults.desk.orders = show.store[-1]
+        join(faults, term)
+
+    monkeypatch.setattr(Faults, "join", join_with_a_deputys_word)
+    show.restart(surveyed)
+    assert not show.world.way_loss

@@ -157,6 +157,17 @@ def test_t108_controllers_that_lose_the_hub_do_not_depose_it(launch):
     assert city.processes["hub"] is hub and all("controller" in name for name in city.left_out())
 
 
+@pytest.mark.parametrize("also_off", [(), ("g1",)])
+@pytest.mark.parametrize("fault", [City.power_off, City.boot], ids=lambda way: way.__name__)
+def test_t608_a_deputy_needs_no_controller(launch, fault, also_off):
+    city = launch()
+    for host in (*CONTROLLERS, *also_off):
+        city.power_off(host)
+    city.wait(1)
+    fault(city, "air")
+    is_back(city)
+
+
 def test_t461_a_deputy_takes_over_if_the_head_end_has_lost_the_hub_too(launch):
     city = launch(groups=1)
     city.meeting_s = 60

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -22,8 +23,10 @@ from lanterncast.model.world import World
 from lanterncast.net.allegiance import Reign
 from lanterncast.net.config import Address, Settings
 from lanterncast.net.inquiries import Show
+from lanterncast.net.keepsake import Keepsake
 from lanterncast.net.ledger import Ledger
 from lanterncast.net.orders_line import in_parts
+from lanterncast.web.front import process as front
 from lanterncast.web.front.process import _Line
 from tests.faults.test_desk import story
 from tests.simulation.stories import sketch
@@ -149,3 +152,20 @@ async def test_t541_a_node_that_could_not_start_under_a_deputy_is_tried_again(fo
 async def test_x2_an_empty_machines_front_port_finds_an_added_roof(foreman):
     (line := _Line(CLUSTER, MESH, "roofs")).hear_ledger(ledger(foreman, stored(GROWN, 7), 7))
     assert line.ways.addresses[line.ways.homes["at-n"]] == ("roofs", CLUSTER.added_port(0))
+
+
+@story
+async def test_w607_the_airs_front_port_goes_by_a_deputy_or_else_by_what_it_last_knew(foreman, monkeypatch):
+    async def follow_ledgers(_, hear):
+        while said:
+            hear(said.pop())
+
+    said, doors, kept = [ledger(foreman, stored(GROWN, 7), 7)], Mock(), Keepsake(bytes)
+    monkeypatch.setattr(front, "follow_ledgers", follow_ledgers)
+    monkeypatch.setattr(front, "listen", lambda _: Mock(getsockname=lambda: ("air", 9000)))
+    monkeypatch.setattr(front, "door_to", doors)
+    for owner, name in (front, "_serve"), (_Line, "follow"):
+        monkeypatch.setattr(owner, name, lambda *_, **__: asyncio.Event().wait())
+    for _ in range(2):
+        await asyncio.wait_for(front.run_front(CLUSTER, MESH, kept), 60)
+        assert "at-n" in doors.call_args.args[1]().homes

@@ -1,6 +1,7 @@
 """A place where a hub may run, and its lines to the voters (`net.allegiance`).
 
-Invariant: a deputy claims a term only when most voters have lost their hub, and no two seats claim the same.
+Invariant: a deputy claims a term only when a quorum has lost its hub, and no two seats claim the same.
+That is most voters or, since the show needs no controller, most of the others with a head-end among them.
 It claims none while every shard and head-end that it hears is content, since it could only take the air from
 a hub that is serving them.
 """
@@ -14,7 +15,7 @@ from lanterncast.net.braid import Braid
 from lanterncast.net.config import Cluster
 from lanterncast.net.inquiries import Outlook, Show
 from lanterncast.net.transport import Channel
-from lanterncast.wire.cable import CONTROLLER, HEAD_END
+from lanterncast.wire.cable import CONTROLLER, HEAD_END, kind_of
 
 _FRESH_BEATS = 3
 
@@ -33,6 +34,7 @@ class Seat:
         self._votes: dict[str, Vote] = {}
         self._lines: dict[Braid[Vote], Vote | None] = {}
         """With the last vote on each, however old: a voter that is only held up is still there."""
+        self._voters: dict[Braid[Vote], str] = {}
         self._voted = asyncio.Event()
 
     def claim(self, reign: Reign | None) -> None:
@@ -49,7 +51,7 @@ class Seat:
 
     @property
     def is_backed(self) -> bool:
-        """Most voters follow it, so no other has taken over."""
+        """Most voters follow it."""
         loyal = [vote for vote in self._votes.values() if (vote.follows, vote.wish) == (self.reign, None)]
         return self.reign is not None and self._is_most(len(loyal))
 
@@ -84,25 +86,31 @@ class Seat:
     @property
     def can_go_on(self) -> bool:
         """Some shard holds the air of a run, and enough voters are in that run to elect a hub for it."""
-        begun = [vote for vote in self._lines.values() if vote and vote.follows.term]
-        runs = Counter(vote.follows.run_id for vote in begun)
-        return any(vote.holds_air and self._is_most(runs[vote.follows.run_id]) for vote in begun)
+        begun = [
+            (self._voters[line], vote) for line, vote in self._lines.items() if vote and vote.follows.term
+        ]
+        return any(
+            self._is_quorum({voter for voter, vote in begun if vote.follows.run_id == run_id})
+            for run_id in {vote.follows.run_id for _, vote in begun if vote.holds_air}
+        )
 
     def elected(self) -> Reign | None:
         """What it may claim now. A wish that was made before its last claim has been granted.
 
         A voter that has heard no hub since it started knows of nothing to wish for, and sides with the rest.
         """
-        votes = self._votes.values()
-        runs = Counter(v.follows.run_id for v in votes if v.wish == self.number and not self._has_granted(v))
-        for run_id, wishes in runs.items():
-            new = sum(vote.follows in (Reign(""), Reign(run_id)) for vote in votes)
-            in_run = [vote for vote in votes if vote.follows.is_after(Reign(run_id))]
+        votes = self._votes.items()
+        wishes = {n: v.follows.run_id for n, v in votes if v.wish == self.number and not self._has_granted(v)}
+        for run_id in dict.fromkeys(wishes.values()):
+            backers = {
+                n for n, v in votes if wishes.get(n) == run_id or v.follows in (Reign(""), Reign(run_id))
+            }
+            in_run = [vote for _, vote in votes if vote.follows.is_after(Reign(run_id))]
             serves_shards = {vote.wish for vote in in_run if vote.holds_air} == {None}
             serves_head_ends = not any(
                 v.wish for voter, v in self._votes.items() if voter.startswith(HEAD_END)
             )
-            if self._is_most(wishes + new) and not (serves_shards and serves_head_ends):
+            if self._is_quorum(backers) and not (serves_shards and serves_head_ends):
                 return Reign(run_id, max(vote.follows.term for vote in in_run)).succeeded_by(self.number)
         return None
 
@@ -133,10 +141,10 @@ class Seat:
             self.hear(voter, vote)
 
         await (line := Braid[Vote](Vote, hear)).open(connection)
-        self._lines[line] = None
+        self._lines[line], self._voters[line] = None, voter
         line.send(None if self.is_vacant else self.reign)
         await line.until_closed()
-        del self._lines[line]
+        del self._lines[line], self._voters[line]
 
     async def answer(self, connection: socket.socket, show: Show | None = None) -> None:
         """To an inquirer."""
@@ -151,6 +159,11 @@ class Seat:
             self.deposed.set()
         if vote.wish == self.number:
             self._voted.set()
+
+    def _is_quorum(self, voters: set[str]) -> bool:
+        needed = {voter for voter in self._silent_beats if kind_of(voter) != CONTROLLER}
+        has_a_show = HEAD_END in map(kind_of, voters) and 2 * len(voters & needed) > len(needed)
+        return has_a_show or self._is_most(len(voters))
 
     def _is_most(self, voters: int) -> bool:
         return 2 * voters > len(self._silent_beats)

@@ -223,7 +223,7 @@ def _mains(
             ),
         )
     if job:
-        yield FRONT, Server(partial(_run_front, cluster, mesh))
+        yield FRONT, Server(partial(_run_front, cluster, mesh, Keepsake[bytes](bytes, file_of(FRONT))))
         yield _hub(cluster, mesh, job)
     place = find_place()  # It loads pyarrow, and may refuse, which should not wait for the compiler.
     if controllers or job or shards:
@@ -311,10 +311,10 @@ def _side_front_hosts(cluster: Cluster, roles: Sequence[Role]) -> set[str]:
     return {group.viewer_host for group in apart} - {cluster.front.host}
 
 
-async def _run_front(cluster: Cluster, mesh: Mesh, _on_full: object) -> None:
+async def _run_front(cluster: Cluster, mesh: Mesh, kept: Keepsake[bytes], _on_full: object) -> None:
     from lanterncast.web.front.process import run_front
 
-    await run_front(cluster, mesh)
+    await run_front(cluster, mesh, kept)
 
 
 async def _run_side_front(

@@ -52,9 +52,9 @@ def door_to(
     return Door(Entrance(mesh, ways, host), snapshots, check, tls, on_loopback=on_loopback)
 
 
-async def run_front(cluster: Cluster, mesh: Mesh) -> None:
+async def run_front(cluster: Cluster, mesh: Mesh, kept: Keepsake[bytes]) -> None:
     """On the air's machine. Asked to end, it waits for the conductor to say farewell to the page."""
-    listener, line = listen(cluster.front), _Line(cluster, mesh)
+    listener, line = listen(cluster.front), _Line(cluster, mesh, kept=kept)
     dial_page = partial(dial_once, cluster.conductor, cluster.secret, PAGE, near=True)
     host, certificate = cluster.front.host, Certificate(cluster.secret)
     door = door_to(mesh, lambda: line.ways, dial_page, host, cluster.page_credential, certificate)
@@ -74,7 +74,7 @@ async def run_front(cluster: Cluster, mesh: Mesh) -> None:
             await line.channel.until_closed()
 
     following = line.follow(f"{FRONT} {listener.getsockname()[1]}", near=True)
-    await first_of(_serve(door, listener), following, until_over())
+    await first_of(_serve(door, listener), following, follow_ledgers(cluster, line.hear_ledger), until_over())
 
 
 async def run_side_front(cluster: Cluster, mesh: Mesh, host: str, kept: Keepsake[bytes]) -> None:

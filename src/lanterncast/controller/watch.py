@@ -42,6 +42,11 @@ class Watch:
         self._needed = False
         self._joined_at = self._welcomed_at = 0
 
+    @property
+    def is_weathering(self) -> bool:
+        """Whether a storm holds the rescue, which may then last for any time."""
+        return self.state is State.RESCUING and self._rescue is not None and self._rescue.is_held
+
     def take_mesh(self, mesh: Mesh, rescue_lease_frames: int, widest: Plan | None) -> None:
         """A later one of the lineage. A failure or a rescue that is under way goes on."""
         self._rescue_lease_frames, self._widest = rescue_lease_frames, widest

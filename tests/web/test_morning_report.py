@@ -84,7 +84,7 @@ def test_records_of_every_release_are_one_night_in_whatever_order(capsys, monkey
     date(evening("late", crowd=30), "2027-03-06T00:10:00.4+01:00")
     date(evening("early"), "2027-03-05T23:50:00+01:00")
     evening("undated", crowd=20)
-    old = [str(path) for path in sorted(RELEASED.glob("*/record"))]
+    old = [str(path) for path in sorted(RELEASED.glob("0.*/record"))]
     records = ["late", *old, "early", "undated"]
     assert main(["report", *records, "--csv", "csv", "--json"]) == 0
     found, alone = json.loads(capsys.readouterr().out), [examine(record).report for record in records]

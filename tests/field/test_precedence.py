@@ -21,18 +21,30 @@ def leads_after_ns(precedence, reached=frozenset(), wrong_ns=None, air_frames=10
         at_ns = BOOT_NS + frame * FRAME_NS
         if wrong_ns is not None and frame % CYCLE == 0 and frame <= air_frames:
             precedence.hear(at_ns + wrong_ns, at_ns)
-        if precedence.is_unopposed(at_ns) and precedence.may_lead(at_ns, reached):
+        if precedence.is_unopposed(at_ns, reached) and precedence.may_lead(at_ns, reached):
             return at_ns - BOOT_NS
 
 
 @pytest.mark.parametrize("wrong_ns", [-(10**12), -300_000_000, -500_000, 500_000, 10**12])
 def test_a_gateway_waits_for_air_that_keeps_another_time_to_fall_silent(wrong_ns):
-    """Air that is far behind has no head-end, so its relays last only 3 s."""
+    """With no other gateway on the cables, air that is far behind lasts only 3 s."""
     frames = 70 if wrong_ns == -(10**12) else 100
     assert (
         leads_after_ns(gateway(), BOTH - {"gateway 5"}, wrong_ns, frames)
         == (frames + 1 + 2 * CYCLE) * FRAME_NS
     )
+
+
+@pytest.mark.parametrize("frames", [100, 900])
+@pytest.mark.parametrize("wrong_ns", [-(10**12), -300_000_000, -500_000, 500_000, 10**12])
+def test_z501_it_waits_out_air_that_another_gateway_keeps_going(wrong_ns, frames):
+    """That one needs no head-end to keep its relays sending in their turns."""
+    assert leads_after_ns(gateway(), BOTH, wrong_ns, frames) == (frames + 1 + 2 * CYCLE) * FRAME_NS
+
+
+def test_z501_no_recording_holds_back_the_gateway_that_was_last_on_the_air():
+    last = gateway(0, BOOT_NS // FRAME_NS)
+    assert leads_after_ns(last, BOTH, -(10**12)) == leads_after_ns(gateway(), BOTH)
 
 
 def test_a_gateway_joins_air_that_keeps_its_own_time_at_once():

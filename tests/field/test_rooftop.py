@@ -1,13 +1,16 @@
 """A street of standalone relays on a virtual clock: what they take from the air, and what they put on it."""
 
 import asyncio
+import os
 from dataclasses import replace
 from types import SimpleNamespace
+from unittest.mock import MagicMock
 
 import pytest
 
 from lanterncast.field import rooftop
 from lanterncast.field.challenge import ANSWER, CHALLENGE
+from lanterncast.field.interface import TRANSMITTER_PRIORITY
 from lanterncast.field.network import NOWHERE, SiteFile
 from lanterncast.field.replay_mark import Mark, ReplayMark
 from lanterncast.net import own_time
@@ -124,6 +127,27 @@ def test_a_mark_from_0_3_0_is_read(street):
 def test_w104_a_relay_that_was_set_up_with_other_access_points_is_silent(street):
     stale = street.boot(LAST, salt=1 << 40)
     assert not any(street.record(LAST, 150)) and stale.relay.misconfigured
+
+
+@pytest.mark.parametrize("refusal", [None, PermissionError])
+def test_z500_a_relay_runs_ahead_of_ordinary_work_or_says_why_not(refusal, tmp_path, monkeypatch, caplog):
+    asked = []
+
+    async def run(_):
+        asked.extend(call.args for call in os.sched_setscheduler.call_args_list)
+
+    monkeypatch.setattr(os, "sched_setscheduler", MagicMock(side_effect=refusal))
+    for name in ("Interface", "Vault", "claim_file_descriptors", "warm_up"):
+        monkeypatch.setattr(rooftop, name, MagicMock())
+    monkeypatch.setattr(rooftop, "keep", lambda mains, *_, **__: mains["relay r"]())
+    monkeypatch.setattr(rooftop, "run_watched", asyncio.run)
+    monkeypatch.setattr(rooftop._Rooftop, "run", run)
+    site = SiteFile("r", NOWHERE, (), config_of(MESH, 1, delay_s=0.5), 0, {0: KEY}, None)
+    rooftop.run_rooftop(site, "radio0", tmp_path / "state")
+    assert [(policy, how.sched_priority < TRANSMITTER_PRIORITY) for _, policy, how in asked] == [
+        (os.SCHED_RR, True)
+    ]
+    assert ("CAP_SYS_NICE" in caplog.text) == bool(refusal)
 
 
 @pytest.mark.xfail(

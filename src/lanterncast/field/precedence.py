@@ -4,7 +4,8 @@ Two gateways whose clocks differ would collide. So one that finds air joins it o
 and otherwise waits for silence. Silence proves little while another gateway's air may still be on its way. So
 it also waits for that to cross, and of those that start together the first in the mesh file goes first.
 
-Invariant: nobody without the key can hold a gateway back for longer than relays outlast their gateway.
+Invariant: nobody without the key can hold a gateway back for longer than relays outlast their gateway,
+except with a recording made since it left the air, and while another gateway is on the cables.
 """
 
 from collections.abc import Mapping, Set
@@ -41,7 +42,9 @@ class Precedence:
         self._newest_ns = mark_frame * config.radio.frame_ns - 1
         self._clear_ns = boot_ns + listening_ns(config)
         self._faded_ns = boot_ns + round(lost_s(config) * 1e9)
-        """The air that its last process fed has died away by then."""
+        """The air that its last process or another gateway kept going has died away by then."""
+        self._silent_ns = self._clear_ns
+        """From then it has heard no other time at all, not even what may be a recording."""
         self._cabled_ns: int | None = None
         self._fed_ns: int | None = None
 
@@ -51,13 +54,15 @@ class Precedence:
         if abs(late_ns) <= guard_ns / 2:
             self.is_in_step = True
         elif nominal_ns > self._newest_ns:
-            self._newest_ns = nominal_ns
+            self._newest_ns, self._silent_ns = nominal_ns, arrival_ns + listening_ns(self._config)
             self.is_overtaken |= self.is_in_step and -late_ns > guard_ns
             if late_ns <= 2e9 * TOLERANCE_S or arrival_ns < self._faded_ns:  # No head-end feeds a later one.
-                self._clear_ns = arrival_ns + listening_ns(self._config)
+                self._clear_ns = self._silent_ns
 
-    def is_unopposed(self, now_ns: int) -> bool:
-        """Call with each message from a head-end."""
+    def is_unopposed(self, now_ns: int, reached: Set[str] = frozenset()) -> bool:
+        """Call with each message from a head-end, and the nodes on the cables."""
+        if self._rivals(reached):
+            self._clear_ns, self._faded_ns = self._silent_ns, now_ns + round(lost_s(self._config) * 1e9)
         self._cabled_ns = now_ns if self._cabled_ns is None else self._cabled_ns
         return self.is_in_step or now_ns >= self._clear_ns
 
@@ -66,9 +71,12 @@ class Precedence:
         config = self._config
         self._fed_ns = now_ns if self._fed_ns is None else self._fed_ns
         hop_ns = HOP_CYCLES * config.site.cycle_frames * config.radio.frame_ns
-        rivals = {peer: hops * hop_ns for peer, hops in self._peers.items() if f"{GATEWAY} {peer}" in reached}
+        rivals = {peer: hops * hop_ns for peer, hops in self._rivals(reached).items()}
         # A later one can have begun only before it saw this one on the cables. An earlier one waits so too.
         begun_ns = (self._cabled_ns or 0) + max(rivals.values(), default=0)
         elders_ns = sum(crossing_ns for peer, crossing_ns in rivals.items() if peer < config.index)
         self.is_in_step |= now_ns >= max(begun_ns, self._fed_ns + 2 * elders_ns)
         return self.is_in_step
+
+    def _rivals(self, reached: Set[str]) -> dict[int, int]:
+        return {peer: hops for peer, hops in self._peers.items() if f"{GATEWAY} {peer}" in reached}

@@ -82,14 +82,15 @@ class _WaryUplink(Uplink):
         self._warn_frame: float = own.frame + relay.config.radio.frames(TALLY_S)
 
     def hear(self, message: Message) -> None:
-        is_unopposed = self._precedence.is_unopposed(now_ns := self._time.at(steady_ns()))
+        now_ns, reached = self._time.at(steady_ns()), self.cables.reached
+        is_unopposed = self._precedence.is_unopposed(now_ns, reached)
         if not is_unopposed and self._time.frame > self._warn_frame:
             self._warn_frame = math.inf
             log.warning("this gateway is silent, since the air does not agree with its clock")
         if not (self._time.admits(message, vouches=is_unopposed) and self._time.is_sure):
             return
         is_held = isinstance(message, Feed) and not self._precedence.is_in_step
-        if not is_held or (is_unopposed and self._precedence.may_lead(now_ns, self.cables.reached)):
+        if not is_held or (is_unopposed and self._precedence.may_lead(now_ns, reached)):
             super().hear(message)
 
 

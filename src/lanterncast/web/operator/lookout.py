@@ -109,7 +109,8 @@ class Lookout:
         """A head-end that replays a clip has no lineup. No node counts the pictures."""
         said = (self._sources.get(seat) for seat in self.world.working_head_ends())
         lineups: dict[bool, Lineup] = {note.standing_by: note.lineup for note in said if note}
-        lineup, is_fed = lineups.get(False), self._survey and self._survey.is_fed
+        lineup, survey = lineups.get(False), self._survey
+        is_fed = survey and (survey.is_fed if survey.is_cabled else self.world.working_head_ends())
         found = SourceState("up" if is_fed else "none", 0, math.nan, math.nan, lineup, lineups.get(True))
         return found._replace(state=lineup.state) if is_fed and lineup else found
 

@@ -18,7 +18,8 @@ from concurrent.futures import ThreadPoolExecutor
 from msgspec.structs import replace
 
 from lanterncast.air import air_messages as air
-from lanterncast.air.hub import COPY_LAG_FRAMES, Hub
+from lanterncast.air.hub import Hub
+from lanterncast.air.record_line import COPY_LAG_FRAMES
 from lanterncast.air.replica import Replica
 from lanterncast.air.seat import Seat
 from lanterncast.machines.machine import usable_cores
@@ -150,6 +151,8 @@ class _Steward:
         self._cluster, self._mesh, self._seat = cluster, mesh, seat
         self._line = Channel[air.ToConductor](air.ToConductor, self._hear)
         self.stalled: set[int] = set()
+        self._growth: list[air.Command] = []
+        """The last. It may have come while no shard was there to take it."""
 
     async def conduct(self, hub: Hub) -> None:
         ours, theirs = socket.socketpair()
@@ -169,6 +172,8 @@ class _Steward:
         if isinstance(message, air.RadioNews):
             (self.stalled.add if message.news == "stalled" else self.stalled.discard)(message.relay)
         match message:
+            case air.ShardNews(_, "joined") if self._growth:
+                self.command(self._growth)
             case air.ShardNews(shard, "left" | "stalled"):
                 self.command([air.Desert(self._cluster.relays_of(shard, len(self._mesh.relays)))])
             case air.RadioNews(relay, life, "attached" | "answering"):
@@ -177,4 +182,5 @@ class _Steward:
                 self.command([air.Switch(relay, "silence")])
 
     def command(self, commands: list[air.Command]) -> None:
+        self._growth = [each for each in commands if isinstance(each, air.Grow)] or self._growth
         self._line.send(air.Apply(commands, (), (), ()))

@@ -20,9 +20,7 @@ import os
 import socket
 import time
 import zlib
-from collections import defaultdict, deque
-from collections.abc import Callable, Iterator
-from dataclasses import dataclass, field
+from collections.abc import Iterator
 from functools import lru_cache
 
 from msgspec import msgpack
@@ -30,16 +28,20 @@ from msgspec.structs import replace
 
 from lanterncast.air import air_messages as air
 from lanterncast.air.air_messages import MAX_LEAD_FRAMES
+from lanterncast.air.applies import Applies
 from lanterncast.air.exchange import Exchange, is_far, recorders_districts, shards_districts
 from lanterncast.air.feeds import Feed
 from lanterncast.air.followers import STALL_S, Followers
+from lanterncast.air.metronome import MAX_DEBT_S, Metronome
+from lanterncast.air.record_line import RecordLine
 from lanterncast.air.seat import Seat
+from lanterncast.air.shard_line import ShardLine
 from lanterncast.air.takeover import Handout, Takeover
+from lanterncast.air.waits import STEP_S, Waits
 from lanterncast.machines.stuck import is_busy
-from lanterncast.machines.tether import Tether
 from lanterncast.model.districts import district_count
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import MAX_RELAYS, Mesh
+from lanterncast.model.mesh import Mesh
 from lanterncast.net.allegiance import BEAT_S, LOST_BEATS, SEATS, VOTER, Reign
 from lanterncast.net.braid import Braid
 from lanterncast.net.config import Cluster
@@ -49,22 +51,10 @@ from lanterncast.net.processes import first_of
 from lanterncast.net.ticks import Tick
 from lanterncast.net.transport import Channel, packed
 from lanterncast.wire.cable import HEAD_END
-from lanterncast.wire.leases import SENDER_ORDER_FRAMES
 
-RECORDER_LAG_FRAMES = 100
-COPY_LAG_FRAMES = 2 * RECORDER_LAG_FRAMES
-"""The air goes on while a deputy's copy takes in its snapshots."""
-MAX_DEBT_S = 0.5
-"""How much of a hiccup is caught up afterwards."""
-CATCH_UP_SPEED, CATCH_UP_FRAMES = 2, SENDER_ORDER_FRAMES
-"""The speed is over so many frames. Senders wake together, so one of those is slow and the rest are quick."""
 LEAP_S = 1
 """A node that comes from an air which is less far on waits for this one. Otherwise this one leaps."""
-LEAD_SETTLES_FRAMES = 50
-LEAD_SPARE_FRAMES = 200
 
-_PATIENCE_STEP_S = 0.25
-_WAITS_EVERY_FRAMES = 100
 _deflate = lru_cache(1)(zlib.compress)
 
 log = logging.getLogger(__name__)
@@ -86,27 +76,6 @@ async def _watch_the_command(hub: "Hub", seat: Seat) -> None:
         seat.is_vacant = idle_beats > LOST_BEATS
 
 
-@dataclass
-class _Shard:
-    number: int
-    feed: Feed
-    far: bool
-    answered: float = math.inf
-    """The newest frame for which it has given a batch. Nobody waits for one that has yet to join."""
-    past: air.AskSnapshot = field(default_factory=air.AskSnapshot)
-    """Until the air has taken it in."""
-    joins_from: int = 0
-    batches: dict[int, bytes] = field(default_factory=dict)
-    tether: Tether = field(default_factory=Tether)
-    lead_frames: int = 0
-    lead_since: int = 0
-    """The frame in which its lead last changed."""
-    needed_lead: int = 0
-    """The last frame in which it had none to spare."""
-    told_first: int = -1
-    """The last frame in which its word on a district was the one that counted."""
-
-
 class Hub:
     def __init__(self, cluster: Cluster, mesh: Mesh, physics: air.Physics, seat: Seat, term: int) -> None:
         """One that takes over goes by the replicas' `physics`."""
@@ -120,23 +89,17 @@ class Hub:
         self._exchange = Exchange(district_count(mesh))
         self._frame_s = mesh.radio.frame_ms / 1000
         self._frame = 0
-        self._changed = asyncio.Event()
+        self._waits = Waits()
         self._has_conductor = asyncio.Event()
         self._released = self.has_begun = self._halting = False
-        self._waited_s: dict[str, float] = defaultdict(float)
 
-        self._shards: dict[int, _Shard] = {}
-        self._recorder = Feed(Braid[air.FromRecorder](air.FromRecorder, lambda _: None), ())
-        """For a deputy it is its copy of the air, which records nothing."""
-        self._recorded, self._recorder_from = air.Recorded(0, 0, 0), 0
-        """A new recorder is not behind by the frames that it was never sent."""
+        self._shards: dict[int, ShardLine] = {}
+        self._record = RecordLine()
 
         self._conductor = Channel[air.FromConductor](air.FromConductor, self._hear_conductor)
         self._allowed_frame = 0
-        self._applies: deque[air.Apply] = deque()
-        self._applied = 0
-        self._boot_frames = [0] * MAX_RELAYS
-        self.followers = Followers(self._conductor.send, self._changed.set, len(cluster.head_ends))
+        self._applies = Applies()
+        self.followers = Followers(self._conductor.send, self._waits.look_again, len(cluster.head_ends))
         self._takeover = Takeover(self.physics, district_count(mesh), seat)
         self._conductor_at, self._owed = -1, list[air.Command]()
         """A frame that an earlier hub has told the conductor of, and its commands that reached no replica."""
@@ -164,7 +127,7 @@ class Hub:
         has_begun = self._takeover.is_under_way
         due_s = await (self._take_over() if has_begun else self._await_release())
         self.followers.physics = msgpack.encode(self.physics)
-        batch, beginnings_s = b"", deque[float](maxlen=CATCH_UP_FRAMES)
+        batch, metronome = b"", Metronome(self._frame_s, due_s)
         while not self._halting:
             began_s = time.monotonic()
             if not has_begun:
@@ -175,30 +138,26 @@ class Hub:
                 if self._halting:
                     break
             self._deflate_ahead(self._frame)
-            due_s = max(due_s, began_s - MAX_DEBT_S) + self._frame_s
-            beginnings_s.append(began_s)
-            soonest_s = beginnings_s[0] + len(beginnings_s) * self._frame_s / CATCH_UP_SPEED
-            await asyncio.sleep(max(due_s, soonest_s) - time.monotonic())
-            self._adjust_leads(behind=time.monotonic() - due_s > self._frame_s)
+            await asyncio.sleep(metronome.next_after(began_s) - time.monotonic())
+            behind = metronome.is_behind(time.monotonic())
+            for shard in self._shards.values():
+                shard.adjust_lead(self._frame, behind=behind)
             batch = await self._gather()
-            await self._wait_for(
+            await self._waits.wait_for(
                 lambda: None if self.followers.keep_up_with(self._frame, self._frame_s) else HEAD_END
             )
-            await (self._wait_for_the_copy() if self._seat.number else self._wait_for_the_record())
+            if self._seat.number:
+                await self._record.wait_for_the_copy(self._frame, self._exchange, self._waits)
+            else:
+                await self._wait_for_the_record()
             self._exchange.close_frame()
             self._find_donors()
-            if not (self._seat.number or any(feed.can_give for feed in (self._recorder, *self._feeds()))):
+            if not (self._seat.number or any(feed.can_give for feed in (self._record.feed, *self._feeds()))):
                 raise UserError(
                     "the recorder has died while no shard was in step, so the air's state is lost"
                 )
             self._frame += 1
-            if self._frame % _WAITS_EVERY_FRAMES == 0 and self._waited_s:
-                waits = (
-                    f"{s * 1000:.0f} ms for {who}"
-                    for who, s in sorted(self._waited_s.items(), key=lambda w: -w[1])[:4]
-                )
-                log.debug("frame %d: the air has waited %s", self._frame, ", ".join(waits))
-                self._waited_s.clear()
+            self._waits.log_if_due(self._frame)
         else:
             if self._frame:
                 self._advance_recorder(self._handout(batch, []))
@@ -211,12 +170,12 @@ class Hub:
     def _leap(self, frame: int) -> None:
         """Call once a frame has begun."""
         log.warning("nodes are back from frame %d, so the air leaps there from %d", frame, self._frame)
-        feeds = [*self._feeds(), self._recorder]
+        feeds = [*self._feeds(), self._record.feed]
         if not self._seat.number:
             self._conductor.send(air.Deposed(self._frame))
             self._halting = True
             feeds.pop()
-        self._frame = self._recorder_from = frame
+        self._frame = self._record.first_frame = frame
         self._exchange = Exchange(district_count(self._mesh), frame - 1)
         for shard in self._shards.values():
             shard.batches.clear()
@@ -242,29 +201,28 @@ class Hub:
             self._conductor.send(air.ShardNews(number, "left"))
         for message in (replace(recall.in_force[-1], excused=()), *self._takeover.finish()):
             self._hear_conductor(message)
-        in_force = [self._applies.popleft() for _ in range(1 + self._applied - recall.applied)]
-        if not self._applies:
+        in_force = [
+            self._applies.waiting.popleft() for _ in range(1 + self._applies.in_force - recall.applied)
+        ]
+        if not self._applies.waiting:
             self.followers.rest(in_force[-1].resting, and_no_others=True)
         before = recall.applied
         wall_s = (
             recall.began.wall_s if recall.began else time.monotonic() - MAX_DEBT_S * bool(self._seat.number)
         )
         for frame, applied in missed.items():
-            self._conductor.send(air.Began(frame, wall_s, applied - before, self._recorded))
+            self._conductor.send(air.Began(frame, wall_s, applied - before, self._record.recorded))
             before = applied
         return wall_s
 
     def _stand_at(self, recall: air.Recall, newest: air.Resume) -> None:
-        self._frame = self._recorder_from = frame = newest.frame
+        self._frame = self._record.first_frame = frame = newest.frame
         self.physics, self.has_begun = replace(newest.physics, far=False), True
         self._exchange = Exchange(district_count(self._mesh), frame - 1)
-        self._boot_frames = [frame + 1 + MAX_LEAD_FRAMES] * MAX_RELAYS
-        self._recorded, self.followers.pictures = air.Recorded(frame, 0, 0), recall.pictures
+        self._owed += self._applies.take_over(recall, newest)
+        self._record.recorded, self.followers.pictures = air.Recorded(frame, 0, 0), recall.pictures
         if recall.began:
-            self._recorded, self._conductor_at = recall.began.recorded, recall.began.frame
-            self._applied = max(newest.applied[frame], recall.applied)
-            unheard = recall.in_force[len(recall.in_force) - (self._applied - newest.applied[frame]) :]
-            self._owed = [command for apply in unheard for command in apply.commands]
+            self._record.recorded, self._conductor_at = recall.began.recorded, recall.began.frame
 
     def _joined(self) -> list[int]:
         return [number for number, shard in self._shards.items() if shard.answered < math.inf]
@@ -291,38 +249,37 @@ class Hub:
             await self.followers.serve(follower, connection)
         else:
             connection.close()
-        self._changed.set()
+        self._waits.look_again()
 
     def _begin(self, batch: bytes, wall_s: float) -> None:
         is_news = self._frame > self._conductor_at
-        applies, self.has_begun = self._take_applies() if is_news else [], True
-        self._applied += len(applies)
+        applies, self.has_begun = self._applies.take(self._frame) if is_news else [], True
         commands = [
             *self._exchange.take_commands(),
             *self._owed,
             *(c for apply in applies for c in apply.commands),
         ]
         handout, self._owed = self._handout(batch, commands), []
-        if applies and not self._applies:
+        if applies and not self._applies.waiting:
             # Not before: the conductor wakes a paused head-end only once this frame has begun.
             self.followers.rest(applies[-1].resting, and_no_others=True)
-        if self._recorder.districts:  # The next frame waits for its borders.
+        if self._record.feed.districts:  # The next frame waits for its borders.
             self._advance_recorder(handout)
-        for shard in sorted(self._shards.values(), key=self._urgency, reverse=True):
+        for shard in sorted(
+            self._shards.values(), key=lambda shard: shard.urgency(self._frame), reverse=True
+        ):
             if shard.feed.takes_frames:
                 self._advance(shard.feed, handout, far=shard.far)
         self.followers.tick(self._frame)
-        if not self._recorder.districts:
+        if not self._record.feed.districts:
             self._advance_recorder(handout)
         if is_news:
-            self._conductor.send(air.Began(self._frame, wall_s, len(applies), self._recorded))
-
-    def _urgency(self, shard: _Shard) -> tuple[bool, int]:
-        """The next frame waits for the same shards' borders, and then for the slowest one's batch."""
-        return shard.told_first == self._frame - 1, shard.needed_lead
+            self._conductor.send(air.Began(self._frame, wall_s, len(applies), self._record.recorded))
 
     def _handout(self, batch: bytes, commands: list[air.Command]) -> Handout:
-        advance = air.Advance(self._frame, batch, commands, {}, self._term, self._applied, self._joined())
+        advance = air.Advance(
+            self._frame, batch, commands, {}, self._term, self._applies.in_force, self._joined()
+        )
         return Handout(advance, self._exchange.played)
 
     def _advance(self, feed: Feed, handout: Handout, *, far: bool = False) -> None:
@@ -335,40 +292,16 @@ class Hub:
         """The rows go first, so that one which has reached a frame lacks none."""
         for played in handout.played:
             if played.district not in self.physics.recorders_districts:
-                self._recorder.send_frame(packed(replace(played, borders={})))
-        self._advance(self._recorder, handout)
-
-    def _take_applies(self) -> list[air.Apply]:
-        """A radio is not booted while an order of its last process may be on its way."""
-        taken: list[air.Apply] = []
-        while self._applies:
-            switches = [command for command in self._applies[0].commands if isinstance(command, air.Switch)]
-            if any(s.do == "boot" and self._frame < self._boot_frames[s.relay] for s in switches):
-                break
-            for relay in (switch.relay for switch in switches if switch.do == "silence"):
-                self._boot_frames[relay] = self._frame + 1 + MAX_LEAD_FRAMES
-            taken.append(self._applies.popleft())
-        return taken
-
-    def _adjust_leads(self, *, behind: bool) -> None:
-        """A far shard that keeps the air behind the clock is given another frame for the round trip."""
-        for shard in self._shards.values():
-            if shard.answered <= self._frame:
-                shard.needed_lead = self._frame
-            lead_frames, settled = shard.lead_frames, self._frame - shard.lead_since > LEAD_SETTLES_FRAMES
-            if shard.far and behind and settled and shard.answered < self._frame:
-                lead_frames = min(lead_frames + 1, MAX_LEAD_FRAMES)
-            elif self._frame - max(shard.needed_lead, shard.lead_since) > LEAD_SPARE_FRAMES:
-                lead_frames = max(lead_frames - 1, 0)
-            if lead_frames != shard.lead_frames:
-                shard.lead_frames, shard.lead_since = lead_frames, self._frame
-                shard.feed.channel.send(air.Lead(lead_frames))
+                self._record.feed.send_frame(packed(replace(played, borders={})))
+        self._advance(self._record.feed, handout)
 
     async def _gather(self) -> bytes:
         def late() -> list[int]:
             return [n for n, shard in self._shards.items() if self._awaits(shard) or shard.feed.is_swamped]
 
-        if not await self._wait_for(lambda: next((f"shard {number}" for number in late()), None), STALL_S):
+        if not await self._waits.wait_for(
+            lambda: next((f"shard {number}" for number in late()), None), STALL_S
+        ):
             for number in late():
                 self._leave(number, stalled=True)
         return b"".join(self._shards[number].batches.pop(self._frame, b"") for number in sorted(self._shards))
@@ -382,66 +315,32 @@ class Hub:
         ):
             _deflate(b"".join(self._shards[n].batches.get(frame, b"") for n in sorted(self._shards)), 1)
 
-    def _awaits(self, shard: _Shard) -> bool:
+    def _awaits(self, shard: ShardLine) -> bool:
         owes_borders = shard.answered < math.inf and not self._exchange.missing.isdisjoint(
             shard.feed.districts
         )
         return shard.answered < self._frame or owes_borders
 
     async def _wait_for_the_record(self) -> None:
-        progress, silent_s = (self._recorder, self._recorded), 0.0
-        while not await self._wait_for(self._late_for_the_record, _PATIENCE_STEP_S):
-            before, progress = progress, (self._recorder, self._recorded)
+        progress, silent_s = (self._record.feed, self._record.recorded), 0.0
+        while not await self._waits.wait_for(self._late_for_the_record, STEP_S):
+            before, progress = progress, (self._record.feed, self._record.recorded)
             is_silent = progress == before and self._late_for_the_record() == air.RECORDER
-            if silent_s := (silent_s + _PATIENCE_STEP_S) * is_silent:
+            if silent_s := (silent_s + STEP_S) * is_silent:
                 self._conductor.send(air.RecorderLate(silent_s))
-
-    async def _wait_for_the_copy(self) -> None:
-        """It is there only to save time. So one that would cost time is let go, and joins again later."""
-        copy = self._recorder
-
-        def late() -> str | None:
-            return air.COPY if copy.can_give and self._exchange.would_silence(copy.districts) else None
-
-        lags = self._frame >= max(self._recorded.frame, self._recorder_from) + COPY_LAG_FRAMES
-        if (
-            (lags and copy.takes_frames)
-            or copy.is_swamped
-            or not await self._wait_for(late, _PATIENCE_STEP_S)
-        ):
-            log.warning("this machine's copy of the air has fallen behind, so borders wait for the network")
-            copy.channel.close()
 
     def _late_for_the_record(self) -> str | None:
         if self._halting:
             return None
-        reached = max(self._recorded.frame, self._recorder_from)
-        owes_borders = not self._exchange.missing.isdisjoint(self._recorder.districts)
-        lags = self._recorder.can_give and (owes_borders or self._frame >= reached + RECORDER_LAG_FRAMES)
-        if lags or self._recorder.is_swamped:
+        if self._record.holds_up(self._frame, self._exchange):
             return air.RECORDER
         return air.CONDUCTOR if self._frame >= self._allowed_frame else None
 
-    async def _wait_for(self, who_is_late: Callable[[], str | None], seconds: float = math.inf) -> bool:
-        """Counts short steps, so that time for which the hub itself was stopped counts against nobody."""
-        while who := who_is_late():
-            if seconds <= 0:
-                return False
-            self._changed.clear()
-            began_s = time.monotonic()
-            try:
-                async with asyncio.timeout(_PATIENCE_STEP_S):
-                    await self._changed.wait()
-            except TimeoutError:
-                seconds -= _PATIENCE_STEP_S
-            self._waited_s[who] += time.monotonic() - began_s
-        return True
-
     async def _halt(self) -> None:
         self._seat.claim(None)
-        recorder = self._recorder.channel
+        recorder = self._record.feed.channel
         recorder.send(air.Halt())
-        await self._wait_for(lambda: air.RECORDER if recorder.is_open else None)
+        await self._waits.wait_for(lambda: air.RECORDER if recorder.is_open else None)
         self._conductor.send(air.Halt())
         await self._conductor.until_closed()
 
@@ -449,7 +348,7 @@ class Hub:
         await self._has_conductor.wait()
         far, districts = is_far(self._cluster, number), shards_districts(self._cluster, self._mesh, number)
         channel = Braid[air.FromShard](air.FromShard, lambda told: self._hear_shard(number, shard, told))
-        shard = _Shard(number, Feed(channel, districts), far)
+        shard = ShardLine(number, Feed(channel, districts), far)
         await channel.open(connection)
         missed = await self._takeover.missed_by(shard.feed)
         if not channel.is_open:  # It may have dialled again since.
@@ -473,8 +372,8 @@ class Hub:
         feed = Feed(channel, self.physics.recorders_districts)
         await channel.open(connection)
         missed = await self._takeover.missed_by(feed)
-        self._recorder.channel.close()
-        self._recorder = feed
+        self._record.feed.channel.close()
+        self._record.feed = feed
         feed.in_step = missed is not None or not self.has_begun
         feed.wants_snapshot = not feed.in_step
         for handout in missed or ():
@@ -489,19 +388,23 @@ class Hub:
 
     def _find_donors(self) -> None:
         near_first = sorted(self._shards.values(), key=lambda shard: shard.far)
-        donors = [feed for feed in (self._recorder, *(shard.feed for shard in near_first)) if feed.can_give]
+        donors = [
+            feed for feed in (self._record.feed, *(shard.feed for shard in near_first)) if feed.can_give
+        ]
         frame = self._frame + 1 + MAX_LEAD_FRAMES
         for shard in self._shards.values():
             if shard.past.clocks and shard.joins_from <= frame:  # Its snapshot must have them already.
                 self._owed += shard.past.growth, shard.past.clocks
                 shard.past, shard.joins_from = air.AskSnapshot(), frame + (not self._is_blank())
         due = (shard.feed for shard in self._shards.values() if shard.joins_from <= frame)
-        for feed in (self._recorder, *(due if self._recorder.can_give or self._seat.number else ())):
+        for feed in (self._record.feed, *(due if self._record.feed.can_give or self._seat.number else ())):
             if feed.needs_donor and donors:
                 lacking = feed.take_from(donors)
                 self._exchange.forget(lacking if self.has_begun else ())
-                self._recorder_from = self._frame if feed is self._recorder else self._recorder_from
-            elif feed.needs_donor and feed is not self._recorder and self._is_blank():
+                self._record.first_frame = (
+                    self._frame if feed is self._record.feed else self._record.first_frame
+                )
+            elif feed.needs_donor and feed is not self._record.feed and self._is_blank():
                 log.warning("every copy of the air has been lost, so its radios begin with no memory")
                 feed.do_without_snapshot()
                 self._send_leap(feed, self._owed)
@@ -509,14 +412,14 @@ class Hub:
 
     def _is_blank(self) -> bool:
         """Only a deputy goes on from there, since it has no record to keep true."""
-        return bool(self._seat.number) and not any(f.has_air for f in (self._recorder, *self._feeds()))
+        return bool(self._seat.number) and not any(f.has_air for f in (self._record.feed, *self._feeds()))
 
     def _leave(self, number: int, *, stalled: bool = False) -> None:
         if shard := self._shards.pop(number, None):
             shard.feed.channel.close()
             self._conductor.send(air.ShardNews(number, "stalled" if stalled else "left"))
 
-    def _hear_shard(self, number: int, shard: _Shard, message: air.FromShard) -> None:
+    def _hear_shard(self, number: int, shard: ShardLine, message: air.FromShard) -> None:
         if self._takeover.hear(shard.feed, message, number) or self._shards.get(number) is not shard:
             return
         shard.tether.heard = True
@@ -528,17 +431,14 @@ class Hub:
                 if frame >= self._frame:
                     shard.batches[frame] = orders
                     self._deflate_ahead(frame)
-                    self._changed.set()
+                    self._waits.look_again()
             case air.Played():
                 shard.told_first = self._frame if self._exchange.awaits(message) else shard.told_first
                 self._hear_played(message)
             case air.RadioNews():
                 self._conductor.send(message)
             case air.AskSnapshot():
-                shard.feed.wants_snapshot, shard.past = True, message
-                shard.joins_from = message.not_before
-                if message.term not in (0, self._term):
-                    shard.joins_from = max(message.not_before, message.leased_until)
+                shard.ask_to_join(message, self._term)
                 self._find_donors()
             case air.Snapshot():
                 shard.feed.pass_on(message)
@@ -547,17 +447,16 @@ class Hub:
         if self._takeover.hear(feed, message):
             return
         if isinstance(message, air.Recorded):
-            epoch, collisions = max(message.epoch, self._recorded.epoch), self._recorded.collisions
-            self._recorded = replace(message, epoch=epoch, collisions=collisions + message.collisions)
-            self._changed.set()
+            self._record.hear(message)
+            self._waits.look_again()
         elif isinstance(message, air.Played):
             self._hear_played(message)
         elif isinstance(message, air.Snapshot):
-            self._recorder.pass_on(message)
+            self._record.feed.pass_on(message)
 
     def _hear_played(self, played: air.Played) -> None:
         self._exchange.hear(played)
-        self._changed.set()
+        self._waits.look_again()
 
     def _hear_conductor(self, message: air.FromConductor) -> None:
         if self._takeover.puts_off(message):
@@ -572,9 +471,9 @@ class Hub:
             case air.Leave():
                 self._leave(message.shard)
             case air.Apply():
-                self._applies.append(message)
+                self._applies.waiting.append(message)
                 self.followers.news = Tick(0, message.isolated, message.cut, message.hand_overs)
                 self.followers.rest(message.resting, and_no_others=False)
                 for shard in self._shards.values() if message.excused else ():
                     shard.feed.channel.send(air.Excuse(message.excused))
-        self._changed.set()
+        self._waits.look_again()

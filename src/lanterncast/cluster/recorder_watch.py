@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from lanterncast.air.air_messages import Began
-from lanterncast.air.hub import RECORDER_LAG_FRAMES
+from lanterncast.air.record_line import RECORDER_LAG_FRAMES
 from lanterncast.machines.restarts import LONGEST_WAIT_S
 from lanterncast.model.mesh import Radio
 from lanterncast.web.operator.ailments import GRACE_S, STEADY_S

@@ -1,5 +1,6 @@
 """Cuts, freezes and power losses of whole machines. Every node checks its own time and clock throughout."""
 
+import asyncio
 import os
 import random
 from contextlib import ExitStack, closing
@@ -8,11 +9,14 @@ import pytest
 from msgspec.structs import replace
 
 from lanterncast.air.air import Air
+from lanterncast.air.air_messages import Grow
+from lanterncast.air.deputy import Deputy
 from lanterncast.air.past import Past
 from lanterncast.air.shard import run_shard
 from lanterncast.machines.tether import stay_tethered
 from lanterncast.model import districts
-from lanterncast.model.mesh import load_mesh
+from lanterncast.model.lineage import Revision
+from lanterncast.model.mesh import Site, load_mesh
 from lanterncast.net.config import Address
 from lanterncast.net.inquiries import running_show
 from tests.air.virtual_city import CONTROLLERS, City, Conductor
@@ -236,6 +240,28 @@ def test_t224_an_empty_machine_replaces_the_only_relay_machine_under_a_deputy(la
     (tmp_path / "g0").unlink()
     city.boot("g0")
     is_back(city)
+
+
+def test_t224_an_added_roof_waits_until_an_air_that_has_begun_again_has_grown(launch):
+    async def added_roof():
+        while not inboxes:
+            with await city.dial(city.cluster.groups[0].shard, "", "relay 6 1@run") as radio:
+                inboxes.extend(await asyncio.get_running_loop().sock_recv(radio, 1))
+            await asyncio.sleep(0.05)
+
+    city, inboxes = launch(groups=1), []
+    city.start("g0", "deputy 0", (deputy := Deputy(city.cluster, city.mesh, 1, None)).run())
+    city.power_off("air")
+    city.start("g0", "added roof", added_roof())
+    is_back(city)
+    city.kill("shard 0")
+    city.wait(0.2)
+    deputy.command([Grow((Revision((Site("new", 900, 100),), ((5, 6),)),), (1,))])
+    city.wait(0.2)
+    assert not inboxes
+    city.restart("shard 0")
+    is_back(city)
+    assert inboxes
 
 
 @pytest.mark.parametrize("is_empty", [False, True])

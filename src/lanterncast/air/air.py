@@ -147,6 +147,10 @@ class Air:
         return int(self._channel.orders["stamp"].astype(np.uint32).max())
 
     @property
+    def relay_count(self) -> int:
+        return len(self._mesh.relays)
+
+    @property
     def epoch(self) -> int:
         """The newest in any radio's standing order."""
         orders = self._channel.orders

@@ -111,7 +111,7 @@ class Shard(Replica):
         caller = self._cluster.name_in_run(name) or ""
         name, _, life = caller.removesuffix(WOKEN).rpartition(" ")
         number = name.removeprefix("relay ")
-        relay = int(number) if number != name and number.isdecimal() and int(number) in self._relays else None
+        relay = int(number) if number != name and number.isdecimal() and self._has(int(number)) else None
         before = None if relay is None else self._radios.get(relay)
         if relay is None or not life.isdecimal() or (before and before.life > int(life)):
             connection.close()
@@ -126,6 +126,12 @@ class Shard(Replica):
         self._poller.register(connection, select.EPOLLIN)
         self._tell(radio, "attached")
         self._move_on()
+
+    def _has(self, relay: int) -> bool:
+        """An air that has begun again on an empty machine may have yet to hear of an added roof."""
+        return relay in self._relays and relay < (
+            self.air.relay_count if self._in_step else len(self._mesh.relays)
+        )
 
     async def watch(self) -> None:
         """Gives up on relays once none has answered for `STALL_S`."""

@@ -118,7 +118,8 @@ def _write(advice: Advice, folder: Path) -> dict[str, object]:
     def saved(name: str, option: Option) -> dict[str, object]:
         (mesh, plan, score), reach = option.trial, option.reach
         paths = {part: folder / f"{name}.{part}.json" for part in ("mesh", "plan")}
-        for path, content in (paths["mesh"], mesh_json(mesh)), (paths["plan"], plan_json(plan, mesh)):
+        file = mesh_json(mesh, mesh.added_roofs)
+        for path, content in (paths["mesh"], file), (paths["plan"], plan_json(plan, mesh)):
             with (folder / SUMS).open("ab") as sums:
                 sums.write(_sum_line(path, content))
             path.write_bytes(content)

@@ -18,7 +18,8 @@ def offer(frame, *words, term=0):
 
 def take_over(offers):
     """Returns the frame at which the hub stands, and what each replica has missed."""
-    takeover, prepare = Takeover("run", 2, Mock(hears=lambda voter: False)), Mock()
+    physics = air.Physics("run", "", 0, 0, 0)
+    takeover, prepare = Takeover(physics, 2, Mock(hears=lambda voter: False)), Mock()
 
     async def come(shard, resume, words):
         def answer(question):

@@ -10,4 +10,6 @@
 
 **Tests.** Those named `test_t100_` in `tests/air/test_who_runs_the_air.py` and `tests/cluster/test_deputys_promises.py`, and `tests/net/test_keepsake.py`.
 
-**What is left.** With no relay machine apart from the air's there is no deputy, and a stopped command stops the show as a dead one does. An empty replacement machine has no file, and waits for the air's command ([T224](bug-T224-empty-machine-under-a-deputy.md)). A machine that missed an `apply` starts the roofs that it knew.
+**With no deputy,** as on one machine, the hub continues a stopped command, just as the command continues a stopped hub (`tests/air/test_stopped_command.py`). So Ctrl-Z no longer holds a run. A command that dies or hangs there, or that a debugger holds, still stops the show, since every process is its child.
+
+Empty replacement machines are [T224](bug-T224-empty-machine-under-a-deputy.md).

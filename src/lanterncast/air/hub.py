@@ -17,6 +17,7 @@ import asyncio
 import logging
 import math
 import os
+import signal
 import socket
 import time
 import zlib
@@ -47,7 +48,7 @@ from lanterncast.net.braid import Braid
 from lanterncast.net.config import Cluster
 from lanterncast.net.connections import listen, serve
 from lanterncast.net.inquiries import INQUIRER
-from lanterncast.net.processes import first_of
+from lanterncast.net.processes import first_of, state_of
 from lanterncast.net.ticks import Tick
 from lanterncast.net.transport import Channel, packed
 from lanterncast.wire.cable import HEAD_END
@@ -74,6 +75,11 @@ async def _watch_the_command(hub: "Hub", seat: Seat) -> None:
         await asyncio.sleep(BEAT_S)
         idle_beats = idle_beats + 1 if hub.awaits_conductor and not is_busy(os.getppid()) else 0
         seat.is_vacant = idle_beats > LOST_BEATS
+        if seat.is_vacant and seat.is_alone and state_of(os.getppid())[0] == "T":
+            os.kill(os.getppid(), signal.SIGCONT)
+            log.warning(
+                "the air's command was stopped, and the show cannot do without it, so it is continued"
+            )
 
 
 class Hub:

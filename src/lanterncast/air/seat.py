@@ -28,7 +28,7 @@ class Seat:
         self.deposed = asyncio.Event()
         self.is_vacant = False
         """It tells the voters of no claim meanwhile, so that they turn to a deputy."""
-        self._is_alone = len(hub_seats(cluster)) == 1
+        self.is_alone = len(hub_seats(cluster)) == 1
         kinds = {"shard": cluster.groups, HEAD_END: cluster.head_ends, CONTROLLER: cluster.controllers}
         self._silent_beats = {f"{kind} {n}": 0 for kind, places in kinds.items() for n in range(len(places))}
         self._votes: dict[str, Vote] = {}
@@ -43,7 +43,7 @@ class Seat:
         self._tell()
 
     def hears(self, voter: str) -> bool:
-        return self._is_alone or self._silent_beats[voter] < LOST_BEATS
+        return self.is_alone or self._silent_beats[voter] < LOST_BEATS
 
     @property
     def heard(self) -> frozenset[str]:

@@ -16,4 +16,6 @@ The offer already reaches the followers at 0.8 s, and the rest is etcd's electio
 **If the gateways stay up,** the head-end no longer waits for the founding, since they vouch for it ([F15](bug-F15-no-controller-at-all.md)). On real processes with 6 relays, a viewer's wait in five restarts
 fell from 3.7 to 4.1 s to 1.2 to 1.6 s. With the gateway restarted too it is still 3.3 to 4.2 s, and the audit's longest outage 4.4 s.
 
+That head-end must wait for the store: [F15](bug-F15-no-controller-at-all.md#what-is-left-with-no-majority) has two histories that it cannot tell apart, and it names the gateway that cannot vouch. Only the length of the founding is a fault.
+
 **Test.** An expected failure in `tests/store/test_far_controllers.py`.

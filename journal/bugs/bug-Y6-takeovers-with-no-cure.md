@@ -17,3 +17,9 @@
 ## With a playout delay
 
 The new rule on starvation widens the second pattern. Nine takeovers, one every 0.45 s, leave viewers no outage over 0.44 s, but no unbroken second of pictures for 4 s. A takeover waits out a term of 0.3 s, which is longer than a stream may pause. An expected failure in tests/simulation/test_standby.py holds it.
+
+**Some wait is necessary.** A standby hears the same from an active head-end that is lost as from one that is cut off only from it, and may still be starting epochs. So it must wait until that one's grants have lapsed, or promise 2 could break.
+That does not prove that the starvation is necessary, and the contract does not allow it.
+
+**A failed attempt.** The shortest term that claims allow, 0.18 s, left a starvation of 3.93 s. With a loss every 0.95 s it was 7.9 s, against 8.03. With one every 1.65 s it is 0.56 s as it stands.
+A tenure numbers its pictures afresh, so every unplanned takeover is a break, however quick. A cure would have the standby hold each picture before it goes on record, and was not built.

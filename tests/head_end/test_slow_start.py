@@ -3,9 +3,13 @@
 import json
 import subprocess
 import sys
+import threading
+from unittest.mock import Mock
 
 import pytest
 
+from lanterncast.encoding import encoder
+from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
 from tests.cluster.rig import PATIENCE_S
 
 SHARE_OF_A_CORE, ALLOWED_S = 0.1, 2
@@ -20,6 +24,14 @@ cpu_s, size = time.process_time(), psutil.Process().memory_info().rss
 print([time.process_time() - cpu_s, psutil.Process().memory_info().rss - size])
 studio.close()
 """
+
+
+def test_t101_no_layers_encoder_waits_for_another_to_open(monkeypatch):
+    together = threading.Barrier(len(DEFAULT_LAYERS), timeout=PATIENCE_S)
+    monkeypatch.setattr(encoder, "LayerEncoder", lambda *_: Mock(place=together.wait()))
+    monkeypatch.setattr(encoder, "Drafter", Mock())
+    encoder.Encoder(Radio(), DEFAULT_LAYERS).close()
+    assert not together.broken
 
 
 @pytest.mark.xfail(raises=TimeoutError, strict=False, reason="bug T101 is open")

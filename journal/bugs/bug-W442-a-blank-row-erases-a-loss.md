@@ -1,9 +1,11 @@
-# W442: a repeated row with no reading erased a measured loss
+# W442: a row with no reading overruled a measured loss, and nothing said so
 
-**Found by** a tester, a model. `a,b,0.5` and `a,b,` gave a lossless link, and no note said that the blank was taken for perfect.
+**Found by** a tester, a model. `a,b,0.5` and `a,b,` gave a lossless link. The note spoke of differing readings, though there was one.
 
-**Cause.** `settle_qualities` took the blank row for a second radio, and presumed it perfect.
+**Cause.** The blank row is taken for a second radio that loses nothing. The manual of 7de563e promises that, and the line had since been cut.
 
-**Fix.** The presumption is gone. A link that no row measures still has no loss.
+**Fix.** The manual has the rule again, and `import` names each link whose measured loss is overruled in this way. The tester's script demands the other rule, and so still fails.
 
-**Tests.** `test_w442_...` in tests/maps/test_rows_and_numbers.py. Two cases of J3's there demanded that the blank row wins. Another model, which wrote none of this, agreed that they were wrong. They now demand the measurement, on the same files.
+**A wrong first fix** removed the rule and changed two cases of J3, which another model had agreed were wrong. That broke the released manual's promise, and J3's own script. The rule and both cases are back.
+
+**Test.** `test_w442_...` in tests/maps/test_rows_and_numbers.py.

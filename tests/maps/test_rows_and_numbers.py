@@ -49,8 +49,8 @@ def test_every_row_that_is_passed_over_is_noted(imported):
 @pytest.mark.parametrize(
     ("table", "expected"),
     [
-        ("quality\noak,elm,0.02\noak,elm,\noak,ash,0.5", {"oak-ash": 0.5}),
-        ("etx\noak,elm,4\noak,elm,", {"oak-elm": 0.5}),
+        ("quality\noak,elm,0.02\noak,elm,\noak,ash,0.5", {"oak-elm": 0, "oak-ash": 0.5}),
+        ("etx\noak,elm,4\noak,elm,", {"oak-elm": 0}),
         ("quality\noak,elm,0.5\nelm,oak,", {"oak-elm": 0.5}),
         ("type,loss\noak,elm,wifi,0.5\noak,ash,wifi,1\nelm,fir,vpn,4", {"oak-elm": 0.005, "oak-ash": 0.01}),
         ('etx\noak,elm,"1,024"\noak,ash,"1,600"', {"oak-elm": 0, "oak-ash": 0.2}),
@@ -180,9 +180,8 @@ def test_w443_a_cell_that_no_scale_explains_does_not_choose_the_scale(imported, 
     assert (found["oak-elm"], found["oak-ash"]) == (0.3, 0.5)
 
 
-@pytest.mark.parametrize("blank", ["oak,elm,", "elm,oak,", "oak,elm,n/a", "oak,elm"])
-@pytest.mark.parametrize("rows", ["oak,elm,0.5\n{}", "{}\noak,elm,0.5"])
-def test_w442_a_row_with_no_reading_does_not_erase_a_measured_loss(imported, rows, blank):
-    mesh, notes = imported(SITES, f"source,target,loss\n{rows.format(blank)}\noak,ash,0.1\n")
-    assert losses(mesh) == {"oak-elm": 0.5, "oak-ash": 0.1}
-    assert not any("Differing readings" in note.text for note in notes)
+@pytest.mark.parametrize("rows", ["oak,elm,0.5\noak,elm,", "oak,elm,\noak,elm,0.5", "oak,elm,1\noak,elm,"])
+def test_w442_each_link_is_named_whose_measured_loss_a_row_with_no_reading_overrules(imported, rows):
+    mesh, notes = imported(SITES, f"source,target,loss\n{rows}\noak,ash,0.1\noak,fir,0\noak,fir,\n")
+    assert losses(mesh) == {"oak-elm": 0, "oak-ash": 0.1, "oak-fir": 0}
+    assert noted(notes, "overrules the link's measured loss") == ["oak to elm"]

@@ -23,6 +23,11 @@ _WIRED = "Cable, VPN and other links off the mesh's channel (--radio TYPE)"
 _UNHEARD = "Links heard in only one direction, or with no reading for the other (--one-way keep)"
 _MIRRORED = "Links with a reading for only one direction are as good in reverse (--one-way drop)"
 _LISTED_ONCE = "Links with no reading that only one end lists, unlike most, work both ways"
+_SEVERAL = "Differing readings of a link are several radios, and the best counts (--column time=HEADING)"
+_OVERRULED = (
+    "A row with no reading is a second radio that loses nothing, and overrules the link's measured loss"
+    " (delete the row if it is not)"
+)
 
 OneWay = Literal["drop", "keep"]
 """What the user wants of a link with a reading for only one direction."""
@@ -132,9 +137,7 @@ class Links:
             text = "Readings of a link at different times are averaged (--column ignore=HEADING)"
             self._survey.note("assumed", text, self._label(radios[0]))
         elif len({each for _, shares in readings for each in shares.items()}) > len(ways):
-            text = (
-                "Differing readings of a link are several radios, and the best counts (--column time=HEADING)"
-            )
+            text = _OVERRULED if any(entry.span.is_presumed for entry in radios) else _SEVERAL
             self._survey.note("assumed", text, self._label(radios[0]))
         return {sender: fmean(map(max, by_time.values())) for sender, by_time in ways.items()}
 
@@ -153,7 +156,7 @@ def _senders(radios: Iterable[_Entry]) -> set[int]:
 
 
 def _has_no_reading(entry: _Entry) -> bool:
-    return not entry.span.is_measured
+    return entry.span.is_presumed or not entry.span.is_measured
 
 
 def _directions_read(radios: list[_Entry]) -> int:

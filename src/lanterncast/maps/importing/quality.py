@@ -23,6 +23,10 @@ TOP_RATING = 10
 def settle_qualities(survey: Survey, spans: Sequence[Span], *, etx_unit: int | None = None) -> None:
     """Takes one file's links."""
     every, spans = spans, [span for span in spans if span.measures and not span.wired]
+    unmeasured = [span for span in every if span.ends and not span.measures] if spans else []
+    # A blank row from a measured link's other end is that same radio, and no second one.
+    ways = {_way(span) for span in spans}
+    unmeasured = [span for span in unmeasured if _way(span) in ways or _way(span)[::-1] not in ways]
     _ungroup_costs(survey, spans)
 
     def bare(*names: str, among: Sequence[Span] = spans) -> list[float]:
@@ -57,6 +61,13 @@ def settle_qualities(survey: Survey, spans: Sequence[Span], *, etx_unit: int | N
             text = "Links whose quality is neither 0 to 1 nor on a known scale are good"
             survey.note("assumed", text, named(span.ends, span.where))
         span.measures = {}
+    all_both_ways = all(span.both_ways or None not in (span.quality, span.quality_back) for span in spans)
+    for span in (span for span in unmeasured if not (span.is_measured or span.time)):
+        span.quality, span.quality_back, span.is_presumed = 1, 1 if all_both_ways else None, True
+
+
+def _way(span: Span) -> tuple[str, ...]:
+    return tuple(end.casefold() for end in span.ends or ())
 
 
 def _ungroup_costs(survey: Survey, spans: Sequence[Span]) -> None:

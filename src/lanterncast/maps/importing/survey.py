@@ -64,6 +64,8 @@ class Span(Struct):
     quality_back: float | None = None
     both_ways: bool = False
     """Whether its format lets one figure stand for both directions."""
+    is_presumed: bool = False
+    """Whether it counts as perfect only because its file measures other links and not this one."""
     measures: dict[str, str] = {}
     """What its file says of its quality, until the scale is known."""
     status: str = ""

@@ -24,6 +24,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Checking the judges for 0.4.0](checking-the-judges-for-0.4.0.md)
 - [Checking the judges of growth and deputies](checking-the-judges-of-growth-and-deputies.md)
 - [Checking the judges of local failures](checking-the-judges-of-local-failures.md)
+- [Checking 7de563e..f061c24c for kinder judges](checking-the-kinder-judges.md)
 - [Choosing the ladder, and what the reserve may cost](choosing-the-ladder.md)
 - [Time: copy the best neighbour, and keep an honest bound](clock.md)
 - [Lighting up where the frame is crowded](crowded-frames.md)

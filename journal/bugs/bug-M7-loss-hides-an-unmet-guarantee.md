@@ -29,3 +29,8 @@ In 30 towns of 80 relays, with 60 to 120 slots and 2 to 8% of changing loss, no 
 With a whole n in place of 0.9n, it failed one of the first four and not two; with the standbys kept as well, none.
 
 The test's case with "no room for repairs" had room: the honest controller meets it in 2.8 s. It now expects the breach, and a smaller frame has taken its place.
+
+## The four that were missed
+
+Their towns were not kept, so 30 more were drawn in the same ranges. In 13, ignoring the guarantee left short one that the honest run met, and the audit failed all 13. In 4 more both runs were short, and both were not judged.
+So the misses did not repeat, and nothing shows them cured. The witness has since gained [one more way to pack](bug-W523-shortfalls-excused-by-other-frames.md), but it is still a heuristic. A miss now reads [*not judged*](bug-W524-not-judged-was-called-kept.md), and never *kept*.

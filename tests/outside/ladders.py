@@ -78,7 +78,7 @@ def check_ladders(record: Record, world: World, hearing: Hearing, service: Servi
 
 def _learns_the_plan(record, world, born):
     """With no majority, a new head-end runs a rescue on the gateways' word, which has no ladder in it."""
-    if world.majority[born] or record.head_ends > 1:
+    if world.majority[born]:
         return born
     running, majority = running_epoch(record), np.flatnonzero(world.majority[born:]).min(initial=NEVER)
     ordinary = np.flatnonzero((running > running[born]) & (running % 2 == 1))

@@ -1,16 +1,22 @@
 """What once excused an order that was not obeyed, though the contract does not."""
 
+from unittest.mock import MagicMock
+
 import pytest
 
 from lanterncast.audit import shortfalls
+from lanterncast.audit.maintenance import NO_WITNESS
 from lanterncast.controller.obeying import Obeying
 from lanterncast.controller.rescue import Rescue
+from lanterncast.faults.notes import Notes
+from lanterncast.machines.roles import Role
 from lanterncast.model.mesh import Radio
 from lanterncast.model.world import Action, World
+from lanterncast.net.reporting import Seated
 from lanterncast.record.blame import Amiss, Blame
 from lanterncast.record.record import VERSION
 from lanterncast.wire.cable import Committed
-from tests.simulation.stories import running, sketch
+from tests.simulation.stories import parent_of, running, sketch
 from tests.simulation.test_maintenance import DIAMOND, clauses, document
 
 TIGHT = sketch("gacd", "gbc", "gef", "ghi", asks=4, radio=Radio(slots=34))
@@ -98,3 +104,36 @@ def test_w641_in_an_earlier_record_a_files_lower_guarantee_replaces_an_order_too
         city.do("apply", mesh=file)
         city.wait(0.5)
     assert city.report.guarantees[0].least_mbps == mbps
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="W644")
+def test_w644_an_apply_is_stored_or_refused_while_the_head_end_and_a_controller_are_down(tmp_path):
+    with running(DIAMOND, tmp_path, clean=False) as city:
+        city.do("kill", head_end=True, controllers=[2])
+        city.wait(1)
+        city.do("apply", mesh=document(DIAMOND, points=[("new", "d")]))
+        city.wait(4)
+        city.do("restart", head_end=True, controllers=[2])
+        city.wait(4)
+    assert city.report.ok and [each.why for each in city.report.not_judged] == [NO_WITNESS]
+    assert city.report.not_judged[0].ap_s <= 4 * city.report.access_points
+    if "apply in-force-in-3-s" in clauses(tmp_path):
+        pytest.fail("it waited for their return")
+
+
+@pytest.mark.parametrize(
+    ("full", "after_s", "is_broken"), [([0, 1], 1, False), ([0], 1, True), ([0, 1], 3.5, True)]
+)
+def test_w643_orders_are_not_judged_while_most_disks_are_full(
+    tmp_path, monkeypatch, full, after_s, is_broken
+):
+    monkeypatch.setattr(Obeying, "hear", lambda *_: None)
+    with running(DIAMOND, tmp_path, clean=False) as city:
+        notes = Notes(MagicMock(world=city.world), lambda: city.record, lambda: city.frame)
+        city.do("drain", relays=[parent_of(city, "c")])
+        city.do("apply", mesh=document(DIAMOND, points=[("at-d", "d")]))
+        for said, seconds in ((Seated("no space", is_disks=True), 4), (Seated(None), after_s)):
+            for controller in full:
+                notes.hear(Role("controller", controller), said, ending=False)
+            city.wait(seconds)
+    assert {city.report.verdicts[promise] for promise in (0, 1)} == {"broken" if is_broken else "not judged"}

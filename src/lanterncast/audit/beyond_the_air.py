@@ -1,4 +1,4 @@
-"""What went wrong beyond the air: the head-ends' lines before it, and the viewer servers after it."""
+"""What went wrong beyond the air: head-ends' lines, controllers' disks, and viewer servers."""
 
 from collections import defaultdict
 from collections.abc import Iterator
@@ -29,6 +29,24 @@ class _Line(Struct):
     head_end: int
     gateway: str
     state: LineState | None
+
+
+class _Disk(Struct):
+    controller: int
+    trouble: str | None
+
+
+def without_disks(extent: Extent, history: History) -> list[Span]:
+    """When the controllers had a majority only with those whose disks, by their own word, took no writes."""
+    failed, steps, found = frozenset[int](), [], []
+    for _, frame, line in _read(extent, "disks.jsonl", _Disk):
+        failed = failed | {line.controller} if line.trouble else failed - {line.controller}
+        steps.append((frame, failed))
+    for since, until, failed in lasting(steps):
+        for start, end, now in lasting(history.situations) if failed else ():
+            if now.majority and 2 * len(now.controllers - failed) <= history.controllers:
+                found += intersect([(since, until)], [(start, end)])
+    return union(found)
 
 
 class Servers:

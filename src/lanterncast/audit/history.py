@@ -44,6 +44,8 @@ class Situation(NamedTuple):
     unfed: frozenset[int]
     """The gateways with no cable from a working head-end."""
     majority: bool
+    controllers: frozenset[int]
+    """Those that work."""
     settles: bool
     """False while bursts block a link, or no majority could plan around what is amiss."""
     has_heavy_loss: bool
@@ -120,6 +122,7 @@ class History:
         """An event that nobody ordered, and that names no node, befell one that served viewers."""
         controllers = max(info.controllers or 0, _controllers_needed(events, info.controllers is None))
         world = World(mesh, controllers, info.usable_loss, info.head_ends)
+        self.controllers = controllers
         added = range(self.growth.at_launch.relays, len(mesh.relays))
         world.apply(Action("kill", relays=tuple(added)))
         at_launch = world.copy()
@@ -384,6 +387,7 @@ def _situation(world: World, amnesiacs: set[int], never: frozenset[Link]) -> Sit
         reachable=world.reachable(),
         unfed=frozenset(world.unfed_gateways()),
         majority=majority,
+        controllers=frozenset(working),
         has_heavy_loss=bool(heavy),
         settles=heavy.isdisjoint(world.blocked)
         and (majority or not (amiss.relays - world.unstarted or world.cut or world.loss)),

@@ -1,28 +1,43 @@
 """What the operator's orders promise: a drained relay sends no video, and no order costs a base picture."""
 
 import dataclasses
-from collections.abc import Iterable, Iterator
+from collections import defaultdict
+from collections.abc import Iterator
 
 import numpy as np
 
+from lanterncast.audit.beyond_the_air import without_disks
 from lanterncast.audit.commits import Commits
+from lanterncast.audit.extent import Extent
 from lanterncast.audit.history import History
 from lanterncast.audit.outages import MAX_OUTAGE_S
 from lanterncast.audit.paths import Paths, running_from
 from lanterncast.audit.report import Clause, Drain, Findings
 from lanterncast.audit.shelf import Running
 from lanterncast.audit.shortfalls import FAILING
-from lanterncast.audit.spans import FOREVER, Span, covers, intersect, lasting, subtract, union, value_at
+from lanterncast.audit.spans import (
+    FOREVER,
+    Span,
+    covers,
+    intersect,
+    lasting,
+    subtract,
+    touches,
+    union,
+    value_at,
+)
 from lanterncast.audit.window import Sent
 from lanterncast.model.alteration import differences
 from lanterncast.model.mesh import load_mesh
 from lanterncast.model.world import Why
 
 LOSSY = "its path lost enough to cost a picture by itself"
+NO_WITNESS = "nothing is stored while the head-end and a controller are both down"
+NO_DISKS = "the controllers said that their disks took no writes"
 
 
 class Maintenance:
-    def __init__(self, history: History, commits: Commits, findings: Findings) -> None:
+    def __init__(self, extent: Extent, history: History, commits: Commits, findings: Findings) -> None:
         self._history, self._commits, self._findings, self._mesh = history, commits, findings, history.mesh
         self._limit = self._mesh.radio.frames(MAX_OUTAGE_S)
         situations = list(lasting(history.situations))
@@ -30,6 +45,12 @@ class Maintenance:
         self._on_air = union((start, end) for start, end, now in situations if now.reachable)
         self._able = intersect(self._with_majority, self._on_air)
         """When a new plan could be committed and started."""
+        self._no_disks = without_disks(extent, history)
+        self._no_witness = union(
+            (start, end)
+            for start, end, now in situations
+            if not now.head_ends and len(now.controllers) < history.controllers
+        )
 
     def check_silence(self, sent: Sent, unknown: list[Span]) -> None:
         """A drain has 3 s to take hold, once there is a majority.
@@ -40,11 +61,15 @@ class Maintenance:
             rows = np.flatnonzero((sent.relay == relay) & (sent.seq >= 0))
             if not len(rows):
                 continue
-            due = subtract(union((self._deadline(start, self._able), end) for start, end in spans), unknown)
+            due = subtract(union((self._surely_due(start, self._able), end) for start, end in spans), unknown)
             late = [
                 covers(due, frame) or (covers(spans, frame) and self._marks(epoch, relay))
                 for frame, epoch in zip(sent.frame[rows].tolist(), sent.epoch[rows].tolist(), strict=True)
             ]
+            if self._no_disks:
+                owed = union((self._deadline(start, self._able), end) for start, end in spans)
+                frames = set(sent.frame[rows[np.logical_not(late)]].tolist())
+                self._pass_over(Clause.DRAINED, NO_DISKS, sum(covers(owed, frame) for frame in frames))
             sent.report(
                 self._findings, Clause.DRAINED, rows[late], lambda _: "sent video, though it was drained"
             )
@@ -85,28 +110,31 @@ class Maintenance:
         )
         applied, epochs = self._history.applied, [*files, *growth.lacking]
 
-        def is_late(number: int, due: int, reached: Iterable[int]) -> bool:
+        def undone(number: int, due: int, must_run: bool) -> Iterator[tuple[int | None, str]]:
+            wanted, ran = [each for frame, each in applied[number:] if frame <= due], value_at(running, due)
+            reached = (e for e in epochs if (e <= ran if must_run else self._commits.frame(e) <= due))
             newest = max(reached, default=0)
             in_force = load_mesh(files[newest], recorded=True) if newest in files else first
-            left = [differences(in_force, each) for frame, each in applied[number:] if frame <= due]
-            if late := newest not in growth.lacking and all(left):
-                self._findings.add(Clause.NOT_APPLIED, due, None, f"an apply had yet to {'; '.join(left[0])}")
-            return late
+            if newest not in growth.lacking and all(left := [differences(in_force, each) for each in wanted]):
+                yield None, f"an apply had yet to {'; '.join(left[0])}"
+            unstarted = self._history.situation_at(due).unstarted
+            for relay in sorted(unstarted.difference(*(each.retired for each in wanted))) if must_run else ():
+                yield relay, "was added, but not switched on"
 
+        waits = defaultdict[str, list[Span]](list)
         for number, (start, _) in enumerate(applied):
-            stored_by, due = (self._deadline(start, able) for able in (self._with_majority, self._able))
-            if start < judged[0] or stored_by >= judged[1]:
-                continue
-            is_unstored = is_late(
-                number, stored_by, (e for e in epochs if self._commits.frame(e) <= stored_by)
-            )
-            if due >= judged[1]:
-                continue
-            if not is_unstored:
-                is_late(number, due, (epoch for epoch in epochs if epoch <= value_at(running, due)))
-            retired = (each.retired for frame, each in applied[number:] if frame <= due)
-            for relay in sorted(self._history.situation_at(due).unstarted.difference(*retired)):
-                self._findings.add(Clause.NOT_APPLIED, due, relay, "was added, but not switched on")
+            for must_run, able in ((False, self._with_majority), (True, self._able)):
+                owed, due = self._deadline(start, able), self._surely_due(start, able)
+                if start < judged[0] or owed >= judged[1] or not any(undone(number, owed, must_run)):
+                    continue
+                if due < judged[1] and (found := list(undone(number, due, must_run))):
+                    for relay, what in found:
+                        self._findings.add(Clause.NOT_APPLIED, due, relay, what)
+                    break
+                why = NO_DISKS if touches(self._no_disks, (start, owed)) else NO_WITNESS
+                waits[why].append((owed, min(due, judged[1])))
+        for why, spans in waits.items():
+            self._pass_over(Clause.NOT_APPLIED, why, sum(end - start for start, end in union(spans)))
 
     def drains(self, running: Running, counted: Span) -> list[Drain]:
         return sorted(self._drains(running, counted), key=lambda drain: drain.frame)
@@ -136,6 +164,15 @@ class Maintenance:
 
     def _marks(self, epoch: int, relay: int) -> bool:
         return relay in self._commits.drained(epoch)
+
+    def _pass_over(self, clause: Clause, why: str, frames: int) -> None:
+        """An order that waits concerns the whole mesh."""
+        if frames:
+            self._findings.pass_over(clause, why, range(len(self._mesh.access_points)), frames)
+
+    def _surely_due(self, ordered: int, able: list[Span]) -> int:
+        """The contract has no such waits, so from the deadline until then a late order is not judged."""
+        return self._deadline(ordered, subtract(able, union(self._no_disks + self._no_witness)))
 
     def _deadline(self, ordered: int, able: list[Span]) -> int:
         able = intersect([(ordered, FOREVER)], able)

@@ -65,9 +65,11 @@ class Paths:
         bounds = (bisect_left(history.faults, edge, key=lambda fault: fault[0]) for edge in span)
         for number in set(range(*bounds)) - history.maintenance:
             at, fault = history.faults[number]
+            left = history.situation_at(at).amiss  # What is undone in the same frame stops no packet.
+            stopped = fault.relays if fault.do == "kill" else left.relays.intersection(fault.relays)
             if (fault.do in ("kill", "pause", "cut", "isolate") or number in history.links_failed) and (
-                relays.intersection((*fault.relays, *(gateway for _, gateway in fault.cables)))
-                or links.intersection(links if fault.links is None else fault.links)
+                relays.intersection((*stopped, *(gateway for _, gateway in fault.cables)))
+                or links.intersection(left.links, links if fault.links is None else fault.links)
                 or (fault.head_ends and subtract([(at, at + self._second)], aired))
             ):
                 return True

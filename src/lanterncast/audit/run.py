@@ -13,7 +13,7 @@ import numpy as np
 
 from lanterncast.audit import quality, timing
 from lanterncast.audit.audience import Crowd
-from lanterncast.audit.beyond_the_air import Lines, Servers
+from lanterncast.audit.beyond_the_air import Lines, Servers, without_disks
 from lanterncast.audit.claims import Claims
 from lanterncast.audit.commits import Commits
 from lanterncast.audit.darkness import Darkness
@@ -160,7 +160,8 @@ class Audit:
             self.crowd.add(stretches)
             self._waits.update(quality.raise_waits(stretches))
         guarantees = Guarantees(self.history, self.stretches_of, orders_last=extent.info.version >= 4)
-        shortfalls = Shortfalls(self.history, self.commits, self.running, self._quiet(servers), findings)
+        quiet = subtract(self._quiet(servers), without_disks(extent, self.history))
+        shortfalls = Shortfalls(self.history, self.commits, self.running, quiet, findings)
         guarantees.check(shortfalls)
         if self.playout:  # Earlier releases owed nothing there.
             check_weak_links(self.history, self._received, self.counted, shortfalls)
@@ -216,7 +217,7 @@ class Audit:
     def _check_maintenance(self, servers: Servers) -> Maintenance:
         history, extent = self.history, self._extent
         history.note_idle(lambda frame: self.commits.drained(value_at(self.running, frame)))
-        maintenance = Maintenance(history, self.commits, self._findings)
+        maintenance = Maintenance(extent, history, self.commits, self._findings)
         if history.maintenance:
             paths = Paths(history, self.commits, self.running, extent.tables["lost"])
             maintenance.check_harm(self._outages, paths, self._aired, self._quiet(servers), self.counted)

@@ -49,7 +49,7 @@ class ScheduleCheck:
         self._last_epoch = np.full(len(mesh.relays), -1)
         self.running = Running(2)
         self._paths = Paths(history, commits, self.running, extent.tables["lost"])
-        self._maintenance = Maintenance(history, commits, findings)
+        self._maintenance = Maintenance(extent, history, commits, findings)
 
     def check(self, sent: Sent) -> None:
         oversize = np.flatnonzero(sent.bytes > self._mesh.radio.slot_bytes)

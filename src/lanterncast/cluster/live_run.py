@@ -388,6 +388,8 @@ class LiveRun:
                 self.cable_watch.hear(role.number, peers)
             case Cabled() | Seated() | Recording() | HeadEndWaits():
                 self._ailments.hear(role, message)
+                if self._run_id:
+                    self._notes.hear(role, message, ending=self.ending)
             case Lined(change) if role.kind == "head-end" and not self.ending:
                 self._ailments.hear(role, message)
                 self.record.line(role.number, change)

@@ -113,7 +113,10 @@ class _Shell:
             for worker in self._workers.values():
                 tasks.create_task(worker.run())
             tasks.create_task(self._store.run(lambda whom: tell_conductor(StoreWaits(self._index, whom))))
-            tasks.create_task(self._store.report_member(lambda trouble: tell_conductor(Seated(trouble))))
+            is_disks = self._store.is_disks
+            tasks.create_task(
+                self._store.report_member(lambda why: tell_conductor(Seated(why, is_disks(why))))
+            )
             tasks.create_task(self._cables.run())
             name = f"{CONTROLLER} {self._index}"
             async for tick in self._own.ticks() if self._own else ticks(self._cluster, name):

@@ -62,6 +62,8 @@ class Seated(Struct, frozen=True, tag=True, array_like=True):
 
     trouble: str | None
     """Why it takes no part, or None while it does."""
+    is_disks: bool = False
+    """Whether the trouble is its disk's."""
 
 
 class Cabled(Struct, frozen=True, tag=True, array_like=True):

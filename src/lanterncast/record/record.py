@@ -299,6 +299,10 @@ class RecordWriter:
         names = [self._mesh.relays[relay].id for relay in relays]
         self._append("unserved", {"frame": frame, "relays": names, "unserved": not is_over})
 
+    def disk(self, frame: int, controller: int, trouble: str | None) -> None:
+        """From this frame a controller's disk takes no writes, or does again."""
+        self._append("disks", {"frame": frame, "controller": controller, "trouble": trouble})
+
     def line(self, head_end: int, change: LineChange) -> None:
         gateway, lag_ms = self._mesh.relays[change.gateway].id, change.lag_frames * self._mesh.radio.frame_ms
         fields = {"frame": change.frame, "head_end": head_end, "gateway": gateway, "state": change.state}

@@ -56,7 +56,7 @@ NULLABLE = ("seq", "seq_from", "picture")
 """Columns in which -1 in memory stands for null in the file."""
 FOLDED_LOGS = ("commits.jsonl", "events.jsonl", "pacing.jsonl", "sources.jsonl", "viewers.jsonl")
 """Those that a size cap shortens. The rest hold only failures."""
-LOGS = (*FOLDED_LOGS, "lines.jsonl", "takeovers.jsonl", "unserved.jsonl")
+LOGS = (*FOLDED_LOGS, "disks.jsonl", "lines.jsonl", "takeovers.jsonl", "unserved.jsonl")
 
 TRIMMED = "trimmed-before-frame-"
 """Begins the name of an empty file that says from which frame on `sent` and `lost` are whole."""

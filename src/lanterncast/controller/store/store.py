@@ -125,6 +125,10 @@ class Store:
                 )
                 await self._take_part(tasks)
 
+    def is_disks(self, trouble: str | None) -> bool:
+        """Whether it is a trouble of this member's disk. Each of those begins with the path."""
+        return trouble is not None and trouble.startswith(str(self._disk.folder))
+
     async def report_member(self, tell: Callable[[str | None], None]) -> None:
         """Until cancelled. `tell` hears why this member takes no part in the store, and None when it does."""
         told: str | None = ""

@@ -41,8 +41,8 @@ KINDS = {
     "tight-festival": "60 s of it in a town of 900 relays and 110 to 120 slots",
     "tight-calm": "the same with no failure; neither takes --radios",
 }
-AFTERMATH_S = 4.5
-"""Played after the last fault. The benchmark adds the delay, so that viewers are shown as much."""
+AFTERMATH_S = 4.5 + DELAY_S
+"""Played after the last fault, so that viewers are shown 4.5 s of what follows it."""
 
 
 def later(by_s, events):
@@ -162,7 +162,7 @@ def main():
         parser.error(f"no kind {unknown.pop()!r}; there are {', '.join(KINDS)}")
     warm_up()
     seeds = range(args.seed, args.seed + args.runs)
-    jobs = [(kind, seed, args.radios, AFTERMATH_S + DELAY_S) for kind in args.kinds for seed in seeds]
+    jobs = [(kind, seed, args.radios) for kind in args.kinds for seed in seeds]
     runs = []
     with multiprocessing.Pool(args.workers, maxtasksperchild=8) as pool:
         for run in pool.imap_unordered(play, jobs):

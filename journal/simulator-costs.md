@@ -55,7 +55,6 @@ The fixed parts, which W67 set for a busy machine, are unchanged. The median job
 A first fit also had a fixed price for each draft and tree. I dropped those while looking for why four tests of a small city's quick repair failed. The fit was as close without them, and the cause was the window itself.
 One of them then still missed by 1 ms of charge, because I had kept a repair's old 0.5 ms a row on top of the counted work. It now has the fitted price, 0.27 ms, rounded up.
 
-## What is still too kind
+## Restarts
 
-One keeper that restarts 120 relays takes 0.9 s over the last of them, where the model
-starts all in 0.1 s, as separate roofs would. On one loaded machine, a city of 300 that reboots whole is back on the air after 0.9 to 1.7 s.
+One keeper that restarts 120 relays takes 0.9 s over the last of them, which W67 later added to the model. On one loaded machine, a city of 300 that reboots whole is back on the air after 0.9 to 1.7 s.

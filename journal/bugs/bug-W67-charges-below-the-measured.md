@@ -25,3 +25,11 @@ A machine can always be busier still, so no charge is a bound. docs/simulation.m
 **Not measured again.** Large cities, renewals, and the store's writes and elections. Their charges did not fall.
 
 **Tests.** Those named W67 in tests/store/test_simulated_store.py and tests/simulation/test_costs.py.
+
+## Starts and detours
+
+A relay's start now waits for those that are starting already: 0.1 s for the first, and the measured 0.9 s from the 120th on. A report goes round a cut cable only after four beats and a hop, and then takes a hop more.
+
+**Tried first.** Reading the 1.7 s in which 300 relays were back on the air as a start, and going on from there to 2.8 s for 500. That counted the crossing of the city twice, and broke promise 4 in a city of 500 (3.63 s). One keeper with so many relays has not been timed.
+
+**What it showed** is [W529](bug-W529-reboots-under-one-keeper.md).

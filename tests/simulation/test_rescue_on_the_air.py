@@ -169,6 +169,7 @@ def test_disasters_that_repairs_alone_were_too_slow_for(seed):
 
 @pytest.mark.parametrize("rebooted", [["all"], [TOWN.relays[TOWN.gateways[0]].id]])
 @pytest.mark.parametrize("down_s", [0.05, 0.5])
+@pytest.mark.usefixtures("own_machines")
 def test_relays_that_only_reboot_need_none(rebooted, down_s, tmp_path):
     with running(TOWN, tmp_path) as city:
         city.do("kill", relays=rebooted)

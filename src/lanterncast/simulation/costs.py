@@ -6,9 +6,12 @@ benchmarks/planning_costs.py checks those for planning, and benchmarks/store_spe
 
 from lanterncast.controller.effects import PlanDone, PlanFailed, SwapStore
 from lanterncast.model.mesh import Mesh
+from lanterncast.net.routes import BEAT_S, MISSED_BEATS
 from lanterncast.planner.work import Kind
 
 CABLE_S = 0.01
+DETOUR_S = (MISSED_BEATS + 1) * BEAT_S + CABLE_S
+"""From a cable's cut until its ends have missed their beats, and send by another way."""
 STORE_READ_S = 0.01
 STORE_WRITE_S = (0.016, 0.006)
 """Once, and for each thousand rows."""
@@ -23,6 +26,8 @@ SNAPSHOT_REJOIN_S = (0.3, 12.5)
 SNAPSHOT_ENTRIES, REJOIN_ENTRIES = 1000, 10
 """That length, and what a rejoin adds to the log. A write adds one."""
 RELAY_START_S = 0.1
+QUEUED_START_S, KEEPER_RELAYS = 0.8, 120
+"""So much more for the last of so many that start together. A larger city is taken to have more keepers."""
 CONTROLLER_START_S = 0.1
 HEAD_END_START_S = 0.5
 ENCODER_START_S = 0.35
@@ -48,6 +53,10 @@ WORK_S: dict[Kind, tuple[float, float, float]] = {
     "evictions": (0, 0, 7.7e-7),
 }
 """For each that a job counts: once, for each thousand links, and for each hundred interferers of a relay."""
+
+
+def relay_start_s(others: int) -> float:
+    return RELAY_START_S + QUEUED_START_S * min(1, others / (KEEPER_RELAYS - 1))
 
 
 def store_write_s(swap: SwapStore) -> float:

@@ -44,6 +44,8 @@ class HeadEnds:
         self.running_epoch, self._on_takeover = 0, on_takeover
         self._world, self._mesh, self._agenda, self._chance = world, world.mesh, agenda, chance
         self._to_controllers, self._to_gateway, self._on_line = to_controllers, to_gateway, on_line
+        self._cut_at: dict[tuple[int, str], int] = {}
+        """By seat and gateway, the tick at which a report first found that cable cut."""
         self._nodes = [_Node(LineWatch(self._mesh, seat)) for seat in range(len(world.head_ends))]
         for seat, node in enumerate(self._nodes):
             self._boot(seat, node)
@@ -82,13 +84,18 @@ class HeadEnds:
         return rows
 
     def deliver(self, sender: str, message: Message) -> None:
-        """To each head-end that has a cable from `sender`."""
+        """To each head-end that has a cable from `sender`. A report goes round a cut, once it is noticed."""
         for seat, node in enumerate(self._nodes):
-            cut = sender == f"{HEAD_END} {seat}" or is_among(sender, self._world.cut_off_from(seat))
-            if node.running and (
-                not cut or (isinstance(message, Report) and self._has_way_round(sender, seat))
-            ):
-                node.run(partial(self._hear, seat, node.running[0], message), droppable=True)
+            if not node.running or sender == f"{HEAD_END} {seat}":
+                continue
+            hear = partial(node.run, partial(self._hear, seat, node.running[0], message), droppable=True)
+            if not is_among(sender, self._world.cut_off_from(seat)):
+                self._cut_at.pop((seat, sender), None)
+                hear()
+            elif isinstance(message, Report) and self._has_way_round(sender, seat):
+                cut_at = self._cut_at.setdefault((seat, sender), self._agenda.now)
+                cut_s = (self._agenda.now - cut_at) * self._mesh.radio.frame_ms / 1000
+                self._agenda.after(max(0, costs.DETOUR_S - cut_s) + costs.CABLE_S, hear)
 
     def carry_out(self, action: Action) -> None:
         """Call after the world has taken the action."""

@@ -85,6 +85,8 @@ class Simulation:
         self._agenda = Agenda(mesh.radio)
         self._roofs = Rooftops(mesh, scenario, record, self._options.delay_s, self._options.cores)
         self.misconfigured = self._roofs.misconfigured
+        self._starts: list[int] = []
+        """The ticks at which restarting relays will be up."""
         self._relays = [_RelayNode() for _ in mesh.relays]
         for index, node in enumerate(self._relays):
             self._boot_relay(index, node)
@@ -283,7 +285,7 @@ class Simulation:
         node = self._relays[index]
         if verb == "restart":
             node = self._relays[index] = _RelayNode()
-            self._agenda.after(costs.RELAY_START_S, partial(node.run, partial(self._boot_relay, index, node)))
+            self._agenda.after(self._start_s(), partial(node.run, partial(self._boot_relay, index, node)))
         elif verb == "resume":
             if node.has_started:
                 self._roofs.on_air(Air.resume, index)
@@ -291,6 +293,13 @@ class Simulation:
         else:
             self._roofs.on_air(Air.silence, index)
             node.kill() if verb == "kill" else node.pause()
+
+    def _start_s(self) -> float:
+        """A keeper starts its relays one after another."""
+        self._starts = [tick for tick in self._starts if tick > self._agenda.now]
+        start_s = costs.relay_start_s(len(self._starts))
+        self._starts.append(self._agenda.now + self._agenda.ticks(start_s))
+        return start_s
 
     def _boot_relay(self, index: int, node: _RelayNode) -> None:
         mesh = self.world.mesh

@@ -168,6 +168,10 @@ Unrelated changes to the head-end and to playout then moved the seed itself to 3
 The changes were chosen on these runs, and 2 and 3 were not measured apart. The frequent keyframes made no difference in the one run that was played without them.
 Freezing the believed losses instead of holding repairs gave 5.19 s. Nineteen other crowded disasters with cuts, of 300 relays from seed 8200000, already kept the promise before the changes.
 
+**A fourth cause.** In the run of 3.12 s, one hop took 0.5 s, because the table moved one piece a turn. A sender of several layers keeps notes for its upper layers' slots, unless base packets are queued.
+Behind a feeder that is catching up, the base fills every slot with no queue. Having it give way to a flood, once it has wanted more slots in a row than the sender has in a frame, gave 2.74, 2.91, 2.66 and 2.90 s.
+Giving way to any note let a crowd of facts hold the base up. That change is not in this version.
+
 **Cost.** In such a district, an answer to new loss and the return of upper layers can come 2.5 s later.
 
 **Tests.** tests/controller/test_relighting.py, and those named F8 in tests/mac/test_buffer.py and tests/controller/test_slow_paths.py.

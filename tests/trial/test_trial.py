@@ -27,6 +27,7 @@ def test_twelve_relays_carry_video_round_a_killed_one_and_never_overlap(tmp_path
     command = [*TRIAL, str(mesh), "--seconds=4", f"--out={(out := tmp_path / 'trial')}", "--json"]
     trial = subprocess.run(command, stdout=subprocess.PIPE)
     outcome = json.loads(trial.stdout)
+    print_last_words(out)
     assert "error" not in outcome
     capture, killed, status = outcome["capture"], outcome["killed"], outcome["status"]
     assert capture["overlaps"] == 0 and capture["packets"] == len([*read_capture(out / "air.pcap")]) > 500
@@ -39,6 +40,13 @@ def test_twelve_relays_carry_video_round_a_killed_one_and_never_overlap(tmp_path
     assert capture["senders"] == 12 and outcome["pictures"] > 30
     assert status["ready"] and status["epoch"] > 1 and not status["emulated"]
     assert "\nlanterncast_access_points_dark " in (out / "metrics.txt").read_text()
+
+
+def print_last_words(out):
+    """Shown only if the test fails."""
+    for name in ("page", "head-end", "relay1", "controller?"):
+        for log in sorted(out.glob(f"logs/{name}.log")):
+            print(log.name, *log.read_text().splitlines()[-8:], sep="\n  ", file=sys.stderr)
 
 
 @pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGINT])

@@ -130,7 +130,7 @@ def test_w104_a_relay_that_was_set_up_with_other_access_points_is_silent(street)
 
 
 @pytest.mark.parametrize("refusal", [None, PermissionError])
-def test_z500_a_relay_runs_ahead_of_ordinary_work_or_says_why_not(refusal, tmp_path, monkeypatch, caplog):
+def test_z502_a_relay_runs_ahead_of_ordinary_work_or_says_why_not(refusal, tmp_path, monkeypatch, caplog):
     asked = []
 
     async def run(_):

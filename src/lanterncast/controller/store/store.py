@@ -21,6 +21,7 @@ from lanterncast.controller.store.keys import Contents, Entry, bulk_of, revision
 from lanterncast.controller.store.leaving import reason_to_stop
 from lanterncast.controller.store.member import Member
 from lanterncast.controller.store.mouths import tunnel_mouths
+from lanterncast.controller.store.patience import Patience
 from lanterncast.controller.store.peers import (
     QUESTION,
     READER,
@@ -78,16 +79,15 @@ class Store:
         self._way_in: WayIn | None = None
         """From the end of a wait until its member has ended."""
         self._member: Member | None = None
-        self._opened = asyncio.Event()
+        self._opened, self._patience = asyncio.Event(), Patience()
         self._left_because = ""
         self._slow_starts = self._proposed_bytes = 0
 
     @property
     def stretch(self) -> float:
         """By how much longer than usual a request may take."""
-        return self.peers.stretch * max(
-            bulk_of(self._proposed_bytes), self._member.bulk if self._member else 1
-        )
+        bulk = max(bulk_of(self._proposed_bytes), self._member.bulk if self._member else 1)
+        return self.peers.stretch * bulk * self._patience.factor
 
     @property
     def status(self) -> Status:
@@ -96,13 +96,15 @@ class Store:
         return Running(self._way_in.admission.founding, starting=True) if self._way_in else self._wait.status
 
     async def perform(self, request: ReadStore | SwapStore) -> StoreRead | StoreSwapped | StoreFailed:
-        """Answers within `DEADLINE_S`, stretched for far controllers and for a very large plan."""
+        """Answers within `DEADLINE_S`, stretched for far controllers, a very large plan or a slow store."""
         swap = request if isinstance(request, SwapStore) else None
         commit = swap.commit if swap else None
         entry = await asyncio.to_thread(Entry.of, commit, swap.head.run_id) if swap and commit else None
         self._proposed_bytes = len(entry.packed_commit) if entry else 0
+        now_s, allowed_s = asyncio.get_running_loop().time, DEADLINE_S * self.stretch
+        began_s, deadline = now_s(), asyncio.timeout(allowed_s)
         with contextlib.suppress(EtcdError, TimeoutError):
-            async with asyncio.timeout(DEADLINE_S * self.stretch):
+            async with deadline:
                 while not (self._member and self._member.is_open):
                     await self._opened.wait()
                 client = self._member.client
@@ -110,7 +112,10 @@ class Store:
                     answer = await (client.swap(swap, entry) if swap else client.read())
                     # The record hears of a commit before anything can act on it.
                     await self.readers.update(client)
+                self._patience.hear(answer, (now_s() - began_s) / allowed_s)
                 return answer
+        if swap and deadline.expired():
+            self._patience.give_up(swap)
         return StoreFailed(refused=False)
 
     async def run(self, on_wait: Callable[[Awaited | None], None] = lambda awaited: None) -> None:

@@ -1,0 +1,49 @@
+"""A store that works, but takes longer than its deadline. The clock is virtual."""
+
+import asyncio
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
+import pytest
+
+from lanterncast.controller.effects import Head, ReadStore, StoreRead, StoreSwapped, SwapStore
+from lanterncast.controller.store.store import Store
+
+
+class SlowStore:
+    def __init__(self, folder):
+        self.now_s = self.revision = 0
+        self.entries_after = AsyncMock(return_value=[])
+        self.store = Store(SimpleNamespace(controllers=[0], head_ends=[0], run_id=""), 0, folder, None, None)
+        self.store._member = SimpleNamespace(is_open=True, client=self, bulk=1)
+
+    async def read(self):
+        return StoreRead(self.revision, None, None)
+
+    def takes_the_lead(self, seconds, *, lands=True):
+        async def swap(*_):
+            self.revision += lands
+            self.now_s += seconds
+            for _ in range(3):
+                await asyncio.sleep(0)
+            return StoreSwapped(self.revision)
+
+        async def stand():
+            asyncio.get_running_loop().time, self.swap = lambda: self.now_s, swap
+            read = await self.store.perform(ReadStore())
+            return await self.store.perform(SwapStore(read.revision, Head("", 1, 0, 0)))
+
+        with asyncio.Runner(loop_factory=asyncio.SelectorEventLoop) as runner:
+            return isinstance(runner.run(stand()), StoreSwapped)
+
+
+@pytest.mark.parametrize(("seconds", "failures"), [(0.9, 0), (1.2, 1), (5, 3)])
+def test_z500_somebody_comes_to_lead_and_is_as_quick_as_ever_once_the_disks_are(seconds, failures, tmp_path):
+    slow = SlowStore(tmp_path)
+    assert [slow.takes_the_lead(seconds) for _ in range(failures + 3)] == [False] * failures + [True] * 3
+    assert slow.takes_the_lead(0.1) and slow.store.stretch == 1
+
+
+def test_swaps_that_come_to_nothing_earn_no_more_time(tmp_path):
+    slow = SlowStore(tmp_path)
+    assert not any(slow.takes_the_lead(100, lands=False) for _ in range(3)) and slow.store.stretch == 1

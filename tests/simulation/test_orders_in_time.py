@@ -4,6 +4,8 @@ import pytest
 
 from lanterncast.controller.rescue import Rescue
 from lanterncast.model.mesh import Radio
+from lanterncast.relay.steadiness import Steadiness
+from lanterncast.wire.cable import Notice
 from tests.simulation.stories import running, sketch
 from tests.simulation.test_maintenance import DIAMOND
 
@@ -37,3 +39,16 @@ def test_w604_any_order_is_stored_in_time(tmp_path, monkeypatch, order, trouble)
         city.do(order["do"], **{key: order[key] for key in order.keys() - {"do"}})
         city.wait(3)
         assert city.plan.epoch > epoch
+
+
+def test_f682_held_layers_stay_so_while_the_delay_has_pictures_with_them():
+    steadiness = Steadiness(Radio(), 2.5)
+    steadiness.notice = Notice(is_ordered=True)
+    for order, offered in enumerate([5, 3, 5, 3, 5]):
+        steadiness.follow(400 * order, offered, 5)
+    for frame in range(2000, 2300, 50):
+        steadiness.follow(frame, 3, 5)
+        assert steadiness.most == 3
+    steadiness.notice = Notice()
+    steadiness.follow(9000, 5, 5)
+    assert steadiness.most >= 5

@@ -153,6 +153,18 @@ def test_w623_a_standby_seeks_in_hls_that_has_ended(film, tmp_path, monkeypatch,
     assert len(fitted) < 450
 
 
+def test_w681_each_place_in_hls_of_several_clips_has_its_own_number(film, tmp_path):
+    ffmpeg("-i", film, "-t 2 -c copy", tmp_path / "clip.ts")
+    clips = "#EXT-X-DISCONTINUITY\n".join(["#EXTINF:2,\nclip.ts\n"] * 2)
+    (tmp_path / "all.m3u8").write_text(f"#EXTM3U\n#EXT-X-TARGETDURATION:2\n{clips}#EXT-X-ENDLIST\n")
+    with (
+        site(tmp_path, lambda _: None) as address,
+        closing(open_source(f"{address}/all.m3u8", SIZE)) as source,
+    ):
+        places = [next_picture(source, count()).size and source.place for _ in range(100)]
+    assert places == sorted(set(places))
+
+
 @pytest.mark.parametrize("name", ["film.mkv", "film.m3u8"])
 def test_w423_w625_a_film_is_up_while_its_next_lap_is_opened(tmp_path, name):
     ffmpeg("-f lavfi -i testsrc2=160x90:30:4 -hls_time 10", tmp_path / name)

@@ -94,6 +94,11 @@ def test_w622_but_it_gives_way_if_the_last_had_only_paused_and_is_then_a_rival(m
     assert heard == [(5, "a", 0), (5.3, "b", 0), (5.6, "a", 0), (6.4, "a", 0), (7.5, "b", 1)]
 
 
+def test_w680_a_pause_that_is_usual_for_the_present_sender_lets_nobody_in(monkeypatch):
+    heard = heard_of(monkeypatch, [(5, "a"), (5.2, "a"), (5.35, "b"), (5.4, "a"), (5.55, "b")])
+    assert [sender for _, sender, _ in heard] == ["a"] * 3
+
+
 @pytest.mark.parametrize("cost_s", [0.1, 0.2])
 def test_w624_a_slow_camera_with_made_up_stamps_is_not_too_heavy(monkeypatch, cost_s):
     clock = SimpleNamespace(now_s=0, monotonic=lambda: clock.now_s)

@@ -34,6 +34,8 @@ class Steadiness:
             return
         if is_back or layers < had:
             self._changes.append(frame)
-        self.most, self._layers, self._best = MAX_LAYERS, layers, max(best, layers)
+        if layers > had or not changes:  # Until then the delay may hold pictures with what was refused.
+            self.most = MAX_LAYERS
+        self._layers, self._best = layers, max(best, layers)
         if layers < had and changes >= 3 and self.notice.is_ordered:
             self.most = self._layers = 1

@@ -154,7 +154,8 @@ class Tracks:
         """Of the next tick, as any reader of a source that waits would count it."""
         if self._is_live or not self.has_had_picture:
             return None
-        return self.timeline.next_stamp_s(self._first_s if self.is_film else None)
+        is_counted = self.is_film or (self.has_laps and not self.can_seek)
+        return self.timeline.next_stamp_s(self._first_s if is_counted else None)
 
     @property
     def is_still(self) -> bool:

@@ -16,7 +16,8 @@ from lanterncast.sources.ingest.door import SILENT_S, Door, Sender
 
 MAX_WAITING_DATAGRAMS = 4096
 MAX_RIVALS = 16
-SUCCESSOR_S = 0.1
+SUCCESSOR_S, KEPT_PAUSES = 0.1, 500
+"""A sender may have ended once it is silent for so much longer than between any of its last datagrams."""
 
 _PACKET_BYTES, _SYNC = 188, b"\x47"
 _PROGRAMS, _TRACKS = 0, 2
@@ -45,13 +46,14 @@ class UdpDoor(Door):
         rest, heard_s, waiting = b"", 0.0, deque[tuple[bytes, Any]](maxlen=MAX_WAITING_DATAGRAMS)
         present: Any = None
         successor: Any = None
-        rivals = deque[Any](maxlen=MAX_RIVALS)
+        rivals, pauses_s = deque[Any](maxlen=MAX_RIVALS), deque([0.0], maxlen=KEPT_PAUSES)
         self._listener.settimeout(SUCCESSOR_S / 2)
         with self._listener:
             while not self._closed:
                 with contextlib.suppress(OSError):
                     data, address = self._listener.recvfrom(1 << 16)
                     if address == (present := present or address):
+                        pauses_s.append(heard_s and time.monotonic() - heard_s)
                         rest, heard_s = self._pass_on(rest + data), time.monotonic()
                         for rival in {successor, *(sender for _, sender in waiting)} - {None}:
                             rivals += [rival] * (rival not in rivals)
@@ -61,7 +63,7 @@ class UdpDoor(Door):
                     elif data:
                         waiting.append((data, address))
                 silent_s = time.monotonic() - heard_s
-                if not waiting or silent_s <= SUCCESSOR_S:
+                if not waiting or silent_s <= min(SUCCESSOR_S + max(pauses_s), SILENT_S):
                     continue
                 newcomer = successor or waiting[-1][1]
                 if newcomer in rivals and silent_s <= SILENT_S:

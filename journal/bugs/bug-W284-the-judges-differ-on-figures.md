@@ -4,7 +4,7 @@
 
 | `swarm` | The outside checker said | Who was wrong |
 |---|---|---|
-| Seed 7, `--maintenance --lossy` | `asks_unmet_share` is 0.44, not 0.33 | The checker. It took a moved access point's new `asks` for a raise, and ended a wait at a move. |
+| Seed 7, `--maintenance --lossy` | `asks_unmet_share` is 0.44, not 0.33 | The checker. It followed a raise only at one relay, though `apply` moved the access point. |
 | Seed 12, `--head-ends 2` | `delay_ms_max` is 1,050, not 2,180 | The checker. It timed a picture by a relay's earlier life, which had not served it. |
 | Seed 0, `--maintenance --lossy` | A change of ladder cost a picture. | The product: [W526](bug-W526-a-thin-ladder-after-the-stopgap.md). |
 | The same | The encoder did not follow the ladder. | The checker. A head-end that restarts with no majority cannot know it, and its rescue airs no upper layer. It now has until the rescue ends, or 3 s with a majority. |

@@ -15,13 +15,15 @@ def test_w284_both_judges_find_the_same_figures(tmp_path):
     assert not clauses(tmp_path)
 
 
-def test_w284_an_access_point_that_is_moved_has_raised_no_ask(tmp_path):
+def test_w284_a_raise_may_be_met_after_its_access_point_has_moved(tmp_path):
     with running(DIAMOND, tmp_path, reserve=False) as city:
         city.do("kill", relays=["c"])
         city.do("restart", relays=["c"])
-        city.do("apply", mesh=document(DIAMOND, points=[("at-a", "c")]))
+        city.do("viewers", ap="at-c", counts=[0, 0, 0, 1])
+        city.wait(0.1)
+        city.do("apply", mesh=document(DIAMOND, points=[("at-c", "g")]))
         city.wait(4)
-    assert not city.report.raises and not clauses(tmp_path)
+    assert (city.report.raises, city.report.asks_unmet_share) == (1, 0) and not clauses(tmp_path)
 
 
 def test_w284_a_picture_is_as_slow_as_it_was_in_the_life_that_served_it():

@@ -59,7 +59,7 @@ def test_w523_a_failure_excuses_no_more_of_a_shortfall_than_the_time_to_settle(t
 
 def test_w523_nor_does_a_want_of_room_at_another_time(tmp_path, monkeypatch):
     monkeypatch.setattr(Obeying, "note_asks", lambda *_: None)
-    monkeypatch.setattr(shortfalls, "MOST_LOOKS", 1)
+    monkeypatch.setattr(shortfalls, "MOST_LOOKS", 2)
     with running(TIGHT, tmp_path, clean=False, reserve=False) as city:
         city.do("loss", rate=0.2)
         city.wait(2)

@@ -13,8 +13,8 @@ If the only relay machine is replaced, no shard remembers the air. Ticks now car
 
 **Not chosen.** A deputy could hand on what the conductor had told it. One on an empty machine has been told nothing, and none would know of an order that was stored after the conductor's death.
 
-**Not changed.** If most machines are lost together with the air's, no deputy is elected, and the show waits for the air's command. The first draft of the test met that.
+**Not changed.** If most machines are lost together with the air's, no deputy is elected, and the show waits for the air's command.
 
 **Cost.** Up to four more readers of the store, and a line from each keeper, launcher and front port to each deputy. A deputy works out the installation as it starts, which took 0.3 s of CPU for lantern-bay and 1.1 s for metropolis-4k, once each.
 
-**Tests.** Those named T224 in `tests/air/test_who_runs_the_air.py`, `tests/faults/test_understudy.py` and `tests/cluster/test_empty_machines.py`.
+**Tests.** Those named T224 in `tests/air/test_who_runs_the_air.py` and `tests/faults/test_understudy.py`.

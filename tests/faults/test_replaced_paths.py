@@ -5,6 +5,7 @@ import pytest
 from lanterncast.faults.faults import Faults
 from lanterncast.machines.roles import Role
 from lanterncast.model.errors import UserError
+from lanterncast.model.world import State
 from tests.faults.test_desk import Show, no_wall_clock, story, with_roof  # noqa: F401
 from tests.simulation.stories import sketch
 from tests.simulation.test_maintenance import DIAMOND, document
@@ -15,6 +16,15 @@ SHARD = Role("shard", 0)
 def keep_new_roofs_away(show):
     """As if all the others had machines of their own."""
     show.faults.out_of_reach[SHARD] = "gone"
+
+
+def join_by_a_deputys_word(show, mesh, monkeypatch):
+    def told(faults, term, join=Faults.join):
+        faults.desk.orders = show.store[-1]
+        join(faults, term)
+
+    monkeypatch.setattr(Faults, "join", told)
+    show.restart(mesh)
 
 
 def removed(show):
@@ -78,11 +88,52 @@ async def test_t605_a_command_that_joins_leaves_a_mended_link_so_though_it_canno
     (show := Show()).launch(surveyed := DIAMOND.with_way_loss({(0, 1): 0.95}))
     await show.order("apply", mesh=document(DIAMOND))
     await show.play()
-
-    def join_with_a_deputys_word(faults, term, join=Faults.join):
-        faults.desk.orders = show.store[-1]
-        join(faults, term)
-
-    monkeypatch.setattr(Faults, "join", join_with_a_deputys_word)
-    show.restart(surveyed)
+    join_by_a_deputys_word(show, surveyed, monkeypatch)
     assert not show.world.way_loss
+
+
+@story
+async def test_w660_an_old_path_outlasts_a_join_and_the_next_apply():
+    show = Show()
+    keep_new_roofs_away(show)
+    await show.order("apply", mesh=with_roof(document(DIAMOND, without="c"), "n", "a", "d"))
+    await show.play()
+    show.restart()
+    keep_new_roofs_away(show)
+    show.faults._rosters.clear()
+    await show.play()
+    tent = document(DIAMOND, without="c", points=[("tent", "a")])
+    await show.order("apply", mesh=with_roof(tent, "n", "a", "d"))
+    await show.play()
+    assert not removed(show)
+    show.faults.regain(SHARD)
+    await show.play()
+    assert removed(show) == "c"
+
+
+@story
+async def test_t663_after_a_join_it_still_waits_for_a_founder_that_is_put_back():
+    show = Show()
+    await show.order("apply", mesh=document(DIAMOND, without="b"))
+    await show.play()
+    keep_new_roofs_away(show)
+    await show.order("apply", mesh=document(DIAMOND, without="a"))
+    await show.play()
+    show.restart(first=len(show.store) - 1)
+    show.world.relays[b := DIAMOND.relay_index["b"]] = State.PAUSED  # Its machine has not come.
+    await show.play()
+    assert not removed(show)
+    show.world.relays[b] = State.LIVE
+    await show.play()
+    assert removed(show) == "a"
+
+
+@pytest.mark.xfail(raises=KeyError, strict=True, reason="T662")
+@story
+async def test_t662_a_command_that_joins_with_no_store_to_read_looks_after_added_roofs(monkeypatch):
+    show = Show()
+    await show.order("apply", mesh=with_roof(document(DIAMOND), "n", "d"))
+    await show.play()
+    join_by_a_deputys_word(show, DIAMOND, monkeypatch)
+    assert show.world.relays[:5] == [State.LIVE] * 5 and 5 in show.processes
+    assert show.faults.kept[Role("relays", 0)][5].life

@@ -137,10 +137,13 @@ class Desk:
     def _differences(self) -> Iterator[Action]:
         stored, world, goal = self._stored, self._world, self._stored_goal
         self._aired = max(self._aired, min(stored.aired, len(self.births)))
-        if goal is not self._wanted or self._stored_mesh is not self._ordered:
+        if is_news := goal is not self._wanted or self._stored_mesh is not self._ordered:
             self._wanted, self._ordered, self._proven = goal, self._stored_mesh, goal
         if goal is not world.mesh:
             yield Action("apply", mesh=goal)
+        if is_news and (bridge := self._ordered) is not goal:  # It may be waiting for any that is down.
+            self._starting = world.down_relays() - goal.retired
+            self._proven = dataclasses.replace(bridge, retired=bridge.retired | self._starting)
         drained = {goal.relay_index[name] for name in stored.drained if name in goal.relay_index}
         if drains := tuple(sorted(world.drained_by_order - drained - self._begun.retired)):
             yield Action("undrain", drains=drains)
@@ -184,7 +187,7 @@ class Desk:
         self._aired = max(self._aired, bisect_right(self.births, running_epoch))
         waiting = sorted(world.unstarted - world.mesh.retired)
         issued = tuple(relay for relay in waiting if len(revisions_until(world.mesh, relay)) <= self._aired)
-        self._starting = {r for r in self._starting - world.mesh.retired if world.relays[r] is State.DEAD}
+        self._starting = {r for r in self._starting - world.mesh.retired if world.relays[r] is not State.LIVE}
         if self._starting and mesh is not self._wanted:  # Their machine is away.
             self._proven_at = max(self._proven_at, at + PROOF_S)
         due = [self._drain_the_removed(at), *due, *self._returns(at), Action("restart", at, relays=issued)]

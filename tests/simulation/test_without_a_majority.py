@@ -8,6 +8,7 @@ from msgspec import structs
 from lanterncast.head_end.stopgap import Stopgap
 from lanterncast.model.mesh import Radio
 from tests.simulation.stories import parent_of, running, sketch
+from tests.simulation.test_growth import add
 from tests.simulation.watching import dark, longest_break_s, play_out
 
 
@@ -121,6 +122,43 @@ def test_f15_their_stopgap_outlasts_a_takeover_and_ends_with_the_majority(tmp_pa
         city.wait(5)
         assert (dark(city), city.rescuing) == ([], False)
     assert not city.report.excused and longest_break_s(city.report) < 3
+
+
+@pytest.mark.parametrize(("fault", "remedy"), [("kill", "restart"), ("pause", "resume")])
+def test_t661_their_stopgap_outlasts_the_standby(fault, remedy, tmp_path):
+    with running(sketch("gah", gateways="gh"), tmp_path, head_ends=2) as city:
+        city.do("kill", controllers=[0, 1], head_ends=["all"])
+        city.do("restart", head_ends=["all"])
+        city.wait(4)
+        city.do(fault, head_ends=["standby"])
+        city.wait(4)
+        assert (dark(city), city.rescuing) == ([], True)
+        city.do(remedy, head_ends=["all"])
+        city.wait(2)
+        city.do("restart", controllers=[0, 1])
+        city.wait(5)
+        assert (dark(city), city.rescuing) == ([], False)
+    assert not city.report.excused and longest_break_s(city.report) < 3
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="T661")
+def test_t661_so_it_does_once_a_gateway_has_been_removed(tmp_path):
+    with running(sketch("gah", gateways="gh"), tmp_path, head_ends=2, clean=False) as city:
+        add(city, without="h")
+        city.wait(3)
+        city.do("kill", controllers=[0, 1], head_ends=["all"])
+        city.do("restart", head_ends=["all"])
+        city.wait(4)
+        assert not city.dark()
+        city.do("kill", head_ends=["standby"])
+        city.wait(4)
+        waited = city.dark()
+        city.do("restart", head_ends=["all"])
+        city.wait(3)
+        assert not city.dark()
+    assert {breach.promise for breach in city.report.breaches} <= {4}
+    if waited:
+        pytest.fail("dark until the standby returned")
 
 
 def test_f15_no_stopgap_overtakes_a_head_end_that_is_away_and_remembers(tmp_path):

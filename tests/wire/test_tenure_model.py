@@ -64,6 +64,8 @@ def _key(thing):
         times,
         thing._added,
         thing.removals,
+        thing.have_both_forgotten,
+        thing.vouched,
     )
 
 

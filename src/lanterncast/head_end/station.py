@@ -262,6 +262,8 @@ class PairedStation(Station):
         cabled = bool(self._peer.gateways(frame)) if frame >= self._term_frames else self._seat == 0
         if head_end:
             tenure.add_gateways(head_end.gateways_added_by(frame))
+            if head_end.stopgap and head_end.stopgap.lessor:
+                tenure.vouched = frozenset(head_end.stopgap.vouched)
         needs_our_grant = word is not None and word.active and not word.remembers  # For its stopgap.
         tenure.begin(frame, may_stand=cabled and not (self._retiring or needs_our_grant))
         if head_end and tenure.standing is Standing.ACTIVE and self._leaving and head_end.is_at_rest:

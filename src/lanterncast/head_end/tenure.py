@@ -26,6 +26,11 @@ class Tenure:
         self.nonce = nonce
         self.inherited: Legacy | None = None
         """What its predecessors left, unless too few arbiters remembered."""
+        self.have_both_forgotten = False
+        """Whether both head-ends have granted this tenure with no legacy, and it has left none since. Each
+        needs its own to inherit one, so every later tenure begins as a lone head-end's restart does."""
+        self.vouched = frozenset[str]()
+        """Every gateway that there is or was, once a stopgap of this tenure has learnt that."""
         self.arbiter = Arbiter(f"{HEAD_END} {seat}", arbiters.term_frames, first_frame)
         self._arbiters, self._seat = arbiters, seat
         self._grants: dict[str, Grant] = {}
@@ -40,13 +45,6 @@ class Tenure:
         known = {name: grant.legacy.epoch for name, grant in self._grants.items() if grant.legacy}
         approved = (e for e in known.values() if self._is_quorum({n for n in known if known[n] >= e}))
         return max(approved, default=0)
-
-    @property
-    def have_both_forgotten(self) -> bool:
-        """Whether both head-ends grant this frame, with no legacy. Each needs its own to inherit one, so
-        until a commit has been proven every tenure begins as a lone head-end's restart does."""
-        grants = (self._grants.get(f"{HEAD_END} {seat}") for seat in (0, 1))
-        return all(grant and not grant.legacy for grant in grants)
 
     def hear_claim(self, claim: Claim, frame: int) -> Grant:
         """From the other head-end."""
@@ -116,8 +114,11 @@ class Tenure:
             blocks_the_other = bool(lags) and frame >= self._stood_frame + max(lags) + term
             if self._outranked or blocks_the_other or not may_stand:
                 self._stand_down(frame + (1 + self._seat) * term // 3)
-        elif not backed:
+        elif not backed or (self.have_both_forgotten and not self._is_sure_to_be_alone()):
             self._stand_down(frame + term // 3)
+        grants = [grant for seat in (0, 1) if (grant := self._grants.get(f"{HEAD_END} {seat}"))]
+        both = self.standing is Standing.ACTIVE and (self.have_both_forgotten or len(grants) == 2)
+        self.have_both_forgotten = both and not any(grant.legacy for grant in grants)
 
     def resign(self, frame: int) -> None:
         """Call before it has acted in this frame. It stays out for a whole term, as a new process would."""
@@ -137,6 +138,15 @@ class Tenure:
 
     def _stand_down(self, rest_until: int) -> None:
         self.standing, self._rest_until, self._grants = Standing.STANDBY, rest_until, {}
+        self.have_both_forgotten, self.vouched = False, frozenset()
+
+    def _is_sure_to_be_alone(self) -> bool:
+        """With no legacy, a quorum is not enough: the other's may rest on a gateway that was added."""
+        return (
+            self.arbiter.legacy is not None
+            or f"{HEAD_END} {1 - self._seat}" in self._grants
+            or frozenset() < self.vouched <= set(self._grants)
+        )
 
     def _legacy(self) -> Legacy | None:
         remembered = {name: grant.legacy for name, grant in self._grants.items() if grant.legacy}

@@ -3,6 +3,7 @@
 from types import SimpleNamespace
 
 import numpy as np
+import pytest
 
 from lanterncast.simulation.swarm import run_seed
 from tests.outside.figures import _slowest_picture
@@ -32,3 +33,11 @@ def test_w284_a_picture_is_as_slow_as_it_was_in_the_life_that_served_it():
     hearing = SimpleNamespace(made=np.array([100]), ready=[early], lives=[[(0, early), (300, again)]])
     service = SimpleNamespace(due=[np.array([350])], claimed=[np.ones(400)])
     assert _slowest_picture(record, hearing, service) == 218
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, reason="L101")
+def test_l101_the_outside_checker_finds_a_cause_for_a_downpours_rescue(tmp_path):
+    assert not run_seed(134, keep_in=tmp_path, growth=True).problems
+    if found := clauses(tmp_path):
+        assert found == {"rescue has-a-cause"}
+        pytest.fail("it finds none")

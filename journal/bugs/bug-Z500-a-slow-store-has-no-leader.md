@@ -7,7 +7,7 @@ Delaying the controllers' syncs by 0.6 s gave CI's very message, with the video 
 
 **Fix.** `store/patience.py` doubles the deadline, up to 8 times, whenever the store is found to have moved past a swap that was given up. One quick swap brings it back.
 
-**Test.** `tests/store/test_slow_disks.py`.
+**Test.** `tests/store/test_slow_disks.py`. The trial then passed three times with syncs of 0.6 s, and once with 1.5 s. With 4 s a swap outlasts even the longest deadline: the video goes on, but nothing is committed.
 
 **Cost.** Just after a slow spell, a leader that is cut off from the store is replaced later. The simulator's store keeps the fixed deadline.
 

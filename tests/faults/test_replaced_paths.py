@@ -137,3 +137,32 @@ async def test_t662_a_command_that_joins_with_no_store_to_read_looks_after_added
     join_by_a_deputys_word(show, DIAMOND, monkeypatch)
     assert show.world.relays[:5] == [State.LIVE] * 5 and 5 in show.processes
     assert show.faults.kept[Role("relays", 0)][5].life
+
+
+@pytest.mark.xfail(raises=KeyError, strict=True, reason="T664")
+@story
+async def test_t664_a_launch_starts_an_added_roof_that_is_the_old_path():
+    show = Show()
+    for name in "nm":
+        await show.order("apply", mesh=with_roof(document(DIAMOND, without="c"), name, "a", "d"))
+        await show.play()
+        keep_new_roofs_away(show)
+    show.launch()
+    await show.play(0.1)
+    assert {0, 1, 2, 3, 4} - show.world.mesh.retired <= show.processes.keys()
+    assert show.processes[show.world.mesh.relay_index["n"]]
+
+
+@story
+async def test_w665_a_gateway_is_connected_though_that_was_said_before_the_store_named_it():
+    show = Show()
+    await show.order("apply", mesh=with_roof(document(DIAMOND), "n", "d", gateway=True))
+    await show.play()
+    show.restart()
+    (watch := show.live.cable_watch).hear(0, frozenset({"gateway 0", "gateway 5"}))
+    await show.play()
+    watch._later = lambda _, call: call()
+    watch.doubt_the_unconnected()
+    assert not show.world.cut_cables
+    watch.hear(0, frozenset({"gateway 0"}))
+    assert show.world.cut_cables == {(0, 5)}

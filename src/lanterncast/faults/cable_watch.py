@@ -27,30 +27,33 @@ class CableWatch:
         self, cluster: Cluster, faults: Faults, later: Callable[[float, Callable[[], None]], object]
     ) -> None:
         self._cluster, self._faults, self._later = cluster, faults, later
-        self._connected: set[Cable] = set()
+        self._peers: dict[int, frozenset[str]] = {}
+        """By head-end. They may name gateways of which the store has yet to tell."""
 
     def hear(self, seat: int, peers: frozenset[str]) -> None:
         """Whom a head-end is connected to now."""
-        faults = self._faults
+        faults, before, self._peers[seat] = self._faults, self._peers.get(seat, ()), peers
         for cable, name in self._cables(seat).items():
             if name in peers:
-                self._connected.add(cable)
                 if faults.severed.pop(cable, False):
                     faults.record_from_outside(Action("mend", cables=(cable,)), "it is connected again")
-            elif cable in self._connected:
-                self._connected.remove(cable)
+            elif name in before:
                 self._judge_later(REDIAL_S, cable, "its connection was lost")
 
     def doubt_the_unconnected(self) -> None:
         """For a start that lacks video. A cable may have been cut before it."""
         for seat in range(len(self._faults.world.head_ends)):
             for cable in self._cables(seat):
-                if cable not in self._connected:
+                if not self._is_connected(cable):
                     self._judge_later(FIRST_DIAL_S, cable, "it does not connect")
 
     def is_networked(self, cable: Cable) -> bool:
         hosts = {node.keeper.host(self._cluster) for node in self._ends(cable)}
         return len(hosts) > 1 and not all(map(is_loopback, hosts))
+
+    def _is_connected(self, cable: Cable) -> bool:
+        seat, _ = cable
+        return self._cables(seat)[cable] in self._peers.get(seat, ())
 
     def _cables(self, seat: int) -> dict[Cable, str]:
         """Each with the name of its far end."""
@@ -65,7 +68,7 @@ class CableWatch:
 
     def _judge(self, cable: Cable, lives: list[int] | None, why: str) -> None:
         faults = self._faults
-        news = cable not in self._connected and cable not in faults.severed
+        news = not self._is_connected(cable) and cable not in faults.severed
         if news and self.is_networked(cable) and lives and lives == self._lives(cable):
             faults.severed[cable] = cable not in faults.world.cut_cables
             if faults.severed[cable]:

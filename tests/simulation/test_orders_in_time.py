@@ -1,5 +1,7 @@
 """Nothing of the system's own holds an order up."""
 
+from itertools import pairwise
+
 import pytest
 
 from lanterncast.controller.rescue import Rescue
@@ -52,3 +54,16 @@ def test_f682_held_layers_stay_so_while_the_delay_has_pictures_with_them():
     steadiness.notice = Notice()
     steadiness.follow(9000, 5, 5)
     assert steadiness.most >= 5
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="F683")
+def test_f683_a_guarantee_that_comes_in_two_steps_makes_no_fifth_change():
+    steadiness, served = Steadiness(Radio(), 2.5), []
+    steadiness.notice = Notice(is_ordered=True)
+    for frame, offered in [(0, 5), (400, 3), (800, 5), (1200, 3), (1600, 4), (1700, 5)]:
+        steadiness.is_guaranteed = frame >= 1600
+        steadiness.follow(frame, offered, 5)
+        served.append(min(offered, steadiness.most))
+    if served[-1] < 5:
+        pytest.fail("the guarantee is not met")
+    assert sum(before != after for before, after in pairwise(served)) <= 4

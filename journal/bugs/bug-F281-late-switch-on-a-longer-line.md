@@ -20,3 +20,4 @@ Those relays have missed the switch, and are silent in their stream slots until 
 **Cost.** Behind a far line, a switch can be later by up to the difference between the rescue's lease and the plan's.
 
 **Tests.** `test_f281_…` in tests/head_end/test_steadiness_on_slow_lines.py. All three lines had late switches without the fix.
+`test_f281_…` in tests/head_end/test_dips.py is a strict expected failure for the stamp on its way. Relays switch up to four frames late, and nothing collides.

@@ -170,7 +170,7 @@ Freezing the believed losses instead of holding repairs gave 5.19 s. Nineteen ot
 
 **A fourth cause.** In the run of 3.12 s, one hop took 0.5 s, because the table moved one piece a turn. A sender of several layers keeps notes for its upper layers' slots, unless base packets are queued.
 Behind a feeder that is catching up, the base fills every slot with no queue. Having it give way to a flood, once it has wanted more slots in a row than the sender has in a frame, gave 2.74, 2.91, 2.66 and 2.90 s.
-Giving way to any note let a crowd of facts hold the base up. That change is not in this version.
+Giving way to any note let a crowd of facts hold the base up.
 
 **Cost.** In such a district, an answer to new loss and the return of upper layers can come 2.5 s later.
 

@@ -2,7 +2,7 @@
 
 from lanterncast.mac.radio import EVERY_WARD, EVERYONE, FLOOD, FLOOD_HEAD, HEADER_BYTES, STAMP_BYTES, item
 from lanterncast.wire.notes import CHUNK
-from tests.air.rig import line, order, play
+from tests.air.rig import Tree, line, order, play
 
 SLOTS = [10, 11, 12]
 
@@ -59,3 +59,13 @@ def test_a_radio_whose_links_lose_nothing_spends_no_bytes_on_asking():
     air = after_a_burst([(3, 0)])
     assert ask(air, flood_copies=1) == []
     assert air.sent()["bytes"].tolist() == [HEADER_BYTES + STAMP_BYTES] * 2
+
+
+def test_f8_a_flood_passes_a_sender_whose_every_slot_the_base_layer_fills_with_no_queue():
+    """As when its feeder catches up. It waited for a slot of the upper layer, which never came."""
+    tree, piece, notes = Tree(0), FLOOD_HEAD.pack(1, 0, EVERY_WARD) + bytes(200), []
+    tree.orders[0]["layers"] = 2
+    for frame in range(6):
+        flood = [item(FLOOD, CHUNK, EVERYONE, piece)] * (frame == 3)
+        notes += tree.play(tree.packet(2 * frame), tree.packet(2 * frame + 1), *flood)[1].notes
+    assert notes == [piece]

@@ -4,4 +4,4 @@
 
 **Cause.** The head-end gets no ticks. It asks for a deputy, but it alone is no quorum, and all the others are content with the hub.
 
-**Open.** No fix has been tried.
+**Open.** No fix has been tried. `test_t666_…` in tests/air/test_who_runs_the_air.py is an expected failure.

@@ -179,6 +179,17 @@ def test_t461_a_deputy_takes_over_if_the_head_end_has_lost_the_hub_too(launch):
     is_back(city)
 
 
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="T666")
+def test_t666_so_it_does_if_only_the_head_end_has(launch):
+    city = launch(groups=1)
+    city.meeting_s = 60
+    city.split(["air", "g0", *CONTROLLERS], ["he", "g0", *CONTROLLERS])
+    city.wait(BACK_S)
+    assert set(city.left_out()) <= {"head-end 0"}
+    if city.left_out():
+        pytest.fail("the head-end has no ticks")
+
+
 @pytest.mark.parametrize("after_s", [0, 3])
 def test_t110_the_only_shard_dies_with_or_after_the_airs_machine(launch, after_s):
     city = launch(groups=1)

@@ -6,4 +6,6 @@ The air ran at 0.7 to 0.93 of real time.
 
 **Cause.** Not traced. The line stayed full for 3 to 7 s after the fall. The tester suspects that `Lag.start_afresh` takes a queue for length, and that a new active head-end offers all layers again.
 
-**Open.** No fix has been tried.
+F280's fix did not cause it. With two head-ends, three more runs starved for 2.1, 2.8 and 3.2 s after that fix, and 1.6, 2.7 and 3.2 s before it. Two of those after it also had over four layer changes.
+
+**Open.** No fix has been tried. It has no test, since the simulator's throttled line starves for only 1.3 to 1.9 s at those rates.

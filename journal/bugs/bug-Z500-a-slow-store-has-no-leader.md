@@ -16,3 +16,6 @@ Delaying the controllers' syncs by 0.6 s gave CI's very message, with the video 
 - [S4](bug-S4-no-repair-beneath-a-held-rescue.md) has the same symptom. But without its fix, four trials passed with a quarter of every core's time taken.
 - A repair that must compile: some 2,900 varied jobs on that mesh compiled nothing after `preload`.
 - Four trials at once on four cores failed in other ways, which led to [Z502](bug-Z502-a-relay-waits-for-a-core.md).
+
+**Afterwards.** The trial's test passed 32 times in a row beside other work on the same disk, ten of them on two cores. All the tests of real time also passed once with nine workers on 22 cores,
+while another process wrote and synced 400 MB every few seconds.

@@ -22,8 +22,8 @@ class LineWatch:
     def hear(self, message: Message) -> None:
         match message:
             case Committed(commit):
-                for gateway in commit.orders.mesh_in(self._mesh).gateways[len(self._lines) :]:
-                    self._lines[f"{GATEWAY} {gateway}"] = _Line(self._mesh, gateway)
+                for gateway in commit.orders.mesh_in(self._mesh).gateways:
+                    self._lines.setdefault(f"{GATEWAY} {gateway}", _Line(self._mesh, gateway))
             case Grant(arbiter, self._seat) if line := self._lines.get(arbiter):
                 line.hear_grant(self._frame, self._frame - message.frame)
             case Report(gateway, feed_lag=int(lag), feed_cap=cap) if self._active:

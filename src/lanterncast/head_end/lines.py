@@ -61,7 +61,7 @@ class Lines:
     def hear(self, report: Report) -> bool:
         """Whether a line has got its base layer back, and so needs a keyframe."""
         name = f"{GATEWAY} {report.gateway}"
-        if name not in self._lines and len(self._mesh.relays) <= report.gateway < MAX_RELAYS:
+        if name not in self._lines and 0 <= report.gateway < MAX_RELAYS:
             self._lines[name] = _Line(self._mesh, report.gateway, True)  # No commit has told of it yet.
         if (line := self._lines.get(name)) is None:
             return False

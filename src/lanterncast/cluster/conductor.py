@@ -220,7 +220,7 @@ class Conductor:
         await asyncio.Event().wait()
 
     async def _meet_the_show(self) -> None:
-        """Any node whose keeper has not come would be paused. With most of them it would only be deposed."""
+        """Any node whose keeper has not come would be paused."""
         patient_until_s = time.monotonic() + REJOIN_S
         while True:
             show = await running_show(self._cluster, self._mesh)
@@ -229,8 +229,8 @@ class Conductor:
             if not show:
                 self.needs_sequel = not self.interrupted
                 return
-            allowed = len(show.voters) // 2 if time.monotonic() > patient_until_s else 0
-            if len(absent & show.voters) <= allowed:
+            is_late = time.monotonic() > patient_until_s
+            if absent.isdisjoint(show.voters) or (is_late and show.can_spare(absent)):
                 return
 
     def _hear_ledger(self, ledger: Ledger) -> None:

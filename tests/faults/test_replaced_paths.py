@@ -139,7 +139,6 @@ async def test_t662_a_command_that_joins_with_no_store_to_read_looks_after_added
     assert show.faults.kept[Role("relays", 0)][5].life
 
 
-@pytest.mark.xfail(raises=KeyError, strict=True, reason="T664")
 @story
 async def test_t664_a_launch_starts_an_added_roof_that_is_the_old_path():
     show = Show()
@@ -151,6 +150,24 @@ async def test_t664_a_launch_starts_an_added_roof_that_is_the_old_path():
     await show.play(0.1)
     assert {0, 1, 2, 3, 4} - show.world.mesh.retired <= show.processes.keys()
     assert show.processes[show.world.mesh.relay_index["n"]]
+
+
+@pytest.mark.parametrize("names", ["m", "nm"])
+@story
+async def test_t664_a_command_that_joins_starts_the_old_path_and_later_stops_it(names):
+    show = Show()
+    for name in names:
+        if name == "m":
+            keep_new_roofs_away(show)
+        await show.order("apply", mesh=with_roof(document(DIAMOND, without="c"), name, "a", "d"))
+        await show.play()
+    del show.processes[old := show.world.mesh.relay_index[f"c{names}"[-2]]]
+    show.restart(first=len(show.store) - 1)
+    await show.play(0.5)
+    assert old in show.processes
+    show.world.relays[-1] = State.LIVE
+    await show.play()
+    assert old in show.store[-1].mesh_in(DIAMOND).retired
 
 
 @story

@@ -185,7 +185,8 @@ class Desk:
             if mesh is not self._wanted is world.mesh:
                 self.follow_world()
         self._aired = max(self._aired, bisect_right(self.births, running_epoch))
-        waiting = sorted(world.unstarted - world.mesh.retired)
+        old_path = (self._wanted.retired - mesh.retired) & world.mesh.retired
+        waiting = sorted(world.unstarted - (world.mesh.retired - old_path))
         issued = tuple(relay for relay in waiting if len(revisions_until(world.mesh, relay)) <= self._aired)
         self._starting = {r for r in self._starting - world.mesh.retired if world.relays[r] is not State.LIVE}
         if self._starting and mesh is not self._wanted:  # Their machine is away.
@@ -208,8 +209,9 @@ class Desk:
             mesh.retired, () if is_alone or mesh is self._built else mesh.gateways
         )
         self.returning -= back
+        dead = (relay for relay in sorted(back - world.unstarted) if world.relays[relay] is State.DEAD)
         return [
-            Action("restart", at, relays=tuple(filter(world.can_restart, sorted(back)))),
+            Action("restart", at, relays=tuple(dead)),
             Action(
                 "undrain",
                 at,

@@ -29,10 +29,10 @@ from lanterncast.audit.spans import (
 from lanterncast.audit.window import Sent
 from lanterncast.model.alteration import differences
 from lanterncast.model.mesh import load_mesh
+from lanterncast.model.resolving import NO_WITNESS
 from lanterncast.model.world import Why
 
 LOSSY = "its path lost enough to cost a picture by itself"
-NO_WITNESS = "nothing is stored while the head-end and a controller are both down"
 NO_DISKS = "the controllers said that their disks took no writes"
 
 
@@ -51,6 +51,7 @@ class Maintenance:
             for start, end, now in situations
             if not now.head_ends and len(now.controllers) < history.controllers
         )
+        self._storeless = union(self._no_disks + self._no_witness)
 
     def check_silence(self, sent: Sent, unknown: list[Span]) -> None:
         """A drain has 3 s to take hold, once there is a majority.
@@ -123,8 +124,10 @@ class Maintenance:
 
         waits = defaultdict[str, list[Span]](list)
         for number, (start, _) in enumerate(applied):
+            was_to_be_refused = covers(self._storeless, start - 1) and covers(self._storeless, start)
             for must_run, able in ((False, self._with_majority), (True, self._able)):
-                owed, due = self._deadline(start, able), self._surely_due(start, able)
+                owed = self._deadline(start, able)
+                due = owed if was_to_be_refused else self._surely_due(start, able)
                 if start < judged[0] or owed >= judged[1] or not any(undone(number, owed, must_run)):
                     continue
                 if due < judged[1] and (found := list(undone(number, due, must_run))):
@@ -172,7 +175,7 @@ class Maintenance:
 
     def _surely_due(self, ordered: int, able: list[Span]) -> int:
         """The contract has no such waits, so from the deadline until then a late order is not judged."""
-        return self._deadline(ordered, subtract(able, union(self._no_disks + self._no_witness)))
+        return self._deadline(ordered, subtract(able, self._storeless))
 
     def _deadline(self, ordered: int, able: list[Span]) -> int:
         able = intersect([(ordered, FOREVER)], able)

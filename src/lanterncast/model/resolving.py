@@ -15,6 +15,7 @@ if TYPE_CHECKING:
     from lanterncast.model.world import World
 
 NO_MAJORITY = "there is no controller majority to store it"
+NO_WITNESS = "nothing is stored while the head-end and a controller are both down"
 
 T = TypeVar("T")
 
@@ -74,6 +75,14 @@ def resolve(world: "World", event: Event, plan: Plan | None, leader: int | None,
     )
 
 
+def why_nothing_is_stored(world: "World", without_disks: Iterable[int] = ()) -> str | None:
+    """These controllers run, but can write nothing."""
+    able, seats = len(world.working_controllers().difference(without_disks)), len(world.controllers)
+    if 2 * able <= seats:
+        return NO_MAJORITY
+    return NO_WITNESS if able < seats and not world.working_head_ends() else None
+
+
 def _resolve_mesh(world: "World", event: Event) -> Action:
     try:
         mesh = altered(world.mesh, alteration(world.mesh, applied_mesh(event)))
@@ -81,8 +90,8 @@ def _resolve_mesh(world: "World", event: Event) -> Action:
         mesh = mesh if mesh.revisions == world.mesh.revisions else world.admit(mesh)
     except UserError as error:
         return Action("apply", event.at, refusal=(event, str(error)))
-    if not world.has_majority():
-        return Action("apply", event.at, refusal=(event, NO_MAJORITY))
+    if why := why_nothing_is_stored(world):
+        return Action("apply", event.at, refusal=(event, why))
     all_dead = all(world.relays[relay] is State.DEAD for relay in world.mesh.gateways)
     back = world.mesh.retired - mesh.retired - world.unstarted if all_dead else frozenset()
     if (world.down_relays() - back).issuperset(world.mesh.gateways):

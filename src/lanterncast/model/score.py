@@ -129,6 +129,15 @@ def guaranteed_mbps(mesh: Mesh, conditions: Conditions) -> dict[int, float]:
     return {point: min(mbps, whole[layers]) for point, mbps, layers in asked}
 
 
+def guaranteed_layers(mesh: Mesh, plan: Plan, least_mbps: dict[int, float]) -> dict[int, int]:
+    """By relay, the fewest that meet its access points' guarantees in this plan's ladder, or else all."""
+    rates, layers = mesh.rates_mbps(ladder_of(mesh, plan))[:-1], dict[int, int]()
+    for point, mbps in least_mbps.items():
+        relay = mesh.access_points[point].relay
+        layers[relay] = max(layers.get(relay, 0), sum(rate < mbps for rate in rates))
+    return layers
+
+
 def unmet_guarantees(mesh: Mesh, plan: Plan, conditions: Conditions) -> dict[int, float]:
     """The reachable access points that get less than they are guaranteed, each with the Mbps that it gets."""
     if not (owed := guaranteed_mbps(mesh, conditions)):

@@ -3,13 +3,14 @@
 import asyncio
 import os
 import random
+from collections import defaultdict
 from contextlib import ExitStack, closing
 
 import pytest
 from msgspec.structs import replace
 
 from lanterncast.air.air import Air
-from lanterncast.air.air_messages import Grow
+from lanterncast.air.air_messages import Cut, Grow, Loss
 from lanterncast.air.deputy import Deputy
 from lanterncast.air.past import Past
 from lanterncast.air.seat import Seat
@@ -226,6 +227,27 @@ def test_t790_two_deputies_that_each_have_a_quorum_do_not_depose_each_other(laun
     assert not {"head-end 0", "relay 0", "controller 4"}.intersection(city.left_out())
 
 
+def test_t792_deputies_that_are_too_slow_while_they_rule_stop_deposing_each_other(launch, claims):
+    def ruler():
+        return max(claims, key=lambda reign: reign.term).seat - 1
+
+    def starve(seconds):
+        for _ in range(seconds):
+            (deputy := city.processes[f"deputy {ruler()}"]).is_stopped = True
+            city.wait(0.9)
+            deputy.is_stopped = False
+            city.wait(0.1)
+        return len(claims)
+
+    city = launch()
+    city.power_off("air")
+    city.wait(1)
+    assert starve(4) == starve(6)
+    is_back(city, 4)
+    city.kill(f"deputy {ruler()}")
+    is_back(city, 1)
+
+
 @pytest.mark.parametrize("after_s", [0, 3])
 def test_t110_the_only_shard_dies_with_or_after_the_airs_machine(launch, after_s):
     city = launch(groups=1)
@@ -309,6 +331,22 @@ def test_t224_an_added_roof_waits_until_an_air_that_has_begun_again_has_grown(la
     city.restart("shard 0")
     is_back(city)
     assert inboxes
+
+
+def test_t722_an_air_that_has_begun_again_is_given_the_applied_losses_and_cuts(launch, monkeypatch):
+    city, given = launch(groups=1), defaultdict(list)
+    for name in ("set_loss", "set_cut"):
+        monkeypatch.setattr(Air, name, lambda air, *words: given[air].append(words))
+    city.start("g0", "deputy 0", (deputy := Deputy(city.cluster, city.mesh, 1, None)).run())
+    city.power_off("air")
+    is_back(city)
+    deputy.command([Loss(0, ((0, 1),))])
+    deputy.command([Cut(((1, 2),), True)])
+    city.wait(0.2)
+    city.restart("shard 0")
+    is_back(city)
+    first, *later = given.values()
+    assert len(first) == 2 and later == [first]
 
 
 @pytest.mark.parametrize("is_empty", [False, True])

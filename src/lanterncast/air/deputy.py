@@ -152,7 +152,8 @@ class _Steward:
         self._line = Channel[air.ToConductor](air.ToConductor, self._hear)
         self.stalled: set[int] = set()
         self._growth: list[air.Command] = []
-        """The last. It may have come while no shard was there to take it."""
+        self._links: list[air.Command] = []
+        """With the last growth, all that an air lacks if it has begun again, or had no shard to take them."""
 
     async def conduct(self, hub: Hub) -> None:
         ours, theirs = socket.socketpair()
@@ -172,8 +173,8 @@ class _Steward:
         if isinstance(message, air.RadioNews):
             (self.stalled.add if message.news == "stalled" else self.stalled.discard)(message.relay)
         match message:
-            case air.ShardNews(_, "joined") if self._growth:
-                self.command(self._growth)
+            case air.ShardNews(_, "joined") if self._growth or self._links:
+                self._line.send(air.Apply([*self._growth, *self._links], (), (), ()))
             case air.ShardNews(shard, "left" | "stalled"):
                 self.command([air.Desert(self._cluster.relays_of(shard, len(self._mesh.relays)))])
             case air.RadioNews(relay, life, "attached" | "answering"):
@@ -183,4 +184,5 @@ class _Steward:
 
     def command(self, commands: list[air.Command]) -> None:
         self._growth = [each for each in commands if isinstance(each, air.Grow)] or self._growth
+        self._links += (each for each in commands if isinstance(each, air.Cut | air.Loss))
         self._line.send(air.Apply(commands, (), (), ()))

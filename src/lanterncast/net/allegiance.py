@@ -1,7 +1,8 @@
 """Which hub a shard, a head-end or a controller follows. They are the voters, and `air.seat` counts them.
 
 The air's machine has seat 0, and the first machines with shards each have a deputy in another. A voter that
-has not heard its hub for `LOST_BEATS` wishes for the first deputy that it hears.
+has not heard its hub for `LOST_BEATS` wishes for the first deputy that it hears. On starved machines
+whichever deputy rules looks lost. So that wait doubles each time the air returns to one, until one keeps up.
 
 Invariant: a voter has a line to one hub at a time, and within a run its term never falls.
 """
@@ -23,6 +24,7 @@ SEATS = 5
 VOTER = "voter"
 BEAT_S, LOST_BEATS = 0.1, 6
 """Longer than a hub takes to be replaced on its own machine, which keeps the record going."""
+_MOST_DOUBLINGS, _STEADY_BEATS = 4, 5 * LOST_BEATS
 
 
 class Reign(Struct, frozen=True, array_like=True):
@@ -89,6 +91,9 @@ class Allegiance:
         self.frame = self._beats = self._ruled_at = 0
         self.physics, self._hub_serves = b"", Reach.NO_HEAD_END
         self.running_epoch: Callable[[], int] = lambda: 0
+        self._unsteady: list[int] = []
+        """The seats that have taken the air since a hub was last on time for `_STEADY_BEATS`."""
+        self._late_at = 0
         self._heard_at: dict[int, int] = {}
         self._hub: Channel[Any] | None = None
         self._moved = asyncio.Event()
@@ -125,6 +130,7 @@ class Allegiance:
             has_moved, self.reign = claim.seat != self.reign.seat, claim
             self._tell(self._vote_for(None))  # So that the last hub stops at once.
             if has_moved:
+                self._unsteady, self._late_at = [*self._unsteady, seat] if seat else [], self._beats
                 self._moved.set()
                 if self._hub:
                     self._hub.close()
@@ -135,7 +141,12 @@ class Allegiance:
         """Call at every beat. So time for which this process was held up counts against nobody."""
         self._beats += 1
         heard = (seat for seat, at in self._heard_at.items() if seat and self._beats - at < LOST_BEATS)
-        is_lost = self.reign.term and self._beats - self._ruled_at > LOST_BEATS
+        if (silent_beats := self._beats - self._ruled_at) > LOST_BEATS:
+            self._late_at = self._beats
+        elif self._beats - self._late_at > _STEADY_BEATS:
+            self._unsteady.clear()
+        returns = len(self._unsteady) - len(set(self._unsteady))
+        is_lost = self.reign.term and silent_beats > LOST_BEATS << min(returns, _MOST_DOUBLINGS)
         if is_lost:
             self._hub_serves = Reach.NO_HEAD_END
         return self._vote_for(min(heard, default=None) if is_lost else None)

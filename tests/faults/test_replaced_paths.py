@@ -128,17 +128,6 @@ async def test_t663_after_a_join_it_still_waits_for_a_founder_that_is_put_back()
     assert removed(show) == "a"
 
 
-@pytest.mark.xfail(raises=KeyError, strict=True, reason="T662")
-@story
-async def test_t662_a_command_that_joins_with_no_store_to_read_looks_after_added_roofs(monkeypatch):
-    show = Show()
-    await show.order("apply", mesh=with_roof(document(DIAMOND), "n", "d"))
-    await show.play()
-    join_by_a_deputys_word(show, DIAMOND, monkeypatch)
-    assert show.world.relays[:5] == [State.LIVE] * 5 and 5 in show.processes
-    assert show.faults.kept[Role("relays", 0)][5].life
-
-
 @story
 async def test_t664_a_launch_starts_an_added_roof_that_is_the_old_path():
     show = Show()

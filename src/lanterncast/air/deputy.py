@@ -22,6 +22,7 @@ from lanterncast.air.hub import Hub
 from lanterncast.air.record_line import COPY_LAG_FRAMES
 from lanterncast.air.replica import Replica
 from lanterncast.air.seat import Seat
+from lanterncast.controller.store.peers import READER
 from lanterncast.machines.machine import usable_cores
 from lanterncast.machines.restarts import BackOff
 from lanterncast.model.districts import districts_of
@@ -77,9 +78,9 @@ class Deputy:
         cluster: Cluster,
         mesh: Mesh,
         number: int,
-        admit_reader: Callable[[socket.socket], Awaitable[None]],
+        admit_reader: Callable[[str, socket.socket], Awaitable[None]],
     ) -> None:
-        """`admit_reader` serves those who follow its ledger."""
+        """`admit_reader` serves those who follow its ledger, or ask what it has read in the store."""
         self.seat = seat = Seat(cluster, number)
         self._cluster, self._mesh, self._admit_reader = cluster, mesh, admit_reader
         self._hub: Hub | None = None
@@ -111,8 +112,8 @@ class Deputy:
             await self.seat.admit(voter, connection)
         elif name == INQUIRER:
             await self.seat.answer(connection, self.show())
-        elif name == LEDGER:
-            await self._admit_reader(connection)
+        elif name in (LEDGER, READER):
+            await self._admit_reader(name, connection)
         elif name == air.COPY:
             while not (self._hub and self._hub.has_begun):
                 await asyncio.sleep(BEAT_S)

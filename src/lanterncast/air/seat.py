@@ -85,6 +85,12 @@ class Seat:
     def running_epoch(self) -> int:
         return max((vote.epoch for vote in self._votes.values() if vote.follows == self.reign), default=0)
 
+    def oldest_epoch(self, run_id: str) -> int:
+        """In the air of any shard that it hears, whichever hub that follows."""
+        return min(
+            (v.epoch for v in self._votes.values() if v.epoch and v.follows.run_id == run_id), default=0
+        )
+
     def hearsay(self, run_id: str) -> bytes:
         """What its followers know of a run's physics, unless a shard knows better."""
         votes = [vote for vote in self._lines.values() if vote and vote.follows.run_id == run_id]

@@ -265,7 +265,7 @@ class Conductor:
             await asyncio.sleep(_LOOK_S)
         await self._wait_wall(lambda: not self._job.term or live.running_epoch > 0, DEPOSED_S)
         on_air = live.running_epoch
-        async for commit, frame in committed(self._cluster):
+        async for commit, frame in committed(self._cluster, self._job.run_id if self._job.term else ""):
             if commit.plan.epoch + 1 >= on_air:  # This record has nothing of earlier ones.
                 live.hear_commit(commit, frame)
 

@@ -1,9 +1,9 @@
 """How long a mesh can take to bring the base layer back, and which failures it cannot meet in time.
 
-The slowest recovery is from a reboot of everything. The head-end starts and waits out a lease, and then the
-time crosses the mesh hop by hop, since each relay must measure its clock and think before it speaks. A cut
-during the reboot sends that the long way round. Where the rescue has no room for every relay, failures must
-also be reported and repaired.
+The slowest recovery is from a reboot of everything. Relays start while the head-end starts and waits out a
+lease. Then the time crosses the mesh hop by hop, since each relay must measure its clock and think before it
+speaks. A cut during the reboot sends that the long way round. Where the rescue has no room for every relay,
+failures must also be reported and repaired.
 """
 
 import math
@@ -11,7 +11,7 @@ import math
 import numpy as np
 from scipy.sparse.csgraph import connected_components
 
-from lanterncast.controller.darkness import CURE_S, FRAMES_PER_HOP
+from lanterncast.controller.darkness import CURE_S, FRAMES_PER_HOP, STARTING_RELAYS, STARTS_S
 from lanterncast.controller.installation import Installation, install
 from lanterncast.controller.lease_length import lease_frames, sender_hops
 from lanterncast.model.mesh import Mesh
@@ -24,7 +24,7 @@ from lanterncast.wire.leases import THINKING_FRAMES
 
 AIM_S = 2.0
 """Outages are meant to end by now, which leaves the rest of the promise for what nobody has foreseen."""
-RESTART_S = 0.85
+HEAD_END_S, KEYFRAME_S = 0.5, 0.35
 """For the head-end to start, and for a keyframe to follow the time."""
 WAYS = 4
 """At each distance, only so many of the widest ways are tried."""
@@ -118,8 +118,9 @@ def _recovery_s(installation: Installation, plan: Plan, hops: int) -> float:
     mesh = installation.mesh
     frame_s, lease = mesh.radio.frame_ms / 1000, lease_frames(mesh, plan)
     repairs_s = bool(_left_out(installation)) * 2 * (CURE_S + lease * frame_s)
-    frames = max(lease, installation.rescue_lease_frames) + FRAMES_PER_HOP * hops
-    return round(RESTART_S + frames * frame_s + repairs_s, 1)
+    stamped_s = HEAD_END_S + max(lease, installation.rescue_lease_frames) * frame_s
+    started_s = STARTS_S * min(1, len(mesh.relays) / STARTING_RELAYS)
+    return round(max(stamped_s, started_s) + FRAMES_PER_HOP * hops * frame_s + KEYFRAME_S + repairs_s, 1)
 
 
 def _left_out(installation: Installation) -> int:

@@ -27,6 +27,8 @@ class RelayConfig:
     """Where no conductor hands out access points, this puts them under the seal (`wire.stamps`)."""
     plan_key: bytes | None = None
     """The public half (`wire.signing`). Without it, as in the emulator, no signature is checked."""
+    waited_s: float = 0
+    """For how long its start was held up, as by other relays'. Its viewers have been dark meanwhile."""
 
     @property
     def index(self) -> int:
@@ -34,8 +36,15 @@ class RelayConfig:
 
     @staticmethod
     def of(
-        mesh: Mesh, site: SiteConfig, *, delay_s: float = DELAY_S, discipline: bool = True
+        mesh: Mesh,
+        site: SiteConfig,
+        *,
+        delay_s: float = DELAY_S,
+        discipline: bool = True,
+        waited_s: float = 0,
     ) -> "RelayConfig":
         asks = tuple(mesh.access_points[position].asks for position in mesh.access_points_at[site.relay])
         gateway, near = mesh.relays[site.relay].gateway, installed_neighbours(mesh, site.relay)
-        return RelayConfig(site, mesh.radio, mesh.layers, gateway, asks, near, delay_s, discipline)
+        return RelayConfig(
+            site, mesh.radio, mesh.layers, gateway, asks, near, delay_s, discipline, waited_s=waited_s
+        )

@@ -94,6 +94,7 @@ class Record:
         self.real_viewers = read_lines(folder / "viewers.jsonl")
         self.pacing = read_lines(folder / "pacing.jsonl")
         self.unserved = read_lines(folder / "unserved.jsonl")
+        self.takeovers = read_lines(folder / "takeovers.jsonl")
         run = json.loads((folder / "run.json").read_text())
         self.controllers, self.head_ends = run["controllers"], run.get("head_ends", 1)
         self.has_rescues = run.get("version", 1) >= 3

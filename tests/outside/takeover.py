@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from functools import lru_cache
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -41,6 +42,33 @@ def takeover_figures(record: Record, world: World, dark: np.ndarray) -> dict:
     takeovers = _takeovers(record, world)
     freezes_s = [_freeze_s(record, each, row) for each in takeovers for row in dark[each.judged]]
     return {"takeovers": len(takeovers), "takeover_freeze_s": max(freezes_s)} if freezes_s else {}
+
+
+def standby_may_wait(record: Record, world: World) -> np.ndarray:
+    """By frame: there is no majority, the active head-end is lost, and so is a gateway or its cable."""
+    away = record.gateway[:, None] & ~(world.live & world.cabled) & ~world.unstarted
+    kept, lost = np.ones_like(away), np.zeros(record.frames, bool)
+    for event in (event for event in world.faults if event["do"] == "apply"):
+        kept[:, event["frame"] :] = np.isin(record.names, [r["id"] for r in event["mesh"]["relays"]])[:, None]
+    for start, end in _losses_of_the_active(record, world):
+        lost[start:end] = True
+    return lost & ~world.majority & (away & kept).any(0)
+
+
+def successors_lost(record: Record, world: World) -> Iterator[tuple[int, int]]:
+    """The frames of two losses, of which the second lets the 3 s begin again."""
+    for (first, _), (second, _) in pairwise(_losses_of_the_active(record, world)):
+        took_over = max((t["frame"] for t in record.takeovers if t["frame"] <= second), default=-1)
+        if took_over >= max(first, second - 0.2 * record.second) and second - first <= 1.2 * record.second:
+            yield first, second
+
+
+def _losses_of_the_active(record, world):
+    active = np.zeros(record.frames, int)
+    for line in record.takeovers:
+        active[line["frame"] :] = line["head_end"]
+    seats = enumerate(world.head_end_up) if record.head_ends > 1 else ()
+    return sorted((a, b) for seat, up in seats for a, b in stretches(~up) if active[a] == seat)
 
 
 def _freeze_s(record, takeover, frozen):

@@ -9,6 +9,7 @@ import pytest
 
 from tests.head_end.test_slow_lines import lengthen
 from tests.head_end.test_steadiness_on_slow_lines import FIVE_LAYERS
+from tests.head_end.wires import Wires
 from tests.simulation.stories import running, sketch
 from tests.simulation.watching import dark, layers_at, longest_break_s
 
@@ -31,29 +32,49 @@ def dip(city, then_s):
         city.wait(0.6 + then_s)
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="F684")
+def layers_shown(record, relay=3):
+    return pq.read_table(record / "served", filters=[("relay", "=", relay)])["layers"].to_pylist()
+
+
 def test_f684_a_guaranteed_screen_soon_has_its_layers_after_two_dips(tmp_path):
     with running(FIVE_LAYERS, tmp_path, clean=False) as city:
         assert not city.do("guarantee", ap="at-c", least_mbps=6).refusal
         city.wait(2)
         dip(city, 15)
         dip(city, 15)
-        soon = layers_at(city, "c")
-        city.wait(60)
-        assert soon >= 1 and layers_at(city, "c") == 5
-    if soon < 5:
-        pytest.fail(f"{soon} layers")
+        assert layers_at(city, "c") == 5
+    assert not city.report.breach_counts
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="W685")
 def test_w685_a_dip_that_still_carries_the_base_layer_freezes_nobody(tmp_path):
     with running(FIVE_LAYERS, tmp_path, clean=False) as city:
         dip(city, 20)
         assert layers_at(city, "c") == 5
-    frozen_s = longest_break_s(city.report)
-    assert frozen_s < 1.5
-    if frozen_s:
-        pytest.fail(f"frozen for {frozen_s} s")
+    assert (city.report.dark_ap_s, layers_shown(tmp_path)) == (0, [5])
+    assert longest_break_s(city.report) < 0.6  # The delay hides this, as it would a cut.
+
+
+def test_w685_a_line_is_not_called_thin_once_it_carries_everything(tmp_path, monkeypatch):
+    with running(FIVE_LAYERS, tmp_path, clean=False) as city:
+        Wires(city, monkeypatch).play((1, 2), (100, 16))
+        assert layers_at(city, "c") == 5
+    assert sum(line.seconds for line in city.report.slow_lines if line.state == "thin") < 13
+
+
+@pytest.mark.parametrize(("head_ends", "mbps"), [(1, 0.55), (1, 0.6), (2, 0.7), (1, 3)])
+def test_t686_a_line_that_still_carries_the_base_layer_loses_none_of_it(
+    head_ends, mbps, tmp_path, monkeypatch
+):
+    with running(FIVE_LAYERS, tmp_path, head_ends=head_ends, clean=False) as city:
+        Wires(city, monkeypatch).play((mbps, 8))
+    assert not city.report.breach_counts
+    assert (city.report.dark_ap_s, layers_shown(tmp_path)[:2]) == (0, [5, 1])
+
+
+def test_f280_two_floods_in_a_minute_cost_at_most_four_layer_changes(tmp_path, monkeypatch):
+    with running(FIVE_LAYERS, tmp_path, clean=False) as city:
+        Wires(city, monkeypatch).play((0.7, 2), (100, 14), (0.7, 2), (100, 4))
+    assert layers_shown(tmp_path) == [5, 1, 5, 1]
 
 
 @pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="F281")

@@ -58,7 +58,7 @@ def test_apply_shows_the_difference_and_a_bad_file_changes_nothing(run, tmp_path
         assert code == 0 and "add the relays e\nadd the links d to e\n" in said and "expect 3.6" in said
         for file, complaint in (
             (document(MESH, without="c"), "at-d"),
-            (document(sketch("gacd", "gbc", gateways="gd")), "change the place or cable of d"),
+            (document(sketch("gbcd", "gac")), "change the place of a, b"),
             (document(MESH, points=[("tent", "nowhere")]), "unknown relay 'nowhere'"),
         ):
             code, said = apply(file)

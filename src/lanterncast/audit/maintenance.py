@@ -28,7 +28,7 @@ from lanterncast.audit.spans import (
 )
 from lanterncast.audit.window import Sent
 from lanterncast.model.alteration import differences
-from lanterncast.model.mesh import load_mesh
+from lanterncast.model.mesh import Mesh, load_mesh
 from lanterncast.model.resolving import NO_WITNESS
 from lanterncast.model.world import Why
 
@@ -111,12 +111,24 @@ class Maintenance:
         )
         applied, epochs = self._history.applied, [*files, *growth.lacking]
 
+        def reached(frame: int, must_run: bool) -> int:
+            ran = value_at(running, frame)
+            return max(
+                (e for e in epochs if (e <= ran if must_run else self._commits.frame(e) <= frame)), default=0
+            )
+
+        def mesh_from(epoch: int) -> Mesh:
+            return load_mesh(files[epoch], recorded=True) if epoch in files else first
+
         def undone(number: int, due: int, must_run: bool) -> Iterator[tuple[int | None, str]]:
-            wanted, ran = [each for frame, each in applied[number:] if frame <= due], value_at(running, due)
-            reached = (e for e in epochs if (e <= ran if must_run else self._commits.frame(e) <= due))
-            newest = max(reached, default=0)
-            in_force = load_mesh(files[newest], recorded=True) if newest in files else first
-            if newest not in growth.lacking and all(left := [differences(in_force, each) for each in wanted]):
+            wanted = [each for frame, each in applied[number:] if frame <= due]
+            oldest, newest = (reached(frame, must_run) for frame in (applied[number][0], due))
+            in_force, earlier = mesh_from(newest), (mesh_from(e) for e in (0, *files) if oldest <= e < newest)
+            is_late = newest not in growth.lacking and all(
+                left := [differences(in_force, each) for each in wanted]
+            )
+            # It may have come and gone, if the next has since kept an old path standing.
+            if is_late and (len(wanted) == 1 or all(differences(each, wanted[0]) for each in earlier)):
                 yield None, f"an apply had yet to {'; '.join(left[0])}"
             unstarted = self._history.situation_at(due).unstarted
             for relay in sorted(unstarted.difference(*(each.retired for each in wanted))) if must_run else ():

@@ -51,7 +51,9 @@ class Installation:
         """With turns and rescue slots in its last revision. Raises `NoRoom` if that does not fit."""
         old = self.revised(revised(mesh, earlier := mesh.revisions[:-1]))
         before = old._fixed_plan(earlier)
-        plan = extended(old.mesh, before, mesh, MOST_ADDED_SLOTS if old.rescue else 0)
+        plan = extended(
+            old.mesh, before, revised(mesh, mesh.revisions), MOST_ADDED_SLOTS if old.rescue else 0
+        )
         pairs = enumerate(zip(padded(before, mesh).rows, plan.rows, strict=True))
         last = structs.replace(
             mesh.revisions[-1],

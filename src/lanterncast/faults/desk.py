@@ -7,7 +7,8 @@ whatever its predecessor left on the way. Until then it takes no order, and the 
 Invariant: while it is open, `orders` hold all that the world shows as ordered, and were made from all that
 the store ever held. Every controller is told them whenever they change or it starts, so whichever leads next
 commits them. A roof or link that they retire is taken down only once a plan runs that was made without it. A
-roof that they add is switched on only once a plan has been on the air that was made with it.
+roof that they add is switched on only once a plan has been on the air that was made with it. Cables
+are plugged in and pulled by the same two rules.
 """
 
 import dataclasses
@@ -17,7 +18,7 @@ from collections.abc import Callable, Iterator
 from msgspec import structs
 
 from lanterncast.model.alteration import alteration, altered, bridged
-from lanterncast.model.lineage import revised, revisions_until
+from lanterncast.model.lineage import Recabling, installed_gateways, revised, revisions_until
 from lanterncast.model.mesh import Mesh, Way, link
 from lanterncast.model.standing_orders import StandingOrders
 from lanterncast.model.stranding import Hindrances
@@ -55,6 +56,9 @@ class Desk:
         """Those that the works have set. Each run begins with the ones that its links were installed with."""
         self.returning: set[int] = set()
         """Roofs that were switched off as removed, and are to be switched on if the mesh has them again."""
+        self.recabling = Recabling()
+        self._cabled: Mesh | None = None
+        """What the air is to be told, and the last mesh for which that was settled."""
 
     def birth_of(self, relay: int) -> int:
         """For its site configuration. 0 for a founder."""
@@ -127,6 +131,7 @@ class Desk:
             yield from filter(
                 _does_anything, [self._drain_the_removed(0), *self._begin_works(0), *self._finish_works(0)]
             )
+            self._recable()
         if is_launch or (stored.succeeds is not None and stored == self.orders):
             self.is_open = True
             self._offer(structs.replace(stored, succeeds=None))
@@ -184,6 +189,8 @@ class Desk:
             self._proven = mesh
             if mesh is not self._wanted is world.mesh:
                 self.follow_world()
+        if is_due and mesh is self._built is not self._cabled:
+            self._recable()
         self._aired = max(self._aired, bisect_right(self.births, running_epoch))
         old_path = (self._wanted.retired - mesh.retired) & world.mesh.retired
         waiting = sorted(world.unstarted - (world.mesh.retired - old_path))
@@ -197,7 +204,19 @@ class Desk:
 
     def _has_only_new_gateways(self) -> bool:
         mesh, waiting = self._ordered, self._world.unstarted | self.returning
-        return all(relay in mesh.retired or relay in waiting for relay in mesh.gateways)
+        return self.recabling.plugged_in(mesh).intersection(mesh.gateways) <= mesh.retired | waiting
+
+    def _recable(self) -> None:
+        """One that has joined a show cannot know what its predecessor left undone."""
+        mesh, has_joined, self._cabled = (
+            self._built,
+            self.closings or (self.term and not self._cabled),
+            self._built,
+        )
+        relays = installed_gateways(mesh).symmetric_difference(mesh.gateways) - mesh.retired
+        if relays != self.recabling.relays or (has_joined and len(mesh.gateways_ever) > 1):
+            self._starting |= (relays ^ self.recabling.relays).intersection(mesh.gateways)
+            self.recabling = Recabling(self._stored_epoch, relays)
 
     def _returns(self, at: float) -> list[Action]:
         """A gateway waits until the others have been told that it counts again (`wire.tenure`)."""

@@ -64,6 +64,7 @@ class Foreman:
         for _ in range(2):  # To begin them, and to finish those that are overdue.
             for action in desk.works_due(running_epoch, now_s):
                 commands += self._take(action)
+        commands += self._roofs.growth()
         first, last = stored.epochs or (0, -1)
         return commands, Works(
             self.show,

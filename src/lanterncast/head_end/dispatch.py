@@ -68,6 +68,8 @@ class Dispatch:
         for plan, mesh, guaranteed in self._heard:
             if len(mesh.revisions) > len(self._mesh.revisions):
                 self._grow(mesh, plan.epoch)
+            elif len(mesh.revisions) == len(self._mesh.revisions) and mesh.uncabled != self._mesh.uncabled:
+                self._mesh = mesh
             self._enter(plan, guaranteed)
         self._entries = [
             [(ward * PAGE_KEYS + relay, self._changed[relay], self._rows[relay]) for relay in page]

@@ -103,7 +103,8 @@ def extended(before: Mesh, installed: Plan, mesh: Mesh, most_slots: int) -> Plan
     """`installed` has the turns, and the rescue slots if there are any, of the mesh `before`.
 
     A relay that has come to be of use to the rescue gets the base layer's slots, if so many are free and
-    within `most_slots`: a newcomer, a leaf with a new link, or the neighbour of a relay that hears no sender.
+    within `most_slots`: a newcomer, a new gateway, a leaf with a new link, or the neighbour of a relay that
+    hears no sender.
     """
     rows = [*installed.rows, *[Row()] * (len(mesh.relays) - len(before.relays))]
     _check_new_interferers(before, rows, mesh)
@@ -120,7 +121,9 @@ def extended(before: Mesh, installed: Plan, mesh: Mesh, most_slots: int) -> Plan
     for relay in mesh.hops():
         gateway, near = mesh.relays[relay].gateway, mesh.neighbours[relay]
         had = () if relay in newcomers else before.neighbours[relay]
-        if rows[relay].slots or (had == near and relay not in newcomers):
+        if is_cabled_anew := gateway and relay not in before.gateways:
+            rows[relay] = replace(rows[relay], parent=None)
+        if rows[relay].slots or (had == near and relay not in newcomers and not is_cabled_anew):
             continue
         parent = None if gateway else feeder_of(relay)
         is_wanted = len(had) < 2 or any(feeder_of(other) is None for other in near)

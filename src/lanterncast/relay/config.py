@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from lanterncast.model.lineage import installed_neighbours
+from lanterncast.model.lineage import installed_gateways, installed_neighbours
 from lanterncast.model.mesh import Layer, Mesh, Radio
 from lanterncast.stream.picture import DELAY_S
 from lanterncast.wire.site import SiteConfig
@@ -14,6 +14,7 @@ class RelayConfig:
     radio: Radio
     layers: tuple[Layer, ...]
     gateway: bool
+    """As it was installed. Its radio says if that has changed."""
     asks: tuple[int, ...]
     """What each of its access points asks for while it has no viewers."""
     neighbours: tuple[int, ...]
@@ -44,7 +45,7 @@ class RelayConfig:
         waited_s: float = 0,
     ) -> "RelayConfig":
         asks = tuple(mesh.access_points[position].asks for position in mesh.access_points_at[site.relay])
-        gateway, near = mesh.relays[site.relay].gateway, installed_neighbours(mesh, site.relay)
+        gateway, near = site.relay in installed_gateways(mesh), installed_neighbours(mesh, site.relay)
         return RelayConfig(
             site, mesh.radio, mesh.layers, gateway, asks, near, delay_s, discipline, waited_s=waited_s
         )

@@ -232,10 +232,13 @@ class Simulation:
             min(self.head_ends.running_epoch, self._aired_epoch), at
         ):
             self._carry_out(action)
+        self._roofs.recable(self.controllers.desk.recabling)
         self._tick_cables()
         self._feed_gateways()
         for index in self._roofs.step():
-            if report := self._roofs.relay(index).take_report():
+            node, relay = self._relays[index], self._roofs.relay(index)
+            node.gateway = (node.gateway or Gateway(relay)) if relay.is_gateway else None
+            if report := relay.take_report():
                 self._aired_epoch = max(self._aired_epoch, report.epoch)
                 self.controllers.broadcast(report)
                 self._agenda.after(costs.CABLE_S, partial(self.head_ends.deliver, f"gateway {index}", report))

@@ -176,3 +176,14 @@ def test_a_snapshot_taken_in_the_midst_of_repairs_plays_on_identically(burst_ms)
         assert first.air.sent().tobytes() == second.air.sent().tobytes()
         assert first.air.lost().tobytes() == second.air.lost().tobytes()
     assert max(map(len, first.sent[1])) > 1
+
+
+def test_t720_a_restored_radio_hands_over_only_what_can_still_be_played():
+    """A thin layer's ring holds many times the delay, and a whole shard's worth of that stopped the air."""
+    tree = Tree(0, delay_s=1)
+    tree.stream(range(600), layer=5)
+    snapshot, tree.air = tree.air.snapshot([0]), linked(tree.links, delay_s=1)
+    tree.air.restore([snapshot])
+    tree.got.clear()
+    tree.wait(2)
+    assert set(range(500, 600)) <= set(tree.seqs(1, layer=5)) <= set(range(480, 600))

@@ -10,6 +10,7 @@ except with a recording made since it left the air, and while another gateway is
 
 from collections.abc import Mapping, Set
 
+from lanterncast.mac.keyring import FIRST_LAP, Lap
 from lanterncast.net.own_time import TOLERANCE_S
 from lanterncast.relay.config import RelayConfig
 from lanterncast.wire.cable import GATEWAY, PROMISE_S
@@ -32,14 +33,21 @@ def lost_s(config: RelayConfig) -> float:
 class Precedence:
     """All its times are by the gateway's own clock."""
 
-    def __init__(self, config: RelayConfig, peers: Mapping[int, int], boot_ns: int, mark_frame: int) -> None:
-        """`peers` has the hops to each other gateway. Before `mark_frame` this one was on the air itself."""
+    def __init__(
+        self,
+        config: RelayConfig,
+        peers: Mapping[int, int],
+        boot_ns: int,
+        mark_frame: int,
+        lap: Lap = FIRST_LAP,
+    ) -> None:
+        """`peers` has the hops to each other gateway. It was on the air until `mark_frame` of that `lap`."""
         self.is_in_step = False
         """The air keeps its time, or it has put that there."""
         self.is_overtaken = False
         """It has since heard air that is ahead of its own, which no delay or recording can be."""
         self._config, self._peers = config, peers
-        self._newest_ns = mark_frame * config.radio.frame_ns - 1
+        self._newest = lap, mark_frame * config.radio.frame_ns - 1
         self._clear_ns = boot_ns + listening_ns(config)
         self._faded_ns = boot_ns + round(lost_s(config) * 1e9)
         """The air that its last process or another gateway kept going has died away by then."""
@@ -48,13 +56,13 @@ class Precedence:
         self._cabled_ns: int | None = None
         self._fed_ns: int | None = None
 
-    def hear(self, nominal_ns: int, arrival_ns: int) -> None:
-        """For every packet with a right tag, since the radio refuses those of another time."""
+    def hear(self, nominal_ns: int, arrival_ns: int, lap: Lap = FIRST_LAP) -> None:
+        """For every packet of its own lap or a later one, since the radio refuses those of another time."""
         late_ns, guard_ns = arrival_ns - nominal_ns, self._config.radio.guard_us * 1000
         if abs(late_ns) <= guard_ns / 2:
             self.is_in_step = True
-        elif nominal_ns > self._newest_ns:
-            self._newest_ns, self._silent_ns = nominal_ns, arrival_ns + listening_ns(self._config)
+        elif (lap, nominal_ns) > self._newest:
+            self._newest, self._silent_ns = (lap, nominal_ns), arrival_ns + listening_ns(self._config)
             self.is_overtaken |= self.is_in_step and -late_ns > guard_ns
             if late_ns <= 2e9 * TOLERANCE_S or arrival_ns < self._faded_ns:  # No head-end feeds a later one.
                 self._clear_ns = self._silent_ns

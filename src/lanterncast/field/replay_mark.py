@@ -1,6 +1,7 @@
 """The one thing that a relay keeps on disk: how far the air had got, and how its clock then stood.
 
-With it, a relay that restarts passes over recordings, and may need no `challenge`.
+With it, a relay that restarts passes over recordings, may need no `challenge`, and can tell that the clocks
+have been set back.
 
 Invariant: a mark that is lost, old or wrong costs only time.
 """
@@ -15,9 +16,12 @@ from zlib import crc32
 
 from lanterncast.field.gate import shift_ns
 from lanterncast.field.network import SiteFile
+from lanterncast.mac.keyring import FIRST_LAP, Lap, key_frame
 from lanterncast.system.durable import write_durably
 
 EVERY_S = 0.5
+STALE_S = 4 * EVERY_S
+"""A mark on a sound disk is no older than this when its process dies."""
 LASTS_NS = 10 * 10**9
 """For so long, a clock's last reading of the air is taken to hold."""
 
@@ -31,11 +35,19 @@ class Mark(NamedTuple):
     """When the relay was last sure of the time, by `steady_ns`. 0 if not since its machine booted."""
     ahead_ns: int = 0
     """How far that clock was then ahead of the air's."""
+    lap: Lap = FIRST_LAP
+    """That of `frame`."""
+
+    def lap_for(self, frame: int) -> Lap:
+        """The first in which that frame is new."""
+        return self.lap.next() if frame < self.frame else self.lap
+
+    def is_recent(self, now_ns: int) -> bool:
+        return self.sure_ns > 0 and 0 <= now_ns - self.sure_ns < LASTS_NS
 
     def vouches(self, now_ns: int, ahead_ns: int, within_ns: float) -> bool:
         """Whether the air still keeps the time that the relay was sure of a moment ago."""
-        is_recent = self.sure_ns > 0 and 0 <= now_ns - self.sure_ns < LASTS_NS
-        return is_recent and abs(ahead_ns - self.ahead_ns) <= within_ns
+        return self.is_recent(now_ns) and abs(ahead_ns - self.ahead_ns) <= within_ns
 
 
 class ReplayMark:
@@ -44,16 +56,18 @@ class ReplayMark:
         self._count = [site.began_s, site.config.radio.frame_ns]
         """How frames are counted. Another network's mark means nothing."""
         self._clock = crc32(Path("/proc/sys/kernel/random/boot_id").read_bytes() + b"%d" % shift_ns())
-        self._newest_key_frame, self._warned = max(site.keys), False
+        self._keys, self._newest_key_frame, self._warned = site.keys, max(site.keys), False
         self._writing = threading.Lock()
 
     def read(self) -> Mark:
         """A thief may have put the time far ahead. That does not outlast the key that they hold."""
         try:
-            *summed, began_s, frame_ns, key_frame, frame = numbers = [
+            *summed, began_s, frame_ns, newest_key_frame, frame = numbers = [
                 *map(int, self.path.read_text().split())
             ]
-            checksum, clock, sure_ns, ahead_ns = summed or (0, 0, 0, 0)  # Before 0.4.0 it had none of these.
+            checksum, clock, sure_ns, ahead_ns, lap_key, lap_number = (summed + [0] * 6)[
+                :6
+            ]  # Older have fewer.
             if summed and checksum != crc32(_line(numbers[1:])):
                 raise ValueError
         except FileNotFoundError:
@@ -63,8 +77,12 @@ class ReplayMark:
             return Mark()
         if [began_s, frame_ns] != self._count:
             return Mark()
-        frame = frame if key_frame == self._newest_key_frame else min(frame, self._newest_key_frame)
-        return Mark(frame, sure_ns * (clock == self._clock), ahead_ns)
+        lap = Lap(lap_key, lap_number)
+        if newest_key_frame != self._newest_key_frame:
+            frame, lap = min(frame, self._newest_key_frame), min(lap, Lap(self._newest_key_frame))
+        in_force = key_frame(self._keys, frame)
+        lap = lap if lap.key_frame == in_force else Lap(in_force)
+        return Mark(frame, sure_ns * (clock == self._clock), ahead_ns, lap)
 
     async def keep(self, now: Callable[[], Mark]) -> None:
         """Until cancelled, and then once more."""
@@ -78,7 +96,8 @@ class ReplayMark:
             self.write(now())
 
     def write(self, mark: Mark) -> None:
-        numbers = [self._clock, mark.sure_ns, mark.ahead_ns, *self._count, self._newest_key_frame, mark.frame]
+        numbers = [self._clock, mark.sure_ns, mark.ahead_ns, *mark.lap]
+        numbers += [*self._count, self._newest_key_frame, mark.frame]
         try:
             with self._writing:
                 write_durably(self.path, _line([crc32(_line(numbers)), *numbers]))

@@ -15,10 +15,10 @@ from lanterncast.field.interface import RELAY_PRIORITY, Interface, run_in_real_t
 from lanterncast.field.keeping import keep, run_watched
 from lanterncast.field.network import NOWHERE, SiteFile
 from lanterncast.field.precedence import Precedence, listening_ns, lost_s
-from lanterncast.field.replay_mark import Mark, ReplayMark
+from lanterncast.field.replay_mark import STALE_S, Mark, ReplayMark
 from lanterncast.field.timeliness import Timeliness
 from lanterncast.field.warming import warm_up
-from lanterncast.mac.authentication import key_frame
+from lanterncast.mac.keyring import LAST_LAP, Lap
 from lanterncast.mac.one_radio import OneRadio, Slot
 from lanterncast.mac.radio import INBOX
 from lanterncast.machines.machine import claim_file_descriptors
@@ -112,13 +112,17 @@ class _Rooftop:
         """The frame that its last process left, and the last time that either was sure of."""
         self._behind_ns: int | None = None
         """Since when it has heard only air from before that mark."""
-        self._precedence = Precedence(config, site.peers, self._local(steady_ns()), self._left.frame)
-        self._radio = self._new_radio(0 if config.gateway else self._left.frame)
+        left, boot_ns = self._left, self._local(steady_ns())
+        self._precedence = Precedence(config, site.peers, boot_ns, left.frame, left.lap)
+        self._radio = self._new_radio(left.frame, left.lap)
         self._uplink = self._time and _WaryUplink(cluster, self._relay, self._time, self._precedence)
         self._lead_ns = config.radio.frame_ns // LEAD_SHARE
         self._lost_frames = config.radio.frames(lost_s(config))
         if config.gateway:
             self._precedence.is_in_step = self._left.vouches(steady_ns(), -self._shift_ns, STEP_NS)
+        is_stale = config.gateway and left.frame > 0 and not self._precedence.is_in_step
+        self._unmarked_frames = config.radio.frames(STALE_S) * is_stale
+        """By another clock than this, its last process may have gone on for so long after that mark."""
 
     async def run(self) -> None:
         list(self._interface.arrivals())  # These are from before its boot.
@@ -153,22 +157,29 @@ class _Rooftop:
     def _fill(self, slot: Slot) -> bytes:
         radio, challenges = self._radio, self._challenges
         frame_ns = slot.start_ns - slot.slot * self._config.radio.frame_ns // self._config.radio.slots
+        frame = self._relay.clock.frame_at(frame_ns)
+        wanted = self._left.lap_for(frame - self._unmarked_frames)
+        if self._time and frame >= wanted.key_frame and wanted > radio.authenticator.lap:
+            log.warning("the clocks may have been set back, so the radios change to a fresh key")
+            radio.authenticator.enter(wanted)
         if radio.is_sure_of(slot) and not radio.is_spent:
-            packet = challenges.packet_for(self._relay.clock.frame_at(frame_ns), slot.slot)
+            packet = challenges.packet_for(frame, slot.slot, radio.authenticator.lap, wanted)
             if packet:
                 return packet
         return radio.send(slot) if challenges.is_sure else b""
 
-    def _new_radio(self, not_before_frame: int) -> OneRadio:
-        return OneRadio(self._config, self._keys, secrets.randbits(8), not_before_frame)
+    def _new_radio(self, not_before_frame: int, lap: Lap) -> OneRadio:
+        return OneRadio(self._config, self._keys, secrets.randbits(8), not_before_frame, lap)
 
     def _mark_now(self) -> Mark:
-        frame, precedence = self._radio.not_before_frame, self._precedence
+        left, own, precedence = self._left, self._radio.authenticator, self._precedence
+        if self._relay.epoch or not self._time:
+            lap, frame = max((left.lap, left.frame), (own.lap, own.not_before_frame))
+            left = left._replace(lap=lap, frame=frame)
         if self._time:
             is_sure = precedence.is_in_step and not precedence.is_overtaken
-            frame = frame if self._relay.epoch else self._left.frame
-            return Mark(frame, steady_ns() * is_sure, -self._shift_ns)
-        return self._left._replace(frame=frame)
+            return left._replace(sure_ns=steady_ns() * is_sure, ahead_ns=-self._shift_ns)
+        return left
 
     async def _until_before(self, local_ns: int) -> None:
         """Slots that are close together share a wake."""
@@ -198,6 +209,14 @@ class _Rooftop:
             interface.check()
             if self._offered and not self._challenges.is_sure:
                 log.warning("no neighbour answers this relay, so what it hears may be a recording")
+            own = self._radio.authenticator
+            if (
+                self._time
+                and self._relay.epoch
+                and self._time.frame + self._lost_frames < own.not_before_frame
+            ):
+                cure = "replace the key" if own.lap.number == LAST_LAP else "no replaced key returns"
+                log.warning("this gateway is silent until its clock is where it was before: %s", cure)
             dropped = self._radio.dropped
             if forged := self._relay.refused_chunks - chunks:
                 log.warning("%d pieces of plans were forged: the network's key may be stolen", forged)
@@ -210,9 +229,16 @@ class _Rooftop:
 
     def _listen(self) -> None:
         for packet, at_ns in self._interface.arrivals():
-            if not self._challenges.takes(packet, arrival_ns := self._local(at_ns)):
-                witness = self._precedence.hear if self._time else self._doubt_mark
+            arrival_ns, own = self._local(at_ns), self._radio.authenticator
+            if not self._challenges.takes(packet, arrival_ns, own):
+                witness = self._weigh if self._time else self._doubt_mark
                 self._radio.hear(packet, arrival_ns, self._believes, witness)
+            own.is_live = self._challenges.is_sure
+
+    def _weigh(self, nominal_ns: int, arrival_ns: int, lap: Lap) -> None:
+        """A recording of an earlier lap can be on time, or even ahead."""
+        if lap >= self._radio.authenticator.lap:
+            self._precedence.hear(nominal_ns, arrival_ns, lap)
 
     def _believes(self, sender: int, nominal_ns: int, arrival_ns: int) -> bool:
         if not self._timeliness.believes(sender, nominal_ns, arrival_ns):
@@ -220,19 +246,20 @@ class _Rooftop:
         at_ns, guard_ns = self._steady(arrival_ns), self._config.radio.guard_us * 1000
         self._challenges.is_sure |= self._left.vouches(at_ns, at_ns - nominal_ns, guard_ns)
         if self._challenges.is_sure:
-            self._left = Mark(self._left.frame, at_ns, at_ns - nominal_ns)
+            self._left = self._left._replace(sure_ns=at_ns, ahead_ns=at_ns - nominal_ns)
         return True
 
-    def _doubt_mark(self, nominal_ns: int, arrival_ns: int) -> None:
+    def _doubt_mark(self, nominal_ns: int, arrival_ns: int, lap: Lap) -> None:
         """If all the air is from before the mark, a challenge can tell which is wrong. No old key returns."""
-        frame, least = self._left.frame, key_frame(self._keys, self._left.frame)
-        if least <= nominal_ns // self._config.radio.frame_ns < frame == self._radio.not_before_frame:
+        own, marked = self._radio.authenticator, (self._left.lap, self._left.frame)
+        heard = lap, nominal_ns // self._config.radio.frame_ns
+        if lap.key_frame == own.lap.key_frame and heard < marked == (own.lap, own.not_before_frame):
             self._behind_ns = arrival_ns if self._behind_ns is None else self._behind_ns
             if arrival_ns - self._behind_ns > listening_ns(self._config):
                 log.warning(
                     "the air is earlier than %s says, so the relay asks its neighbours", self._mark.path
                 )
-                self._left, self._radio = Mark(least), self._new_radio(least)
+                self._left, self._radio = self._left._replace(sure_ns=0), self._new_radio(lap.key_frame, lap)
 
     def _local(self, steady_ns: int) -> int:
         return steady_ns + round(steady_ns * self._drift) + self._shift_ns

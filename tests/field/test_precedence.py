@@ -69,7 +69,7 @@ def test_l104_of_two_on_the_air_the_one_that_is_behind_gives_way(wrong_ns):
 
 
 @pytest.mark.xfail(raises=TimeoutError, strict=True, reason="S3: it waits until its old air has died away")
-def test_the_only_gateway_is_back_within_3_s_though_its_clock_has_moved():
+def test_the_only_gateway_is_back_within_3_s_though_its_clock_has_moved_and_its_mark_is_lost():
     lingering_frames = CONFIG.radio.frames(lost_s(CONFIG))
     after_ns = leads_after_ns(gateway(), wrong_ns=2_000_000, air_frames=lingering_frames)
     assert after_ns < 3.6e9

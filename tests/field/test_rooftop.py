@@ -85,7 +85,8 @@ class Rooftops(Street):
 def street(tmp_path, monkeypatch):
     street = Rooftops(tmp_path)
     monkeypatch.setattr(own_time, "wall_lead_ns", lambda: 0)
-    monkeypatch.setattr(rooftop, "steady_ns", lambda: street.frame * FRAME_NS)
+    for module in (rooftop, own_time):
+        monkeypatch.setattr(module, "steady_ns", lambda: street.frame * FRAME_NS)
     for number in range(STOLEN):
         street.boot(number)
     return street
@@ -165,6 +166,34 @@ def test_z502_a_relay_runs_ahead_of_ordinary_work_or_says_why_not(refusal, tmp_p
         (os.SCHED_RR, True)
     ]
     assert ("CAP_SYS_NICE" in caplog.text) == bool(refusal)
+
+
+def restart_gateway(street):
+    street.roofs[0].mark.write(street.roofs[0].top._mark_now())
+    return street.boot(0).top
+
+
+@pytest.mark.parametrize("step_ns", [-2_000_000, 3_000_000, 3600 * 10**9])
+def test_s3_a_gateway_that_restarts_after_a_step_of_its_clock_joins_its_own_air(street, monkeypatch, step_ns):
+    street.wait(150)
+    monkeypatch.setattr(own_time, "wall_lead_ns", lambda: step_ns)
+    assert restart_gateway(street)._precedence.is_in_step
+    street.wait(150)
+    assert street.is_lit and street.laps == [0] * 3
+
+
+@pytest.mark.parametrize(("others", "frames"), [(set(), 101), ({"gateway 5"}, 1)])
+def test_s3_it_takes_its_wall_clock_if_unconfirmed_or_beside_another(street, monkeypatch, others, frames):
+    street.wait(150)
+    monkeypatch.setattr(own_time, "wall_lead_ns", lambda: 3_000_000)
+    uplink = restart_gateway(street)._uplink
+    uplink.check_time()
+    uplink.cables = SimpleNamespace(reached={"gateway 0", *others})
+    street.frame += frames
+    with pytest.raises(own_time.StartAfresh):
+        uplink.check_time()
+    top = restart_gateway(street)
+    assert top._time.at(0) == 3_000_000 and not top._precedence.is_in_step
 
 
 def under_the_installed_key(recording):

@@ -24,14 +24,14 @@ from lanterncast.mac.radio import INBOX
 from lanterncast.machines.machine import claim_file_descriptors
 from lanterncast.net.config import Cluster, new_secret
 from lanterncast.net.connections import connect_near
-from lanterncast.net.own_time import STEP_NS, OwnTime, StartAfresh, steady_ns
+from lanterncast.net.own_time import DOUBT_S, STEP_NS, OwnTime, StartAfresh, steady_ns
 from lanterncast.net.processes import first_of
 from lanterncast.relay.relay import Relay
 from lanterncast.relay.shell import Shell
 from lanterncast.relay.uplink import Uplink
 from lanterncast.relay.viewers.line import Poller
 from lanterncast.relay.viewers.vault import Vault
-from lanterncast.wire.cable import Feed, Message
+from lanterncast.wire.cable import GATEWAY, Feed, Message, kind_of
 from lanterncast.wire.stamps import pulse_of
 
 LEAD_SHARE = 4
@@ -73,6 +73,14 @@ def run_rooftop(site: SiteFile, interface_name: str, state: Path, drift_ppm: flo
     keep(mains, [interface.socket, *interface.queue, *vault.ends], spare={VIEWERS})
 
 
+def _gateways_time(site: SiteFile, left: Mark) -> OwnTime:
+    """Its last process's, if the air may still keep that. On any other it would have to wait for silence."""
+    own = OwnTime(site.config.radio, site.began_s, -left.ahead_ns if left.is_recent(steady_ns()) else None)
+    if own.is_off:
+        log.warning("this machine's clock has been set; the gateway tries the time that it had on the air")
+    return own
+
+
 class _WaryUplink(Uplink):
     """It takes nothing from a head-end until both that and the air agree with this gateway's clock."""
 
@@ -80,6 +88,13 @@ class _WaryUplink(Uplink):
         super().__init__(cluster, relay)
         self._time, self._precedence = own, precedence
         self._warn_frame: float = own.frame + relay.config.radio.frames(TALLY_S)
+        self._settled_frame = own.frame + relay.config.radio.frames(DOUBT_S)
+
+    def check_time(self) -> None:
+        """Gateways agree only through their wall clocks, so one that starts beside another goes by that."""
+        is_starting = self._time.frame <= self._settled_frame
+        gateways = is_starting and sum(kind_of(name) == GATEWAY for name in self.cables.reached)
+        self._time.check(needs_wall=gateways > 1)
 
     def hear(self, message: Message) -> None:
         now_ns, reached = self._time.at(steady_ns()), self.cables.reached
@@ -104,12 +119,12 @@ class _Rooftop:
         self._shell: Shell = Shell(config, cluster.run_id, dial_viewers, poller)
         self._config, self._relay = config, self._shell.relay
         self._interface, self._mark, self._offered = interface, mark, 0
-        self._time = OwnTime(config.radio, site.began_s) if config.gateway else None
+        self._left, self._keys = mark.read(), site.keys
+        """The frame that its last process left, and the last time that either was sure of."""
+        self._time = _gateways_time(site, self._left) if config.gateway else None
         self._shift_ns, self._drift = (self._time.at(0), 0.0) if self._time else (0, drift)
         self._timeliness = Timeliness(config, self._relay.clock)
         self._challenges = Challenges(config, site.keys, self._relay.clock, secrets.token_bytes(8))
-        self._left, self._keys = mark.read(), site.keys
-        """The frame that its last process left, and the last time that either was sure of."""
         self._behind_ns: int | None = None
         """Since when it has heard only air from before that mark."""
         left, boot_ns = self._left, self._local(steady_ns())
@@ -177,7 +192,7 @@ class _Rooftop:
             lap, frame = max((left.lap, left.frame), (own.lap, own.not_before_frame))
             left = left._replace(lap=lap, frame=frame)
         if self._time:
-            is_sure = precedence.is_in_step and not precedence.is_overtaken
+            is_sure = precedence.is_in_step and not (precedence.is_overtaken or self._time.is_given_up)
             return left._replace(sure_ns=steady_ns() * is_sure, ahead_ns=-self._shift_ns)
         return left
 
@@ -194,8 +209,8 @@ class _Rooftop:
             raise StartAfresh("its site file is not for the mesh that is on the air, so it is silent")
         if self._radio.is_spent or self._timeliness.is_contradicted or self._precedence.is_overtaken:
             raise StartAfresh("the air has changed to another time or a new key")
-        if self._time:
-            self._time.check()
+        if self._uplink:
+            self._uplink.check_time()
         elif inbox and self._relay.frame - pulse_of(INBOX.unpack_from(inbox)[3]) > self._lost_frames:
             raise StartAfresh("it has no word from any gateway")
 

@@ -3,12 +3,13 @@
 With it, a relay that restarts passes over recordings, may need no `challenge`, and can tell that the clocks
 have been set back.
 
-Invariant: a mark that is lost, old or wrong costs only time.
+Invariant: a mark that is lost, old or wrong costs only time. The relay's process never touches the disk. It
+leaves its mark in its keeper's memory, and another process writes that down.
 """
 
 import asyncio
 import logging
-import threading
+import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
@@ -17,6 +18,7 @@ from zlib import crc32
 from lanterncast.field.gate import shift_ns
 from lanterncast.field.network import SiteFile
 from lanterncast.mac.keyring import FIRST_LAP, Lap, key_frame
+from lanterncast.net.keepsake import Keepsake
 from lanterncast.system.durable import write_durably
 
 EVERY_S = 0.5
@@ -52,12 +54,18 @@ class Mark(NamedTuple):
 
 class ReplayMark:
     def __init__(self, path: Path, site: SiteFile) -> None:
+        """Make it before the fork."""
         self.path = path
         self._count = [site.began_s, site.config.radio.frame_ns]
         """How frames are counted. Another network's mark means nothing."""
         self._clock = crc32(Path("/proc/sys/kernel/random/boot_id").read_bytes() + b"%d" % shift_ns())
         self._keys, self._newest_key_frame, self._warned = site.keys, max(site.keys), False
-        self._writing = threading.Lock()
+        self._kept, self._written = Keepsake[Mark](Mark), self.read()
+        self._kept.save(self._written)
+
+    @property
+    def newest(self) -> Mark:
+        return self._kept.load() or Mark()
 
     def read(self) -> Mark:
         """A thief may have put the time far ahead. That does not outlast the key that they hold."""
@@ -86,21 +94,26 @@ class ReplayMark:
 
     async def keep(self, now: Callable[[], Mark]) -> None:
         """Until cancelled, and then once more."""
-        frame = now().frame
         try:
             while True:
-                await asyncio.sleep(EVERY_S)
-                if frame != (frame := now().frame):
-                    await asyncio.to_thread(self.write, now())
+                await asyncio.sleep(EVERY_S / 5)
+                self._kept.save(now())
         finally:
-            self.write(now())
+            self._kept.save(now())
+
+    def keep_writing(self) -> None:
+        """Until killed."""
+        while True:
+            time.sleep(EVERY_S)
+            if (mark := self.newest) != self._written:
+                self.write(mark)
 
     def write(self, mark: Mark) -> None:
         numbers = [self._clock, mark.sure_ns, mark.ahead_ns, *mark.lap]
         numbers += [*self._count, self._newest_key_frame, mark.frame]
         try:
-            with self._writing:
-                write_durably(self.path, _line([crc32(_line(numbers)), *numbers]))
+            write_durably(self.path, _line([crc32(_line(numbers)), *numbers]))
+            self._written = mark
         except OSError as error:
             if not self._warned:
                 log.warning("cannot write %s: %s", self.path, error.strerror)

@@ -47,12 +47,12 @@ def run_rooftop(site: SiteFile, interface_name: str, state: Path, drift_ppm: flo
     config = site.config
     interface = Interface(interface_name, config.radio.slot_bytes, config.lateness_ns)
     cluster = site.cables or Cluster(NOWHERE, NOWHERE, NOWHERE, NOWHERE, (), (), secret=new_secret())
-    vault = Vault()
+    vault, mark = Vault(), ReplayMark(state, site)
     claim_file_descriptors(1)
     warm_up(config)
 
     async def relay() -> None:
-        rooftop = _Rooftop(site, cluster, interface, ReplayMark(state, site), drift_ppm / 1e6)
+        rooftop = _Rooftop(site, cluster, interface, mark, drift_ppm / 1e6)
         run_in_real_time(RELAY_PRIORITY)
         await rooftop.run()
 
@@ -64,6 +64,7 @@ def run_rooftop(site: SiteFile, interface_name: str, state: Path, drift_ppm: flo
         )
 
     mains = {"lc transmitter": interface.transmit, f"relay {site.id}": lambda: run_watched(relay())}
+    mains["lc state"] = mark.keep_writing
     log.info("relay %s listens on %s", site.id, interface_name)
     if not config.plan_key:
         log.warning("this site file is too old to check plans by; run `setup` again, and copy the new one")
@@ -119,7 +120,7 @@ class _Rooftop:
         self._shell: Shell = Shell(config, cluster.run_id, dial_viewers, poller)
         self._config, self._relay = config, self._shell.relay
         self._interface, self._mark, self._offered = interface, mark, 0
-        self._left, self._keys = mark.read(), site.keys
+        self._left, self._keys = mark.newest, site.keys
         """The frame that its last process left, and the last time that either was sure of."""
         self._time = _gateways_time(site, self._left) if config.gateway else None
         self._shift_ns, self._drift = (self._time.at(0), 0.0) if self._time else (0, drift)

@@ -6,6 +6,7 @@ restarted, so a crowd does not have to come back.
 
 import asyncio
 import logging
+import math
 import socket
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
@@ -39,6 +40,7 @@ from lanterncast.relay.viewers.pacer import Pacer
 from lanterncast.relay.viewers.showing import BINARY, PADDING, PONG, TEXT, Muxer, Place, message
 from lanterncast.relay.viewers.switchboard import RelayLine, Switchboard, nearest_beat_s
 from lanterncast.relay.viewers.vault import Memory
+from lanterncast.stream.picture import PICTURES_PER_S
 from lanterncast.stream.sizes import picture_size
 from lanterncast.system.hosts import host_name
 from lanterncast.system.proxies import asked_host
@@ -57,6 +59,8 @@ STARTING_S = 8
 DISMISSALS_PER_S, LONGEST_DISMISSAL_S = 500, 3
 """Players come back through the front port, so a process lets its crowd go a few at a time."""
 MAX_MESSAGE_BYTES = 64
+SET_BACK_S = 1
+"""Pictures that are due so much earlier than the last show that the network's clocks have been set back."""
 MAX_PADDING_KB = 64
 FORMAT_KEYS = ("codec", "codecs", "vcodec", "acodec", "format", "container")
 """Any other unknown key is passed over, since links pick some up as they are shared."""
@@ -101,6 +105,8 @@ class ViewerServer:
         self._told: Counts = {}
         self._pacer, self._crowd = Pacer(), crowd
         self._counting = self._writing = False
+        self._due_s = -math.inf
+        """When the latest picture was due, in air time less the delay."""
 
     async def follow(self, board: Switchboard, connection: socket.socket) -> None:
         """For one life of the relay."""
@@ -148,7 +154,13 @@ class ViewerServer:
         return not self._relay_is_here.is_set() and self._loop.time() - self._left_s > HOLD_S
 
     def _hear(self, news: News, pictures: list[Picture]) -> None:
-        if news.run_id != self._news.run_id:  # Its pictures' times begin again, which no player expects.
+        was_due_s = self._due_s
+        if pictures:
+            self._due_s = pictures[-1].number / PICTURES_PER_S - pictures[-1].early_ms / 1000
+        elif news.run_id != self._news.run_id:
+            self._due_s = -math.inf
+        # The pictures' times begin again, which no player expects.
+        if news.run_id != self._news.run_id or self._due_s < was_due_s - SET_BACK_S:
             self._pacer = Pacer()
             self._audience.forget_pictures()
             self.hls.begin_again()

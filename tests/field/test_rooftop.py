@@ -12,6 +12,7 @@ from lanterncast.field import rooftop
 from lanterncast.field.challenge import ANSWER, CHALLENGE
 from lanterncast.field.interface import TRANSMITTER_PRIORITY
 from lanterncast.field.network import NOWHERE, SiteFile
+from lanterncast.field.precedence import Precedence
 from lanterncast.field.replay_mark import Mark, ReplayMark
 from lanterncast.mac.authentication import tagged_words
 from lanterncast.mac.codec import decode
@@ -166,6 +167,20 @@ def test_z502_a_relay_runs_ahead_of_ordinary_work_or_says_why_not(refusal, tmp_p
         (os.SCHED_RR, True)
     ]
     assert ("CAP_SYS_NICE" in caplog.text) == bool(refusal)
+
+
+@pytest.mark.parametrize("reboots", [False, True])
+def test_t482_real_reports_show_air_to_spread_until_it_has_reached_the_last_roof(street, reboots):
+    street.wait(200 * reboots)
+    for number in range(1, STOLEN):
+        street.boot(number)
+    waiting = Precedence(config_of(MESH, STOLEN, delay_s=0.5), {0: STOLEN}, 0, 0)
+    street._head_end.hear_report = waiting.hear_report
+    for _ in range(300):
+        street.wait(1)
+        if waiting._has_stopped(0):
+            break
+    assert waiting._has_stopped(0) and street.roofs[LAST].top._challenges.is_sure
 
 
 def restart_gateway(street):

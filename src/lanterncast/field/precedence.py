@@ -3,6 +3,7 @@
 Two gateways whose clocks differ would collide. So one that finds air joins it only if it keeps the same time,
 and otherwise waits for silence. Silence proves little while another gateway's air may still be on its way. So
 it also waits for that to cross, and of those that start together the first in the mesh file goes first.
+That wait ends early if the others' reports show that their air has stopped spreading, as at a dead roof.
 
 Invariant: nobody without the key can hold a gateway back for longer than relays outlast their gateway,
 except with a recording made since it left the air, and while another gateway is on the cables.
@@ -13,7 +14,7 @@ from collections.abc import Mapping, Set
 from lanterncast.mac.keyring import FIRST_LAP, Lap
 from lanterncast.net.own_time import TOLERANCE_S
 from lanterncast.relay.config import RelayConfig
-from lanterncast.wire.cable import GATEWAY, PROMISE_S
+from lanterncast.wire.cable import DARK_S, GATEWAY, PROMISE_S, REPORT_EVERY_FRAMES, Light, LinksFact, Report
 
 LISTENING_CYCLES = 2
 HOP_CYCLES = 4
@@ -28,6 +29,23 @@ def listening_ns(config: RelayConfig) -> int:
 def lost_s(config: RelayConfig) -> float:
     """With no word from a gateway for so long, a relay has no video left to lose, and forgets the time."""
     return max(PROMISE_S, config.delay_s)
+
+
+class _Spread:
+    """Between which frames another gateway is known to have been fed, with no relay joining its air."""
+
+    def __init__(self) -> None:
+        self.first = self.last = -2 * REPORT_EVERY_FRAMES
+
+    def hear(self, report: Report, unfed_frames: int) -> None:
+        """A relay that has just joined lacks video or a table, or has not judged every neighbour yet."""
+        missed_some = not 0 <= report.frame - self.last < 2 * REPORT_EVERY_FRAMES
+        if missed_some or not report.epoch or report.frame - report.fed_frame > unfed_frames:
+            self.first = report.frame
+        self.last = report.frame
+        for fact in report.facts:
+            if isinstance(fact, LinksFact) and (fact.light is not Light.LIT or None in fact.links):
+                self.first = max(self.first, fact.frame)
 
 
 class Precedence:
@@ -55,6 +73,12 @@ class Precedence:
         """From then it has heard no other time at all, not even what may be a recording."""
         self._cabled_ns: int | None = None
         self._fed_ns: int | None = None
+        self._spreads = {peer: _Spread() for peer in peers}
+
+    def hear_report(self, report: Report) -> None:
+        """That of another gateway, which is on the air."""
+        if spread := self._spreads.get(report.gateway):
+            spread.hear(report, self._config.radio.frames(DARK_S))
 
     def hear(self, nominal_ns: int, arrival_ns: int, lap: Lap = FIRST_LAP) -> None:
         """For every packet of its own lap or a later one, since the radio refuses those of another time."""
@@ -84,7 +108,13 @@ class Precedence:
         begun_ns = (self._cabled_ns or 0) + max(rivals.values(), default=0)
         elders_ns = sum(crossing_ns for peer, crossing_ns in rivals.items() if peer < config.index)
         self.is_in_step |= now_ns >= max(begun_ns, self._fed_ns + 2 * elders_ns)
+        self.is_in_step |= all(map(self._has_stopped, rivals))
         return self.is_in_step
+
+    def _has_stopped(self, peer: int) -> bool:
+        """Its air has had the time of two hops to take one, and news of that a turn for each hop back."""
+        spread, cycles = self._spreads[peer], 2 * HOP_CYCLES + self._peers[peer]
+        return spread.last - spread.first >= cycles * self._config.site.cycle_frames
 
     def _rivals(self, reached: Set[str]) -> dict[int, int]:
         return {peer: hops for peer, hops in self._peers.items() if f"{GATEWAY} {peer}" in reached}

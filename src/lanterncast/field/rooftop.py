@@ -31,7 +31,7 @@ from lanterncast.relay.shell import Shell
 from lanterncast.relay.uplink import Uplink
 from lanterncast.relay.viewers.line import Poller
 from lanterncast.relay.viewers.vault import Vault
-from lanterncast.wire.cable import GATEWAY, Feed, Message, kind_of
+from lanterncast.wire.cable import GATEWAY, Feed, Message, Report, kind_of
 from lanterncast.wire.stamps import pulse_of
 
 LEAD_SHARE = 4
@@ -98,6 +98,9 @@ class _WaryUplink(Uplink):
         self._time.check(needs_wall=gateways > 1)
 
     def hear(self, message: Message) -> None:
+        if isinstance(message, Report):
+            self._precedence.hear_report(message)
+            return
         now_ns, reached = self._time.at(steady_ns()), self.cables.reached
         is_unopposed = self._precedence.is_unopposed(now_ns, reached)
         if not is_unopposed and self._time.frame > self._warn_frame:
@@ -105,9 +108,12 @@ class _WaryUplink(Uplink):
             log.warning("this gateway is silent, since the air does not agree with its clock")
         if not (self._time.admits(message, vouches=is_unopposed) and self._time.is_sure):
             return
-        is_held = isinstance(message, Feed) and not self._precedence.is_in_step
+        was_in_step = self._precedence.is_in_step
+        is_held = isinstance(message, Feed) and not was_in_step
         if not is_held or (is_unopposed and self._precedence.may_lead(now_ns, reached)):
             super().hear(message)
+        if self._precedence.is_in_step != was_in_step:
+            log.debug("this gateway has found no air to join, and begins its own")
 
 
 class _Rooftop:

@@ -25,7 +25,7 @@ from lanterncast.net.ticks import LastTick, PictureLine, Tick, ticks
 from lanterncast.net.watermark import Watermark
 from lanterncast.stream.sizes import picture_size
 from lanterncast.system.garbage import collect_in_short_pauses
-from lanterncast.wire.cable import CONTROLLER, HEAD_END, Message, Rise
+from lanterncast.wire.cable import CONTROLLER, GATEWAY, HEAD_END, Message, Report, Rise
 from lanterncast.wire.signing import signing_key
 
 RETIRING_S = 3 * PATIENCE_S
@@ -57,7 +57,7 @@ class _Shell:
         clip: Clip | None,
         own: OwnTime | None = None,
     ) -> None:
-        self._own = own
+        self._own, self._off_air = own, set[int]()
         self._cluster, self._mesh, self._seat, self._watermark = cluster, mesh, seat, watermark
         file = cluster.settings.record  # It forks, so it comes before the studio's threads.
         self._recording = Recording(Path(file), picture_size(mesh.layers)) if file else None
@@ -89,6 +89,8 @@ class _Shell:
     def _hear(self, message: Message) -> None:
         if self._own and not self._own.admits(message):
             return
+        if self._own and isinstance(message, Report):
+            self._pass_on(message)
         if isinstance(message, Rise):
             answer = self._seat, testify(self._watermark, message.question)
             self._cables.send(f"{CONTROLLER} {message.controller}", replace(message, answer=answer))
@@ -96,6 +98,12 @@ class _Shell:
             self._lines.hear(message)
             self._waits.hear(message)
             self._post(self._station.hear(message))
+
+    def _pass_on(self, report: Report) -> None:
+        """A gateway that is not yet on the air must know how the others' air spreads (`field.precedence`)."""
+        (self._off_air.discard if report.epoch else self._off_air.add)(report.gateway)
+        for gateway in self._off_air if report.epoch else ():
+            self._cables.send(f"{GATEWAY} {gateway}", replace(report, feed_cap=None))
 
     async def _play(self, tick: Tick) -> None:
         cluster, studio, frame = self._cluster, self._studio, tick.frame

@@ -7,8 +7,12 @@ import asyncio
 import logging
 import math
 import secrets
+import time
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
+
+from msgspec import structs
 
 from lanterncast.field.challenge import Challenges
 from lanterncast.field.interface import RELAY_PRIORITY, Interface, run_in_real_time
@@ -31,7 +35,7 @@ from lanterncast.relay.shell import Shell
 from lanterncast.relay.uplink import Uplink
 from lanterncast.relay.viewers.line import Poller
 from lanterncast.relay.viewers.vault import Vault
-from lanterncast.wire.cable import GATEWAY, Feed, Message, Report, kind_of
+from lanterncast.wire.cable import GATEWAY, PROMISE_S, Feed, Message, Report, kind_of
 from lanterncast.wire.stamps import pulse_of
 
 LEAD_SHARE = 4
@@ -50,9 +54,12 @@ def run_rooftop(site: SiteFile, interface_name: str, state: Path, drift_ppm: flo
     vault, mark = Vault(), ReplayMark(state, site)
     claim_file_descriptors(1)
     warm_up(config)
+    loading_s, loaded_ns = time.process_time(), steady_ns()
 
     async def relay() -> None:
-        rooftop = _Rooftop(site, cluster, interface, mark, drift_ppm / 1e6)
+        waited_s = loading_s * (steady_ns() - loaded_ns < PROMISE_S * 1e9)
+        late = structs.replace(site, config=replace(config, waited_s=waited_s))
+        rooftop = _Rooftop(late, cluster, interface, mark, drift_ppm / 1e6)
         run_in_real_time(RELAY_PRIORITY)
         await rooftop.run()
 

@@ -29,7 +29,7 @@ NOWHERE = Address(LOOPBACK, 0)
 
 Key = Annotated[bytes, Meta(min_length=32, max_length=32)]
 T = TypeVar("T")
-_NEWER = ("salt", "plan_key")
+_NEWER = ("salt", "plan_key", "waited_s")
 
 
 class Keys(Struct, frozen=True, forbid_unknown_fields=True):

@@ -236,8 +236,12 @@ class Service:
             there = world.live[gateway] & world.cabled[gateway]
             fed = there & (self.received[gateway] > 0)
             for start in [0, *world.frames_of("restart", gateway)]:
-                remember[start : start + np.flatnonzero(fed[start:]).min(initial=NEVER)] = False
-            remember &= there
+                there[start : start + np.flatnonzero(fed[start:]).min(initial=NEVER)] = False
+            is_one, second = self._record.is_gateway[gateway], self._record.second
+            for start in (start for start, _ in stretches(is_one) if start):  # at first it is fed by radio
+                whole = (a + second for a, b in stretches(fed[start:]) if b - a > second)
+                there[start : start + min(whole, default=NEVER)] = False
+            remember &= there | ~is_one
         return remember
 
 

@@ -95,3 +95,4 @@ def test_f100_a_head_end_that_restarts_with_no_majority_goes_by_the_new_gateways
         city.do("restart", head_end=True)
         city.wait(4)
         assert city.rescuing and not city.dark()
+    assert not clauses(tmp_path)

@@ -115,13 +115,19 @@ def _after_restarts(extent: Extent, history: History, service: Service, fresh: l
 def _without_vouchers(extent: Extent, history: History, service: Service) -> list[Span]:
     """When some gateway was down or uncabled, or had not been seen to take a feed since it started."""
     gap, spans = history.mesh.radio.frames(GAP_S), []
+    recabled, second = history.growth.cabled_spans(), history.mesh.radio.frames(1)
     for gateway in history.mesh.gateways:
         unfed = union((a, b) for a, b, situation in lasting(history.situations) if gateway in situation.unfed)
         fed = subtract(at_least(service[gateway], 1), union(unfed + extent.lacking("served")))
         starts = (f for f, action in history.faults if action.do == "restart" and gateway in action.relays)
         born = history.growth.birth_frame(gateway)
+        cabled, waits = recabled.get(gateway, [(0, FOREVER)]), []
         for start in (born, *starts):
             since = (a + gap for a, b in intersect(fed, [(start, FOREVER)]) if b - a > gap)
-            spans.append((start, next(since, FOREVER)))
-        spans += intersect(union(unfed + history.down[gateway]), [(born, FOREVER)])
+            waits.append((start, next(since, FOREVER)))
+        for start in (start for start, _ in cabled if start):  # At first it has its video by radio.
+            since = (a + second for a, b in intersect(fed, [(start, FOREVER)]) if b - a > second)
+            waits.append((start, next(since, FOREVER)))
+        waits += intersect(union(unfed + history.down[gateway]), [(born, FOREVER)])
+        spans += intersect(union(waits), cabled)
     return union(spans)

@@ -92,6 +92,22 @@ def check_new_ids(before: Mesh, after: Mesh) -> None:
         raise UserError(f"a new relay cannot have the id {name!r}, by which no order could name it")
 
 
+def check_rescue(before: Mesh, after: Mesh) -> None:
+    """Raises UserError if access points would be left with only gateways that send nothing in a rescue."""
+    if not (silent := after.revisions[-1].crowded_out if after.revisions else frozenset()):
+        return
+    had, has = (mesh.hops(mesh.retired_links, mesh.retired, silent).keys() for mesh in (before, after))
+    left = (had - has) & after.hops(after.retired_links, after.retired).keys()
+    if points := sum(len(after.access_points_at[relay]) for relay in left):
+        names = _named(
+            after.relays[relay].id for relay in silent.intersection(after.gateways) - after.retired
+        )
+        raise UserError(
+            f"no rescue slot is free for {names}, so every rescue would darken {points:,} of the access "
+            "points. Keep the old gateway, or cable a roof that sends in the rescue"
+        )
+
+
 def bridged(mesh: Mesh, last: Mesh, proven: Mesh, now: Hindrances) -> Mesh:
     """With all that stands in the `last` mesh left standing, if some access point would else have a working
     path only by what is not in the `proven` one. Otherwise it is `mesh`."""

@@ -30,6 +30,8 @@ class Revision(Struct, frozen=True, omit_defaults=True):
     """The ends of its links that have rescue slots. Both are chosen once, when it is admitted."""
     cabled: tuple[int, ...] = ()
     """The earlier relays that it makes gateways."""
+    crowded_out: frozenset[int] = frozenset()
+    """The gateways for which the rescue had no slots when it was admitted."""
 
 
 Revisions = tuple[Revision, ...]

@@ -4,7 +4,7 @@ from collections.abc import Container, Iterable, Iterator, Sequence
 from typing import TYPE_CHECKING, TypeVar
 
 from lanterncast.model.actions import TRANSITIONS, Action, Cable, State
-from lanterncast.model.alteration import alteration, altered, check_new_ids
+from lanterncast.model.alteration import alteration, altered, check_new_ids, check_rescue
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Way, link
 from lanterncast.model.plan import Plan, relays_below
@@ -88,6 +88,7 @@ def _resolve_mesh(world: "World", event: Event) -> Action:
         mesh = altered(world.mesh, alteration(world.mesh, applied_mesh(event)))
         check_new_ids(world.mesh, mesh)
         mesh = mesh if mesh.revisions == world.mesh.revisions else world.admit(mesh)
+        check_rescue(world.mesh, mesh)
     except UserError as error:
         return Action("apply", event.at, refusal=(event, str(error)))
     if why := why_nothing_is_stored(world):

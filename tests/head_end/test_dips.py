@@ -7,7 +7,8 @@ import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
-from tests.head_end.test_slow_lines import lengthen
+from lanterncast.relay.collector import KEPT_GAPS, Collector
+from tests.head_end.test_slow_lines import feed_of, lengthen
 from tests.head_end.test_steadiness_on_slow_lines import FIVE_LAYERS
 from tests.head_end.wires import Wires
 from tests.simulation.stories import running, sketch
@@ -71,16 +72,48 @@ def test_t686_a_line_that_still_carries_the_base_layer_loses_none_of_it(
     assert (city.report.dark_ap_s, layers_shown(tmp_path)[:2]) == (0, [5, 1])
 
 
+def test_w770_a_burst_of_lean_feeds_does_not_hide_that_one_before_them_was_lost():
+    collector = Collector(0, 5, 250)
+    for frame in (100, *range(102, 102 + 6 * KEPT_GAPS, 3)):
+        collector.note_feed(feed_of(frame), 160, 0)
+    assert any(after < 101 < before for after, before in collector.report(160, 160).intake.gaps)
+
+
+@pytest.mark.parametrize("seconds", [9.1, 9.2])
+def test_w771_a_hand_over_on_a_thin_line_loses_no_picture(seconds, tmp_path, monkeypatch):
+    with running(sketch("ga"), tmp_path, head_ends=2, clean=False) as city:
+        Wires(city, monkeypatch).play((0.9, seconds))
+        before = city.head_ends.active
+        city.do("hand_over")
+        city.wait(5)
+        assert city.head_ends.active != before
+    assert city.report.dark_ap_s == 0
+
+
+@pytest.mark.parametrize("after_s", [0.15, 1, 2.5])
+def test_t686_no_switch_is_stamped_behind_a_queue(after_s, tmp_path, monkeypatch):
+    with running(sketch("gacd", "gbec"), tmp_path, clean=False) as city:
+        Wires(city, monkeypatch).play((0.6, after_s))
+        city.do("drain", relays=["a"])
+        city.wait(3)
+        assert city.plan.drained and not dark(city)
+    assert not city.report.breach_counts
+
+
 def test_f280_two_floods_in_a_minute_cost_at_most_four_layer_changes(tmp_path, monkeypatch):
     with running(FIVE_LAYERS, tmp_path, clean=False) as city:
         Wires(city, monkeypatch).play((0.7, 2), (100, 14), (0.7, 2), (100, 4))
     assert layers_shown(tmp_path) == [5, 1, 5, 1]
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="F281")
-def test_f281_all_switch_together_if_the_line_lengthens_during_the_switch(tmp_path, monkeypatch):
+ALREADY_SENT = pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="F281")
+
+
+@pytest.mark.parametrize("after_s", [0, pytest.param(0.1, marks=ALREADY_SENT)])
+def test_f281_all_switch_together_if_the_line_lengthens_during_the_switch(after_s, tmp_path, monkeypatch):
     with running(sketch("gacd", "gbec"), tmp_path, clean=False) as city:
         city.do("drain", relays=["a"])
+        city.wait(after_s)
         lengthen(city, monkeypatch, 0.3)
         city.wait(5)
         assert not dark(city)

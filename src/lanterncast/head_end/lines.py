@@ -20,7 +20,7 @@ from msgspec.structs import replace
 
 from lanterncast.head_end.arrears import Arrears
 from lanterncast.head_end.offering import Offering
-from lanterncast.head_end.valve import STANDING_S, Valve
+from lanterncast.head_end.valve import LATE_FRAMES, STANDING_S, Valve
 from lanterncast.model.mesh import MAX_RELAYS, Mesh
 from lanterncast.stream.packets import Packet
 from lanterncast.wire.cable import DRAINING, GATEWAY, LEAN, Feed, Message, Report, is_among
@@ -58,8 +58,13 @@ class Lines:
         return name in self._lines and self._lines[name].hear(report)
 
     def lags(self, frame: int) -> list[int]:
-        """How late the feeds are, at each gateway that has just had one. Behind a queue nobody can tell."""
-        return [sys.maxsize if line.valve.is_full else line.lag for line in self._fed(frame)]
+        """How late the next feed may be, at each gateway that has just had one.
+
+        Behind a queue nobody can tell. A silent line may be cut, so it counts only if no other is in time.
+        """
+        lines = list(self._fed(frame))
+        all_late = all(line.valve.is_full or line.valve.is_overdue for line in lines)
+        return [sys.maxsize if all_late or line.valve.is_full else line.likely_lag for line in lines]
 
     def is_catching_up(self, frame: int) -> bool:
         """Whether a gateway that its feeds reach is owed video, which no other head-end could send."""
@@ -108,6 +113,11 @@ class _Line:
         self.batch: list[Packet] = []
         self._changed_at = self._prompt_since = self._sent_at = 0
         self._fed_at = -math.inf
+
+    @property
+    def likely_lag(self) -> int:
+        """On a thin line, a trial may begin a queue at any time."""
+        return max(self.lag, LATE_FRAMES * bool(self._too_high))
 
     @property
     def _layers(self) -> int:

@@ -45,7 +45,7 @@ class Valve:
         self._calm_frames = mesh.radio.frames(CALM_S)
         self._base_slots, self._all_slots = mesh.layers[0].slots, sum(mesh.whole_ladder)
         self._standing_frames = mesh.radio.frames(STANDING_S)
-        self._state, self._changed_at, self._is_overdue = State.OPEN, 0, False
+        self._state, self._changed_at, self.is_overdue = State.OPEN, 0, False
         self._queue: tuple[int, int] | None = None
         """The least lag since the line has had a queue, and its frame."""
         self._unchanged_lag = 0
@@ -72,17 +72,17 @@ class Valve:
 
     @property
     def is_base_only(self) -> bool:
-        return self._is_overdue or self.cap is not None
+        return self.is_overdue or self.cap is not None
 
     def hear_silence(self, age_frames: int) -> None:
         """No feed has come since the last report, and the newest is so old."""
-        self._is_overdue |= age_frames > self.lag.usual
+        self.is_overdue |= age_frames > self.lag.usual
 
     def hear(self, frame: int, lag: int, *, wary: bool) -> bool:
         """Whether the line has just been found full. If `wary`, a queue that leases could bear counts too."""
         self.lag.hear(lag)
         if lag <= self.lag.usual:
-            self._queue, self._is_overdue = None, False
+            self._queue, self.is_overdue = None, False
             self._open_further(frame)
             return False
         is_of_this_state = frame - lag >= self._changed_at
@@ -93,7 +93,7 @@ class Valve:
         if self.is_full:
             self.worst_lag, self._queue = max(self.worst_lag, lag), self._queue if is_of_this_state else None
         stands = stood_frames >= max(self._standing_frames, self.is_full * lag // 4)
-        self._is_overdue = lag > LATE_FRAMES or (self._is_overdue and not is_shrinking)
+        self.is_overdue = lag > LATE_FRAMES or (self.is_overdue and not is_shrinking)
         if self._state is State.FULL and lag > self._unchanged_lag:
             if is_of_this_state or lag > self.lag.least + FLOODED_FRAMES:
                 self._turn(State.SHUT, 0, frame)
@@ -101,7 +101,7 @@ class Valve:
             if stands:
                 self.lag.lengthen(lag)
                 self._turn(State.OPEN, math.inf, frame)
-        elif self._state is State.OPENING or (stands and (wary or self._is_overdue)):
+        elif self._state is State.OPENING or (stands and (wary or self.is_overdue)):
             if self._state is State.OPEN and frame > self._changed_at + self._calm_frames:
                 self.dipped_at, self.worst_lag = frame, lag
             self._unchanged_lag = 0 if wary or self._state is State.OPENING else lag + 1

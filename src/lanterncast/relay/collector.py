@@ -82,6 +82,8 @@ class Collector:
         if feed.frame - newest > self._bridged_frames:
             self._wanted_from = feed.frame
         elif feed.frame - newest > 1:
+            if len(self._gaps) == KEPT_GAPS:  # A burst of lean feeds must not push out word of a loss.
+                self._gaps.appendleft((self._gaps.popleft()[0], self._gaps.popleft()[1]))
             self._gaps.append((newest, feed.frame))
         self._newest_feed = max(newest, feed.frame)
 

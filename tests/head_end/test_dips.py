@@ -47,6 +47,14 @@ def test_f684_a_guaranteed_screen_soon_has_its_layers_after_two_dips(tmp_path):
     assert not city.report.breach_counts
 
 
+def test_f684_so_it_has_after_longer_ones_and_other_viewers_see_no_fifth_change(tmp_path, monkeypatch):
+    with running(FIVE_LAYERS, tmp_path, clean=False) as city:
+        assert not city.do("guarantee", ap="at-c", least_mbps=6).refusal
+        Wires(city, monkeypatch).play((100, 1), *[(1, 2.5), (100, 13)] * 2, (1, 4))
+    assert layers_shown(tmp_path) == [5, 1, 5, 1, 5, 1]
+    assert [layers_shown(tmp_path, relay) for relay in range(3)] == [[5, 1, 5, 1]] * 3
+
+
 def test_w685_a_dip_that_still_carries_the_base_layer_freezes_nobody(tmp_path):
     with running(FIVE_LAYERS, tmp_path, clean=False) as city:
         dip(city, 20)

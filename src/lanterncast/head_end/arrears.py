@@ -45,7 +45,7 @@ class Arrears:
         self._owed: list[_Debt] = []
         """A heap."""
         self._trailing_frames = mesh.radio.frames(TRAILING_S)
-        self._delay_frames = self._report_frame = 0
+        self._report_frame = 0
         self._arrived = deque([0], maxlen=mesh.radio.frames(LATELY_S))
         """How many packets the gateway has spoken of in each frame of late."""
 
@@ -58,13 +58,12 @@ class Arrears:
         """For the oldest packet that is owed."""
         return frame - min((debt.frame for debt in self._owed), default=frame)
 
-    def stale_layers(self, frame: int) -> set[int]:
+    def stale_layers(self, frame: int, delay_frames: int) -> set[int]:
         """Those that could not be made good in time, and would only hold up what follows."""
-        first_frame = frame - TIMELY_SHARE * self._delay_frames if self._delay_frames else 0
+        first_frame = frame - TIMELY_SHARE * delay_frames if delay_frames else 0
         return {debt.packet[0] for debt in self._owed if debt.frame < first_frame}
 
     def hear(self, report_frame: int, intake: Intake) -> None:
-        self._delay_frames = max(self._delay_frames, report_frame - intake.wanted_from)
         self._arrived += [0] * min(report_frame - self._report_frame, self._kept_frames)
         self._report_frame = report_frame
         while self._sent and self._sent[0][0] <= intake.newest:

@@ -23,7 +23,7 @@ from lanterncast.head_end.offering import Offering
 from lanterncast.head_end.valve import LATE_FRAMES, STANDING_S, Valve
 from lanterncast.model.mesh import MAX_RELAYS, Mesh
 from lanterncast.stream.packets import Packet
-from lanterncast.wire.cable import DRAINING, GATEWAY, LEAN, Feed, Message, Report, is_among
+from lanterncast.wire.cable import DRAINING, GATEWAY, LEAN, Feed, Message, Notice, Report, is_among
 
 LEAN_EVERY_FRAMES = 3
 """A stamp and its headers in every frame would be a third of what the base layer alone needs."""
@@ -49,6 +49,10 @@ class Lines:
         for gateway in mesh.gateways:
             line = self._lines.setdefault(f"{GATEWAY} {gateway}", _Line(mesh, gateway, restarted))
             line.name = mesh.relays[gateway].id
+
+    def note_guarantees(self, *, any_stands: bool) -> None:
+        for line in self._lines.values():
+            line.is_guaranteed = any_stands
 
     def hear(self, report: Report) -> bool:
         """Whether a line has lost some of its base layer, and now needs a keyframe."""
@@ -85,6 +89,8 @@ class Lines:
         """The same mail, with each feed cut down to what its line carries."""
         for to, message in mail:
             if isinstance(message, Feed):
+                if any(message.frame < line.offering.rationed_until for line in self._lines.values()):
+                    message = replace(message, notice=replace(message.notice or Notice(), is_rationed=True))
                 feeds = {n: line.fit(message) for n, line in self._lines.items() if is_among(n, (to,))}
                 if any(feed is not message for feed in feeds.values()):
                     yield from ((name, feed) for name, feed in feeds.items() if feed)
@@ -105,7 +111,8 @@ class _Line:
         self.step = LEAN if restarted else self._whole
         """As `Feed.cap`, but with what is on trial."""
         self.lag, self.measured_at = 0, -math.inf
-        self._offering, self._layer_count = Offering(mesh), len(mesh.layers)
+        self.offering, self._layer_count = Offering(mesh), len(mesh.layers)
+        self.is_guaranteed = False
         self._borne = 0
         """The step to go back to, once the queue of a trial has gone."""
         self._is_unknown, self._too_high = restarted, 0
@@ -125,8 +132,8 @@ class _Line:
 
     @property
     def _offered_step(self) -> int:
-        is_on_trial = self._layers > self._offering.layers
-        return LEAN + self._offering.layers if is_on_trial else self.step
+        is_on_trial = self._layers > self.offering.layers
+        return LEAN + self.offering.layers if is_on_trial else self.step
 
     def hear(self, report: Report) -> bool:
         """As `Lines.hear`."""
@@ -144,11 +151,11 @@ class _Line:
         elif report.intake:
             self.valve.hear_silence(frame - report.intake.newest)
         resumes = self.valve.is_opening or (was_full and not self.valve.is_full)
-        if stale := self.arrears.stale_layers(frame) if resumes else set():
+        if stale := self.arrears.stale_layers(frame, report.delay_frames) if resumes else set():
             self._fall_to_the_base(frame)
         if 1 in stale:
             self.arrears.forgive()
-            self._offering.note_break(frame)
+            self.offering.note_break(frame)
         return 1 in stale
 
     def fit(self, feed: Feed) -> Feed | None:
@@ -158,13 +165,13 @@ class _Line:
             cap, layers = LEAN, min(2, self._layer_count)  # Copies cannot swell, so a layer tries for them.
         cap = cap if valve.cap is None else valve.cap
         chunks = () if cap == DRAINING else feed.chunks
-        self.batch += self._offering.align(feed.packets, frame)
+        self.batch += self.offering.align(feed.packets, frame)
         every_frames = {DRAINING: self._frames(STANDING_S), LEAN: LEAN_EVERY_FRAMES}.get(cap, 0)
         if frame < self._sent_at + every_frames and not chunks:
             return None
         frames = max(1, every_frames)
         if self.step < self._whole:
-            self.batch = self._offering.swell(self.batch, layers, tried_frames, frames)
+            self.batch = self.offering.swell(self.batch, layers, tried_frames, frames)
         most = valve.pace * frames
         packets = self.arrears.take(frame, self.batch, layers, most, base_only=valve.is_base_only)
         self.batch, self._sent_at = [], frame
@@ -176,7 +183,7 @@ class _Line:
         """It goes on from what the gateway has had. Its own line may differ, and is measured anew."""
         self.valve, self._too_high, self._borne, self._is_unknown = Valve(self._mesh), 0, 0, False
         self._go_to(self._whole if report.feed_cap is None else max(LEAN, report.feed_cap), report.frame)
-        self._offering.follow(report.frame, self._layers)
+        self.offering.follow(report.frame, self._layers)
 
     def _measure(self, frame: int, lag: int) -> None:
         is_on_trial = self.step > self._offered_step
@@ -185,7 +192,7 @@ class _Line:
             if is_on_trial:
                 self._too_high = LEAN + self._layers
                 self._borne = self._too_high - 1
-                self._go_to(self._offered_step if self._offering.layers > 1 else LEAN, frame)
+                self._go_to(self._offered_step if self.offering.layers > 1 else LEAN, frame)
             elif self._layers == 1 or dip_frames > self._frames(DIP_S):
                 self._fall_to_the_base(frame)
                 if (carried := self.arrears.layers_carried) > 1:
@@ -200,7 +207,7 @@ class _Line:
             self._borne, self._too_high = max(self._borne, self._too_high), 0
         prompt_frames = frame - self._prompt_since
         if prompt_frames >= self._frames(PROOF_S):
-            self._offering.rise(self._sent_at, self._layers)
+            self.offering.rise(self._sent_at, self._layers, is_guaranteed=self.is_guaranteed)
             if self.step + 1 == self._whole:  # The last step adds nothing to what the line has borne.
                 self._too_high = 0
         wait_s = RETRY_S if self.step + 1 == self._too_high else STEP_S
@@ -216,7 +223,7 @@ class _Line:
             )
             self._too_high = self.step
         self._borne = 0
-        self._offering.fall(frame)
+        self.offering.fall(frame)
         self._go_to(LEAN, frame)
 
     def _go_to(self, step: int, frame: int) -> None:

@@ -1,7 +1,7 @@
 """How many layers a gateway behind a thin line may put on the air. Any above those are only on trial.
 
 Invariant: they rise only while the minute's four changes have room for that, and after its first rise, for a
-fall as well.
+fall as well. But a guarantee does not wait. Its rise is *rationed*: relays keep it from other viewers.
 """
 
 from collections import deque
@@ -20,7 +20,7 @@ DOUBLING_S = 0.6
 
 class Offering:
     def __init__(self, mesh: Mesh) -> None:
-        self.layers = len(mesh.layers)
+        self.layers, self.rationed_until = len(mesh.layers), 0
         self._slots = [layer.slots for layer in mesh.layers]
         self._span_frames = mesh.radio.frames(STEADY_S + KEYFRAME_S)
         self._doubling_frames = mesh.radio.frames(DOUBLING_S)
@@ -42,8 +42,11 @@ class Offering:
     def note_break(self, frame: int) -> None:
         self._changes += [frame, frame]
 
-    def rise(self, frame: int, layers: int) -> None:
-        if layers > self.layers and self._room(frame) >= 1 + (self._risen_at > frame - self._span_frames):
+    def rise(self, frame: int, layers: int, *, is_guaranteed: bool = False) -> None:
+        has_room = self._room(frame) >= 1 + (self._risen_at > frame - self._span_frames)
+        if layers > self.layers and (has_room or is_guaranteed):
+            if not has_room:
+                self.rationed_until = frame + self._span_frames
             self._risen_from, self.layers, self._risen_at = self.layers, layers, frame
             self._changes.append(frame)
 

@@ -126,6 +126,7 @@ class Station:
             self._newest_mesh = mesh
             self._lookout.take_mesh(mesh)
             self._lines.take_mesh(mesh, restarted=is_first)
+        self._lines.note_guarantees(any_stands=bool(commit.orders.least_mbps_in(self._newest_mesh)))
 
     def _act(self, frame: int, pictures: Iterable[EncodedPicture]) -> Iterator[Mail]:
         if (head_end := self.head_end) is None:

@@ -118,6 +118,7 @@ class Collector:
             feed_cap,
             claim_lag,
             self._intake(frame),
+            delay_frames=self._delay_frames,
         )
 
     def _intake(self, frame: int) -> Intake | None:

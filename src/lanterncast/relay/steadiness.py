@@ -6,6 +6,8 @@ Invariant: within a minute of an order, a layer comes back only if that leaves r
 minute's four changes, and a fall that is the fourth goes to the base layer, or to those that are guaranteed,
 below which there is no fifth. Those come back whatever the count, but then in one step.
 What a failure does is not counted, and what is newly asked for is not held back.
+
+A thin line's layers are held back at the head-end, unless a guarantee needs them. Then other relays do it.
 """
 
 from collections import deque
@@ -25,6 +27,16 @@ class Steadiness:
         self._changes = deque([-self._span_frames] * 3, maxlen=3)
         self._layers = self._best = self._stepping_until = 0
         self._step_frames = radio.frames(delay_s + PROMISE_S)
+        self._shown, self._shown_changes = 0, deque([-self._span_frames] * 3, maxlen=3)
+
+    def ration(self, frame: int, shown: int) -> int:
+        """Call at every wake. As `most`, but a rationed rise must also leave room for the next fall."""
+        if shown != self._shown and not self.notice.is_troubled:
+            self._shown_changes.append(frame)
+        self._shown = shown
+        if self.notice.is_rationed and frame < self._shown_changes[0] + self._span_frames:
+            return min(self.most, max(1, shown, self.guaranteed_layers))
+        return self.most
 
     def least_rise(self, frame: int) -> int:
         """Just after a guarantee is met, the delay may hold pictures with only some of its layers."""

@@ -78,6 +78,14 @@ def test_f100_roofs_that_are_down_meanwhile_come_back_as_the_mesh_has_them(tmp_p
     assert not clauses(tmp_path)
 
 
+def test_f100_the_old_gateway_does_not_wait_for_a_new_one_that_was_down_all_along(tmp_path):
+    with running(sketch(*LINE), tmp_path) as city:
+        city.do("kill", relays=["d"])
+        cable(city, "bd")
+        city.wait(3.2)
+        assert cabled(city) == "b"
+
+
 def test_w781_an_apply_that_came_in_time_is_not_blamed_for_the_old_path_that_the_next_keeps(tmp_path):
     with running(DIAMOND, tmp_path) as city:
         city.do("apply", mesh=document(DIAMOND, points=[("tent", "a")]))

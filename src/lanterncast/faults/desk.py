@@ -52,6 +52,8 @@ class Desk:
         self._aired = 0
         """How many of those may have their roofs switched on."""
         self._starting: set[int] = set()
+        self._were_down: set[int] = set()
+        """As the works began, so no old path waits for their cables."""
         self._losses: dict[Way, float] = {}
         """Those that the works have set. Each run begins with the ones that its links were installed with."""
         self.returning: set[int] = set()
@@ -215,7 +217,7 @@ class Desk:
         )
         relays = installed_gateways(mesh).symmetric_difference(mesh.gateways) - mesh.retired
         if relays != self.recabling.relays or (has_joined and len(mesh.gateways_ever) > 1):
-            self._starting |= (relays ^ self.recabling.relays).intersection(mesh.gateways)
+            self._starting |= (relays ^ self.recabling.relays).intersection(mesh.gateways) - self._were_down
             self.recabling = Recabling(self._stored_epoch, relays)
 
     def _returns(self, at: float) -> list[Action]:
@@ -247,7 +249,7 @@ class Desk:
     def _begin_works(self, at: float) -> list[Action]:
         world, mesh = self._world, self._ordered
         before, self._begun, self._built = self._begun, mesh, self._begun
-        self._proven_at = at + LONGEST_PROOF_S
+        self._proven_at, self._were_down = at + LONGEST_PROOF_S, world.down_relays()
         self.returning |= before.retired - mesh.retired
         return [
             Action("mend", at, links=tuple(sorted(world.cut & (before.retired_links - mesh.retired_links)))),

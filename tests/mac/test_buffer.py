@@ -91,6 +91,14 @@ def test_a_break_in_an_upper_layer_is_fetched_only_if_the_relay_could_still_play
     assert len(tree.sent[0]) == sent
 
 
+def test_f54_a_short_delay_fetches_all_of_a_break_that_could_still_be_played():
+    tree = Tree(0, delay_s=0.5)
+    tree.stream(range(10), age=15)
+    tree.stream(range(10, 38), missed_by=[1], age=15)
+    tree.stream(range(38, 80), age=15)
+    assert tree.seqs(1) == [*range(80)]
+
+
 def test_l3_a_new_sender_does_not_pass_on_what_it_overhears_from_a_later_one():
     tree = Tree(0, 1, 0, 3, other_links=[(1, 3)])
     tree.air.silence(3)

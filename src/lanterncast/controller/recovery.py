@@ -19,6 +19,7 @@ from lanterncast.model.plan import Plan
 from lanterncast.model.world import USABLE_LOSS
 from lanterncast.planner.time_reach import guard_warning
 from lanterncast.planner.turns import Turns
+from lanterncast.wire.bursts import BURST_S, depth_of, waits_s
 from lanterncast.wire.cable import PROMISE_S
 from lanterncast.wire.leases import THINKING_FRAMES
 
@@ -28,10 +29,9 @@ HEAD_END_S, KEYFRAME_S = 0.5, 0.35
 """For the head-end to start, and for a keyframe to follow the time."""
 WAYS = 4
 """At each distance, only so many of the widest ways are tried."""
-BURST_S, SIGMAS = 0.1, 4
-"""A delay is to outlast the waits that such bursts cause along a path, up to so far above their mean."""
-MENDING_S = 0.3
-"""To ask, catch up and hand over. It is fitted to simulated rows: journal/bugs has them, under F54."""
+NEEDED_SIGMAS, LEAST_SIGMAS = 5, 2
+"""A delay is to outlast the waits that bursts cause along a path, up to the first of these above their mean.
+Under the second, those waits alone break promise 4. journal/bugs has the figures for both, under F54."""
 
 
 def worst_recovery_s(mesh: Mesh, plan: Plan) -> float:
@@ -77,19 +77,16 @@ def recovery_warning(mesh: Mesh, plan: Plan) -> str | None:
 
 def delay_warning(mesh: Mesh, plan: Plan, delay_s: float) -> str | None:
     """If bursts on usable links would often hold a picture up for longer."""
-    hops, clear = max(mesh.hops().values(), default=0), 1 - USABLE_LOSS
-    bursts = 1 / 2 + USABLE_LOSS / clear  # The rest of the one that a packet meets, and those that follow it.
-    mean, square = USABLE_LOSS * bursts, USABLE_LOSS * (1 / 12 + USABLE_LOSS / clear**2 + bursts**2)
-    waits_s = BURST_S * (hops * mean + SIGMAS * math.sqrt(hops * (square - mean**2)))
-    crossing_s = lease_frames(mesh, plan) * mesh.radio.frame_ms / 1000
-    least_s = math.ceil(10 * (waits_s + crossing_s + MENDING_S)) / 10
-    if not hops or delay_s >= least_s:
+    hops, crossing_s = depth_of(mesh), lease_frames(mesh, plan) * mesh.radio.frame_ms / 1000
+    needed_s = math.ceil(10 * (waits_s(hops, NEEDED_SIGMAS) + crossing_s)) / 10
+    if not hops or delay_s >= needed_s:
         return None
+    is_hopeless = delay_s < waits_s(hops, LEAST_SIGMAS)
     return (
         f"A delay of {delay_s:g} s is too short for {hops}-hop paths and frames of {mesh.radio.frame_ms:g} "
         f"ms if links lose {USABLE_LOSS:.0%} in bursts of {BURST_S:g} s. Viewers can then go over "
-        f"{PROMISE_S:g} s without a steady picture. That needs --delay {least_s:g}, and longer bursts more."
-    )
+        f"{PROMISE_S:g} s without a steady picture. That needs --delay {needed_s:g}, and longer bursts more."
+    ) + " Where such a path is the only way, no plan or radio could do with this delay." * is_hopeless
 
 
 def detour_hops(mesh: Mesh) -> int:

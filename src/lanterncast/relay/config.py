@@ -1,6 +1,6 @@
 """All that a relay knows when it boots."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from lanterncast.model.lineage import installed_gateways, installed_neighbours
 from lanterncast.model.mesh import Layer, Mesh, Radio
@@ -28,7 +28,7 @@ class RelayConfig:
     """Where no conductor hands out access points, this puts them under the seal (`wire.stamps`)."""
     plan_key: bytes | None = None
     """The public half (`wire.signing`). Without it, as in the emulator, no signature is checked."""
-    waited_s: float = 0
+    waited_s: float = field(default=0, compare=False)
     """For how long its start was held up, as by other relays'. Its viewers have been dark meanwhile."""
 
     @property

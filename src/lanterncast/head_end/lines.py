@@ -124,7 +124,7 @@ class _Line:
     @property
     def likely_lag(self) -> int:
         """On a thin line, a trial may begin a queue at any time."""
-        return max(self.lag, LATE_FRAMES * bool(self._too_high))
+        return max(self.lag, LATE_FRAMES * (self.step < self._too_high))
 
     @property
     def _layers(self) -> int:

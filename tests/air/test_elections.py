@@ -15,7 +15,7 @@ from lanterncast.air.seat import Seat
 from lanterncast.cluster import conductor
 from lanterncast.cluster.layout import on_machines
 from lanterncast.model.mesh import load_mesh
-from lanterncast.net.allegiance import LOST_BEATS, Allegiance, Reign, Vote
+from lanterncast.net.allegiance import LOST_BEATS, Allegiance, Reach, Reign, Vote
 from lanterncast.net.config import Settings
 from lanterncast.net.inquiries import Show
 from lanterncast.web.front.entrance import Ways
@@ -137,6 +137,13 @@ def test_t790_whoever_hears_whom_the_air_comes_to_rest(ladder):
         beats = settle(seats, voters, {n: [s for s in seats if chance.random() < shares[s]] for n in voters})
         assert not any(beats[-2 * LOST_BEATS :]), seed
         assert len(claims := [*chain(*beats)]) == len(set(claims)), seed
+
+
+@pytest.mark.parametrize("reign", [FIRST, Reign("run")], ids=["begun", "launching"])
+def test_t790_a_voter_vouches_for_a_hub_only_while_it_hears_it(cluster, reign):
+    (voter := Allegiance(cluster, "controller 0")).hear(0, reign, Reach.MOST)
+    assert vote_after(voter, LOST_BEATS, {1: None}).hub_serves is Reach.MOST
+    assert vote_after(voter, 1, {1: None}).hub_serves is Reach.NO_HEAD_END
 
 
 def test_t666_no_command_takes_the_air_back_while_it_lacks_every_head_end(cluster, monkeypatch):

@@ -146,10 +146,10 @@ class Allegiance:
         elif self._beats - self._late_at > _STEADY_BEATS:
             self._unsteady.clear()
         returns = len(self._unsteady) - len(set(self._unsteady))
-        is_lost = self.reign.term and silent_beats > LOST_BEATS << min(returns, _MOST_DOUBLINGS)
+        is_lost = silent_beats > LOST_BEATS << min(returns, _MOST_DOUBLINGS)
         if is_lost:
             self._hub_serves = Reach.NO_HEAD_END
-        return self._vote_for(min(heard, default=None) if is_lost else None)
+        return self._vote_for(min(heard, default=None) if is_lost and self.reign.term else None)
 
     def _vote_for(self, wish: int | None) -> Vote:
         epoch = self.running_epoch()

@@ -6,10 +6,10 @@ from itertools import pairwise
 import pytest
 
 from lanterncast.controller.rescue import Rescue
-from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
+from lanterncast.model.mesh import DEFAULT_LAYERS, Layer, Radio
 from lanterncast.relay.steadiness import Steadiness
 from lanterncast.wire.cable import Notice
-from tests.simulation.stories import running, sketch
+from tests.simulation.stories import parent_of, running, sketch
 from tests.simulation.test_maintenance import DIAMOND
 
 
@@ -87,3 +87,17 @@ def test_f683_a_small_guarantee_does_not_let_the_layers_above_it_flicker(tmp_pat
             city.do("guarantee", ap="at-d", least_mbps=mbps)
             city.wait(5.5)
     assert 2 < city.report.unasked_switches_per_min_max <= 4
+
+
+def test_f700_short_breaks_after_an_order_are_not_counted_as_changes_of_plan(tmp_path):
+    layers = (*DEFAULT_LAYERS[:2], Layer(2.4, 3))
+    mesh = replace(sketch("gad", "gbd", radio=Radio(slots=15, interference_m=50_000)), layers=layers)
+    with running(mesh, tmp_path) as city:
+        city.do("guarantee", ap="at-g", least_mbps=0.4)
+        for wait_s in (5, 27):
+            city.wait(wait_s)
+            city.do("cut", links=(link := [[parent_of(city, "d"), "d"]]))
+            city.wait(0.3)
+            city.do("mend", links=link)
+        city.wait(6)
+        assert city.layers(mesh.relay_index["d"]) == 3

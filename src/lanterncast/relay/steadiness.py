@@ -25,13 +25,21 @@ class Steadiness:
         self.notice, self.guaranteed_layers = Notice(), 0
         self._span_frames = radio.frames(STEADY_S + delay_s)
         self._changes = deque([-self._span_frames] * 3, maxlen=3)
-        self._layers = self._best = self._stepping_until = 0
+        self._layers = self._best = self._stepping_until = self._broken_until = 0
+        self._repair_frames = radio.frames(PROMISE_S)
         self._step_frames = radio.frames(delay_s + PROMISE_S)
         self._shown, self._shown_changes = 0, deque([-self._span_frames] * 3, maxlen=3)
 
+    def note_break(self, frame: int) -> None:
+        """Its best sender has fallen silent. The stamps tell of that late, or never if it is soon over."""
+        self._broken_until = frame + self._repair_frames
+
+    def _is_troubled(self, frame: int) -> bool:
+        return self.notice.is_troubled or frame < self._broken_until
+
     def ration(self, frame: int, shown: int) -> int:
         """Call at every wake. As `most`, but a rationed rise must also leave room for the next fall."""
-        if shown != self._shown and not self.notice.is_troubled:
+        if shown != self._shown and not self._is_troubled(frame):
             self._shown_changes.append(frame)
         self._shown = shown
         if self.notice.is_rationed and frame < self._shown_changes[0] + self._span_frames:
@@ -44,7 +52,7 @@ class Steadiness:
 
     def follow(self, frame: int, offered: int, asked: int) -> None:
         """`offered` is how many layers the plan has its neighbours send."""
-        if self.notice.is_troubled or not offered:
+        if self._is_troubled(frame) or not offered:
             return
         had, best, layers = min(self._layers, asked), min(self._best, asked), min(offered, asked)
         is_back = had < min(layers, best)

@@ -3,6 +3,8 @@
 import dataclasses
 import json
 
+import pytest
+
 from lanterncast.advice.market import Market
 from lanterncast.advice.paths import Paths
 from lanterncast.advice.shortlist import for_paths
@@ -42,3 +44,13 @@ def test_f100_of_links_that_do_one_job_advise_offers_one_for_which_there_is_room
     monkeypatch.setattr("lanterncast.planner.room._check_new_interferers", crowded)
     [other] = for_paths(market, paths := Paths.of(mesh), 1)
     assert other != shortest and paths.after([other]).reach.worth == paths.after([shortest]).reach.worth
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="F100")
+def test_f100_a_link_joins_two_relays_that_share_a_turn(tmp_path):
+    with running(mesh := sketch(line := "gabcdefh"), tmp_path) as city:
+        other = line[(turns := city.installation.turns.of_relay).index(turns[0], 1)]
+        refusal = city.do("apply", mesh=json.loads(mesh_json(sketch(line, f"g{other}")))).refusal
+        assert not refusal or (f"'{other}'" in refusal[1] and "'g'" in refusal[1] and city.world.mesh is mesh)
+    if refusal:
+        pytest.fail("no installed turn can move")

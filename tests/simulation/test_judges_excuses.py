@@ -16,6 +16,7 @@ from lanterncast.net.reporting import Seated
 from lanterncast.record.blame import Amiss, Blame
 from lanterncast.record.record import VERSION
 from lanterncast.wire.cable import Committed
+from tests.faults.test_desk import with_roof
 from tests.simulation.stories import parent_of, running, sketch
 from tests.simulation.test_maintenance import DIAMOND, clauses, document
 
@@ -154,3 +155,15 @@ def test_w643_orders_are_not_judged_while_most_disks_are_full(
                 notes.hear(Role("controller", controller), said, ending=False)
             city.wait(seconds)
     assert {city.report.verdicts[promise] for promise in (0, 1)} == {"broken" if is_broken else "not judged"}
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="W724")
+def test_w724_an_apply_is_in_force_or_refused_though_its_new_roof_cannot_start(tmp_path, monkeypatch):
+    with running(DIAMOND, tmp_path, clean=False) as city:
+        due = (desk := city.controllers.desk).works_due
+        monkeypatch.setattr(desk, "works_due", lambda *now: [a for a in due(*now) if a.do != "restart"])
+        city.do("apply", mesh=with_roof(document(DIAMOND, without="c"), "n", "a", "d"))
+        city.wait(4)
+    assert not city.report.longest_outage_s and city.report.breach_counts.keys() <= {"apply-not-in-force"}
+    if city.report.breach_counts:
+        pytest.fail("the old path stands for as long as that roof's machine is away")

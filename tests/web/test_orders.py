@@ -117,3 +117,11 @@ def test_the_page_drains_a_roof_and_shows_its_absence_as_maintenance(page, run):
 def test_w122_a_small_guarantee_does_not_read_as_none(page, run):  # noqa: F811
     run.do("guarantee", ap="at-d", least_mbps=0.001)
     expect(page.locator("#orders")).to_contain_text("Guaranteed 0.001 Mbps")
+
+
+def test_w724_apply_does_not_call_a_mesh_in_force_whose_new_roof_is_off(run, tmp_path, capsys):
+    run.obeys = False
+    (file := tmp_path / "new.json").write_text(json.dumps(document(sketch("gacd", "gbc", "de"))))
+    with serving(run, SECRET) as url:
+        assert main(["apply", str(file), "--url", url]) == 0
+    assert "is stored, but e must yet start" in capsys.readouterr().out

@@ -181,3 +181,9 @@ def test_the_command_loads_no_part_of_the_emulator():
     loaded = subprocess.check_output([sys.executable, "-c", script], text=True).split()
     assert "lanterncast.web.operator.lookout" in loaded
     assert not {f"lanterncast.{part}" for part in ("air", "cluster", "faults", "simulation")} & {*loaded}
+
+
+@pytest.mark.parametrize("words", [{}, {FAR: Service(2, {})}], ids=["by the plan", "by an unwatched server"])
+def test_w741_a_gateway_without_its_cable_feeds_nobody(city, words):
+    city.words, city.verdicts = words, replace(city.verdicts, unfed=frozenset([0]))
+    assert city.after(1)["dark_access_points"] == 2

@@ -190,10 +190,12 @@ def received_layers(mesh: Mesh, plan: Plan, down_links: Container[Link] = ()) ->
     return received
 
 
-def heard_layers(mesh: Mesh, plan: Plan, down_links: Container[Link] = (), most: int = 0) -> list[int]:
+def heard_layers(
+    mesh: Mesh, plan: Plan, down_links: Container[Link] = (), most: int = 0, unfed: Container[int] = ()
+) -> list[int]:
     """For each relay, the layers that reach it from any neighbour, as in a running mesh before a repair."""
     top = most or len(mesh.layers)
-    heard = [top if site.gateway else 0 for site in mesh.relays]
+    heard = [top if site.gateway and relay not in unfed else 0 for relay, site in enumerate(mesh.relays)]
     for layers in range(top, 0, -1):
         reached = [relay for relay, count in enumerate(heard) if count >= layers]
         for sender in reached:

@@ -65,7 +65,7 @@ class Lookout:
         self._survey: Survey | None = None
         self._sources: dict[int, Sourced] = {}
         self._imagined: object = None
-        self._planned_for: tuple[Plan | None, frozenset[Link]] | None = None
+        self._planned_for: tuple[Plan | None, frozenset[Link], frozenset[int]] | None = None
         self._planned, self._joined = [1] * len(mesh.relays), set[int]()
 
     @property
@@ -219,9 +219,9 @@ class Lookout:
             self.rescue or (running[-1] if running else None),
             belief.cut | mesh.links_at(belief.dead),
         )
-        if (plan, down) != self._planned_for:
-            self._planned_for, self._joined = (plan, down), set(mesh.hops(down, belief.dead))
-            self._planned = heard_layers(mesh, plan, down) if plan else self._planned
+        if (now := (plan, down, belief.unfed)) != self._planned_for:
+            self._planned_for, self._joined = now, set(mesh.hops(down, belief.dead, belief.unfed))
+            self._planned = heard_layers(mesh, plan, down, unfed=belief.unfed) if plan else self._planned
         has_video = survey.is_fed and survey.epoch > 0
         for relay, planned in enumerate(self._planned):
             if word := words.get(relay):

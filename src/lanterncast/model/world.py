@@ -72,6 +72,7 @@ class World:
         self.guaranteed: set[str] = set()
         """The ids of those that were ordered. Only a mesh file with a new, higher rate replaces one."""
         self.cut: set[Link] = set()
+        self._taken_down: set[Link] = set()
         self.unbuilt: frozenset[Link] = frozenset()
         """Added links whose epoch has yet to begin. Only a record can tell."""
         self.unplugged: frozenset[int] = frozenset()
@@ -147,6 +148,7 @@ class World:
                 self.cut_cables.update(action.cables)
             case "mend":
                 self.cut.difference_update(links)
+                self._taken_down.difference_update(links)
                 self.cut_cables.difference_update(action.cables)
             case "loss":
                 ways = action.ways or [way for ends in links for way in (ends, ends[::-1])]
@@ -189,6 +191,7 @@ class World:
     def _take_mesh(self, mesh: Mesh) -> None:
         """New roofs are off. Viewers follow their access point, as does a guarantee that was ordered."""
         self.unstarted.update(range(len(self.relays), len(mesh.relays)))
+        self._taken_down |= self.cut & self.mesh.retired_links
         self.relays += [State.DEAD] * (len(mesh.relays) - len(self.relays))
         for revision in mesh.revisions[len(self.mesh.revisions) :]:
             for way, rate in revision.losses:
@@ -241,6 +244,10 @@ class World:
         return {
             relay for relay, state in enumerate(self.relays) if state is not State.LIVE
         } | self.misconfigured
+
+    def removed_links(self) -> frozenset[Link]:
+        """One that an `apply` puts back is still among them until it is mended."""
+        return self.mesh.retired_links | self._taken_down
 
     def unusable_links(self) -> set[Link]:
         return self._too_lossy.union(self.cut, self.blocked, self.unbuilt)

@@ -44,7 +44,7 @@ class Lookout:
     unasked: Mapping[Cause, int] = {}
     restarts: Sequence[float] = ()
 
-    def __init__(self, cluster: Cluster, mesh: Mesh, rescue: Plan | None) -> None:
+    def __init__(self, cluster: Cluster, mesh: Mesh, rescue: Plan | None, *, has_hub: bool = True) -> None:
         self.world = World(mesh, len(cluster.controllers), head_ends=len(cluster.head_ends))
         self.delay_s, self.ending = cluster.settings.delay_s, False
         self.frame = self.running_epoch = 0
@@ -63,6 +63,7 @@ class Lookout:
         self._heard_s: dict[Node, float] = {}
         self._surveys: dict[int, Survey] = {}
         self._survey: Survey | None = None
+        self._has_hub, self._frame_0_s = has_hub, 0.0
         self._sources: dict[int, Sourced] = {}
         self._imagined: object = None
         self._planned_for: tuple[Plan | None, frozenset[Link], frozenset[int]] | None = None
@@ -174,7 +175,7 @@ class Lookout:
                 self._survey = survey
                 self._believed.hear(survey)
                 self.frame, self.running_epoch = (
-                    max(self.frame, survey.frame),
+                    self._frame_of(survey, now_s),
                     max(self.running_epoch, survey.epoch),
                 )
         if self._survey:
@@ -185,6 +186,13 @@ class Lookout:
             self._count_viewers(self._survey, words)
         if self.first_frame is None and self.frame and self._is_under_way():
             self.first_frame = self.frame
+
+    def _frame_of(self, survey: Survey, now_s: float) -> int:
+        """With no hub, frames follow wall clocks, which may step. So the page counts on by its own."""
+        radio = self._mesh.radio
+        if not self.frame:
+            self._frame_0_s = now_s - survey.frame * radio.frame_ms / 1000
+        return max(self.frame, survey.frame if self._has_hub else radio.frames(now_s - self._frame_0_s))
 
     def _is_under_way(self) -> bool:
         late = self.frame > self._mesh.radio.frames(LAUNCH_S)

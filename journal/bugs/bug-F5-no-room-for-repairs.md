@@ -51,3 +51,14 @@ Such a sender now skips to the newest keyframe at 0.35 of the delay, if its link
 **Test.** `test_f5_*` in tests/simulation/test_heavy_loss.py.
 
 **Still open.** The swarm's run breaks the promise just after its reboot. The crowded rescue misses 23 relays for 2.6 s, and epochs then overtake their tables. That is [F8](bug-F8-deep-and-crowded-cities.md).
+
+Traces of that reboot showed three more things, and a rule was tried for each. None keeps the promise, so none was kept. The figures are of six seeds of the same faults.
+
+| What the trace showed | The rule | Breaches | Longest break in each run, s |
+|---|---|---|---|
+| | None | 167 | 3.6 to 6.0 |
+| The repair that ended the rescue leant on a link that both ends had reported down, and left 29 relays unfed. | A link that was not heard before is down at once, with no wait for a burst. | 104 | 3.0 to 9.2 |
+| A sender sent only repairs for a second. | A dark relay fetches no break of over 0.3 s. | 179 | 4.3 to 9.0 |
+| A second rescue darkened the district that had just been lit. | The first rule, and no rescue while repairs are held for relighting. | 104 | 3.0 to 9.2 |
+
+The first is the likeliest to be part of a cure. In its worst run, a few dark relays called seven rescues.

@@ -172,3 +172,27 @@ async def test_w665_a_gateway_is_connected_though_that_was_said_before_the_store
     assert not show.world.cut_cables
     watch.hear(0, frozenset({"gateway 0"}))
     assert show.world.cut_cables == {(0, 5)}
+
+
+@pytest.mark.parametrize(("is_added", "joins"), [(False, False), (True, False), (False, True)])
+@story
+async def test_t820_the_only_gateway_stays_until_a_head_end_reaches_the_next(is_added, joins):
+    def gateways():
+        mesh = show.store[-1].mesh_in(DIAMOND)
+        return show.names(set(mesh.gateways) - mesh.retired)
+
+    show, name = Show(), "n" if is_added else "d"
+    show.live.cable_watch.hear(0, frozenset({"gateway 0"}))
+    file = document(DIAMOND.with_gateways([] if is_added else [DIAMOND.relay_index["d"]]))
+    await show.order("apply", mesh=(file := with_roof(file, "n", "d", gateway=True) if is_added else file))
+    await show.play()
+    if joins:
+        show.restart(first=len(show.store) - 1)
+        show.live.cable_watch.hear(0, frozenset({"gateway 0"}))
+        await show.play()
+        await show.order("apply", mesh=file | {"access_points": file["access_points"][1:]})
+        await show.play()
+    assert "g" in gateways()
+    show.live.cable_watch.hear(0, frozenset({f"gateway {show.world.mesh.relay_index[name]}"}))
+    await show.play()
+    assert gateways() == name

@@ -29,6 +29,15 @@ class CableWatch:
         self._cluster, self._faults, self._later = cluster, faults, later
         self._peers: dict[int, frozenset[str]] = {}
         """By head-end. They may name gateways of which the store has yet to tell."""
+        faults.desk.unconnected = self._unconnected
+
+    def _unconnected(self) -> set[int]:
+        """None is known to be, until each working head-end has said whom it reaches."""
+        world = self._faults.world
+        if not self._peers.keys() >= (seats := set(world.working_head_ends())):
+            return set()
+        peers = {name for seat in seats for name in self._peers[seat]}
+        return {relay for relay in world.mesh.gateways if f"{GATEWAY} {relay}" not in peers}
 
     def hear(self, seat: int, peers: frozenset[str]) -> None:
         """Whom a head-end is connected to now."""

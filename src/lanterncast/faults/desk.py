@@ -52,8 +52,8 @@ class Desk:
         self._aired = 0
         """How many of those may have their roofs switched on."""
         self._starting: set[int] = set()
-        self._were_down: set[int] = set()
-        """As the works began, so no old path waits for their cables."""
+        self.unconnected: Callable[[], set[int]] = set
+        """The gateways that no head-end reaches, even if the record shows no cut."""
         self._losses: dict[Way, float] = {}
         """Those that the works have set. Each run begins with the ones that its links were installed with."""
         self.returning: set[int] = set()
@@ -151,6 +151,8 @@ class Desk:
         if is_news and (bridge := self._ordered) is not goal:  # It may be waiting for any that is down.
             self._starting = world.down_relays() - goal.retired
             self._proven = dataclasses.replace(bridge, retired=bridge.retired | self._starting)
+            if leaving := (goal.retired | goal.uncabled).intersection(bridge.gateways) - bridge.retired:
+                self._proven = self._proven.with_gateways(leaving)
         drained = {goal.relay_index[name] for name in stored.drained if name in goal.relay_index}
         if drains := tuple(sorted(world.drained_by_order - drained - self._begun.retired)):
             yield Action("undrain", drains=drains)
@@ -183,6 +185,8 @@ class Desk:
         ):
             # The head-ends may have ceased to count the old ones. Once those are off, none can mislead them.
             is_due, self._aired = True, len(self.births)
+        if mesh is not self._wanted and at + PROOF_S / 2 >= self._proven_at and self._needs_an_old_cable():
+            self._proven_at = at + PROOF_S
         if mesh is not self._begun:
             due = self._begin_works(at)
         elif mesh is not self._built and is_due:
@@ -204,6 +208,18 @@ class Desk:
         self._starting.update(relay for action in due if action.do == "restart" for relay in action.relays)
         return list(filter(_does_anything, due))
 
+    def _needs_an_old_cable(self) -> bool:
+        """Whether the old path is all that feeds somebody, since a gateway that is to do so cannot yet."""
+        world, goal = self._world, self._wanted
+        unfed = self.unconnected() | world.down_relays() | Hindrances.of(world).failures.unfed
+        if not (unfed := unfed.intersection(goal.gateways) - goal.retired):
+            return False
+        now, then, hoped = (
+            mesh.hops(mesh.retired_links, mesh.retired, without, world.drained_by_order).keys()
+            for mesh, without in ((self._ordered, unfed), (goal, unfed), (goal, set()))
+        )
+        return any(goal.access_points_at[relay] for relay in (now & hoped) - then)
+
     def _has_only_new_gateways(self) -> bool:
         mesh, waiting = self._ordered, self._world.unstarted | self.returning
         return self.recabling.plugged_in(mesh).intersection(mesh.gateways) <= mesh.retired | waiting
@@ -217,7 +233,6 @@ class Desk:
         )
         relays = installed_gateways(mesh).symmetric_difference(mesh.gateways) - mesh.retired
         if relays != self.recabling.relays or (has_joined and len(mesh.gateways_ever) > 1):
-            self._starting |= (relays ^ self.recabling.relays).intersection(mesh.gateways) - self._were_down
             self.recabling = Recabling(self._stored_epoch, relays)
 
     def _returns(self, at: float) -> list[Action]:
@@ -249,7 +264,7 @@ class Desk:
     def _begin_works(self, at: float) -> list[Action]:
         world, mesh = self._world, self._ordered
         before, self._begun, self._built = self._begun, mesh, self._begun
-        self._proven_at, self._were_down = at + LONGEST_PROOF_S, world.down_relays()
+        self._proven_at = at + LONGEST_PROOF_S
         self.returning |= before.retired - mesh.retired
         return [
             Action("mend", at, links=tuple(sorted(world.cut & (before.retired_links - mesh.retired_links)))),

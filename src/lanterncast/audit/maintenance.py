@@ -45,13 +45,13 @@ class Maintenance:
         self._on_air = union((start, end) for start, end, now in situations if now.reachable)
         self._able = intersect(self._with_majority, self._on_air)
         """When a new plan could be committed and started."""
-        self._no_disks = without_disks(extent, history)
+        self.no_disks = without_disks(extent, history)
         self._no_witness = union(
             (start, end)
             for start, end, now in situations
             if not now.head_ends and len(now.controllers) < history.controllers
         )
-        self._storeless = union(self._no_disks + self._no_witness)
+        self._storeless = union(self.no_disks + self._no_witness)
 
     def check_silence(self, sent: Sent, unknown: list[Span]) -> None:
         """A drain has 3 s to take hold, once there is a majority.
@@ -67,7 +67,7 @@ class Maintenance:
                 covers(due, frame) or (covers(spans, frame) and self._marks(epoch, relay))
                 for frame, epoch in zip(sent.frame[rows].tolist(), sent.epoch[rows].tolist(), strict=True)
             ]
-            if self._no_disks:
+            if self.no_disks:
                 owed = union((self._deadline(start, self._able), end) for start, end in spans)
                 frames = set(sent.frame[rows[np.logical_not(late)]].tolist())
                 self._pass_over(Clause.DRAINED, NO_DISKS, sum(covers(owed, frame) for frame in frames))
@@ -146,7 +146,7 @@ class Maintenance:
                     for relay, what in found:
                         self._findings.add(Clause.NOT_APPLIED, due, relay, what)
                     break
-                why = NO_DISKS if touches(self._no_disks, (start, owed)) else NO_WITNESS
+                why = NO_DISKS if touches(self.no_disks, (start, owed)) else NO_WITNESS
                 waits[why].append((owed, min(due, judged[1])))
         for why, spans in waits.items():
             self._pass_over(Clause.NOT_APPLIED, why, sum(end - start for start, end in union(spans)))

@@ -13,7 +13,7 @@ import numpy as np
 
 from lanterncast.audit import quality, timing
 from lanterncast.audit.audience import Crowd
-from lanterncast.audit.beyond_the_air import Lines, Servers, without_disks
+from lanterncast.audit.beyond_the_air import Lines, Servers
 from lanterncast.audit.claims import Claims
 from lanterncast.audit.commits import Commits
 from lanterncast.audit.darkness import Darkness
@@ -161,7 +161,7 @@ class Audit:
             self.crowd.add(stretches)
             self._waits.update(quality.raise_waits(stretches))
         guarantees = Guarantees(self.history, self.stretches_of, orders_last=extent.info.version >= 4)
-        quiet = subtract(self._quiet(servers), without_disks(extent, self.history))
+        quiet = subtract(self._quiet(servers), self._maintenance.no_disks)
         shortfalls = Shortfalls(self.history, self.commits, self.running, quiet, findings)
         guarantees.check(shortfalls)
         if self.playout:  # Earlier releases owed nothing there.

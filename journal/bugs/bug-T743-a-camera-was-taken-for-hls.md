@@ -6,4 +6,4 @@
 
 **Fix.** A guess is kept only once it has opened.
 
-**Test.** tests/sources/test_fetching.py. **Cost.** An HLS address without `.m3u8` is fetched once more at each try, until it first opens.
+**Test.** tests/sources/test_opening_again.py. **Cost.** An HLS address without `.m3u8` is fetched once more at each try, until it first opens.

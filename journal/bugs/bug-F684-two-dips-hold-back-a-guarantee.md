@@ -6,7 +6,9 @@
 
 **Fix.** With [T686's valve](bug-T686-a-very-thin-line-starves.md), a dip of up to a second costs no layer. After longer ones, layers rise whatever the count if any guarantee stands.
 The stamps then call that rise *rationed*, and a relay that has had three changes in the minute shows only what is guaranteed to it.
+One dip of 6 s did the same harm, since a trial failed within it and waited a minute. With a guarantee that wait now begins at 3 s, and grows with the time for which the line has been thin.
 
 **Tests.** `test_f684_…` in tests/head_end/test_dips.py. The tester's script passes, with five layers throughout.
 
 **Cost.** A spare bit of the stamp's notice. A third long dip in a minute is a fifth change at the guaranteed relay, since no rule can then keep both promises.
+After a long dip the layers still take about 10 s to return. The audit counts the dip too, so one of 6 s is reported as a guarantee unmet for 16 s.

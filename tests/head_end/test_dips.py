@@ -55,6 +55,15 @@ def test_f684_so_it_has_after_longer_ones_and_other_viewers_see_no_fifth_change(
     assert [layers_shown(tmp_path, relay) for relay in range(3)] == [[5, 1, 5, 1]] * 3
 
 
+def test_f684_nor_does_it_wait_a_minute_because_a_trial_failed_during_the_dip(tmp_path, monkeypatch):
+    """The audit also counts the time in which the line could not have carried the guarantee."""
+    with running(FIVE_LAYERS, tmp_path, clean=False) as city:
+        assert not city.do("guarantee", ap="at-c", least_mbps=6).refusal
+        Wires(city, monkeypatch).play((100, 1), (1, 6), (100, 16))
+        assert layers_at(city, "c") == 5
+    assert city.report.breach_counts.keys() <= {"guarantee-not-met"}
+
+
 def test_w685_a_dip_that_still_carries_the_base_layer_freezes_nobody(tmp_path):
     with running(FIVE_LAYERS, tmp_path, clean=False) as city:
         dip(city, 20)

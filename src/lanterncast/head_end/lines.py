@@ -118,7 +118,7 @@ class _Line:
         self._is_unknown, self._too_high = restarted, 0
         self.arrears, self.valve = Arrears(mesh), Valve(mesh)
         self.batch: list[Packet] = []
-        self._changed_at = self._prompt_since = self._sent_at = 0
+        self._changed_at = self._prompt_since = self._sent_at = self._fell_at = 0
         self._fed_at = -math.inf
 
     @property
@@ -129,6 +129,14 @@ class _Line:
     @property
     def _layers(self) -> int:
         return min(self.step, max(1, self.step - LEAN), self._layer_count)
+
+    @property
+    def _wait_frames(self) -> int:
+        """For the next step. For a guarantee, one that failed waits about as long as the line was thin."""
+        if self.step + 1 != self._too_high:
+            return self._frames(STEP_S)
+        thin_frames = max(self._prompt_since - self._fell_at, self._frames(PROOF_S))
+        return min(thin_frames, self._frames(RETRY_S)) if self.is_guaranteed else self._frames(RETRY_S)
 
     @property
     def _offered_step(self) -> int:
@@ -184,6 +192,7 @@ class _Line:
         self.valve, self._too_high, self._borne, self._is_unknown = Valve(self._mesh), 0, 0, False
         self._go_to(self._whole if report.feed_cap is None else max(LEAN, report.feed_cap), report.frame)
         self.offering.follow(report.frame, self._layers)
+        self._fell_at = report.frame
 
     def _measure(self, frame: int, lag: int) -> None:
         is_on_trial = self.step > self._offered_step
@@ -210,10 +219,9 @@ class _Line:
             self.offering.rise(self._sent_at, self._layers, is_guaranteed=self.is_guaranteed)
             if self.step + 1 == self._whole:  # The last step adds nothing to what the line has borne.
                 self._too_high = 0
-        wait_s = RETRY_S if self.step + 1 == self._too_high else STEP_S
         if self.step < self._borne:
             self._go_to(self._borne, frame)
-        elif self.step < self._whole and prompt_frames >= self._frames(wait_s):
+        elif self.step < self._whole and prompt_frames >= self._wait_frames:
             self._go_to(self.step + 1, frame)
 
     def _fall_to_the_base(self, frame: int) -> None:
@@ -221,7 +229,7 @@ class _Line:
             log.warning(
                 "the line to gateway %s is too slow for the video, so it gets fewer layers", self.name
             )
-            self._too_high = self.step
+            self._too_high, self._fell_at = self.step, frame
         self._borne = 0
         self.offering.fall(frame)
         self._go_to(LEAN, frame)

@@ -70,6 +70,9 @@ Under two deviations, the warning of `plan` and `run` therefore says that no sys
 
 The product needs about 0.06 s at the head-end, and about half as much again as each wait, to ask and catch up. So it still breaks the promise from 8 hops at 0.5 s, and at 25 hops and 1.4 s.
 The warning asks for the mean wait, five deviations and one lease. That is fitted to these rows, and is no guarantee.
+At the 1.7 s that it names for 25 hops, one seed in four starved for 3.02 s as the bursts set in. Before the fix two did, for 3.1 s. That is probably [the first lease lapsing](bug-F64-leases-lapse-as-bursts-set-in.md), and was not traced.
+
+On real processes, 4 hops at 0.5 s kept every promise through 39 s of such bursts, with an outage of 0.5 s and a starvation of 1.69 s.
 
 **Tests.** Those named F54 in tests/simulation/test_heavy_loss.py, tests/mac/test_buffer.py and tests/controller/test_slow_paths.py, and tests/head_end/test_haste.py.
 The expected failure has 13 hops at 0.5 s, where the waits alone break the promise six times an hour.

@@ -6,7 +6,6 @@ restarted, so a crowd does not have to come back.
 
 import asyncio
 import logging
-import math
 import socket
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
@@ -105,8 +104,7 @@ class ViewerServer:
         self._told: Counts = {}
         self._pacer, self._crowd = Pacer(), crowd
         self._counting = self._writing = False
-        self._due_s = -math.inf
-        """When the latest picture was due, in air time less the delay."""
+        self._latest: Picture | None = None
 
     async def follow(self, board: Switchboard, connection: socket.socket) -> None:
         """For one life of the relay."""
@@ -154,13 +152,10 @@ class ViewerServer:
         return not self._relay_is_here.is_set() and self._loop.time() - self._left_s > HOLD_S
 
     def _hear(self, news: News, pictures: list[Picture]) -> None:
-        was_due_s = self._due_s
-        if pictures:
-            self._due_s = pictures[-1].number / PICTURES_PER_S - pictures[-1].early_ms / 1000
-        elif news.run_id != self._news.run_id:
-            self._due_s = -math.inf
+        latest = self._latest if news.run_id == self._news.run_id else None
+        self._latest = pictures[-1] if pictures else latest
         # The pictures' times begin again, which no player expects.
-        if news.run_id != self._news.run_id or self._due_s < was_due_s - SET_BACK_S:
+        if news.run_id != self._news.run_id or (latest and pictures and _is_set_back(latest, pictures[-1])):
             self._pacer = Pacer()
             self._audience.forget_pictures()
             self.hls.begin_again()
@@ -394,3 +389,9 @@ def _connection(request: web.BaseRequest) -> Connection:
     if request.transport is None or request.transport.is_closing():
         raise web.HTTPGone
     return cast(Connection, request.transport.get_protocol())
+
+
+def _is_set_back(before: Picture, after: Picture) -> bool:
+    """A relay that plays later than it did repeats some pictures, too."""
+    later_s = max(0, before.early_ms - after.early_ms) / 1000
+    return (before.number - after.number) / PICTURES_PER_S > later_s + SET_BACK_S

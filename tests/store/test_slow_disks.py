@@ -1,6 +1,8 @@
 """A store that works, but takes longer than its deadline. The clock is virtual."""
 
 import asyncio
+import os
+import time
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
@@ -8,6 +10,7 @@ import pytest
 
 from lanterncast.controller.effects import Head, ReadStore, StoreRead, StoreSwapped, SwapStore
 from lanterncast.controller.store.store import Store
+from tests.store.stories import commit_on_each, run_of
 
 
 class SlowStore:
@@ -15,7 +18,7 @@ class SlowStore:
         self.now_s = self.revision = 0
         self.entries_after = AsyncMock(return_value=[])
         self.store = Store(SimpleNamespace(controllers=[0], head_ends=[0], run_id=""), 0, folder, None, None)
-        self.store._member = SimpleNamespace(is_open=True, client=self, bulk=1)
+        self.store._member = SimpleNamespace(is_open=True, client=self, bulk=1, awaiting_others=0)
 
     async def read(self):
         return StoreRead(self.revision, None, None)
@@ -37,11 +40,29 @@ class SlowStore:
             return isinstance(runner.run(stand()), StoreSwapped)
 
 
-@pytest.mark.parametrize(("seconds", "failures"), [(0.9, 0), (1.2, 1), (5, 3)])
+@pytest.mark.parametrize(("seconds", "failures"), [(0.9, 0), (1.2, 1), (5, 3), (9, 4)])
 def test_z500_somebody_comes_to_lead_and_is_as_quick_as_ever_once_the_disks_are(seconds, failures, tmp_path):
     slow = SlowStore(tmp_path)
     assert [slow.takes_the_lead(seconds) for _ in range(failures + 3)] == [False] * failures + [True] * 3
     assert slow.takes_the_lead(0.1) and slow.store.stretch == 1
+
+
+@pytest.mark.real_time
+def test_t742_the_first_swap_on_slow_disks_counts(tmp_path, monkeypatch):
+    def slowly(descriptor, fsync=os.fsync):
+        time.sleep(1.4 * (tmp_path / "slow").exists())
+        fsync(descriptor)
+
+    async def story(rig):
+        await commit_on_each(rig)
+        await rig.until_witness_is_trusted()
+        while not isinstance(read := await rig.read(2), StoreRead):
+            pass
+        (tmp_path / "slow").touch()
+        return await rig.ask(2, SwapStore(read.revision, read.head))
+
+    monkeypatch.setattr(os, "fsync", slowly)
+    assert isinstance(run_of(3, tmp_path, story), StoreSwapped)
 
 
 def test_swaps_that_come_to_nothing_earn_no_more_time(tmp_path):

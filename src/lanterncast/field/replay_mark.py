@@ -73,9 +73,8 @@ class ReplayMark:
             *summed, began_s, frame_ns, newest_key_frame, frame = numbers = [
                 *map(int, self.path.read_text().split())
             ]
-            checksum, clock, sure_ns, ahead_ns, lap_key, lap_number = (summed + [0] * 6)[
-                :6
-            ]  # Older have fewer.
+            checksum, clock, sure_ns, ahead_ns = summed[:4] or (0, 0, 0, 0)  # Older files lack these.
+            lap_key, lap_number = summed[4:] or FIRST_LAP
             if summed and checksum != crc32(_line(numbers[1:])):
                 raise ValueError
         except FileNotFoundError:

@@ -70,15 +70,21 @@ def run_rooftop(site: SiteFile, interface_name: str, state: Path, drift_ppm: flo
             run_viewers([Post(site.viewers, site.access_points)], config.layers, cluster.secret, vault)
         )
 
+    def note_state() -> None:
+        for each in sockets:  # A frozen disk can keep this process from ending, and they hold the ports.
+            each.close()
+        mark.keep_writing()
+
+    sockets = [interface.socket, *interface.queue, *vault.ends]
     mains = {"lc transmitter": interface.transmit, f"relay {site.id}": lambda: run_watched(relay())}
-    mains["lc state"] = mark.keep_writing
+    mains["lc state"] = note_state
     log.info("relay %s listens on %s", site.id, interface_name)
     if not config.plan_key:
         log.warning("this site file is too old to check plans by; run `setup` again, and copy the new one")
     if site.access_points:
         mains[VIEWERS] = viewers
         log.info("its viewers are served on %s", site.viewers)
-    keep(mains, [interface.socket, *interface.queue, *vault.ends], spare={VIEWERS})
+    keep(mains, sockets, spare={VIEWERS})
 
 
 def _gateways_time(site: SiteFile, left: Mark) -> OwnTime:

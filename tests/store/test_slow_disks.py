@@ -8,6 +8,7 @@ from unittest.mock import AsyncMock
 
 import pytest
 
+from benchmarks.store_rig import commit_of
 from lanterncast.controller.effects import Head, ReadStore, StoreRead, StoreSwapped, SwapStore
 from lanterncast.controller.store.store import Store
 from tests.store.stories import commit_on_each, run_of
@@ -59,7 +60,7 @@ def test_t742_the_first_swap_on_slow_disks_counts(tmp_path, monkeypatch):
         while not isinstance(read := await rig.read(2), StoreRead):
             pass
         (tmp_path / "slow").touch()
-        return await rig.ask(2, SwapStore(read.revision, read.head))
+        return await rig.swap(2, read, commit_of(read.head.epoch + 1))
 
     monkeypatch.setattr(os, "fsync", slowly)
     assert isinstance(run_of(3, tmp_path, story), StoreSwapped)

@@ -138,6 +138,8 @@ class _Shell:
             return
         if self._own and isinstance(message, HeadEndStatus) and (message.serial or message.orders):
             return  # Real radios have no standing orders, and a stolen gateway must not bring any.
+        if self._turnover and isinstance(message, HeadEndStatus):
+            self._turnover.hear(message)
         if isinstance(message, Report):
             self._surveyor.hear(self._frame, message)
         if isinstance(message, Rise):

@@ -8,7 +8,7 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from benchmarks.store_rig import commit_of
+from benchmarks.store_rig import Order
 from lanterncast.controller.effects import Head, ReadStore, StoreRead, StoreSwapped, SwapStore
 from lanterncast.controller.store.store import Store
 from tests.store.stories import commit_on_each, run_of
@@ -48,10 +48,11 @@ def test_z500_somebody_comes_to_lead_and_is_as_quick_as_ever_once_the_disks_are(
     assert slow.takes_the_lead(0.1) and slow.store.stretch == 1
 
 
-@pytest.mark.real_time
-def test_t742_the_first_swap_on_slow_disks_counts(tmp_path, monkeypatch):
+def prove_on_slow_disks(tmp_path, monkeypatch):
+    """The answer to the swap that a restarted head-end needs, and the time that it took."""
+
     def slowly(descriptor, fsync=os.fsync):
-        time.sleep(1.4 * (tmp_path / "slow").exists())
+        time.sleep(1.6 * (tmp_path / "slow").exists())
         fsync(descriptor)
 
     async def story(rig):
@@ -60,10 +61,26 @@ def test_t742_the_first_swap_on_slow_disks_counts(tmp_path, monkeypatch):
         while not isinstance(read := await rig.read(2), StoreRead):
             pass
         (tmp_path / "slow").touch()
-        return await rig.swap(2, read, commit_of(read.head.epoch + 1))
+        began_s = time.monotonic()
+        answer = await rig.seats[2].order(Order(SwapStore(read.revision, read.head)))
+        return answer, time.monotonic() - began_s
 
     monkeypatch.setattr(os, "fsync", slowly)
-    assert isinstance(run_of(3, tmp_path, story), StoreSwapped)
+    return run_of(3, tmp_path, story)
+
+
+@pytest.mark.real_time
+def test_t742_the_first_swap_on_slow_disks_counts(tmp_path, monkeypatch):
+    assert isinstance(prove_on_slow_disks(tmp_path, monkeypatch)[0], StoreSwapped)
+
+
+@pytest.mark.real_time
+@pytest.mark.xfail(raises=TimeoutError, strict=True, reason="T742: the proof takes two syncs in a row")
+def test_a_restarted_head_end_has_its_proof_within_3_s_on_slow_disks(tmp_path, monkeypatch):
+    answer, took_s = prove_on_slow_disks(tmp_path, monkeypatch)
+    assert isinstance(answer, StoreSwapped) and took_s < 10
+    if took_s > 3:
+        raise TimeoutError
 
 
 def test_swaps_that_come_to_nothing_earn_no_more_time(tmp_path):

@@ -126,6 +126,7 @@ class Store:
     async def _allowing_for_the_disk(self, deadline: asyncio.Timeout, due_s: float) -> AsyncIterator[None]:
         """Puts the deadline off while this disk is slow, unless the others could do better without it."""
         loop, last_s = asyncio.get_running_loop(), due_s + MOST_FACTOR * DEADLINE_S
+        looking: asyncio.TimerHandle
 
         def look(at_s: float) -> None:
             nonlocal looking

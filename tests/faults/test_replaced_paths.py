@@ -196,3 +196,12 @@ async def test_t820_the_only_gateway_stays_until_a_head_end_reaches_the_next(is_
     show.live.cable_watch.hear(0, frozenset({f"gateway {show.world.mesh.relay_index[name]}"}))
     await show.play()
     assert gateways() == name
+
+
+@story
+async def test_t820_but_not_once_it_is_lost_itself():
+    show = Show()
+    show.live.cable_watch.hear(0, frozenset())
+    await show.order("apply", mesh=document(DIAMOND.with_gateways([d := DIAMOND.relay_index["d"]])))
+    await show.play(6, on_air=False)
+    assert show.faults.desk.recabling.plugged_in(show.world.mesh) == {d}

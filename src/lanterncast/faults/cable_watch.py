@@ -37,7 +37,7 @@ class CableWatch:
         if not self._peers.keys() >= (seats := set(world.working_head_ends())):
             return set()
         peers = {name for seat in seats for name in self._peers[seat]}
-        return {relay for relay in world.mesh.gateways if f"{GATEWAY} {relay}" not in peers}
+        return {relay for relay in world.mesh.gateways_ever if f"{GATEWAY} {relay}" not in peers}
 
     def hear(self, seat: int, peers: frozenset[str]) -> None:
         """Whom a head-end is connected to now."""

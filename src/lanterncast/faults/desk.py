@@ -211,8 +211,8 @@ class Desk:
     def _needs_an_old_cable(self) -> bool:
         """Whether the old path is all that feeds somebody, since a gateway that is to do so cannot yet."""
         world, goal = self._world, self._wanted
-        unfed = self.unconnected() | world.down_relays() | Hindrances.of(world).failures.unfed
-        if not (unfed := unfed.intersection(goal.gateways) - goal.retired):
+        unfed = self.unconnected() | world.down_relays() | world.unfed_gateways()
+        if unfed.intersection(goal.gateways) <= goal.retired:
             return False
         now, then, hoped = (
             mesh.hops(mesh.retired_links, mesh.retired, without, world.drained_by_order).keys()

@@ -5,7 +5,7 @@ import pytest
 from lanterncast.faults.faults import Faults
 from lanterncast.machines.roles import Role
 from lanterncast.model.errors import UserError
-from lanterncast.model.world import State
+from lanterncast.model.world import Action, State
 from tests.faults.test_desk import Show, no_wall_clock, story, with_roof  # noqa: F401
 from tests.simulation.stories import sketch
 from tests.simulation.test_maintenance import DIAMOND, document
@@ -205,3 +205,16 @@ async def test_t820_but_not_once_it_is_lost_itself():
     await show.order("apply", mesh=document(DIAMOND.with_gateways([d := DIAMOND.relay_index["d"]])))
     await show.play(6, on_air=False)
     assert show.faults.desk.recabling.plugged_in(show.world.mesh) == {d}
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="T821")
+@story
+async def test_t821_the_old_gateway_counts_while_it_stands_in():
+    show = Show()
+    show.live.cable_watch.hear(0, frozenset({"gateway 0"}))
+    await show.order("apply", mesh=document(DIAMOND.with_gateways([d := DIAMOND.relay_index["d"]])))
+    show.world.apply(Action("kill", relays=(d,)))
+    await show.play()
+    assert 0 in show.store[-1].mesh_in(DIAMOND).gateways
+    if not show.world.reachable():
+        pytest.fail("nobody counts as reachable")

@@ -46,12 +46,15 @@ def takeover_figures(record: Record, world: World, dark: np.ndarray) -> dict:
 
 def standby_may_wait(record: Record, world: World) -> np.ndarray:
     """By frame: there is no majority, the active head-end is lost, and so is a gateway or its cable."""
-    away = record.gateway[:, None] & ~(world.live & world.cabled) & ~world.unstarted
+    away = record.is_gateway & ~(world.live & world.cabled) & ~world.unstarted
     kept, lost = np.ones_like(away), np.zeros(record.frames, bool)
     for event in (event for event in world.faults if event["do"] == "apply"):
         kept[:, event["frame"] :] = np.isin(record.names, [r["id"] for r in event["mesh"]["relays"]])[:, None]
+    video = record.sent["frame"][record.sent["seq"] >= 0]
     for start, end in _losses_of_the_active(record, world):
-        lost[start:end] = True
+        took_over = min((t["frame"] for t in record.takeovers if t["frame"] > start), default=end)
+        successors = video[video >= max(took_over, start + record.delay + record.second)]
+        lost[start : successors.min(initial=end)] = True
     return lost & ~world.majority & (away & kept).any(0)
 
 
@@ -87,11 +90,12 @@ def _takeovers(record, world):
         around, events = slice(before.start, after.stop), [e for e in world.faults if e["frame"] == frame]
         ready_for_it = world.head_end_up[:, before].all() and world.majority[around].all()
         alone = (
-            world.cabled[record.gateway, around].all()
+            (world.cabled == record.is_gateway)[:, around].all()
             and not relays_fail[max(1, before.start) : after.stop].any()
         )
         if ready_for_it and alone and record.first <= frame <= record.last - watched:
-            judged = world.reachable[:, around].all(1) & (record.gateway | (not world.loss[:, around].any()))
+            gateway = record.is_gateway[:, around].all(1)
+            judged = world.reachable[:, around].all(1) & (gateway | (not world.loss[:, around].any()))
             planned = any(event["do"] == "hand_over" for event in events)
             found.append(Takeover(frame, HAND_OVER_S if planned else TAKEOVER_S, judged))
     return found

@@ -6,7 +6,10 @@ import pytest
 
 from lanterncast.audit import run_audit
 from tests.simulation.stories import running, sketch
+from tests.simulation.test_known_breaches import open_bug, raise_if_late
 from tests.simulation.test_maintenance import clauses, document
+from tests.simulation.test_recabling import cable
+from tests.simulation.watching import longest_break_s
 
 TWO_GATES = sketch("gah", gateways="gh")
 LATE = {"4 base-in-3-s", "4 starvation"}
@@ -49,6 +52,39 @@ def test_a_gateway_that_was_removed_is_not_lost(tmp_path, monkeypatch):
             city.do("kill", controllers=["all"], head_end=True)
             city.wait(7)
     assert {"outage", "starvation"} <= city.report.breach_counts.keys() and clauses(tmp_path) >= LATE
+
+
+@pytest.mark.parametrize("controllers", [["all"], []])
+def test_nor_is_one_that_became_an_ordinary_roof(tmp_path, monkeypatch, controllers):
+    with running(TWO_GATES, tmp_path, head_ends=2, clean=False) as city:
+        cable(city, "g")
+        city.wait(7)
+        with monkeypatch.context() as stuck:
+            stuck.setattr(city.head_ends[1], "tick", lambda *_: [])
+            city.do("kill", controllers=controllers, head_end=True)
+            city.wait(7)
+        city.wait(5)
+    assert clauses(tmp_path) >= (LATE if controllers else {"takeover freeze"})
+    assert not controllers or {"outage", "starvation"} <= city.report.breach_counts.keys()
+
+
+def test_a_successor_that_has_been_on_the_air_is_no_standby(tmp_path, monkeypatch):
+    with running(TWO_GATES, tmp_path, head_ends=2, clean=False) as city:
+        city.do("kill", head_end=True)
+        city.wait(5)
+        city.do("kill", relays=["h"], controllers=["all"])
+        monkeypatch.setattr(city.head_ends[1], "tick", lambda *_: [])
+        city.wait(7)
+    assert {"outage", "starvation"} <= city.report.breach_counts.keys() and clauses(tmp_path) >= LATE
+
+
+@open_bug("F19", strict=True)
+def test_f19_a_successor_carries_on_without_the_majority_and_a_gateway(tmp_path):
+    with running(TWO_GATES, tmp_path, head_ends=2, clean=False) as city:
+        city.do("kill", head_end=True)
+        city.wait(5)
+        lose_with_no_majority(city, relays=["h"])
+    raise_if_late([*map(str, city.report.breaches)], longest_break_s(city.report), at_most_s=5 + 2)
 
 
 @pytest.mark.parametrize(

@@ -4,6 +4,7 @@ import json
 
 import pytest
 
+from lanterncast.audit import run_audit
 from lanterncast.model.mesh import mesh_json
 from tests.faults.test_desk import with_roof
 from tests.simulation.stories import running, sketch
@@ -104,3 +105,15 @@ def test_f100_a_head_end_that_restarts_with_no_majority_goes_by_the_new_gateways
         city.wait(4)
         assert city.rescuing and not city.dark()
     assert not clauses(tmp_path)
+
+
+def test_a_new_cable_does_not_shorten_the_starvation_before_it(tmp_path):
+    with running(sketch(*LINE), tmp_path, clean=False) as city:
+        city.wait(1)
+        city.do("loss", rate=0.99, links=[["c", "d"]])
+        city.wait(4)
+        cable(city, "gd")
+        city.wait(6)
+    log = tmp_path / "events.jsonl"
+    log.write_text(log.read_text().replace("0.99", "0.01"))  # So d counts as reachable.
+    assert run_audit(tmp_path).longest_starvation_s >= 4

@@ -170,7 +170,7 @@ def arrivals_of(
     pictures: Pictures,
     keys: Ints,
     heard: Frames,
-    by_cable: NDArray[np.bool_],
+    by_cable: Ints,
     late_frames: int,
     before: Frames,
 ) -> Frames:
@@ -187,7 +187,7 @@ def _decode(
     pictures: tuple[Ints, NDArray[np.bool_], NDArray[np.bool_], NDArray[np.bool_]],
     packets: tuple[NDArray[np.bool_], Ints, Ints],
     heard: Frames,
-    by_cable: NDArray[np.bool_],
+    by_cable: Ints,
     late_frames: int,
     before: Frames,
 ) -> Frames:
@@ -203,7 +203,7 @@ def _decode(
                 for relay in range(relays):
                     whole[relay] = max(whole[relay], heard[packet, relay])
             for relay in range(relays):
-                frame = left[picture] if by_cable[picture, relay] else whole[relay]
+                frame = min(by_cable[picture, relay], whole[relay])
                 if layer:
                     frame = max(frame, arrivals[picture, layer - 1, relay])
                 if not keyframe[picture, layer]:

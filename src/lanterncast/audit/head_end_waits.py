@@ -36,9 +36,10 @@ class HeadEndWaits:
     def __init__(self, extent: Extent, history: History, service: Service, fresh: list[Span]) -> None:
         active, frames = takeovers(extent), history.mesh.radio.frames
         lost = sorted(_active_lost(history, active)) if history.head_ends > 1 else []
+        vacant = union(_until_replaced(span, active, fresh) for span in lost)
         self._for_all = {
             HEAD_END_WAITS: union(_after_restarts(extent, history, service, fresh)),
-            STANDBY_WAITS: intersect(union(lost), _unvouched(history)) if lost else [],
+            STANDBY_WAITS: intersect(vacant, _unvouched(history)) if lost else [],
         }
         self._again = [
             (first - frames(LEAD_S), second)
@@ -64,12 +65,19 @@ def _active_lost(history: History, active: Steps) -> Iterator[Span]:
         yield from (span for span in away if value_at(active, span[0]) == seat)
 
 
+def _until_replaced(lost: Span, active: Steps, fresh: list[Span]) -> Span:
+    """The other is no standby once it has taken over and its pictures have reached a relay."""
+    start, end = lost
+    took_over = next((frame for frame, _ in active if frame > start), FOREVER)
+    return start, min([end, *(max(a, took_over) for a, b in fresh if b > took_over)])
+
+
 def _unvouched(history: History) -> list[Span]:
     """When there was no majority, and a gateway of the mesh in force was down or had no working cable."""
     gateways, found = frozenset(history.mesh.gateways), []
     removed = [(0, frozenset[int]()), *((frame, mesh.retired) for frame, mesh in history.applied)]
     for start, end, now in lasting(history.situations):
-        away = gateways & (now.amiss.relays | now.unfed) - now.unstarted
+        away = gateways & (now.amiss.relays | now.unfed) - now.unstarted - history.growth.unplugged_in(start)
         for since, until, retired in () if now.majority else lasting(removed):
             found += intersect([(start, end)], [(since, until)]) if away - retired else []
     return union(found)

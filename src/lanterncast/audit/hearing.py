@@ -127,9 +127,15 @@ class Hearing:
                 last = np.where((relay == recabled) & (frame >= start), np.minimum(frame, pulled), last)
         return last
 
-    def by_cable(self, left: Ints, relays: Ints) -> NDArray[np.bool_]:
-        """By picture and relay: whether a cable could bring it in time. They `left` the encoder then."""
-        return self.fed_until(relays[None], left[:, None] + self._footage.late_frames) >= left[:, None]
+    def by_cable(self, left: Ints, relays: Ints) -> Ints:
+        """By picture and relay: when a cable could bring it, or FOREVER. They `left` the encoder then."""
+        frames = np.where(self.gateway[relays], left[:, None], FOREVER).astype(np.int64)
+        for recabled, spans in self._cabled_spans.items():
+            frames[:, relays == recabled] = FOREVER
+            for start, end in reversed(spans):
+                in_time = left - self._mesh.radio.frames(PULLING_S) <= end
+                frames[np.ix_(in_time, relays == recabled)] = np.maximum(left[in_time, None], start)
+        return frames
 
     def forget(self, relays: Ints) -> None:
         """They have been killed."""

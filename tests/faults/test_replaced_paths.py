@@ -218,3 +218,18 @@ async def test_t821_the_old_gateway_counts_while_it_stands_in():
     assert 0 in show.store[-1].mesh_in(DIAMOND).gateways
     if not show.world.reachable():
         pytest.fail("nobody counts as reachable")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="T824")
+@story
+async def test_t824_a_short_pause_does_not_cost_the_only_working_cable():
+    show = Show()
+    show.live.cable_watch.hear(0, frozenset({"gateway 0"}))
+    await show.order("apply", mesh=document(DIAMOND.with_gateways([DIAMOND.relay_index["d"]])))
+    await show.play()
+    assert 0 in show.store[-1].mesh_in(DIAMOND).gateways
+    for verb in "pause", "resume":
+        show.world.apply(Action(verb, relays=(0,)))
+        await show.play()
+    if 0 not in show.store[-1].mesh_in(DIAMOND).gateways:
+        pytest.fail("its cable has been pulled")

@@ -4,7 +4,7 @@
 
 | Run | `plan` warns | Longest outage or starvation, s | The same on 6ef35f1e |
 |---|---|---|---|
-| `blip` 7300012 | No | 3.01 | Not run |
+| `blip` 7300012 | No | 3.01 | 3.01 |
 | `loss` 7301007, `--radios` | No | 4.47 | 3.79 |
 | `mass` 7301004, `--radios` | Yes | 4.65 | 4.32 |
 | `downpour` 7301004, `--radios` | Yes | 3.68 | 3.84 |

@@ -89,10 +89,8 @@ def _takeovers(record, world):
         before, after = slice(max(0, frame - ready), frame), slice(frame, frame + watched)
         around, events = slice(before.start, after.stop), [e for e in world.faults if e["frame"] == frame]
         ready_for_it = world.head_end_up[:, before].all() and world.majority[around].all()
-        alone = (
-            (world.cabled == record.is_gateway)[:, around].all()
-            and not relays_fail[max(1, before.start) : after.stop].any()
-        )
+        cabled = (world.cabled == record.is_gateway)[:, around].all()
+        alone = cabled and not relays_fail[max(1, before.start) : after.stop].any()
         if ready_for_it and alone and record.first <= frame <= record.last - watched:
             gateway = record.is_gateway[:, around].all(1)
             judged = world.reachable[:, around].all(1) & (gateway | (not world.loss[:, around].any()))

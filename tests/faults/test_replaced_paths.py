@@ -220,16 +220,18 @@ async def test_t821_the_old_gateway_counts_while_it_stands_in():
         pytest.fail("nobody counts as reachable")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="T824")
+@pytest.mark.parametrize("who", ["relays", "head_ends"])
 @story
-async def test_t824_a_short_pause_does_not_cost_the_only_working_cable():
+async def test_t824_a_short_pause_does_not_cost_the_only_working_cable(who):
     show = Show()
     show.live.cable_watch.hear(0, frozenset({"gateway 0"}))
     await show.order("apply", mesh=document(DIAMOND.with_gateways([DIAMOND.relay_index["d"]])))
     await show.play()
     assert 0 in show.store[-1].mesh_in(DIAMOND).gateways
     for verb in "pause", "resume":
-        show.world.apply(Action(verb, relays=(0,)))
+        show.world.apply(Action(verb, **{who: (0,)}))
         await show.play()
-    if 0 not in show.store[-1].mesh_in(DIAMOND).gateways:
-        pytest.fail("its cable has been pulled")
+    assert 0 in show.store[-1].mesh_in(DIAMOND).gateways
+    show.live.cable_watch.hear(0, frozenset({f"gateway {DIAMOND.relay_index['d']}"}))
+    await show.play()
+    assert 0 not in show.store[-1].mesh_in(DIAMOND).gateways

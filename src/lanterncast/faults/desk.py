@@ -52,6 +52,7 @@ class Desk:
         self._aired = 0
         """How many of those may have their roofs switched on."""
         self._starting: set[int] = set()
+        self._unfed_goal: Mesh | None = None
         self.unconnected: Callable[[], set[int]] = set
         """The gateways that no head-end reaches, even if the record shows no cut."""
         self._losses: dict[Way, float] = {}
@@ -214,11 +215,17 @@ class Desk:
         unfed = self.unconnected() | world.down_relays() | world.unfed_gateways()
         if unfed.intersection(goal.gateways) <= goal.retired:
             return False
+        if self._unfed_goal is goal:  # A failure of the old one, or of the head-end, has not mended that.
+            return True
         now, then, hoped = (
             mesh.hops(mesh.retired_links, mesh.retired, without, world.drained_by_order).keys()
             for mesh, without in ((self._ordered, unfed), (goal, unfed), (goal, set()))
         )
-        return any(goal.access_points_at[relay] for relay in (now & hoped) - then)
+        is_needed = any(goal.access_points_at[relay] for relay in (now & hoped) - then)
+        started = self.recabling.plugged_in(self._ordered) - world.unstarted - self.returning
+        if is_needed and started.union(goal.retired).issuperset(goal.gateways):
+            self._unfed_goal = goal
+        return is_needed
 
     def _has_only_new_gateways(self) -> bool:
         mesh, waiting = self._ordered, self._world.unstarted | self.returning

@@ -221,9 +221,8 @@ class Replica:
             case messages.Switch(relay, do, life):
                 self.air.silence(relay) if do == "silence" else self.air.switch_on(relay, life)
                 self.switched(command)
-            case messages.Grow(revisions, births, recabling):
+            case messages.Grow(revisions, births):
                 self.air.grow(revisions, births)
-                self.air.recable(recabling)
             case messages.Desert(founders):
                 self.air.desert(founders)
             case messages.Carry(frame, oscillators):

@@ -61,10 +61,7 @@ class Roofs:
 
     def growth(self) -> list[Command]:
         """What the air has yet to be told."""
-        before, self._grown = (
-            self._grown,
-            Grow(self._world.mesh.revisions, self._desk.births, self._desk.recabling),
-        )
+        before, self._grown = self._grown, Grow(self._world.mesh.revisions, self._desk.births)
         return [] if self._grown == before else [self._grown]
 
     def _admit(self, mesh: Mesh) -> Mesh:

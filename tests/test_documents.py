@@ -33,9 +33,14 @@ def test_the_stated_limits_are_the_real_ones():
 def test_each_known_issue_has_an_expected_failure_and_a_journal_file():
     rows = re.findall(r"(?m)^\| ((?:[A-Z]\d+(?:, )?)+) \|", KNOWN_ISSUES)
     tests = [
-        text for path in ROOT.glob("tests/*/*.py") if re.search("xfail|@open_bug", text := path.read_text())
+        text for path in ROOT.glob("tests/**/*.py") if re.search("xfail|@open_bug", text := path.read_text())
     ]
     assert rows
     for first, *others in (row.split(", ") for row in rows):
         assert any(ROOT.glob(f"journal/bugs/bug-{first}-*.md")), first
         assert all(any(re.search(rf"\b{bug}\b", text) for text in tests) for bug in (first, *others)), first
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W103")
+def test_w103_no_figure_is_of_an_earlier_release():
+    assert "0.3.0" not in (ROOT / "docs/benchmarks.md").read_text()

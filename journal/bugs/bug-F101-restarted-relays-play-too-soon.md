@@ -11,3 +11,8 @@ Lantern-bay-real refuses raises [because it has no airtime for them](../listener
 **Traced** in the test's town, with three seeds. For about 3 s after the restart, upper layers become whole only 0.6 to over 1.8 s after they left the encoder, while the district recovers from the failure. Relays with a full buffer hide that.
 A restarted relay plays at a lag of 0.7 to 1 s, which may grow only by a tenth. It was short for 3.0 to 4.6 s. Waiting 0.35 s longer among lossy links did not change that.
 To play every layer it would have to stay dark for about 2 s, where it now has the base layer within 0.9 s. That trade was not made.
+
+**Why sending fresh packets first would not do.** In a second trace, the district was making good a break of 1.2 s, and a trunk had up to 1,000 packets waiting for its 18 slots.
+The stream and its repairs take about 13.3 of those. The rest would need over 3 s for that break, whose pictures are due in 1.3 s. So the restarted relays' layers would be paid for by everybody else's.
+
+**Not tried.** A restarted relay could fetch the last 2 s of the base layer alone, and so play as late as its district's upper layers come, with no wait.

@@ -20,8 +20,9 @@
 The proof would have held layers back too long where the fall was a false alarm, and a first version failed F35's test for that. So a lag that the lowest step has not shortened in 3 s is taken for the line's length,
 where that took 10 s, and a line whose wander explains its fall goes straight back to its step.
 
-**What is left.** A line that floods so far as to lose its base layer costs three changes, and two such floods in a minute cost more than four.
+**Two floods in a minute** still cost seven changes, since each also broke the base layer. [T686's valve](bug-T686-a-very-thin-line-starves.md) keeps that, so they cost three.
+Three smaller causes of an extra change showed on the way. Arrears now go in the order of their pictures, with the second layer last. Layers that rise begin with one picture. And a layer whose last packets came late counts as stopped.
 
 **Cost.** Viewers have only the base layer for 8 to 10 s after the fall, where the second came back after 3 s.
 
-**Tests.** `test_f280_…` in tests/head_end/test_steadiness_on_slow_lines.py.
+**Tests.** `test_f280_…` in tests/head_end/test_steadiness_on_slow_lines.py and test_dips.py.

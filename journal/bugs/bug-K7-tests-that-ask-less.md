@@ -10,12 +10,11 @@
 
 They are in `tests/controller/test_earlier_limits.py`, `tests/simulation/test_rescue_on_the_air.py` and `tests/planner/test_thinned_repairs.py`.
 
-## Restored
-
-- K10: every disaster now goes on for the delay as well.
-- K12: `test_bad_leaves_cost_` counts the others' layer changes.
-- Z103: the expected failures of crowded frames and of F54 have ceilings.
-
 ## Not yet restored
 
 - Z104: 8b9d1860 flaps only a last link, e902d4f1 kills a viewer server once, and b47e91fe deleted a test. A model that did not write 7de563e1 read its change, and found it as strict as before.
+
+## What stands in the way
+
+- K8's test and the 2% case of `test_once_two_links_have_come_back_from_bursts_*` play the same reports, and ask for opposite beliefs. Only one of them can pass.
+- In a trace of K13, 34 relays hold no fresh upper layer after 2 s, and none after 2.8 s. Those that were looked at were offered and served five layers throughout, so they are probably only making the break good.

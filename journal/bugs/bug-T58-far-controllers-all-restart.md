@@ -11,6 +11,18 @@ roll and another for etcd's tunnels. Then come the salvage, the offer, the elect
 **A second.** Each controller kept eight spare connections to each other, for questions and tunnels alike. In the test's set-up the first commit came after 1.76 to 2.25 s, against 1.99 to 2.22.
 The offer already reaches the followers at 0.8 s, and the rest is etcd's election and the settlings. That was too little for a new mechanism, and was not kept.
 
+**A third.** In one traced restart the lines were up after 0.27 s, the founder had decided at 0.55, the followers knew at 0.82, the tunnels stood at 1.13, the seed was in at 1.72, and the first swap was settled at 2.25.
+So a prototype had the founder send its offer with the seed, unasked, and another dialled spare connections. These are seconds to the first commit, in ten restarts each, on busy cores:
+
+| | Least | Median | Most |
+|---|---|---|---|
+| As it is | 1.95 | 2.12 | 2.65 |
+| The offer is sent | 1.95 | 2.20 | 2.61 |
+| Spare connections | 1.86 | 1.90 | 3.84 |
+| Both | 1.68 | 1.82 | 2.34 |
+
+Together they gain 0.3 s of the 1.4 s that the worst outage needs, so neither was kept. Nearly all the rest is etcd's election, the seed and the settlings, and only another design of the founding would save those.
+
 **Not tried.** Sending a question behind the greeting.
 
 **If the gateways stay up,** the head-end no longer waits for the founding, since they vouch for it ([F15](bug-F15-no-controller-at-all.md)). On real processes with 6 relays, a viewer's wait in five restarts

@@ -16,4 +16,6 @@ It checks that nobody stamps within a stopgap or inherits from before it, and ca
 **Cost.** A stopgap that has lost both proofs starts afresh, which adds its wait of 0.5 s.
 
 **Still open.** A removed gateway grants nothing, so such a city is still dark until the standby or a majority returns. It was not left out, since a majority may bring it back and make the other active through it.
+Leaving it out was tried in the model, which then finds another head-end stamping within the stopgap. That is now a third planted bug.
+The other side could wait instead, by never counting a gateway that was once removed. But that darkens a city that has a majority.
 `test_t661_so_it_does_once_a_gateway_has_been_removed` is a strict expected failure. As before, a new tenure needs both head-ends to begin a stopgap, so the city also waits if the active one is lost and stays away.

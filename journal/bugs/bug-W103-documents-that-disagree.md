@@ -4,7 +4,7 @@
 
 | Number | Subject | State |
 |---|---|---|
-| 14 | The contract excuses two waits of two head-ends, and `audit` neither | **Open.** The audit is the stricter, and the manual now says so. |
+| 14 | The contract excuses two waits of two head-ends, and `audit` neither | [Fixed](bug-W103-two-waits-were-called-breaches.md). |
 | 15 | Repeated takeovers: 0.13 s or 1 s | Both hold: no picture, and no unbroken second (Y6, open). They now stand together. |
 | 16 | `apply` in force or refused in 3 s | Fixed as M4 and W604. W644 is open. |
 | 17 | With no majority an order waits, but `apply` is refused | Both hold. One is refused if the majority is known to be lost, and waits if it is lost afterwards. |
@@ -21,4 +21,4 @@
 
 **Test.** tests/test_documents.py checks links, some limits, and that each known issue has a test and a journal file. Nothing tests the rest.
 
-**Open.** Number 14, and figures that predate signed plans and the stricter audit.
+**Open.** Figures that predate signed plans and the stricter audit.

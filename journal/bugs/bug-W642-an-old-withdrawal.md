@@ -4,6 +4,11 @@
 
 **Cause.** That store holds `(AP, 0)` and a fingerprint that leaves access points out. It is the same whether or not the file has changed since.
 
-**Weighed.** Dropping old withdrawals would lose a confirmed order for everybody whose file is unchanged. So the withdrawal holds for the file with which 0.4.0 first runs. `guarantee` with the new rate puts it right.
+**No reading of the store can fix it.** 7de563e was run twice on real processes, with 0.4 and with 0.8 Mbps in the file, and the guarantee was withdrawn each time.
+Both state folders had the same files, none of them a copy of the mesh, and their decoded commits were equal but for the run's id.
+Started with a file of 0.8, the first must give the guarantee and the second must keep it withdrawn. So one of the two is wrong under any rule.
+
+**Weighed.** Dropping old withdrawals would lose a confirmed order for everybody whose file is unchanged. The old run's record has the old file, but it may be anywhere, or deleted.
+So the withdrawal holds for the file with which 0.4.0 first runs. Upgrade first and change the file afterwards, or give `guarantee` with the new rate.
 
 **Test.** The expected failure in tests/faults/test_released_orders.py.

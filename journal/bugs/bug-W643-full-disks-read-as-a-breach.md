@@ -6,6 +6,8 @@
 
 **Fix.** The record has `disks.jsonl`. That is the controllers' own word, so it excuses nothing: an order that is late only by that time is *not judged*, and is a breach 3 s after the disks are back.
 
-**Left.** An outage that needs a new plan meanwhile still breaks promise 4.
+An `apply` that comes once they have said so is refused, and is a breach if it is not (W644).
+
+**Left.** An `apply` whose own write finds the disks full still waits ([W780](bug-W780-an-apply-that-the-trouble-overtakes.md)). An outage that needs a new plan meanwhile still breaks promise 4.
 
 **Test.** `test_w643_...` in tests/simulation/test_judges_excuses.py.

@@ -1,13 +1,13 @@
-# W644: an `apply` failed the audit while the head-end and a controller were down (open)
+# W644: an `apply` was neither stored nor refused while the head-end and a controller were down
 
-**Found by** a tester, a model, on real processes. 7de563e passed.
+**Found by** a tester, a model, on real processes.
 
-**Cause.** W100 wants an `apply` stored within 3 s of a majority. The store, as documented, commits nothing in that state.
+**Cause.** The contract wants an `apply` in force within 3 s of a majority, or refused. The store commits nothing in that state, but `apply` asked only whether there was a majority.
 
-**Fix.** The contract has no such exception, so the wait is *not judged*. The `apply` must run 3 s after the head-end's return.
+**First attempt.** The audit called the wait *not judged*. That fixed nothing, and the outside checker still failed the run.
 
-**Still open.** The contract wants it in force or refused, and the outside checker still fails the run.
+**Fix.** An `apply` is refused whenever the store is known to wait: by the events, by the controllers' word of any wait, or by their word of their disks (W643). The audit again calls one that is taken in such a time a breach.
 
-**Weighed.** Refusing it would meet the contract, but would lose an order that 7de563e carried out.
+**Tests.** `test_w644_...` in tests/simulation/test_judges_excuses.py, and tests/faults/test_refused_applies.py.
 
-**Test.** The expected failure `test_w644_...` in tests/simulation/test_judges_excuses.py.
+**Cost.** Such an `apply` must be given again, where it used to be carried out late. One that was taken just before the trouble is [W780](bug-W780-an-apply-that-the-trouble-overtakes.md).

@@ -1,4 +1,4 @@
-# Y6: two patterns of failure still break the 3 s (a limit)
+# Y6: two patterns of failure still break the 3 s (open)
 
 **Found by** the simulator's swarm, in the first build of 0.3.0.
 
@@ -23,3 +23,5 @@ That does not prove that the starvation is necessary, and the contract does not 
 
 **A failed attempt.** The shortest term that claims allow, 0.18 s, left a starvation of 3.93 s. With a loss every 0.95 s it was 7.9 s, against 8.03. With one every 1.65 s it is 0.56 s as it stands.
 A tenure numbers its pictures afresh, so every unplanned takeover is a break, however quick. A cure would have the standby hold each picture before it goes on record, and was not built.
+
+**With the contract's two exceptions** in the audit, nine losses starve viewers for 3.12 s if one comes every 0.45 s, for 5.63 s at 0.65 s, and for 8.03 s at 0.95 s. No outage is over 0.84 s. The manual no longer calls this a limit.

@@ -5,9 +5,9 @@
 **Cause.** A swap had 1 s, and needs two syncs in a row. A leader whose swap times out retakes the lead by another swap, which times out too. So while syncs took over half a second, nobody led, and no log said so.
 Delaying the controllers' syncs by 0.6 s gave CI's very message, with the video still playing. So did two cores shared with a type checker, where nobody led for 33 s.
 
-**Fix.** `store/patience.py` doubles the deadline, up to 8 times, whenever the store is found to have moved past a swap that was given up. One quick swap brings it back.
+**Fix.** `store/patience.py` doubles the deadline, up to 64-fold, whenever the store is found to have moved past a swap that was given up. One quick swap brings it back.
 
-**Test.** `tests/store/test_slow_disks.py`. The trial then passed three times with syncs of 0.6 s, and once with 1.5 s. With 4 s a swap outlasts even the longest deadline: the video goes on, but nothing is committed.
+**Test.** `tests/store/test_slow_disks.py`. The trial then passed three times with syncs of 0.6 s, and once with 1.5 s. Syncs of 4 s needed [T742's fix](bug-T742-slow-swaps-are-thrown-away.md).
 
 **Cost.** Just after a slow spell, a leader that is cut off from the store is replaced later. The simulator's store keeps the fixed deadline.
 

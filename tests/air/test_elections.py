@@ -1,14 +1,23 @@
 """Who may take the air over, with no sockets and no clock."""
 
+import asyncio
+import os
+import random
+from functools import partial
+from itertools import chain, product
+from unittest.mock import AsyncMock, Mock
+
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from lanterncast.air.deputy import seats_beside
 from lanterncast.air.seat import Seat
+from lanterncast.cluster import conductor
 from lanterncast.cluster.layout import on_machines
 from lanterncast.model.mesh import load_mesh
-from lanterncast.net.allegiance import LOST_BEATS, Allegiance, Reign, Vote
+from lanterncast.net.allegiance import LOST_BEATS, Allegiance, Reach, Reign, Vote
 from lanterncast.net.config import Settings
+from lanterncast.net.inquiries import Show
 from lanterncast.web.front.entrance import Ways
 from lanterncast.web.front.process import _Line
 
@@ -71,6 +80,86 @@ def test_a_deputy_needs_over_half_of_the_voters_and_is_elected_once(cluster):
     assert reign.seat == 2 and reign.is_after(FIRST)
     seat.claim(reign)
     assert seat.elected() is None
+
+
+def test_t791_wishes_of_slow_voters_elect_no_deputy_a_second_time(cluster):
+    """They had wished for the first and then for the second, and have yet to answer either's claim."""
+    seats, quick, claims = [Seat(cluster, 1), Seat(cluster, 2)], Allegiance(cluster, VOTERS[5]), []
+    for seat, voter in product(seats, VOTERS[:4]):
+        seat.hear(voter, Vote(FIRST, seat.number))
+    for seat in seats * 10:
+        if seat.deposed.is_set():
+            seat.claim(None)
+        if reign := seat.elected():
+            seat.claim(reign)
+            claims.append(reign)
+            for each in seats:
+                each.hear(VOTERS[5], vote_after(quick, 1, {seat.number: reign}))
+    assert [reign.seat for reign in claims] == [1, 2]
+
+
+def settle(seats, voters, lines):
+    """Returns the claims of each beat."""
+    beats = []
+    for _ in range(8 * LOST_BEATS):
+        for name, voter in voters.items():
+            for seat in lines[name]:
+                voter.hear(seat.number, *astuple(seat._as_told()))
+            vote = voter.vote()
+            for seat in lines[name]:
+                seat.hear(name, vote)
+        beats.append([])
+        for seat in seats:
+            seat.beat()
+            if seat.deposed.is_set():
+                seat.claim(None)
+            if seat.number and (reign := seat.elected()):
+                seat.claim(reign)
+                beats[-1].append(reign)
+    return beats
+
+
+def test_t790_whoever_hears_whom_the_air_comes_to_rest(ladder):
+    mesh = load_mesh(ladder)
+    for seed in (1801, *range(int(os.environ.get("ELECTION_SEEDS", 100)))):  # The first showed the bug.
+        chance = random.Random(seed)
+        counts = {"head_ends": (1, 2), "controllers": (3, 5, 9), "groups": (2, 3, 4)}
+        places = {kind: [f"{kind}{n}" for n in range(chance.choice(some))] for kind, some in counts.items()}
+        cluster = replace(on_machines(mesh, Settings(), air="air", **places, first_port=9000), run_id="run")
+        seats = [Seat(cluster, number) for number in range(1 + len(cluster.groups))]
+        voters = {
+            n: Allegiance(cluster, n, "", partial(n.startswith, "shard")) for n in sorted(seats[0].heard)
+        }
+        seats[0].claim(FIRST)
+        for voter in voters.values():
+            voter.hear(0, FIRST)
+        shares = {seat: chance.random() for seat in seats}
+        beats = settle(seats, voters, {n: [s for s in seats if chance.random() < shares[s]] for n in voters})
+        assert not any(beats[-2 * LOST_BEATS :]), seed
+        assert len(claims := [*chain(*beats)]) == len(set(claims)), seed
+
+
+@pytest.mark.parametrize("reign", [FIRST, Reign("run")], ids=["begun", "launching"])
+def test_t790_a_voter_vouches_for_a_hub_only_while_it_hears_it(cluster, reign):
+    (voter := Allegiance(cluster, "controller 0")).hear(0, reign, Reach.MOST)
+    assert vote_after(voter, LOST_BEATS, {1: None}).hub_serves is Reach.MOST
+    assert vote_after(voter, 1, {1: None}).hub_serves is Reach.NO_HEAD_END
+
+
+def test_t666_no_command_takes_the_air_back_while_it_lacks_every_head_end(cluster, monkeypatch):
+    async def meets(*absent):
+        meeting = Mock(_cluster=cluster, live=Mock(keepers=Mock(absent=absent)))
+        task = asyncio.create_task(conductor.Conductor._meet_the_show(meeting))
+        for _ in range(10):
+            await asyncio.sleep(0)
+        return task.done() and not task.exception()
+
+    show = Show(FIRST, "", 1, frozenset(VOTERS))
+    monkeypatch.setattr(conductor, "running_show", AsyncMock(return_value=show))
+    monkeypatch.setattr(conductor, "REJOIN_S", -1)
+    monkeypatch.setattr(conductor, "CONNECT_S", 0)
+    assert asyncio.run(meets(("controller", 0), ("relays", 1)))
+    assert not asyncio.run(meets(("head-end", 0)))
 
 
 def test_a_conductor_that_was_cut_off_turns_no_viewer_away_from_a_relay_machine(cluster, ladder):

@@ -33,7 +33,7 @@ import lanterncast.__main__
 def test_borders_pass_the_hub_packed_and_arrive_whole(ladder, tmp_path, monkeypatch):
     sizes, given = set(), set()
 
-    def step(self, frame, batch, crossing):
+    def step(self, frame, batch, crossing, retimed):
         given.add(crossing.get(self.number, b""))
         return air.Played(self.number, frame, dict.fromkeys((0, 1), b"from %d" % self.number * 1000))
 

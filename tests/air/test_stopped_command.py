@@ -13,10 +13,11 @@ from lanterncast.model.mesh import load_mesh
 from lanterncast.net.config import Settings
 
 
-@pytest.mark.parametrize(("relays_on", "is_continued"), [("air", True), ("roofs", False)])
-def test_t100_it_is_continued_if_no_deputy_could_go_on(ladder, monkeypatch, relays_on, is_continued):
+def signals_within(beats, ladder, monkeypatch, relays_on, is_deposed=False):
     places = {"air": "air", "head_ends": ["air"], "controllers": ["air"], "groups": [relays_on]}
     seat = Seat(on_machines(load_mesh(ladder), Settings(), **places, first_port=9000), 0)
+    if is_deposed:
+        seat.deposed.set()
     monkeypatch.setattr(hub, "os", system := Mock(getppid=lambda: 7))
     monkeypatch.setattr(hub, "BEAT_S", 0)
     monkeypatch.setattr(hub, "is_busy", lambda _: False)
@@ -24,9 +25,21 @@ def test_t100_it_is_continued_if_no_deputy_could_go_on(ladder, monkeypatch, rela
 
     async def story():
         watching = asyncio.create_task(hub._watch_the_command(Mock(awaits_conductor=True), seat))
-        for _ in range(3 * hub.LOST_BEATS):
+        for _ in range(beats):
             await asyncio.sleep(0)
         watching.cancel()
 
     asyncio.run(story())
-    assert system.kill.call_args_list == [call(7, signal.SIGCONT)] * is_continued
+    return system.kill.call_args_list
+
+
+@pytest.mark.parametrize(("relays_on", "is_continued"), [("air", True), ("roofs", False)])
+def test_t100_it_is_continued_if_no_deputy_could_go_on(ladder, monkeypatch, relays_on, is_continued):
+    signals = signals_within(3 * hub.LOST_BEATS, ladder, monkeypatch, relays_on)
+    assert signals == [call(7, signal.SIGCONT)] * is_continued
+
+
+@pytest.mark.parametrize("is_deposed", [False, True])
+def test_t725_it_is_continued_in_time_if_no_deputy_does_go_on(ladder, monkeypatch, is_deposed):
+    signals = signals_within(round(2.5 / hub.BEAT_S), ladder, monkeypatch, "roofs", is_deposed)
+    assert signals == [call(7, signal.SIGCONT)] * (not is_deposed)

@@ -3,21 +3,24 @@
 import asyncio
 import os
 import random
+from collections import defaultdict
 from contextlib import ExitStack, closing
 
 import pytest
 from msgspec.structs import replace
 
 from lanterncast.air.air import Air
-from lanterncast.air.air_messages import Grow
+from lanterncast.air.air_messages import Cut, Grow, Loss
 from lanterncast.air.deputy import Deputy
 from lanterncast.air.past import Past
+from lanterncast.air.seat import Seat
 from lanterncast.air.shard import run_shard
 from lanterncast.machines.tether import stay_tethered
 from lanterncast.model import districts
 from lanterncast.model.lineage import Revision
 from lanterncast.model.mesh import Site, load_mesh
 from lanterncast.net.config import Address
+from lanterncast.net.connections import CONNECT_S
 from lanterncast.net.inquiries import running_show
 from tests.air.virtual_city import CONTROLLERS, City, Conductor
 from tests.air.virtual_machines import STEP_S
@@ -33,6 +36,19 @@ def launch(ladder, tmp_path, monkeypatch):
         yield lambda **shape: ending.enter_context(
             closing(City(monkeypatch, load_mesh(ladder), tmp_path, **shape))
         )
+
+
+@pytest.fixture
+def claims(monkeypatch):
+    """The deputies'."""
+    made, claim = set(), Seat.claim
+
+    def note(seat, reign):
+        made.update([reign] if reign and seat.number else [])
+        claim(seat, reign)
+
+    monkeypatch.setattr(Seat, "claim", note)
+    return made
 
 
 def is_back(city, seconds=BACK_S):
@@ -179,15 +195,57 @@ def test_t461_a_deputy_takes_over_if_the_head_end_has_lost_the_hub_too(launch):
     is_back(city)
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="T666")
-def test_t666_so_it_does_if_only_the_head_end_has(launch):
-    city = launch(groups=1)
+@pytest.mark.parametrize(("groups", "restarts"), [(1, False), (2, True)])
+def test_t666_so_it_does_if_only_the_head_end_has(launch, claims, groups, restarts):
+    city = launch(groups=groups)
     city.meeting_s = 60
-    city.split(["air", "g0", *CONTROLLERS], ["he", "g0", *CONTROLLERS])
-    city.wait(BACK_S)
-    assert set(city.left_out()) <= {"head-end 0"}
-    if city.left_out():
-        pytest.fail("the head-end has no ticks")
+    city.cuts = {frozenset(STUDIO)}
+    if restarts:
+        city.restart("head-end 0")
+    is_back(city)
+    assert len(claims) == 1
+
+
+def test_t666_but_not_for_a_head_end_that_is_back_and_finds_the_hub_last(launch, claims):
+    city = launch()
+    city.cut_off("he")
+    city.wait(3)
+    city.cuts = {frozenset(STUDIO)}
+    city.wait(CONNECT_S)
+    city.split(city.hosts)
+    is_back(city)
+    assert not claims
+
+
+def test_t790_two_deputies_that_each_have_a_quorum_do_not_depose_each_other(launch, claims, monkeypatch):
+    monkeypatch.setattr("tests.air.virtual_city.CONTROLLERS", five := (*CONTROLLERS, "c3", "c4"))
+    city = launch()
+    city.power_off("air")
+    city.split(["he", "g0", "c4"], ["g1", *five])
+    city.wait(5)
+    assert len(claims) <= 3
+    assert not {"head-end 0", "relay 0", "controller 4"}.intersection(city.left_out())
+
+
+def test_t792_deputies_that_are_too_slow_while_they_rule_stop_deposing_each_other(launch, claims):
+    def ruler():
+        return max(claims, key=lambda reign: reign.term).seat - 1
+
+    def starve(seconds):
+        for _ in range(seconds):
+            (deputy := city.processes[f"deputy {ruler()}"]).is_stopped = True
+            city.wait(0.9)
+            deputy.is_stopped = False
+            city.wait(0.1)
+        return len(claims)
+
+    city = launch()
+    city.power_off("air")
+    city.wait(1)
+    assert starve(4) == starve(6)
+    is_back(city, 4)
+    city.kill(f"deputy {ruler()}")
+    is_back(city, 1)
 
 
 @pytest.mark.parametrize("after_s", [0, 3])
@@ -273,6 +331,22 @@ def test_t224_an_added_roof_waits_until_an_air_that_has_begun_again_has_grown(la
     city.restart("shard 0")
     is_back(city)
     assert inboxes
+
+
+def test_t722_an_air_that_has_begun_again_is_given_the_applied_losses_and_cuts(launch, monkeypatch):
+    city, given = launch(groups=1), defaultdict(list)
+    for name in ("set_loss", "set_cut"):
+        monkeypatch.setattr(Air, name, lambda air, *words: given[air].append(words))
+    city.start("g0", "deputy 0", (deputy := Deputy(city.cluster, city.mesh, 1, None)).run())
+    city.power_off("air")
+    is_back(city)
+    deputy.command([Loss(0, ((0, 1),))])
+    deputy.command([Cut(((1, 2),), True)])
+    city.wait(0.2)
+    city.restart("shard 0")
+    is_back(city)
+    first, *later = given.values()
+    assert len(first) == 2 and later == [first]
 
 
 @pytest.mark.parametrize("is_empty", [False, True])

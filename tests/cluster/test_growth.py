@@ -93,6 +93,30 @@ def test_a_new_gateway_feeds_all_machines_alone_through_any_restart(start, folde
     assert second.plan().drained == {0} and second.plan().rows[6].slots
 
 
+def test_f100_the_cable_moves_to_another_roof_and_stays_through_any_restart(start, folder, tmp_path):  # noqa: F811
+    first, machines = start_all(start, folder)
+    mesh = grown(first)
+    mesh["relays"] = [site | {"gateway": site["id"] == "b2"} for site in mesh["relays"]]
+    (file := tmp_path / "new.json").write_text(json.dumps(mesh))
+    with never_disconnected(first, "at-b2"), never_disconnected(first, "at-a0"):
+        order(start, first, "apply", file)
+        first.let_frames_pass(500)
+        assert [event["do"] for event in first.events()] == ["apply"]
+        family = first.family()
+        first.close()
+        eventually(lambda: not still_running(family), "the air's command to end")
+        joined = start_air(start, folder).until_ready()
+        joined.let_frames_pass(150)
+    report = joined.stop()
+    assert not (report["dark"] or report["collisions"])
+    assert {machine.wait() for machine in machines.values()} == {0}
+
+    second, _ = start_all(start, folder)
+    assert address_with_video(second, "at-a0")
+    second.stop()
+    assert second.plan().rows[0].parent is not None
+
+
 def test_a_roof_whose_machine_is_down_is_started_once_when_that_is_back(start, folder, tmp_path):  # noqa: F811
     run, machines = start_all(start, folder)
     places = load_cluster(folder).relays

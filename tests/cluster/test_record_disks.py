@@ -198,19 +198,43 @@ def test_a_disk_that_has_turned_read_only_is_waited_out(start, ladder, tmp_path,
     assert (out / "later.1/report.json").exists() if has_record else f"{out}: cannot start" in run.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=UserError, reason="bug T54 is open")
-def test_a_run_can_start_while_the_last_waits_to_close_its_record(tmp_path, ladder, monkeypatch):
-    """Without having said that it leaves, as when it was killed."""
-    job, thawed = Job(Scenario(1), tmp_path / "record"), threading.Event()
+KEEPS_ITS_FILES = """
+import ctypes, sys
+libc, stack = ctypes.CDLL(None), ctypes.create_string_buffer(1 << 16)
+top, shares_files = ctypes.c_void_p(ctypes.addressof(stack) + (1 << 15) & ~15), 0x411
+print(libc.clone(libc.sleep, top, shares_files, ctypes.c_void_p(600)), flush=True)
+"""
+
+
+def test_t54_a_run_starts_though_the_last_was_killed_inside_its_disk(start, ladder, tmp_path):
+    """A process that shares its table of open files stands for the thread that cannot end."""
+    words = ("run", ladder, *LEAN, "--state", tmp_path / "state")
+    last = start(*words, program=with_patch(KEEPS_ITS_FILES))
+    stuck = int(eventually(lambda: last.stdout, "the stand-in"))
+    try:
+        last.until_ready().close()
+        port = int(last.url.rpartition(":")[2])
+        run = start(*words, "--port", port, port=port, record=last.record).until_ready()
+    finally:
+        os.kill(stuck, signal.SIGKILL)
+    assert Path(f"{run.record}.1/run.json").exists()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="T54: systemd waits for the exit")
+def test_t54_a_command_can_exit_while_its_record_waits_for_the_disk(tmp_path, monkeypatch):
+    thawed = threading.Event()
     with ExitStack() as afterwards:
-        last = record_place.RecordPlace(job, afterwards)
-        record = RecordWriter(last.out, load_mesh(ladder), mode="run", take_folder=last.claim)
-        record._saver.save()
-        monkeypatch.setattr(os, "fsync", lambda _: thawed.wait())
-        monkeypatch.setattr(record_place, "PATIENCE_S", 60)
-        (ending := threading.Thread(target=lambda: (record.close(), last.release()))).start()
-        afterwards.callback(ending.join), afterwards.callback(thawed.set)
-        record_place.RecordPlace(job, afterwards)
+        place = record_place.RecordPlace(Job(Scenario(1), tmp_path / "record", is_service=True), afterwards)
+        monkeypatch.setattr(record_place, "PATIENCE_S", 0)
+        place.writers.callback(thawed.wait)
+        place.leave()
+        (ending := threading.Thread(target=place.release)).start()
+        ending.join(0.5)
+        waited = ending.is_alive()
+        thawed.set(), ending.join(60)
+        assert not ending.is_alive()
+    if waited:
+        pytest.fail("it could exit only after the thaw")
 
 
 def test_t54_a_run_that_began_on_a_frozen_disk_lets_the_next_start(tmp_path, ladder, monkeypatch):

@@ -23,6 +23,19 @@ def test_a_follower_that_is_cut_off_from_the_other_controllers_asks_for_no_swap(
     assert [400 < frame < 440 for frame in swaps] == [True] * stands
 
 
+def test_t742_a_follower_does_not_stand_while_it_waits_for_the_same_write_as_the_leader():
+    follower, swaps = Leadership(1, 3, "run", GRID.radio), []
+    for frame in range(500):
+        follower.has_slow_disk = 125 <= frame < 400
+        if frame < 145:
+            follower.hear(frame, Heartbeat(controller=0, term=1, epoch=0))
+        if follower.tick(frame, cabled=True):
+            swaps += [frame] * len(
+                follower.answer(frame, StoreRead(7, Head("run", 1, 0, 0), None), cabled=True)
+            )
+    assert [400 < frame < 440 for frame in swaps] == [True]
+
+
 @pytest.mark.parametrize("third_disk", ["kept", "empty"])
 def test_after_most_disks_are_lost_repairs_go_on_above_every_epoch_that_there_has_been(third_disk, caplog):
     """T6."""

@@ -141,6 +141,21 @@ def test_most_of_a_city_that_is_slow_to_light_after_a_reboot_is_rescued(rebooted
     assert watch.after(frames, *(watch.page(1 + r, Light.BLANK) for r in range(rebooted))) == rescued
 
 
+@pytest.mark.parametrize(("streets", "hops", "frames"), [(15, 2, 100), (1, 30, 40)])
+def test_w529_relays_that_boot_one_by_one_are_waited_for_while_there_is_time(streets, hops, frames):
+    paths = (
+        "g" + "".join(chr(0x100 + street * hops + hop) for hop in range(hops)) for street in range(streets)
+    )
+    watch = Watch(sketch(*paths), Plan(1, 1, (Row(None, ((0,),)),) * 31), led=True)
+    watch.after(1, *(watch.page(relay, lost=[G]) for relay in range(1, 31, hops)))
+    watch.after(200)
+    watch.after(1, *(watch.page(relay, Light.BLANK) for relay in range(1, 31, hops)))
+    since = watch.frame
+    for relay in range(2, 31, 2):
+        watch.after(10, watch.page(relay, Light.BLANK))
+    assert watch.starts[0] - since == pytest.approx(frames, abs=2)
+
+
 def test_y5_a_relay_whose_video_is_held_up_is_no_proof_that_those_beyond_it_are_dark():
     """In bursts, some links are lost for a moment, and a trunk says that it is dark."""
     watch = Watch()

@@ -26,3 +26,9 @@ def test_f8_idle_slots_keep_a_deep_citys_lease_short_enough_for_the_rescue():
 def test_f54_a_delay_that_bursts_on_the_path_outlast_is_warned_of(hops, frame_ms, delay_s, warned):
     mesh = chain(hops, frame_ms)
     assert bool(delay_warning(mesh, find_plan(mesh, steps=1), delay_s)) == warned
+
+
+@pytest.mark.parametrize(("hops", "hopeless"), [(8, False), (14, True)])
+def test_f54_the_warning_says_when_the_bursts_alone_outlast_the_delay(hops, hopeless):
+    mesh = chain(hops)
+    assert ("no plan or radio" in delay_warning(mesh, find_plan(mesh, steps=1), 0.5)) == hopeless

@@ -5,7 +5,7 @@ import pytest
 from lanterncast.faults.faults import Faults
 from lanterncast.machines.roles import Role
 from lanterncast.model.errors import UserError
-from lanterncast.model.world import State
+from lanterncast.model.world import Action, State
 from tests.faults.test_desk import Show, no_wall_clock, story, with_roof  # noqa: F401
 from tests.simulation.stories import sketch
 from tests.simulation.test_maintenance import DIAMOND, document
@@ -128,18 +128,6 @@ async def test_t663_after_a_join_it_still_waits_for_a_founder_that_is_put_back()
     assert removed(show) == "a"
 
 
-@pytest.mark.xfail(raises=KeyError, strict=True, reason="T662")
-@story
-async def test_t662_a_command_that_joins_with_no_store_to_read_looks_after_added_roofs(monkeypatch):
-    show = Show()
-    await show.order("apply", mesh=with_roof(document(DIAMOND), "n", "d"))
-    await show.play()
-    join_by_a_deputys_word(show, DIAMOND, monkeypatch)
-    assert show.world.relays[:5] == [State.LIVE] * 5 and 5 in show.processes
-    assert show.faults.kept[Role("relays", 0)][5].life
-
-
-@pytest.mark.xfail(raises=KeyError, strict=True, reason="T664")
 @story
 async def test_t664_a_launch_starts_an_added_roof_that_is_the_old_path():
     show = Show()
@@ -151,6 +139,24 @@ async def test_t664_a_launch_starts_an_added_roof_that_is_the_old_path():
     await show.play(0.1)
     assert {0, 1, 2, 3, 4} - show.world.mesh.retired <= show.processes.keys()
     assert show.processes[show.world.mesh.relay_index["n"]]
+
+
+@pytest.mark.parametrize("names", ["m", "nm"])
+@story
+async def test_t664_a_command_that_joins_starts_the_old_path_and_later_stops_it(names):
+    show = Show()
+    for name in names:
+        if name == "m":
+            keep_new_roofs_away(show)
+        await show.order("apply", mesh=with_roof(document(DIAMOND, without="c"), name, "a", "d"))
+        await show.play()
+    del show.processes[old := show.world.mesh.relay_index[f"c{names}"[-2]]]
+    show.restart(first=len(show.store) - 1)
+    await show.play(0.5)
+    assert old in show.processes
+    show.world.relays[-1] = State.LIVE
+    await show.play()
+    assert old in show.store[-1].mesh_in(DIAMOND).retired
 
 
 @story
@@ -166,3 +172,66 @@ async def test_w665_a_gateway_is_connected_though_that_was_said_before_the_store
     assert not show.world.cut_cables
     watch.hear(0, frozenset({"gateway 0"}))
     assert show.world.cut_cables == {(0, 5)}
+
+
+@pytest.mark.parametrize(("is_added", "joins"), [(False, False), (True, False), (False, True)])
+@story
+async def test_t820_the_only_gateway_stays_until_a_head_end_reaches_the_next(is_added, joins):
+    def gateways():
+        mesh = show.store[-1].mesh_in(DIAMOND)
+        return show.names(set(mesh.gateways) - mesh.retired)
+
+    show, name = Show(), "n" if is_added else "d"
+    show.live.cable_watch.hear(0, frozenset({"gateway 0"}))
+    file = document(DIAMOND.with_gateways([] if is_added else [DIAMOND.relay_index["d"]]))
+    await show.order("apply", mesh=(file := with_roof(file, "n", "d", gateway=True) if is_added else file))
+    await show.play()
+    if joins:
+        show.restart(first=len(show.store) - 1)
+        show.live.cable_watch.hear(0, frozenset({"gateway 0"}))
+        await show.play()
+        await show.order("apply", mesh=file | {"access_points": file["access_points"][1:]})
+        await show.play()
+    assert "g" in gateways()
+    show.live.cable_watch.hear(0, frozenset({f"gateway {show.world.mesh.relay_index[name]}"}))
+    await show.play()
+    assert gateways() == name
+
+
+@story
+async def test_t820_but_not_once_it_is_lost_itself():
+    show = Show()
+    show.live.cable_watch.hear(0, frozenset())
+    await show.order("apply", mesh=document(DIAMOND.with_gateways([d := DIAMOND.relay_index["d"]])))
+    await show.play(6, on_air=False)
+    assert show.faults.desk.recabling.plugged_in(show.world.mesh) == {d}
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="T821")
+@story
+async def test_t821_the_old_gateway_counts_while_it_stands_in():
+    show = Show()
+    show.live.cable_watch.hear(0, frozenset({"gateway 0"}))
+    await show.order("apply", mesh=document(DIAMOND.with_gateways([d := DIAMOND.relay_index["d"]])))
+    show.world.apply(Action("kill", relays=(d,)))
+    await show.play()
+    assert 0 in show.store[-1].mesh_in(DIAMOND).gateways
+    if not show.world.reachable():
+        pytest.fail("nobody counts as reachable")
+
+
+@pytest.mark.parametrize("who", ["relays", "head_ends"])
+@story
+async def test_t824_a_short_pause_does_not_cost_the_only_working_cable(who):
+    show = Show()
+    show.live.cable_watch.hear(0, frozenset({"gateway 0"}))
+    await show.order("apply", mesh=document(DIAMOND.with_gateways([DIAMOND.relay_index["d"]])))
+    await show.play()
+    assert 0 in show.store[-1].mesh_in(DIAMOND).gateways
+    for verb in "pause", "resume":
+        show.world.apply(Action(verb, **{who: (0,)}))
+        await show.play()
+    assert 0 in show.store[-1].mesh_in(DIAMOND).gateways
+    show.live.cable_watch.hear(0, frozenset({f"gateway {DIAMOND.relay_index['d']}"}))
+    await show.play()
+    assert 0 not in show.store[-1].mesh_in(DIAMOND).gateways

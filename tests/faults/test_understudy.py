@@ -16,6 +16,7 @@ from lanterncast.machines.keeper import Keeper
 from lanterncast.machines.keeper_messages import Order, Welcome
 from lanterncast.machines.roles import Role, _RelayKeeper
 from lanterncast.model.alteration import alteration
+from lanterncast.model.lineage import Recabling
 from lanterncast.model.mesh import mesh_json
 from lanterncast.model.scenario import Event
 from lanterncast.model.standing_orders import StandingOrders
@@ -105,7 +106,8 @@ async def test_x2_a_gateway_is_stopped_and_put_back_only_with_the_plans_for_that
 
 def test_x2_a_removed_link_is_taken_down(foreman):
     store = stored(sketch("gabh", gateways="gh"), 7)
-    assert [foreman.look(store, epoch, 0)[0] for epoch in (6, 7, 8)] == [[], [Cut(((0, 2),), True)], []]
+    due = [Cut(((0, 2),), True), Grow((), (), Recabling(7))]
+    assert [foreman.look(store, epoch, 0)[0] for epoch in (6, 7, 8)] == [[], due, []]
 
 
 @story

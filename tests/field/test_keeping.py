@@ -52,3 +52,40 @@ def test_t103_f104_a_relay_outlives_its_viewer_server_and_gives_it_all_the_files
         tries = [keeper.stdout.readline() for _ in range(2)]
         keeper.terminate()
     assert tries == [b"1024\n"] * 2
+
+
+HUNG_DISK = """
+import asyncio, os, signal, socket, sys, types
+from pathlib import Path
+from lanterncast.field import replay_mark, rooftop
+from lanterncast.field.network import load_site
+from lanterncast.relay.viewers import process
+
+async def play(self):
+    os.write(1, b"%d\\n" % self._left.frame)
+    self._left = self._left._replace(frame=self._left.frame + 1)
+    await asyncio.sleep(0.3)
+    raise rooftop.StartAfresh
+
+replay_mark.write_durably = lambda *_: os.write(1, b"writing %d\\n" % quiet.fileno()) and signal.pause()
+process.run_viewers, rooftop.warm_up, rooftop._Rooftop._play = lambda *_: asyncio.sleep(60), id, play
+quiet = socket.socket(type=socket.SOCK_DGRAM)
+radio = types.SimpleNamespace(transmit=signal.pause, socket=quiet, queue=(), arrivals=list)
+rooftop.Interface = lambda *_: radio
+rooftop.run_rooftop(load_site(Path(sys.argv[1])), "none", Path(sys.argv[2]))
+"""
+
+
+@pytest.mark.real_time
+def test_t740_a_relay_starts_afresh_with_its_mark_while_its_disk_hangs(tmp_path):
+    """T840: what hangs holds no socket of the roof's."""
+    site = Path(__file__).with_name("site-0.3.0.json")
+    command, awaited = (
+        ["timeout", "30", sys.executable, "-c", HUNG_DISK, site, tmp_path / "state"],
+        {b"3\n", b"writing -1\n"},
+    )
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as keeper:
+        while awaited and (line := keeper.stdout.readline()):
+            awaited.discard(line)
+        keeper.terminate()
+    assert not awaited

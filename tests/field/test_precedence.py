@@ -5,6 +5,7 @@ from dataclasses import replace
 import pytest
 
 from lanterncast.field.precedence import HOP_CYCLES, Precedence, lost_s
+from lanterncast.wire.cable import Light, LinksFact, LinkState, Report
 from tests.field.test_timeliness import CONFIG, CYCLE, FRAME_NS
 
 BOOT_NS, BOTH = 10**13, {"gateway 0", "gateway 5"}
@@ -16,11 +17,15 @@ def gateway(relay=0, mark_frame=0):
     return Precedence(config, {5 - relay: 3}, BOOT_NS, mark_frame)
 
 
-def leads_after_ns(precedence, reached=frozenset(), wrong_ns=None, air_frames=1000):
+def leads_after_ns(
+    precedence, reached=frozenset(), wrong_ns=None, air_frames=1000, reports=lambda frame: None
+):
     for frame in range(1000):
         at_ns = BOOT_NS + frame * FRAME_NS
         if wrong_ns is not None and frame % CYCLE == 0 and frame <= air_frames:
             precedence.hear(at_ns + wrong_ns, at_ns)
+        if frame % 4 == 0 and (report := reports(at_ns // FRAME_NS)):
+            precedence.hear_report(report)
         if precedence.is_unopposed(at_ns, reached) and precedence.may_lead(at_ns, reached):
             return at_ns - BOOT_NS
 
@@ -69,7 +74,7 @@ def test_l104_of_two_on_the_air_the_one_that_is_behind_gives_way(wrong_ns):
 
 
 @pytest.mark.xfail(raises=TimeoutError, strict=True, reason="S3: it waits until its old air has died away")
-def test_the_only_gateway_is_back_within_3_s_though_its_clock_has_moved():
+def test_the_only_gateway_is_back_within_3_s_though_its_clock_has_moved_and_its_mark_is_lost():
     lingering_frames = CONFIG.radio.frames(lost_s(CONFIG))
     after_ns = leads_after_ns(gateway(), wrong_ns=2_000_000, air_frames=lingering_frames)
     assert after_ns < 3.6e9
@@ -77,9 +82,23 @@ def test_the_only_gateway_is_back_within_3_s_though_its_clock_has_moved():
         raise TimeoutError
 
 
-@pytest.mark.xfail(raises=TimeoutError, strict=True, reason="T482: it waits for air that cannot come")
-def test_a_rebooted_gateway_is_back_within_3_s_though_a_dead_roof_parts_it_from_the_other():
-    after_ns = leads_after_ns(gateway(5), BOTH)
-    assert after_ns <= 5.3e9
-    if after_ns > 3e9:
-        raise TimeoutError
+def test_t482_a_rebooted_gateway_is_back_within_3_s_though_a_dead_roof_parts_it_from_the_other():
+    def reports(frame):
+        old = LinksFact(2, BOOT_NS // FRAME_NS - 100, 0, (None,), Light.DARK)
+        return Report(0, frame, [old, LinksFact(1, frame, 0, (LinkState(1, 9),), Light.LIT)], frame, epoch=1)
+
+    assert leads_after_ns(gateway(5), BOTH, reports=reports) < 2.5e9
+
+
+@pytest.mark.parametrize(
+    "reports",
+    [
+        lambda frame: Report(0, frame, [LinksFact(1, frame - 40, 0, (), Light.DARK)], frame, epoch=1),
+        lambda frame: Report(0, frame, [LinksFact(1, frame - 40, 0, (None,), Light.LIT)], frame, epoch=1),
+        lambda frame: Report(0, frame, [], epoch=1),
+        lambda frame: frame % 40 and Report(0, frame, [], frame, epoch=1),
+    ],
+    ids=["a dark relay joins", "a lit one does", "the other is not fed", "reports are missing"],
+)
+def test_t482_it_still_waits_while_the_others_air_may_be_spreading(reports):
+    assert leads_after_ns(gateway(5), BOTH, reports=reports) == leads_after_ns(gateway(5), BOTH)

@@ -1,11 +1,10 @@
-import asyncio
-from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 
 import pytest
 
 from lanterncast.field.network import load_site
 from lanterncast.field.replay_mark import Mark, ReplayMark
+from lanterncast.mac.keyring import Lap
 from tests.field.test_network_folder import set_up
 
 
@@ -16,9 +15,8 @@ def test_a_mark_outlasts_a_restart_but_never_shuts_out_a_new_key(tmp_path, frame
         site = load_site(tmp_path / "network/sites/r3.json")
         return ReplayMark(tmp_path / "mark", site), max(site.keys)
 
-    keeping = installed()[0].keep(lambda: Mark(frame))
-    with suppress(TimeoutError):
-        asyncio.run(asyncio.wait_for(keeping, 0.01))
+    installed()[0].write(Mark(frame, lap=Lap(0, 9)))
     assert installed()[0].read().frame == frame
     mark, change = installed("--new-key-at", (datetime.now(UTC) + timedelta(days=1)).isoformat())
     assert 7 < change < 1 << 31 and mark.read().frame == min(frame, change)
+    assert mark.read().lap == (Lap(0, 9) if frame < change else Lap(change))

@@ -67,3 +67,8 @@ def test_g444_any_other_edit_of_it_is_a_change_of_mesh(folder, capsys):
 def test_g100_a_site_file_from_0_3_0_still_opens():
     """Its keys were drawn for this test."""
     assert load_site(Path(__file__).with_name("site-0.3.0.json")).config.plan_key is None
+
+
+def test_t484_a_mesh_that_comes_back_is_another_set_up(folder):
+    assert edited_in_place(folder, lambda mesh: mesh["access_points"].pop()) == 0
+    assert set_up(folder) == set_up(folder) == 0 and load(folder / "network.json", Network).turnovers == 2

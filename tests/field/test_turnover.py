@@ -5,6 +5,9 @@ from types import SimpleNamespace
 import pytest
 
 from lanterncast.controller.turnover import FADING_S, Turnover
+from lanterncast.head_end.airing import Airing
+from lanterncast.wire.cable import HeadEndStatus
+from tests.viewers.rooftop import eventually
 
 EVERYBODY = {"head-end 0", "head-end 1", "gateway 0"}
 OLD, NEW = (SimpleNamespace(run_id=name) for name in ("old", "new"))
@@ -36,3 +39,14 @@ def test_t484_a_lost_store_waits_for_no_dead_gateway_but_only_for_old_nodes_that
     assert not turnover.holds(None, {"head-end 0"}, set(), 0)
     assert turnover.holds(None, set(), {"gateway 0"}, 1) and turnover.holds(None, set(), set(), FADING_S)
     assert not turnover.holds(None, set(), set(), 1 + FADING_S)
+
+
+@pytest.mark.parametrize(("set_up", "waits"), [("new 1", False), ("new 3", True)])
+def test_t484_nor_does_it_after_the_controllers_moved_if_a_head_end_has_aired_this_set_up(
+    tmp_path, set_up, waits
+):
+    Airing(path := tmp_path / "aired", "new 1").noted_in(HeadEndStatus(1, epoch=7, start=0))
+    eventually(path.exists)
+    turnover = Turnover("new", 1, {"gateway 0": "r0"}, has_moved=True)
+    turnover.hear(Airing(path, set_up).noted_in(HeadEndStatus(2, epoch=0, start=0)))
+    assert [turnover.holds(None, {"head-end 0"}, set(), now_s) for now_s in (0, FADING_S)] == [True, waits]

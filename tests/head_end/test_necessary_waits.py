@@ -7,7 +7,10 @@ import pytest
 
 from lanterncast.head_end.wait_watch import WaitWatch
 from tests.simulation.stories import flap, running, sketch
+from tests.simulation.test_known_breaches import open_bug, raise_if_late
 from tests.simulation.watching import dark, layers_of, longest_break_s
+
+BEYOND_THE_SPLIT = frozenset({"head-end", "gateway 1"}), frozenset({"head-end", "gateway 0", "controller"})
 
 
 def listen_to(city, seat, monkeypatch):
@@ -64,9 +67,8 @@ def test_y6_video_returns_once_a_head_end_lasts_long_enough_to_make_a_picture(tm
 def test_f19_after_a_split_the_site_with_no_quorum_waits_for_the_other(tmp_path, monkeypatch):
     with running(sketch("g", "h", gateways="gh"), tmp_path, head_ends=2, clean=False) as city:
         active, standby = (listen_to(city, seat, monkeypatch) for seat in (0, 1))
-        beyond = [{"head-end", "gateway 1"}, {"head-end", "gateway 0", "controller"}]
         with monkeypatch.context() as split:
-            split.setattr(city.world, "cut_off_from", lambda seat: frozenset(beyond[seat]))
+            split.setattr(city.world, "cut_off_from", BEYOND_THE_SPLIT.__getitem__)
             city.wait(3.5)
             assert layers_of(city, 0) and not (city.layers(1) or city.head_ends[1].head_end)
             silent = "head-end 0, controller 0, controller 1, controller 2, gateway g"
@@ -74,6 +76,16 @@ def test_f19_after_a_split_the_site_with_no_quorum_waits_for_the_other(tmp_path,
         city.wait(3)
         assert (dark(city), standby[-1]) == ([], None)
     assert_only_late(city.report)
+
+
+@open_bug("F19", strict=True)
+def test_f19_both_sites_of_a_split_have_video(tmp_path, monkeypatch):
+    with running(sketch("g", "h", gateways="gh"), tmp_path, head_ends=2, clean=False) as city:
+        with monkeypatch.context() as split:
+            split.setattr(city.world, "cut_off_from", BEYOND_THE_SPLIT.__getitem__)
+            city.wait(4)
+        city.wait(4)
+    raise_if_late([*map(str, city.report.breaches)], longest_break_s(city.report), at_most_s=4 + 2)
 
 
 @pytest.mark.parametrize("restarted", [["h"], []], ids=["a gateway restarts too", "a gateway is away"])

@@ -127,7 +127,7 @@ def layers_fed(lags, *, restarted=False, feeding=True, cap=None):
             list(lines.fit([(GATEWAY, feed_of(100 + 4 * place))]))
         lines.hear(Report(0, 100 + 4 * place, [], feed_lag=lag, feed_cap=cap))
     [(_, fitted)] = lines.fit([(GATEWAY, feed_of(110 + 4 * len(lags)))])
-    return len(fitted.packets)
+    return len({layer for layer, *_ in fitted.packets})
 
 
 def test_f27_a_restarted_head_end_sends_the_base_layer_until_the_gateway_says_what_it_had():
@@ -164,7 +164,7 @@ def test_f24_the_base_layer_waits_only_until_the_flood_has_arrived():
     floods = [*range(1, 100, 3)]
     assert layers_fed(floods) == 0
     assert layers_fed([*floods, 5]) == 1
-    assert layers_fed([1] * 9 + [60] * 50) == 1
+    assert layers_fed([1] * 9 + [60] * 50) == 4
 
 
 def test_f24_a_line_that_is_only_long_or_is_catching_up_loses_nothing():
@@ -176,7 +176,10 @@ def test_f24_a_line_that_is_only_long_or_is_catching_up_loses_nothing():
 def test_f24_the_layers_return_and_one_that_failed_is_tried_again_after_a_long_wait():
     fills = [*range(1, 26, 2)]
     assert layers_fed(fills + [1] * 125) == 4
-    fails_at_3 = fills + [1] * 85 + fills
+    stays_thin = (fills + [1] * 5) * 2 + fills
+    assert layers_fed(stays_thin + [1] * 20) == 1
+    assert layers_fed(stays_thin + [1] * 125) == 4
+    fails_at_3 = stays_thin + [1] * 85 + fills
     assert layers_fed(fails_at_3 + [1] * 500) == 2
     assert layers_fed(fails_at_3 + [1] * round(25 * RETRY_S + 100)) == 4
 

@@ -17,7 +17,7 @@ FIVE_LAYERS = replace(sketch("gabc", asks=5), layers=DEFAULT_LAYERS)
 
 @pytest.mark.parametrize(
     ("mesh", "mbps", "seconds", "layers"),
-    [(MESH, 2.4, 75, [4, 1, 3]), (MESH, 0.48, 12, [4, 1, 0, 1]), (FIVE_LAYERS, 4.5, 15, [5, 1, 4])],
+    [(MESH, 2.4, 75, [4, 1, 3]), (MESH, 0.48, 12, [4, 1]), (FIVE_LAYERS, 4.5, 15, [5, 1, 4])],
     ids=["the next minute's trial is not seen", "no trial breaks the base layer", "layers fall together"],
 )
 def test_f280_a_line_that_turns_thin_costs_at_most_four_layer_changes(

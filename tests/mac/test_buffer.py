@@ -91,6 +91,14 @@ def test_a_break_in_an_upper_layer_is_fetched_only_if_the_relay_could_still_play
     assert len(tree.sent[0]) == sent
 
 
+def test_f54_a_short_delay_fetches_all_of_a_break_that_could_still_be_played():
+    tree = Tree(0, delay_s=0.5)
+    tree.stream(range(10), age=15)
+    tree.stream(range(10, 38), missed_by=[1], age=15)
+    tree.stream(range(38, 80), age=15)
+    assert tree.seqs(1) == [*range(80)]
+
+
 def test_l3_a_new_sender_does_not_pass_on_what_it_overhears_from_a_later_one():
     tree = Tree(0, 1, 0, 3, other_links=[(1, 3)])
     tree.air.silence(3)
@@ -176,3 +184,14 @@ def test_a_snapshot_taken_in_the_midst_of_repairs_plays_on_identically(burst_ms)
         assert first.air.sent().tobytes() == second.air.sent().tobytes()
         assert first.air.lost().tobytes() == second.air.lost().tobytes()
     assert max(map(len, first.sent[1])) > 1
+
+
+def test_t720_a_restored_radio_hands_over_only_what_can_still_be_played():
+    """A thin layer's ring holds many times the delay, and a whole shard's worth of that stopped the air."""
+    tree = Tree(0, delay_s=1)
+    tree.stream(range(600), layer=5)
+    snapshot, tree.air = tree.air.snapshot([0]), linked(tree.links, delay_s=1)
+    tree.air.restore([snapshot])
+    tree.got.clear()
+    tree.wait(2)
+    assert set(range(500, 600)) <= set(tree.seqs(1, layer=5)) <= set(range(480, 600))

@@ -9,8 +9,9 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from lanterncast.mac.authentication import tag_of
+from lanterncast.mac.authentication import tagged_words
 from lanterncast.mac.codec import Stamped, Video, encode
+from lanterncast.mac.keyring import mac_of
 from lanterncast.mac.layout import EPOCH_BITS, FRAME_BITS, SEQ_BITS
 from lanterncast.mac.one_radio import ADDED_LINKS, OneRadio
 from lanterncast.mac.radio import INBOX
@@ -32,7 +33,7 @@ def booted(relay=1, not_before_frame=0, keys=None):
 
 
 def tagged(packet, key=KEY):
-    return encode(packet) + tag_of(key, packet, encode(packet))
+    return encode(packet) + mac_of(key, tagged_words(packet, encode(packet)))
 
 
 def said(frame, key=KEY, stamped=True, **fields):

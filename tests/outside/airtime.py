@@ -60,7 +60,10 @@ def _broken_rules(record, plan):
     layer, turn = slot_tables(record, plan)
     if plan["cycle_frames"] > LONGEST_CYCLE_FRAMES:
         yield "1 valid-plan", "the cycle is too long"
-    joined = record.flood(*(built := record.built_by(plan["epoch"])))
+    roots = gateway = record.gateways_in(plan["epoch"])
+    if plan["epoch"] % 2 == 0:  # a rescue is installed, so its tree keeps a root that loses its cable
+        roots = record.gateway & [not plan["relays"].get(name, {}).get("parent") for name in record.names]
+    joined = record.flood(*(built := record.built_by(plan["epoch"])), cabled=gateway)
     if (joined & ~turn.any((1, 2))).any():
         yield "1 valid-plan", "a relay has no turn"
     uses = (turn | (layer > 0)[:, :, None]).reshape(len(layer), -1).astype(np.float32)
@@ -77,11 +80,9 @@ def _broken_rules(record, plan):
         if sum(sizes) != np.count_nonzero(layer[relay]) or turn[relay, layer[relay] > 0].any():
             yield "1 valid-plan", f"{name} uses a slot twice"
         parent = row["parent"]
-        if parent is not None and (
-            record.gateway[relay] or record.link_number[relay, record.index[parent]] < 0
-        ):
+        if parent is not None and (gateway[relay] or record.link_number[relay, record.index[parent]] < 0):
             yield "1 valid-plan", f"{name} cannot have the parent {parent}"
-        if sizes and not _fed(record, rows, name):
+        if sizes and not _fed(record, roots, rows, name):
             yield "3 layers-never-rise", f"{name} sends more layers than come down the tree"
 
 
@@ -95,10 +96,10 @@ def _turns(plan, among=None):
     return plan["cycle_frames"], {name: row["turns"] for name, row in rows if row["turns"]}
 
 
-def _fed(record, rows, name):
+def _fed(record, roots, rows, name):
     layers = len(rows[name]["slots"])
     for _ in rows:
-        if record.gateway[record.index[name]]:
+        if roots[record.index[name]]:
             return True
         name = rows[name]["parent"]
         if name not in rows or len(rows[name]["slots"]) < layers:

@@ -18,6 +18,7 @@ HEADER_BYTES = 40
 FORWARD_SLOTS = 2  # a whole slot lies between hearing a packet and passing it on
 THINK_FRAMES = 2
 BOOT_S = 3  # at most, by promise 4
+PULLING_S = 0.5  # from the first frame of a mesh until a cable that it drops is out
 
 
 class Hearing:
@@ -65,7 +66,7 @@ class Hearing:
     def breaches(self) -> Iterator[Breach]:
         record, world = self._record, self._world
         unheard = np.concatenate(self._unheard)
-        at_gateway = record.gateway[record.sent["relay"][unheard]]
+        at_gateway = record.is_gateway[record.sent["relay"][unheard], record.sent["frame"][unheard]]
         yield from blame(record, "3 sends-what-it-heard", unheard[~at_gateway])
         yield from blame(record, "3 gateway-sends-recorded-pictures", unheard[at_gateway])
         yield from blame(record, "model takes-time-to-forward", np.concatenate(self._hasty))
@@ -135,13 +136,18 @@ class Hearing:
             got, gave = (
                 rows[(sent["frame"][rows] >= born) & (sent["frame"][rows] < gone)] for rows in (heard, own)
             )
-            if record.gateway[relay]:
+            if record.is_gateway[relay].all():
                 has = self._by_cable
                 may_pass_on = may_code = has + 1
             else:
                 by_air, has = self._gather(relay, got)
                 may_code = (has // slots + THINK_FRAMES) * slots
                 may_pass_on = np.minimum(by_air + FORWARD_SLOTS, may_code)
+                for start, end in stretches(record.is_gateway[relay]):
+                    in_time = self._by_cable < (end + PULLING_S * record.second) * slots
+                    fed = np.where(in_time, self._by_cable.clip(start * slots - 1), NEVER)
+                    has = np.minimum(has, fed)
+                    may_code, may_pass_on = np.minimum([may_code, may_pass_on], fed + 1)
             unheard = self._latest(has, gave) >= self._tick[gave]
             soonest = np.where(
                 self._coded[gave], self._latest(may_code, gave), self._latest(may_pass_on, gave)

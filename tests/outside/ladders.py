@@ -100,7 +100,7 @@ def _undisturbed(record, world, running, frames):
         steady = parent is not None and all(row["parent"] == rows[0]["parent"] for row in rows)
         if steady and live[relay] and clean[record.link_number[relay, parent]]:
             parents[relay] = parent
-    layers = np.where(record.gateway & live, record.top, 0)
+    layers = np.where(record.is_gateway[:, frames].all(1) & live, record.top, 0)
     while (more := np.maximum(layers, np.minimum(layers, sends)[parents])).sum() > layers.sum():
         layers = more
     return layers

@@ -59,7 +59,14 @@ def check_applied(record: Record, world: World) -> Iterator[Breach]:
             continue
         wanted = [_contents(each["mesh"]) for each in applies if start <= each["frame"] <= due]
         newest = max((epoch for epoch in record.meshes if epoch <= epochs[due]), default=None)
-        if _contents(record.meshes.get(newest) or _at_launch(record)) not in wanted:
+        first = max((epoch for epoch in record.meshes if epoch <= epochs[start]), default=0)
+        since = (
+            record.meshes.get(e) or _at_launch(record)
+            for e in (0, *record.meshes)
+            if first <= e <= epochs[due]
+        )
+        has_come = len(wanted) > 1 and _contents(event["mesh"]) in map(_contents, since)  # and been followed
+        if not has_come and _contents(record.meshes.get(newest) or _at_launch(record)) not in wanted:
             yield Breach("apply in-force-in-3-s", f"that of frame {start} is not in meshes/")
         kept = [record.index[name] for name in set.intersection(*(set(roofs) for roofs, _, _ in wanted))]
         if chance is able and world.unstarted[kept, due].any():
@@ -68,9 +75,10 @@ def check_applied(record: Record, world: World) -> Iterator[Breach]:
 
 def _at_launch(record):
     relays, links = record.founders
+    roofs = zip(record.mesh["relays"], record.gateways_in(0), strict=True)
     spots = [stay for stay in record.stays if not stay["start"]]
     return {
-        "relays": record.mesh["relays"][:relays],
+        "relays": [roof | {"gateway": is_one} for roof, is_one in roofs][:relays],
         "links": record.mesh["links"][:links],
         "access_points": spots,
     }

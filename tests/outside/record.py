@@ -94,6 +94,7 @@ class Record:
         self.real_viewers = read_lines(folder / "viewers.jsonl")
         self.pacing = read_lines(folder / "pacing.jsonl")
         self.unserved = read_lines(folder / "unserved.jsonl")
+        self.takeovers = read_lines(folder / "takeovers.jsonl")
         run = json.loads((folder / "run.json").read_text())
         self.controllers, self.head_ends = run["controllers"], run.get("head_ends", 1)
         self.has_rescues = run.get("version", 1) >= 3
@@ -117,6 +118,7 @@ class Record:
             self.link_number[tuple(ends)] = np.arange(len(self.links))
         self.home = {spot["id"]: self.index[spot["relay"]] for spot in self.mesh["access_points"]}
         self.founders = run.get("relays") or len(self.names), run.get("links", len(self.links))
+        self._gateways_at_launch = run.get("gateways")
         self.first_grown = run.get("first_grown") or self.founders
         self.stays = _stays(self.mesh["access_points"][: run.get("access_points")], self.events, self.frames)
         self.whole_slots = np.array([layer["slots"] for layer in self.mesh["layers"]])
@@ -175,11 +177,33 @@ class Record:
             links[[self.link_number[self.index[a], self.index[b]] for a, b in mesh["links"]]] = True
         return relays, links
 
-    def stages(self) -> list[tuple[int, int, np.ndarray]]:
-        """Spans of frames, each with the links that had been built. Each begins as its epoch first sends."""
+    def gateways_in(self, epoch: int) -> np.ndarray:
+        """Each relay is what the last mesh to name it, up to that epoch, says."""
+        gateway = self.gateway.copy()
+        if self._gateways_at_launch:
+            gateway[: self.founders[0]] = np.isin(range(self.founders[0]), self._gateways_at_launch)
+        for number in sorted(number for number in self.meshes if number <= epoch):
+            for relay in self.meshes[number]["relays"]:
+                gateway[self.index[relay["id"]]] = bool(relay.get("gateway"))
+        return gateway
+
+    @cached_property
+    def is_gateway(self) -> np.ndarray:
+        """By relay and frame. `gateway` has all that ever are."""
+        found = np.empty((len(self.names), self.frames), bool)
+        for first, epoch in self._first_frames().items():
+            found[:, first:] = self.gateways_in(epoch)[:, None]
+        return found
+
+    def _first_frames(self) -> dict[int, int]:
         firsts = {0: 0}
         for epoch in sorted(self.meshes):
             firsts[int(self.sent["frame"][self.sent["epoch"] >= epoch].min(initial=self.frames))] = epoch
+        return firsts
+
+    def stages(self) -> list[tuple[int, int, np.ndarray]]:
+        """Spans of frames, each with the links that had been built. Each begins as its epoch first sends."""
+        firsts = self._first_frames()
         return [(a, b, self.built_by(firsts[a])[1]) for a, b in pairwise(sorted({*firsts, self.frames}))]
 
     @cached_property
@@ -316,7 +340,7 @@ class World:
             for head_end, other in event.get("cables", ()):
                 if other in record.index:
                     whole[head_end, record.index[other], event["frame"] :] = event["do"] == "mend"
-        return (whole & self.head_end_up[:, None]).any(0)
+        return (whole & self.head_end_up[:, None]).any(0) & record.is_gateway
 
     def _blocked_by_bursts(self):
         """Only losses show a block: each within one burst of the next, with nothing heard between.

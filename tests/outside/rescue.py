@@ -12,6 +12,7 @@ from .service import head_end_is_new
 MANY_RELAYS, LONG_DARK_S, CAUSE_S = 20, 1, 3
 WAY_BACK_S, LONGEST_STAY_S = 2, 12
 ONE_RELAY_EVERY_S, COMMIT_TO_AIR_S = 30, 3
+LEASE_S = 0.25  # A rescue is on the air one lease after it was called.
 
 
 def base_only(record: Record) -> np.ndarray:
@@ -37,7 +38,8 @@ def check_rescue(record: Record, world: World, dark: np.ndarray) -> Iterator[Bre
         struck = {running[e["frame"]] for e in world.faults if frames.start <= e["frame"] < start}
         plans = (record.plans[epoch] for epoch in struck if epoch in record.plans)
         disaster = any(_is_a_disaster(record, world, dark, plan, frames) for plan in plans)
-        storm = stormy[start] and (dark & world.live)[:, frames].any()
+        called = slice(max(0, start - round(LEASE_S * record.second)), start + 1)
+        storm = stormy[called].any() and (dark & world.live)[:, frames].any()
         restarts = [frame for node in world.head_ends for frame in world.frames_of("restart", node)]
         too_new_to_take_over = len(unlit) and any(frames.start <= frame <= start for frame in restarts)
         if not (new[frames].any() or too_new_to_take_over or long_dark or disaster or storm):

@@ -9,6 +9,7 @@ from .hearing import PICTURES_PER_S, Hearing
 from .playout import fed, played, skipped
 from .record import NEVER, Breach, Record, World, longest, stretches, widened
 from .steadiness import even_minutes
+from .takeover import BACKDATED_S, standby_may_wait, successors_lost
 
 OUTAGE_S, COLD_START_S, CALM_SETTLE_S, SWITCHES_A_MINUTE = 3, 10, 5, 4
 NOTICE_S = 1.2  # a relay may wait this long for a picture before it knows of a break
@@ -221,7 +222,12 @@ class Service:
         waits = head_end_is_new(record, world) & ~world.majority
         if record.head_ends == 1 and record.has_rescues:
             waits &= ~self._gateways_remember()
-        return excused | waits
+        excused |= waits | standby_may_wait(record, world)
+        for first, second in successors_lost(record, world):
+            for relay, row in enumerate(self.starved):
+                for start, _ in stretches(row):
+                    excused[relay, start:second] |= start >= first - BACKDATED_S * record.second
+        return excused
 
     def _gateways_remember(self):
         """By frame: each is live and cabled, and has had video by its cable since it last started."""
@@ -230,8 +236,12 @@ class Service:
             there = world.live[gateway] & world.cabled[gateway]
             fed = there & (self.received[gateway] > 0)
             for start in [0, *world.frames_of("restart", gateway)]:
-                remember[start : start + np.flatnonzero(fed[start:]).min(initial=NEVER)] = False
-            remember &= there
+                there[start : start + np.flatnonzero(fed[start:]).min(initial=NEVER)] = False
+            is_one, second = self._record.is_gateway[gateway], self._record.second
+            for start in (start for start, _ in stretches(is_one) if start):  # at first it is fed by radio
+                whole = (a + second for a, b in stretches(fed[start:]) if b - a > second)
+                there[start : start + min(whole, default=NEVER)] = False
+            remember &= there | ~is_one
         return remember
 
 

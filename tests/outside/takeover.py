@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from functools import lru_cache
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -43,6 +44,36 @@ def takeover_figures(record: Record, world: World, dark: np.ndarray) -> dict:
     return {"takeovers": len(takeovers), "takeover_freeze_s": max(freezes_s)} if freezes_s else {}
 
 
+def standby_may_wait(record: Record, world: World) -> np.ndarray:
+    """By frame: there is no majority, the active head-end is lost, and so is a gateway or its cable."""
+    away = record.is_gateway & ~(world.live & world.cabled) & ~world.unstarted
+    kept, lost = np.ones_like(away), np.zeros(record.frames, bool)
+    for event in (event for event in world.faults if event["do"] == "apply"):
+        kept[:, event["frame"] :] = np.isin(record.names, [r["id"] for r in event["mesh"]["relays"]])[:, None]
+    video = record.sent["frame"][record.sent["seq"] >= 0]
+    for start, end in _losses_of_the_active(record, world):
+        took_over = min((t["frame"] for t in record.takeovers if t["frame"] > start), default=end)
+        successors = video[video >= max(took_over, start + record.delay + record.second)]
+        lost[start : successors.min(initial=end)] = True
+    return lost & ~world.majority & (away & kept).any(0)
+
+
+def successors_lost(record: Record, world: World) -> Iterator[tuple[int, int]]:
+    """The frames of two losses, of which the second lets the 3 s begin again."""
+    for (first, _), (second, _) in pairwise(_losses_of_the_active(record, world)):
+        took_over = max((t["frame"] for t in record.takeovers if t["frame"] <= second), default=-1)
+        if took_over >= max(first, second - 0.2 * record.second) and second - first <= 1.2 * record.second:
+            yield first, second
+
+
+def _losses_of_the_active(record, world):
+    active = np.zeros(record.frames, int)
+    for line in record.takeovers:
+        active[line["frame"] :] = line["head_end"]
+    seats = enumerate(world.head_end_up) if record.head_ends > 1 else ()
+    return sorted((a, b) for seat, up in seats for a, b in stretches(~up) if active[a] == seat)
+
+
 def _freeze_s(record, takeover, frozen):
     start, end = (takeover.frame + seconds * record.second for seconds in (-BACKDATED_S, TAKEOVER_S))
     spells, start, end = stretches(frozen), max(start, record.first), end + record.delay
@@ -58,12 +89,11 @@ def _takeovers(record, world):
         before, after = slice(max(0, frame - ready), frame), slice(frame, frame + watched)
         around, events = slice(before.start, after.stop), [e for e in world.faults if e["frame"] == frame]
         ready_for_it = world.head_end_up[:, before].all() and world.majority[around].all()
-        alone = (
-            world.cabled[record.gateway, around].all()
-            and not relays_fail[max(1, before.start) : after.stop].any()
-        )
+        cabled = (world.cabled == record.is_gateway)[:, around].all()
+        alone = cabled and not relays_fail[max(1, before.start) : after.stop].any()
         if ready_for_it and alone and record.first <= frame <= record.last - watched:
-            judged = world.reachable[:, around].all(1) & (record.gateway | (not world.loss[:, around].any()))
+            gateway = record.is_gateway[:, around].all(1)
+            judged = world.reachable[:, around].all(1) & (gateway | (not world.loss[:, around].any()))
             planned = any(event["do"] == "hand_over" for event in events)
             found.append(Takeover(frame, HAND_OVER_S if planned else TAKEOVER_S, judged))
     return found

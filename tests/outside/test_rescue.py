@@ -55,6 +55,11 @@ RAIN = [(480, "loss", {"rate": 0.1})]
 OLD_STORM = [(100, "loss", {"rate": 0.3})]
 
 
+def storm_until(frame):
+    trunks = [["gate", "trunk"], ["gate", "spare"]]
+    return [(100, "loss", {"rate": 0.3, "links": trunks}), (frame, "loss", {"rate": 0, "links": trunks[:1]})]
+
+
 @pytest.mark.parametrize(
     ("faults", "dark", "allowed"),
     [
@@ -69,6 +74,8 @@ OLD_STORM = [(100, "loss", {"rate": 0.3})]
         pytest.param([(190, "kill", {"relays": ["trunk", "leaf0"]})], [], False, id="an old disaster"),
         pytest.param(OLD_STORM, [], False, id="a standing storm that darkens nobody"),
         pytest.param(OLD_STORM, [(["leaf0"], 480, 500)], True, id="a standing storm that does"),
+        pytest.param(storm_until(497), [(["leaf0"], 450, 470)], True, id="L101: it ends within the lease"),
+        pytest.param(storm_until(470), [(["leaf0"], 450, 470)], False, id="it ended before that"),
         pytest.param([], [(["leaf0"], 401, 500)], False, id="dark for 0.99 s"),
         pytest.param([], [(["leaf0"], 400, 500)], True, id="dark for 1 s"),
         pytest.param([(480, "restart", {"head_end": True})], [], True, id="a new head-end"),

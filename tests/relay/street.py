@@ -6,8 +6,9 @@ from dataclasses import replace
 from lanterncast.controller.installation import install
 from lanterncast.encoding.synthetic import SyntheticSource
 from lanterncast.head_end.head_end import HeadEnd
-from lanterncast.mac.authentication import tag_of
+from lanterncast.mac.authentication import tagged_words
 from lanterncast.mac.codec import Packet, Stamped, encode
+from lanterncast.mac.keyring import mac_of
 from lanterncast.mac.one_radio import OneRadio
 from lanterncast.relay.relay import Relay
 from lanterncast.wire.cable import Commit, Committed
@@ -68,7 +69,9 @@ class Street:
         packet = Packet(STOLEN, 1, self.frame % 256, 0, 0, 1, 0, False, 255, 0, Stamped(0, 0, 0, 0xFFF))
         packet = packet._replace(**fields | {"sender": STOLEN, "frame": self.frame - 1, "slot": 119})
         data = encode(packet)
-        self.roofs[-1].radio.hear(data + tag_of(KEY, packet, data), self.frame * FRAME_NS - FRAME_NS // 120)
+        self.roofs[-1].radio.hear(
+            data + mac_of(KEY, tagged_words(packet, data)), self.frame * FRAME_NS - FRAME_NS // 120
+        )
 
     def _think(self, number):
         if (roof := self.roofs[number]).radio.is_spent:

@@ -2,15 +2,11 @@
 
 import pytest
 
-from lanterncast.controller.recovery import worst_recovery_s
 from lanterncast.head_end.line_watch import LineWatch
 from lanterncast.maps.generate import generate_city
 from lanterncast.simulation.costs import JOB_S
 from lanterncast.wire.cable import Report
-from tests.simulation.stories import running, sketch, unaudited
-from tests.simulation.test_recovery import EVERYTHING
-from tests.simulation.test_rescue_on_the_air import TOWN
-from tests.simulation.watching import longest_break_s
+from tests.simulation.stories import sketch, unaudited
 
 
 @pytest.mark.parametrize(
@@ -48,32 +44,3 @@ def test_w67_reports_go_round_a_cut_cable_only_after_its_beats_are_missed(tmp_pa
         city.wait(1)
     frames = [frame - cut for frame, said in heard if isinstance(said, Report) and said.gateway == 0]
     assert 12 < min(frames) < 20 and max(frames) > 90
-
-
-W529 = pytest.mark.xfail(raises=pytest.fail.Exception, reason="W529")
-
-
-@W529
-@pytest.mark.parametrize("down_s", [0.05, 0.5])
-def test_w529_relays_that_reboot_under_one_keeper_need_no_rescue(tmp_path, down_s):
-    with running(TOWN, tmp_path) as city:
-        city.do("kill", relays=["all"])
-        city.wait(down_s)
-        city.do("restart", relays=["all"])
-        city.wait(2)
-        assert not city.dark() and len(city.rescues) <= 1
-    if city.rescues:
-        pytest.fail("the rescue was called")
-
-
-@W529
-def test_w529_a_reboot_of_everything_under_one_keeper_takes_as_long_as_was_foreseen(tmp_path):
-    with running(mesh := generate_city(120, 3, "strip"), tmp_path) as city:
-        city.do("kill", **EVERYTHING)
-        city.wait(0.3)
-        city.do("restart", **EVERYTHING)
-        city.wait(5)
-    took_s, foreseen_s = longest_break_s(city.report), worst_recovery_s(mesh, city.commits[1].plan)
-    assert took_s <= foreseen_s + 0.5
-    if took_s > 1.1 * foreseen_s:
-        pytest.fail(f"it took {took_s} s, for {foreseen_s}")

@@ -12,7 +12,7 @@ from lanterncast.simulation.random_runs import draw_run
 from lanterncast.simulation.swarm import run_seed
 from lanterncast.stream.picture import DELAY_S
 from tests.simulation.lossy import Line
-from tests.simulation.stories import running, sketch, unaudited
+from tests.simulation.stories import quick_line, running, sketch, unaudited
 from tests.simulation.test_known_breaches import open_bug, raise_if_late
 from tests.simulation.watching import held_at, layers_at, layers_of, play_out
 
@@ -32,6 +32,15 @@ def test_a_run_of_the_swarm(seed, relays, lossy):
     raise_if_late(run.problems, run.longest_outage_s, at_most_s=7.3 + DELAY_S)
 
 
+@pytest.mark.parametrize("rate", [0.16, 0.2])
+def test_f5_senders_with_no_slot_for_repairs_skip_pictures_and_keep_the_rest_in_time(rate, tmp_path):
+    line, plan = quick_line(20, slots=1)
+    with running(line, tmp_path, clean=False, first_plan=plan, keep_plan=True) as city:
+        city.do("loss", rate=rate)
+        city.wait(30)
+    assert not city.report.breaches
+
+
 def under_bursts(line, directory, rate, seconds, seed=1, **options):
     with running(line.mesh(), directory, clean=False, seed=seed, **options) as city:
         city.do("loss", rate=rate, burst_ms=100)
@@ -47,6 +56,12 @@ def test_y4_heavy_bursts_on_every_link_of_8_hops_break_no_rule(tmp_path):
 def test_y4_relays_20_hops_deep_that_heavy_bursts_darken_are_soon_lit_again(tmp_path):
     report = under_bursts(Line(hops=20, leaves=4), tmp_path, 0.2, 12)
     assert report.longest_outage_s <= 3 and report.longest_starvation_s <= 3
+
+
+@pytest.mark.parametrize(("hops", "delay_s"), [(1, 0.5), (3, 0.5), (12, 0.9)])
+def test_f54_a_short_delay_keeps_promise_4_where_the_bursts_leave_time(hops, delay_s, tmp_path):
+    report = under_bursts(Line(hops=hops, leaves=2), tmp_path, 0.2, 30, delay_s=delay_s)
+    assert not report.breaches
 
 
 @open_bug("F54")

@@ -3,7 +3,6 @@
 from types import SimpleNamespace
 
 import numpy as np
-import pytest
 
 from lanterncast.simulation.swarm import run_seed
 from tests.outside.figures import _slowest_picture
@@ -35,9 +34,6 @@ def test_w284_a_picture_is_as_slow_as_it_was_in_the_life_that_served_it():
     assert _slowest_picture(record, hearing, service) == 218
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, reason="L101")
 def test_l101_the_outside_checker_finds_a_cause_for_a_downpours_rescue(tmp_path):
     assert not run_seed(134, keep_in=tmp_path, growth=True).problems
-    if found := clauses(tmp_path):
-        assert found == {"rescue has-a-cause"}
-        pytest.fail("it finds none")
+    assert not clauses(tmp_path)

@@ -5,17 +5,18 @@ from unittest.mock import MagicMock
 import pytest
 
 from lanterncast.audit import shortfalls
-from lanterncast.audit.maintenance import NO_WITNESS
 from lanterncast.controller.obeying import Obeying
 from lanterncast.controller.rescue import Rescue
 from lanterncast.faults.notes import Notes
 from lanterncast.machines.roles import Role
 from lanterncast.model.mesh import Radio
+from lanterncast.model.resolving import NO_WITNESS
 from lanterncast.model.world import Action, World
 from lanterncast.net.reporting import Seated
 from lanterncast.record.blame import Amiss, Blame
 from lanterncast.record.record import VERSION
 from lanterncast.wire.cable import Committed
+from tests.faults.test_desk import with_roof
 from tests.simulation.stories import parent_of, running, sketch
 from tests.simulation.test_maintenance import DIAMOND, clauses, document
 
@@ -106,12 +107,29 @@ def test_w641_in_an_earlier_record_a_files_lower_guarantee_replaces_an_order_too
     assert city.report.guarantees[0].least_mbps == mbps
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="W644")
-def test_w644_an_apply_is_stored_or_refused_while_the_head_end_and_a_controller_are_down(tmp_path):
-    with running(DIAMOND, tmp_path, clean=False) as city:
+@pytest.mark.parametrize("is_taken", [False, True])
+def test_w644_an_apply_is_refused_while_the_head_end_and_a_controller_are_down(
+    tmp_path, monkeypatch, is_taken
+):
+    with running(DIAMOND, tmp_path, clean=not is_taken) as city:
         city.do("kill", head_end=True, controllers=[2])
         city.wait(1)
+        if is_taken:
+            monkeypatch.setattr("lanterncast.model.resolving.why_nothing_is_stored", lambda _: None)
+        refusal = city.do("apply", mesh=document(DIAMOND, points=[("new", "d")])).refusal
+        assert is_taken or (refusal[1] == NO_WITNESS and city.world.mesh is DIAMOND)
+        city.wait(4)
+        city.do("restart", head_end=True, controllers=[2])
+        city.wait(4)
+    assert city.report.breach_counts == ({"apply-not-in-force": 1} if is_taken else {})
+    assert ("apply in-force-in-3-s" in clauses(tmp_path)) == is_taken and not city.report.not_judged
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="W780")
+def test_w780_an_apply_is_stored_or_refused_though_the_head_end_and_a_controller_die_just_after(tmp_path):
+    with running(DIAMOND, tmp_path, clean=False) as city:
         city.do("apply", mesh=document(DIAMOND, points=[("new", "d")]))
+        city.do("kill", head_end=True, controllers=[2])
         city.wait(4)
         city.do("restart", head_end=True, controllers=[2])
         city.wait(4)
@@ -137,3 +155,15 @@ def test_w643_orders_are_not_judged_while_most_disks_are_full(
                 notes.hear(Role("controller", controller), said, ending=False)
             city.wait(seconds)
     assert {city.report.verdicts[promise] for promise in (0, 1)} == {"broken" if is_broken else "not judged"}
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="W724")
+def test_w724_an_apply_is_in_force_or_refused_though_its_new_roof_cannot_start(tmp_path, monkeypatch):
+    with running(DIAMOND, tmp_path, clean=False) as city:
+        due = (desk := city.controllers.desk).works_due
+        monkeypatch.setattr(desk, "works_due", lambda *now: [a for a in due(*now) if a.do != "restart"])
+        city.do("apply", mesh=with_roof(document(DIAMOND, without="c"), "n", "a", "d"))
+        city.wait(4)
+    assert not city.report.longest_outage_s and city.report.breach_counts.keys() <= {"apply-not-in-force"}
+    if city.report.breach_counts:
+        pytest.fail("the old path stands for as long as that roof's machine is away")

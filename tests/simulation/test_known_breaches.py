@@ -86,3 +86,10 @@ def test_f62_a_districts_only_link_recovers_from_hopeless_loss(tmp_path):
         city.do("loss", rate=0.1)
         city.wait(12)
     assert not city.report.breaches
+
+
+@open_bug("F810")
+@pytest.mark.long
+def test_f810_a_failure_as_heavy_loss_ends_in_a_city_of_which_nothing_warns():
+    run = play(("loss", 7301007, True))
+    raise_if_late(run["breaches"], max(run["outage_s"], run["starvation_s"]), at_most_s=5)

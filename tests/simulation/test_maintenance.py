@@ -307,7 +307,8 @@ def test_apply_adds_and_moves_access_points_and_their_viewers_follow(tmp_path):
 
 
 def test_what_apply_cannot_do_is_refused_whole_and_by_name(tmp_path):
-    grown = document(sketch("gacd", "gbc", "de", gateways="gd"), points=[("tent", "a")])
+    grown = document(sketch("gacd", "gbc", "de"), points=[("tent", "a")])
+    grown["relays"] = [site | {"y": 10} if site["id"] == "d" else site for site in grown["relays"]]
     lines = [
         {"seconds": 1},
         {"at": 0, "do": "apply", "mesh": grown},
@@ -322,5 +323,5 @@ def test_what_apply_cannot_do_is_refused_whole_and_by_name(tmp_path):
     roof, link, _, alone = (
         json.loads(line).get("refused") for line in (tmp_path / "events.jsonl").read_text().splitlines()
     )
-    assert "change the place or cable of d" in roof and "no link" in link and "majority" in alone
+    assert "change the place of d" in roof and "no link" in link and "majority" in alone
     assert not clauses(tmp_path)

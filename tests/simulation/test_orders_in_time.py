@@ -1,14 +1,15 @@
 """Nothing of the system's own holds an order up."""
 
+from dataclasses import replace
 from itertools import pairwise
 
 import pytest
 
 from lanterncast.controller.rescue import Rescue
-from lanterncast.model.mesh import Radio
+from lanterncast.model.mesh import DEFAULT_LAYERS, Layer, Radio
 from lanterncast.relay.steadiness import Steadiness
 from lanterncast.wire.cable import Notice
-from tests.simulation.stories import running, sketch
+from tests.simulation.stories import parent_of, running, sketch
 from tests.simulation.test_maintenance import DIAMOND
 
 
@@ -56,14 +57,47 @@ def test_f682_held_layers_stay_so_while_the_delay_has_pictures_with_them():
     assert steadiness.most >= 5
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="F683")
 def test_f683_a_guarantee_that_comes_in_two_steps_makes_no_fifth_change():
     steadiness, served = Steadiness(Radio(), 2.5), []
     steadiness.notice = Notice(is_ordered=True)
     for frame, offered in [(0, 5), (400, 3), (800, 5), (1200, 3), (1600, 4), (1700, 5)]:
-        steadiness.is_guaranteed = frame >= 1600
+        steadiness.guaranteed_layers = 5 * (frame >= 1600)
         steadiness.follow(frame, offered, 5)
         served.append(min(offered, steadiness.most))
     if served[-1] < 5:
         pytest.fail("the guarantee is not met")
     assert sum(before != after for before, after in pairwise(served)) <= 4
+
+
+def test_f683_nor_do_the_pictures_of_the_first_step_that_the_delay_holds(tmp_path):
+    mesh = sketch("gabcd", "gpqrs", "axc", "pyr", asks=5, radio=Radio(slots=76, interference_m=50_000))
+    with running(replace(mesh, layers=DEFAULT_LAYERS), tmp_path) as city:
+        for wait_s, ap, mbps in [(2.29, "at-d", 6), (2.48, "at-d", 0), (3.15, "at-d", 6), (4.21, "at-s", 6)]:
+            city.wait(wait_s)
+            city.do("guarantee", ap=ap, least_mbps=mbps)
+        city.wait(7)
+        assert city.layers(mesh.relay_index["s"]) == 5
+
+
+def test_f683_a_small_guarantee_does_not_let_the_layers_above_it_flicker(tmp_path):
+    mesh = sketch("gabcd", "gpqrs", asks=4, radio=Radio(slots=50, interference_m=50_000))
+    with running(mesh, tmp_path, reserve=False) as city:
+        city.do("guarantee", ap="at-s", least_mbps=0.4)
+        for mbps in [6, 0, 6, 0, 6]:
+            city.do("guarantee", ap="at-d", least_mbps=mbps)
+            city.wait(5.5)
+    assert 2 < city.report.unasked_switches_per_min_max <= 4
+
+
+def test_f700_short_breaks_after_an_order_are_not_counted_as_changes_of_plan(tmp_path):
+    layers = (*DEFAULT_LAYERS[:2], Layer(2.4, 3))
+    mesh = replace(sketch("gad", "gbd", radio=Radio(slots=15, interference_m=50_000)), layers=layers)
+    with running(mesh, tmp_path) as city:
+        city.do("guarantee", ap="at-g", least_mbps=0.4)
+        for wait_s in (5, 27):
+            city.wait(wait_s)
+            city.do("cut", links=(link := [[parent_of(city, "d"), "d"]]))
+            city.wait(0.3)
+            city.do("mend", links=link)
+        city.wait(6)
+        assert city.layers(mesh.relay_index["d"]) == 3

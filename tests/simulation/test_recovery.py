@@ -31,9 +31,11 @@ def reboot(mesh, directory, clean=True):
 
 
 @pytest.mark.parametrize("mesh", [chain(8), chain(60), generate_city(120, 3, "strip")])
-@pytest.mark.usefixtures("own_machines")
 def test_a_reboot_of_everything_takes_about_as_long_as_was_foreseen(mesh, tmp_path):
-    """Bug W16: this once passed any failed audit where `plan` had warned. That case is a known breach."""
+    """Bug W16: this once passed any failed audit where `plan` had warned. That case is a known breach.
+
+    Bug W529: the last of 120 relays to start then waited as long for its buffer as the first.
+    """
     reboot(mesh, tmp_path)
 
 

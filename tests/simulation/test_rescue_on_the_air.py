@@ -169,8 +169,8 @@ def test_disasters_that_repairs_alone_were_too_slow_for(seed):
 
 @pytest.mark.parametrize("rebooted", [["all"], [TOWN.relays[TOWN.gateways[0]].id]])
 @pytest.mark.parametrize("down_s", [0.05, 0.5])
-@pytest.mark.usefixtures("own_machines")
 def test_relays_that_only_reboot_need_none(rebooted, down_s, tmp_path):
+    """Bug W529: even though they start one after another."""
     with running(TOWN, tmp_path) as city:
         city.do("kill", relays=rebooted)
         city.wait(down_s)

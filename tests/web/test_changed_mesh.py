@@ -15,6 +15,7 @@ from lanterncast.model.world import Action, Why, World
 from lanterncast.net.keepsake import Keepsake
 from lanterncast.web.front.entrance import Ways
 from lanterncast.web.front.process import _Line
+from lanterncast.web.operator.down import faults_of
 from lanterncast.web.operator.log import Log
 from lanterncast.web.operator.lookout import Lookout
 from lanterncast.web.operator.monitor import Monitor
@@ -91,3 +92,14 @@ def test_w112_a_front_port_that_restarts_with_no_conductor_knows_what_was_applie
     started(DIAMOND)._hear(Ways({5: ("b", 9005)}, {}, {"tent": 5}, is_stored=True))
     assert (started(DIAMOND).ways.homes, started(DIAMOND).ways.addresses[5]) == ({"tent": 5}, ("b", 9005))
     assert started(sketch("ga")).ways.homes is None
+
+
+def test_w701_a_link_that_is_being_put_back_is_no_failure_until_it_is_cut_again():
+    monitor, link = Monitor(run := staged(mesh := sketch("gab", "gb"))), ((0, 2),)
+    run.do("apply", mesh=document(mesh, cut=["bg"]))
+    run.world.apply(Action("cut", links=link))
+    run.do("apply", mesh=document(mesh))
+    assert run.world.cut and not list(faults_of(monitor))
+    for verb in "mend", "cut":
+        run.world.apply(Action(verb, links=link))
+    assert [fault.state for fault in faults_of(monitor)] == ["cut"]

@@ -34,8 +34,8 @@ CABLED = Cabled(frozenset(["gateway 0", "head-end 0", "controller 0", "controlle
 
 
 class City:
-    def __init__(self):
-        self.lookout = Lookout(CLUSTER.placed(MESH), MESH, None)
+    def __init__(self, **options):
+        self.lookout = Lookout(CLUSTER.placed(MESH), MESH, None, **options)
         self.lookout.commits.append(BY_HILL)
         self.verdicts = Verdicts(NOTHING, NOTHING, NOTHING, [0] * 2 * len(MESH.links))
         self.survey = Survey(MESH.digest, 50_000, BY_HILL.epoch, True, NOTHING, (3, 2), (7, 30), None)
@@ -181,3 +181,18 @@ def test_the_command_loads_no_part_of_the_emulator():
     loaded = subprocess.check_output([sys.executable, "-c", script], text=True).split()
     assert "lanterncast.web.operator.lookout" in loaded
     assert not {f"lanterncast.{part}" for part in ("air", "cluster", "faults", "simulation")} & {*loaded}
+
+
+@pytest.mark.parametrize("words", [{}, {FAR: Service(2, {})}], ids=["by the plan", "by an unwatched server"])
+def test_w741_a_gateway_without_its_cable_feeds_nobody(city, words):
+    city.words, city.verdicts = words, replace(city.verdicts, unfed=frozenset([0]))
+    assert city.after(1)["dark_access_points"] == 2
+
+
+@pytest.mark.parametrize("step", [-40_000, 360_000])
+def test_w841_a_step_of_the_networks_clocks_neither_counts_as_darkness_nor_stops_the_count(step):
+    (city := City(has_hub=False)).after(4)
+    city.survey = replace(city.survey, dark=frozenset([FAR]))
+    city.after(1)
+    city.survey = replace(city.survey, frame=city.survey.frame + step)
+    assert 4 <= city.after(4)["dark_ap_s"] <= 5

@@ -58,7 +58,7 @@ def test_apply_shows_the_difference_and_a_bad_file_changes_nothing(run, tmp_path
         assert code == 0 and "add the relays e\nadd the links d to e\n" in said and "expect 3.6" in said
         for file, complaint in (
             (document(MESH, without="c"), "at-d"),
-            (document(sketch("gacd", "gbc", gateways="gd")), "change the place or cable of d"),
+            (document(sketch("gbcd", "gac")), "change the place of a, b"),
             (document(MESH, points=[("tent", "nowhere")]), "unknown relay 'nowhere'"),
         ):
             code, said = apply(file)
@@ -117,3 +117,11 @@ def test_the_page_drains_a_roof_and_shows_its_absence_as_maintenance(page, run):
 def test_w122_a_small_guarantee_does_not_read_as_none(page, run):  # noqa: F811
     run.do("guarantee", ap="at-d", least_mbps=0.001)
     expect(page.locator("#orders")).to_contain_text("Guaranteed 0.001 Mbps")
+
+
+def test_w724_apply_does_not_call_a_mesh_in_force_whose_new_roof_is_off(run, tmp_path, capsys):
+    run.obeys = False
+    (file := tmp_path / "new.json").write_text(json.dumps(document(sketch("gacd", "gbc", "de"))))
+    with serving(run, SECRET) as url:
+        assert main(["apply", str(file), "--url", url]) == 0
+    assert "is stored, but e must yet start" in capsys.readouterr().out

@@ -25,6 +25,8 @@ PLACES = ("peer", "controller 0", "gateway 0", "gateway 1")
 class History:
     """A commit's epoch is the frame in which it is proven."""
 
+    vouched = GATEWAYS
+
     def __init__(self):
         self.heads = [Tenure(FOUNDING, seat, 100 * seat, 1) for seat in (0, 1)]
         self.arbiters = {name: Arbiter(name, TERM, 1) for name in PLACES[1:]}
@@ -57,7 +59,7 @@ class History:
             if nonce in self.stampers and self.stampers[-1] != nonce:
                 raise BreachError("another stamped within a stopgap")
             self.stampers.append(nonce)
-            self.last_gap_frame, tenure.vouched = frame, GATEWAYS
+            self.last_gap_frame, tenure.vouched = frame, self.vouched
             self.frames_alone += not {"head-end 0", "head-end 1"} <= set(tenure._grants)
         return self.legacies.get(nonce)
 
@@ -89,6 +91,12 @@ def test_t661_a_stopgap_goes_on_without_the_standby_and_is_never_overtaken():
 
 def test_the_model_catches_a_stopgap_that_trusts_any_quorum(monkeypatch):
     monkeypatch.setattr(Tenure, "_is_sure_to_be_alone", lambda _: True)
+    with pytest.raises(BreachError, match="within a stopgap"):
+        walk()
+
+
+def test_the_model_catches_a_stopgap_that_leaves_out_a_gateway_which_a_commit_may_bring_back(monkeypatch):
+    monkeypatch.setattr(History, "vouched", FOUNDING.gateways)
     with pytest.raises(BreachError, match="within a stopgap"):
         walk()
 

@@ -62,7 +62,7 @@ def nothing_waits(monkeypatch):
     """So that whole histories fit in a few frames."""
     for name, value in (("SHORTEST_EPOCH_FRAMES", 1), ("IDLE_S", 0), ("STATUS_EVERY_FRAMES", 1)):
         monkeypatch.setattr(head_end_module, name, value)
-    video = SimpleNamespace(take=lambda *when, paced: [], can_shrink=lambda *how: True)
+    video = SimpleNamespace(take=lambda *when, paced, hasty: [], can_shrink=lambda *how: True)
     table = SimpleNamespace(note=lambda *epoch: None, announce=lambda *when: 1, take=tuple)
     monkeypatch.setattr(head_end_module, "Packetizer", lambda *radio: video)
     monkeypatch.setattr(head_end_module, "Dispatch", lambda *mesh: table)

@@ -8,6 +8,9 @@ from typing import Literal, NamedTuple, get_args
 
 from msgspec import structs
 
+from lanterncast.controller.installation import install
+from lanterncast.model.alteration import alteration, altered
+from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh, Site, link
 
 Kind = Literal["mend", "link", "roof", "gateway"]
@@ -39,6 +42,16 @@ def changed(mesh: Mesh, changes: Iterable[Change]) -> Mesh:
             links += [(a, len(sites)), (b, len(sites))]
             sites.append(Site(next(names), (sites[a].x + sites[b].x) / 2, (sites[a].y + sites[b].y) / 2))
     return replace(mesh, relays=tuple(sites), links=tuple(links)).with_way_loss(losses)
+
+
+def can_be_applied(mesh: Mesh, change: Change) -> bool:
+    """Whether a cluster that was set up from the mesh has room for it among its turns and rescue slots."""
+    try:
+        if (new := altered(mesh, alteration(mesh, changed(mesh, [change])))).revisions:
+            install(mesh).admit(new)
+    except UserError:
+        return False
+    return True
 
 
 def length_m(mesh: Mesh, relays: tuple[int, ...]) -> float:

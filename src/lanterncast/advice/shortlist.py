@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable, Sequence
 from itertools import chain, islice, zip_longest
 from typing import TypeVar
 
-from lanterncast.advice.changes import KINDS, Change, Kind, effort
+from lanterncast.advice.changes import KINDS, Change, Kind, can_be_applied, effort
 from lanterncast.advice.market import Market
 from lanterncast.advice.paths import Paths
 from lanterncast.model.mesh import link
@@ -45,7 +45,8 @@ def for_paths(market: Market, paths: Paths, count: int) -> list[Change]:
     def easiest(offers: list[Change]) -> Change:
         if offers[0].kind == "gateway":
             return _by_shorter_ways(paths, offers)[0]
-        return min(offers, key=lambda offer: effort(market.mesh, offer))
+        offers = sorted(offers, key=lambda offer: effort(market.mesh, offer))
+        return next((offer for offer in offers if can_be_applied(market.mesh, offer)), offers[0])
 
     def place(offers: list[Change]) -> tuple[float, int]:
         return (paths.reach.worth - gains[offers[0]].worth) / market.price(offers[0]), KINDS.index(

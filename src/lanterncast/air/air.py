@@ -40,7 +40,7 @@ from lanterncast.mac.inboxes import new_inboxes
 from lanterncast.mac.orders import make_batch
 from lanterncast.mac.sending import fill_packet
 from lanterncast.model.districts import districts_of, districts_with
-from lanterncast.model.lineage import Revisions, founding, handed_down
+from lanterncast.model.lineage import Recabling, Revisions, founding, handed_down
 from lanterncast.model.mesh import Link, Mesh, Way
 from lanterncast.stream.picture import DELAY_S
 
@@ -93,7 +93,8 @@ class Air:
         With `extra_frames` their orders are for so much later, which leaves the batch longer to travel.
         """
         self._order_frame = self.frame + 1 + extra_frames
-        return chain(*(each.wakes(self.frame, self._order_frame) for each in self._districts.values()))
+        frames, recabled = (self.frame, self._order_frame), self._growth.recabling.relays
+        return chain(*(each.wakes(*frames, recabled) for each in self._districts.values()))
 
     def compact(self, orders: Sequence[tuple[int, bytes]]) -> bytes:
         """The answers to the last `wakes`, less any malformed. Who has not answered is woken again."""
@@ -117,7 +118,10 @@ class Air:
             self._bring_in()
         crossing = join_borders(self.played, self._districts) if borders is None else borders
         spread = self._spread if len(self._districts) > 1 else map
-        played = spread(lambda each: each.step(self.frame, taken, crossing), self._districts.values())
+        played = spread(
+            lambda each: each.step(self.frame, taken, crossing, self._growth.retimed),
+            self._districts.values(),
+        )
         self.played = [each for each in played if each.district != _NOWHERE]
         self.collisions += sum(each.collisions for each in self.played)
         channel.live[1:] = channel.live[:-1]
@@ -159,7 +163,8 @@ class Air:
     @property
     def growth(self) -> Grow:
         """The part that has been stored, on which all airs of a run agree."""
-        return Grow(self._growth.revisions[: len(self._growth.births)], self._growth.births)
+        growth = self._growth
+        return Grow(growth.revisions[: len(growth.births)], growth.births, growth.recabling)
 
     def sent(self) -> NDArray[np.void]:
         return sent_rows(self.played)
@@ -235,7 +240,22 @@ class Air:
         known = self._growth
         if len(revisions) >= len(known.revisions):  # A new conductor or a returning shard may know of fewer.
             births = *births, *known.births[len(births) :]
-            self._take_growth(Growth(revisions, births, known.in_force), owned)
+            self._take_growth(structs.replace(known, revisions=revisions, births=births), owned)
+
+    def recable(self, recabling: Recabling) -> None:
+        """Between two steps. Each relay that it concerns learns of it with its next inbox."""
+        known, mesh = self._growth, self._mesh
+        if recabling.epoch <= known.recabling.epoch:
+            return
+        cabled = recabling.plugged_in(mesh)
+        new = cabled - known.recabling.plugged_in(mesh)
+        retimed = tuple(sorted(cabled & new.union(known.retimed)))
+        self._growth = structs.replace(known, recabling=recabling, retimed=retimed)
+        self._clocks.plug_in(cabled)
+        for relay in (relay for relay in new if self._channel.boots[relay]):
+            self._channel.boots[relay] += 1  # Or its neighbours would take the step for a rate.
+            if district := self._districts.get(self._homes[relay]):
+                district.count_boot(relay)
 
     def set_loss(
         self, rate: float, links: Iterable[Link] | None = None, burst_ms: float = 0, ways: Sequence[Way] = ()
@@ -269,6 +289,7 @@ class Air:
         self._take_growth(growth)
         for name in CHANGING:
             getattr(self._channel, name)[:] = arrays[name]
+        self._clocks.plug_in(growth.recabling.plugged_in(self._mesh))
         self._clocks.restore(arrays)
         self._lives = dict(arrays["lives"].tolist())
         self.frame = self._edges_frame = int(arrays["frame"])
@@ -303,10 +324,15 @@ class Air:
             self._growth,
             {name: getattr(self._radios, name) for name in _VIDEO},
         )
-        self._growth = Growth(before.revisions[:kept], before.births[:kept], min(before.in_force, kept))
+        self._growth = structs.replace(
+            before,
+            revisions=before.revisions[:kept],
+            births=before.births[:kept],
+            in_force=min(before.in_force, kept),
+        )
         self._mesh = mesh = self._growth.mesh_from(self._mesh)
         self._homes = districts_of(mesh)
-        self._clocks.take_mesh(mesh)
+        self._clocks.take_mesh(mesh, before.recabling.plugged_in(mesh))
         self._channel = channel = new_channel(mesh, old.seed, self._clocks)
         carry_back(old, channel)
         channel.boots[channel.boots > 0] += 1
@@ -320,7 +346,7 @@ class Air:
         self._mesh = mesh = growth.mesh_from(self._mesh)
         self._homes = districts_of(mesh)
         self._owned = self._owned if owned is None else np.union1d(self._owned, np.array(owned, np.int64))
-        self._clocks.take_mesh(mesh)
+        self._clocks.take_mesh(mesh, growth.recabling.plugged_in(mesh))
         self._channel = new_channel(mesh, old.seed, self._clocks)
         edges, bits = carry_over(old, self._channel), self._channel.edges["cut"]
         self._edges_frame = self.frame

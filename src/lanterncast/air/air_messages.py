@@ -5,7 +5,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from lanterncast.model.lineage import Revisions
+from lanterncast.model.lineage import Recabling, Revisions
 from lanterncast.model.mesh import Link, Way
 from lanterncast.net.ticks import Pictures
 from lanterncast.stream.picture import DELAY_S
@@ -54,6 +54,7 @@ class Grow(_Message, frozen=True):
     revisions: Revisions
     births: tuple[int, ...]
     """The first epoch of each that has been stored."""
+    recabling: Recabling = Recabling()
 
 
 class Forget(_Message, frozen=True):

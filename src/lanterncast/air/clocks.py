@@ -2,7 +2,7 @@
 
 import json
 import math
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import Any
 
 import numpy as np
@@ -27,18 +27,27 @@ class Clocks:
         self._drift = drift_ppm * 1e-6
         self.offset_ns: NDArray[np.float64] = np.zeros(0)
         self.rate: NDArray[np.float64] = np.zeros(0)
-        self.take_mesh(mesh)
+        self.take_mesh(mesh, mesh.gateways)
         draws = self._random.standard_normal(1 << 16)
         draws = draws[np.abs(draws) <= NOISE_CUT_OFF]
         self.noise_ns: NDArray[np.int16] = np.rint(NOISE_NS * draws).astype(np.int16)
         """A table of reading errors, which each reception indexes by a hash."""
 
-    def take_mesh(self, mesh: Mesh) -> None:
+    def take_mesh(self, mesh: Mesh, cabled: Collection[int]) -> None:
         """It may have more relays, or fewer. `offset_ns` and `rate` are then new arrays."""
-        self._inexact = np.array([not site.gateway for site in mesh.relays], dtype=float)
-        self._wander = self._inexact * WANDER_PER_ROOT_SECOND * math.sqrt(self._frame_ns / 1e9)
         count = len(mesh.relays)
         self.offset_ns, self.rate = (np.pad(each, (0, count))[:count] for each in (self.offset_ns, self.rate))
+        self.plug_in(cabled)
+
+    def plug_in(self, cabled: Collection[int]) -> None:
+        """These keep true time. Any other goes on from where it is."""
+        self._inexact = np.isin(np.arange(len(self.rate)), list(cabled), invert=True).astype(float)
+        self._wander = self._inexact * WANDER_PER_ROOT_SECOND * math.sqrt(self._frame_ns / 1e9)
+        self._set_the_cabled()
+
+    def _set_the_cabled(self) -> None:
+        self.offset_ns *= self._inexact
+        self.rate *= self._inexact
 
     def restart(self, relay: int) -> None:
         offset, rate = self._random.uniform(-1, 1, 2) * self._inexact[relay]
@@ -52,6 +61,7 @@ class Clocks:
         later = np.clip(rate + wander * self._random.standard_normal(len(relays)), -self._drift, self._drift)
         self.offset_ns[relays] = oscillators["offset_ns"] + (rate + later) / 2 * (self._frame_ns * frames)
         self.rate[relays] = later
+        self._set_the_cabled()
 
     def state(self) -> dict[str, NDArray[Any]]:
         random = np.array(json.dumps(self._random.bit_generator.state))

@@ -22,6 +22,7 @@ from lanterncast.air.hub import Hub
 from lanterncast.air.record_line import COPY_LAG_FRAMES
 from lanterncast.air.replica import Replica
 from lanterncast.air.seat import Seat
+from lanterncast.controller.store.peers import READER
 from lanterncast.machines.machine import usable_cores
 from lanterncast.machines.restarts import BackOff
 from lanterncast.model.districts import districts_of
@@ -77,9 +78,9 @@ class Deputy:
         cluster: Cluster,
         mesh: Mesh,
         number: int,
-        admit_reader: Callable[[socket.socket], Awaitable[None]],
+        admit_reader: Callable[[str, socket.socket], Awaitable[None]],
     ) -> None:
-        """`admit_reader` serves those who follow its ledger."""
+        """`admit_reader` serves those who follow its ledger, or ask what it has read in the store."""
         self.seat = seat = Seat(cluster, number)
         self._cluster, self._mesh, self._admit_reader = cluster, mesh, admit_reader
         self._hub: Hub | None = None
@@ -111,8 +112,8 @@ class Deputy:
             await self.seat.admit(voter, connection)
         elif name == INQUIRER:
             await self.seat.answer(connection, self.show())
-        elif name == LEDGER:
-            await self._admit_reader(connection)
+        elif name in (LEDGER, READER):
+            await self._admit_reader(name, connection)
         elif name == air.COPY:
             while not (self._hub and self._hub.has_begun):
                 await asyncio.sleep(BEAT_S)
@@ -152,7 +153,8 @@ class _Steward:
         self._line = Channel[air.ToConductor](air.ToConductor, self._hear)
         self.stalled: set[int] = set()
         self._growth: list[air.Command] = []
-        """The last. It may have come while no shard was there to take it."""
+        self._links: list[air.Command] = []
+        """With the last growth, all that an air lacks if it has begun again, or had no shard to take them."""
 
     async def conduct(self, hub: Hub) -> None:
         ours, theirs = socket.socketpair()
@@ -172,8 +174,8 @@ class _Steward:
         if isinstance(message, air.RadioNews):
             (self.stalled.add if message.news == "stalled" else self.stalled.discard)(message.relay)
         match message:
-            case air.ShardNews(_, "joined") if self._growth:
-                self.command(self._growth)
+            case air.ShardNews(_, "joined") if self._growth or self._links:
+                self._line.send(air.Apply([*self._growth, *self._links], (), (), ()))
             case air.ShardNews(shard, "left" | "stalled"):
                 self.command([air.Desert(self._cluster.relays_of(shard, len(self._mesh.relays)))])
             case air.RadioNews(relay, life, "attached" | "answering"):
@@ -183,4 +185,5 @@ class _Steward:
 
     def command(self, commands: list[air.Command]) -> None:
         self._growth = [each for each in commands if isinstance(each, air.Grow)] or self._growth
+        self._links += (each for each in commands if isinstance(each, air.Cut | air.Loss))
         self._line.send(air.Apply(commands, (), (), ()))

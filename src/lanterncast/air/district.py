@@ -1,7 +1,7 @@
 """One district's radios, played frame by frame from the city's orders and its neighbours' borders."""
 
 import threading
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from typing import Any
 
 import numpy as np
@@ -13,10 +13,11 @@ from lanterncast.air.channel import Channel
 from lanterncast.air.growth import copy_memory
 from lanterncast.air.physics import LOST, SENT, TIME_SHIFT, list_slots, new_vicinity, play, renumbered
 from lanterncast.mac import state
-from lanterncast.mac.fields import Octets
+from lanterncast.mac.fields import INBOX, Octets
 from lanterncast.mac.inboxes import list_wakes, new_inboxes, note_naps, start_listening, write_inboxes
 from lanterncast.mac.layout import MOST_COVERED
 from lanterncast.mac.orders import take_batch
+from lanterncast.mac.radio import RECABLED
 from lanterncast.model.districts import districts_of
 from lanterncast.model.lineage import founding
 from lanterncast.model.mesh import Mesh
@@ -62,14 +63,19 @@ class District:
         each, relay = self.radios.each, self.radios.rows[number]
         if booted:
             state.power_on(self.radios, relay)
-            each["boot"][relay] = self._channel.boots[number] % state.BOOTS
+            self.count_boot(number)
         each["live"][relay] = self._channel.live[0, number]
         if each["live"][relay]:
             start_listening(self._inboxes, relay, booted=booted)
         else:
             each["order"]["frames"][relay] = 0
 
-    def wakes(self, frame: int, order_frame: int) -> Iterator[tuple[int, memoryview]]:
+    def count_boot(self, number: int) -> None:
+        self.radios.each["boot"][self.radios.rows[number]] = self._channel.boots[number] % state.BOOTS
+
+    def wakes(
+        self, frame: int, order_frame: int, recabled: Collection[int] = ()
+    ) -> Iterator[tuple[int, memoryview]]:
         radios, relays = self.radios, np.empty_like(self._owned)
         count, size = list_wakes(radios, self._inboxes, frame, order_frame, relays)
         relays, ends = relays[:count], np.empty(count, np.int64)
@@ -77,16 +83,22 @@ class District:
         clock_ns = frame * self._channel.frame_ns + self._channel.offset_ns[numbers].astype(np.int64)
         write_inboxes(radios, self._inboxes, relays, clock_ns, frame, order_frame - frame, out, ends)
         view, cuts = out.data, [0, *ends.tolist()]
+        for k in np.flatnonzero(np.isin(numbers, list(recabled))).tolist() if recabled else ():
+            out[cuts[k] : cuts[k] + INBOX.itemsize].view(INBOX)["events"] |= RECABLED
         return ((number, view[cuts[k] : cuts[k + 1]]) for k, number in enumerate(numbers.tolist()))
 
     def note_naps(self, batch: Octets, order_frame: int) -> None:
         note_naps(self.radios, self._inboxes, batch, order_frame)
 
-    def step(self, frame: int, batch: Octets, crossing: Mapping[int, bytes]) -> Played:
+    def step(
+        self, frame: int, batch: Octets, crossing: Mapping[int, bytes], retimed: Collection[int] = ()
+    ) -> Played:
         channel, radios, vicinity = self._channel, self.radios, self._vicinity
         with _IN_TURN:
             state.expire_notes(radios, self._addresses, frame)
             take_batch(radios, batch, frame)
+            for number in retimed:
+                self._retime(number, frame)
             keys = self._room("keys", np.int64, len(vicinity.numbers) * (radios.slots.shape[1] + 1))
             own, count, receptions, earliest_ns = list_slots(channel, radios, vicinity, frame, keys)
             keys[:own].sort()
@@ -119,6 +131,15 @@ class District:
                 aired = np.empty(ended * MOST_COVERED, borders.AIRED)
                 self._aired = aired[: borders.list_video(radios, packets[:ended], aired, 0)]
         return Played(self.number, frame, told, sent[:sends].tobytes(), lost[:losses].tobytes(), collisions)
+
+    def _retime(self, number: int, frame: int) -> None:
+        """A radio that has gained a cable goes by it, also under an order that was timed by its old clock."""
+        copies = [self._channel.orders[number]]
+        copies += [self.radios.each["order"][row] for row in np.flatnonzero(self.radios.numbers == number)]
+        for order in copies:
+            if order["length_ns"] and order["frame"] == frame & 0xFFFF:
+                order["start_ns"], order["length_ns"] = frame * self._channel.frame_ns, self._channel.frame_ns
+                order["rate"] = 0
 
     def fall_silent(self) -> None:
         """Frames pass in which no radio sends."""

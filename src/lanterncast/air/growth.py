@@ -11,7 +11,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from lanterncast.model.lineage import Revisions, revised
+from lanterncast.model.lineage import Recabling, Revisions, revised
 from lanterncast.model.mesh import Mesh
 
 _BY_LINK = "children", "lacked", "owed", "links"
@@ -24,6 +24,9 @@ class Growth(Struct, frozen=True):
     """The epochs that bring in the first few."""
     in_force: int = 0
     """How many of those have begun."""
+    recabling: Recabling = Recabling()
+    retimed: tuple[int, ...] = ()
+    """The radios whose clocks were set as their cables were plugged in."""
 
     def mesh_from(self, mesh: Mesh) -> Mesh:
         """With every relay and link, but only the interference in force."""

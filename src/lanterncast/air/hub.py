@@ -56,6 +56,9 @@ from lanterncast.wire.cable import HEAD_END
 LEAP_S = 1
 """A node that comes from an air which is less far on waits for this one. Otherwise this one leaps."""
 
+_DEPUTY_BEATS = 3 * (LOST_BEATS + 1)
+"""For the hub to give up on its command, for the voters to miss the hub, and for a deputy to take over."""
+
 _deflate = lru_cache(1)(zlib.compress)
 
 log = logging.getLogger(__name__)
@@ -75,7 +78,8 @@ async def _watch_the_command(hub: "Hub", seat: Seat) -> None:
         await asyncio.sleep(BEAT_S)
         idle_beats = idle_beats + 1 if hub.awaits_conductor and not is_busy(os.getppid()) else 0
         seat.is_vacant = idle_beats > LOST_BEATS
-        if seat.is_vacant and seat.is_alone and state_of(os.getppid())[0] == "T":
+        is_needed = seat.is_alone or (idle_beats > _DEPUTY_BEATS and not seat.deposed.is_set())
+        if seat.is_vacant and is_needed and state_of(os.getppid())[0] == "T":
             os.kill(os.getppid(), signal.SIGCONT)
             log.warning(
                 "the air's command was stopped, and the show cannot do without it, so it is continued"

@@ -61,8 +61,12 @@ class Past:
 
     def note_frame(self, air: Air, term: int) -> None:
         """Call before any relay is woken in it."""
-        if self._physics and len(air.growth.births) > len(self._growth.births):
-            self._growth = air.growth
+        now, known = air.growth, self._growth
+        if self._physics and (len(now.births), now.recabling.epoch) > (
+            len(known.births),
+            known.recabling.epoch,
+        ):
+            self._growth = now
             self._kept_run.save((self._physics, self._growth))
         self._last = AskSnapshot(
             not_before=air.frame + 1 + MAX_LEAD_FRAMES,

@@ -221,8 +221,9 @@ class Replica:
             case messages.Switch(relay, do, life):
                 self.air.silence(relay) if do == "silence" else self.air.switch_on(relay, life)
                 self.switched(command)
-            case messages.Grow(revisions, births):
+            case messages.Grow(revisions, births, recabling):
                 self.air.grow(revisions, births)
+                self.air.recable(recabling)
             case messages.Desert(founders):
                 self.air.desert(founders)
             case messages.Carry(frame, oscillators):

@@ -1,23 +1,31 @@
 """A place where a hub may run, and its lines to the voters (`net.allegiance`).
 
-Invariant: a deputy claims a term only when a quorum has lost its hub, and no two seats claim the same.
-That is most voters or, since the show needs no controller, most of the others with a head-end among them.
-It claims none while every shard and head-end that it hears is content, since it could only take the air from
-a hub that is serving them.
+A quorum is most voters or, since the show needs no controller, most of the others with a head-end among them.
+A deputy claims a term when a quorum has lost its hub, or when it hears a quorum and could give the show the
+head-end that the hub lacks. It claims none while every shard and head-end that it hears is content.
+
+Invariants: no two seats claim the same term, and no deputy claims one while a voter tells it of a hub with
+more `Reach`. Two quorums of one kind share a voter, but one of each kind need not. So it is the second rule
+that keeps two deputies from deposing each other for ever.
 """
 
 import asyncio
 import socket
 from collections import Counter
+from collections.abc import Collection
 
-from lanterncast.net.allegiance import BEAT_S, LOST_BEATS, Reign, Vote, hub_seats
+from lanterncast.net.allegiance import BEAT_S, LOST_BEATS, Claim, Reach, Reign, Vote, hub_seats
 from lanterncast.net.braid import Braid
 from lanterncast.net.config import Cluster
+from lanterncast.net.connections import CONNECT_S
 from lanterncast.net.inquiries import Outlook, Show
 from lanterncast.net.transport import Channel
 from lanterncast.wire.cable import CONTROLLER, HEAD_END, kind_of
 
 _FRESH_BEATS = 3
+_STRAY_BEATS = round(2 * CONNECT_S / BEAT_S)
+"""For a head-end that has come back, and has found a deputy, to find its hub too. Each seat after the first
+waits `_FRESH_BEATS` longer than the one before."""
 
 
 class Seat:
@@ -36,9 +44,12 @@ class Seat:
         """With the last vote on each, however old: a voter that is only held up is still there."""
         self._voters: dict[Braid[Vote], str] = {}
         self._voted = asyncio.Event()
+        self._last_claim, self._stray_beats = Reign(""), 0
 
     def claim(self, reign: Reign | None) -> None:
-        self.reign = reign
+        if not reign:  # The wishes that it has granted are spent. Whoever still has one says so again.
+            self._votes = {voter: vote for voter, vote in self._votes.items() if not self._has_granted(vote)}
+        self.reign, self._last_claim, self._stray_beats = reign, reign or self._last_claim, 0
         self.deposed.clear()
         self._tell()
 
@@ -52,8 +63,11 @@ class Seat:
     @property
     def is_backed(self) -> bool:
         """Most voters follow it."""
-        loyal = [vote for vote in self._votes.values() if (vote.follows, vote.wish) == (self.reign, None)]
-        return self.reign is not None and self._is_most(len(loyal))
+        return self._is_most(len(self._loyal))
+
+    @property
+    def _loyal(self) -> list[str]:
+        return [voter for voter, vote in self._votes.items() if vote.follows == self.reign and not vote.wish]
 
     @property
     def furthest_frame(self) -> int:
@@ -70,6 +84,12 @@ class Seat:
     @property
     def running_epoch(self) -> int:
         return max((vote.epoch for vote in self._votes.values() if vote.follows == self.reign), default=0)
+
+    def oldest_epoch(self, run_id: str) -> int:
+        """In the air of any shard that it hears, whichever hub that follows."""
+        return min(
+            (v.epoch for v in self._votes.values() if v.epoch and v.follows.run_id == run_id), default=0
+        )
 
     def hearsay(self, run_id: str) -> bytes:
         """What its followers know of a run's physics, unless a shard knows better."""
@@ -95,7 +115,16 @@ class Seat:
         )
 
     def elected(self) -> Reign | None:
-        """What it may claim now. A wish that was made before its last claim has been granted.
+        """What it may claim now."""
+        is_due = self._stray_beats > _STRAY_BEATS + (self.number - 1) * _FRESH_BEATS
+        run_id = self._wished_run() or (is_due and self._has_a_stray() and self.run_id)
+        if not run_id or self._reach(self._votes) < self._hub_serves:
+            return None
+        known = self._last_claim, *(vote.follows for vote in self._votes.values())
+        return Reign(run_id, max(r.term for r in known if r.run_id == run_id)).succeeded_by(self.number)
+
+    def _wished_run(self) -> str | None:
+        """One in which a quorum wishes for it. A wish that was made before its claim has been granted.
 
         A voter that has heard no hub since it started knows of nothing to wish for, and sides with the rest.
         """
@@ -111,8 +140,20 @@ class Seat:
                 v.wish for voter, v in self._votes.items() if voter.startswith(HEAD_END)
             )
             if self._is_quorum(backers) and not (serves_shards and serves_head_ends):
-                return Reign(run_id, max(vote.follows.term for vote in in_run)).succeeded_by(self.number)
+                return run_id
         return None
+
+    @property
+    def _hub_serves(self) -> Reach:
+        return max((vote.hub_serves for vote in self._votes.values()), default=Reach.NO_HEAD_END)
+
+    def _has_a_stray(self) -> bool:
+        """The hub serves no head-end, while this seat hears one that has no hub, and a quorum besides."""
+        if self.reign or self._hub_serves or not (run_id := self.run_id):
+            return False
+        votes = {voter: vote for voter, vote in self._votes.items() if vote.follows.run_id == run_id}
+        head_ends = (vote for voter, vote in votes.items() if kind_of(voter) == HEAD_END)
+        return any(vote.wish or not vote.follows.term for vote in head_ends) and self._is_quorum(votes)
 
     async def until_elected(self) -> Reign:
         while not (reign := self.elected()):
@@ -124,11 +165,16 @@ class Seat:
         """Never returns. It counts its own steps, so time for which it was held up counts against nobody."""
         while True:
             await asyncio.sleep(BEAT_S)
-            for voter in self._silent_beats:
-                self._silent_beats[voter] += 1
-                if self._silent_beats[voter] > _FRESH_BEATS:
-                    self._votes.pop(voter, None)
-            self._tell()
+            self.beat()
+
+    def beat(self) -> None:
+        for voter in self._silent_beats:
+            self._silent_beats[voter] += 1
+            if self._silent_beats[voter] > _FRESH_BEATS:
+                self._votes.pop(voter, None)
+        self._stray_beats = self._stray_beats + 1 if self._has_a_stray() else 0
+        self._voted.set()
+        self._tell()
 
     async def admit(self, voter: str, connection: socket.socket) -> None:
         if voter not in self._silent_beats:
@@ -142,7 +188,7 @@ class Seat:
 
         await (line := Braid[Vote](Vote, hear)).open(connection)
         self._lines[line], self._voters[line] = None, voter
-        line.send(None if self.is_vacant else self.reign)
+        line.send(self._as_told())
         await line.until_closed()
         del self._lines[line], self._voters[line]
 
@@ -160,14 +206,22 @@ class Seat:
         if vote.wish == self.number:
             self._voted.set()
 
-    def _is_quorum(self, voters: set[str]) -> bool:
+    def _reach(self, voters: Collection[str]) -> Reach:
+        if HEAD_END not in map(kind_of, voters):
+            return Reach.NO_HEAD_END
         needed = {voter for voter in self._silent_beats if kind_of(voter) != CONTROLLER}
-        has_a_show = HEAD_END in map(kind_of, voters) and 2 * len(voters & needed) > len(needed)
-        return has_a_show or self._is_most(len(voters))
+        return Reach.MOST if 2 * len(needed.intersection(voters)) > len(needed) else Reach.HEAD_END
+
+    def _is_quorum(self, voters: Collection[str]) -> bool:
+        return self._reach(voters) is Reach.MOST or self._is_most(len(voters))
 
     def _is_most(self, voters: int) -> bool:
         return 2 * voters > len(self._silent_beats)
 
+    def _as_told(self) -> Claim:
+        return Claim(None if self.is_vacant else self.reign, self._reach(self._loyal))
+
     def _tell(self) -> None:
+        claim = self._as_told()
         for line in self._lines:
-            line.send(None if self.is_vacant else self.reign)
+            line.send(claim)

@@ -11,7 +11,7 @@ from lanterncast.audit.extent import Extent
 from lanterncast.audit.history import History, frame_of
 from lanterncast.audit.housing import Housing
 from lanterncast.audit.report import SlowLine
-from lanterncast.audit.spans import Span, at_least, intersect, lasting, stacked, subtract, union
+from lanterncast.audit.spans import Span, Steps, at_least, intersect, lasting, stacked, subtract, union
 from lanterncast.audit.spool import Service
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
@@ -34,6 +34,15 @@ class _Line(Struct):
 class _Disk(Struct):
     controller: int
     trouble: str | None
+
+
+class _Takeover(Struct):
+    head_end: int
+
+
+def takeovers(extent: Extent) -> Steps:
+    """The active head-end from each frame on."""
+    return sorted((frame, line.head_end) for _, frame, line in _read(extent, "takeovers.jsonl", _Takeover))
 
 
 def without_disks(extent: Extent, history: History) -> list[Span]:

@@ -187,7 +187,8 @@ class Commits:
             self._findings.add(
                 Clause.COMMIT_CHANGES, frame, None, f"epochs/{epoch}.json holds epoch {plan.epoch}"
             )
-        for rule in self._broken_rules(self._growth.mesh_of(epoch), structs.replace(plan, epoch=0)):
+        mesh = self._growth.mesh_of(epoch, None if epoch % 2 else plan)
+        for rule in self._broken_rules(mesh, structs.replace(plan, epoch=0)):
             clause = Clause.PLAN_RISES if " layers but receives " in rule else Clause.INVALID_PLAN
             self._findings.add(clause, frame, None, f"in epoch {epoch}, {rule}")
 

@@ -106,8 +106,9 @@ class Decoding:
 
     def _arrivals(self, batch: slice) -> Frames:
         pictures, hearing = self._pictures.some(batch), self._hearing
+        by_cable = hearing.by_cable(pictures.frame, np.arange(len(hearing.gateway)))
         return arrivals_of(
-            pictures, hearing.keys, hearing.holdings.heard, hearing.gateway, self._late, self._arrived
+            pictures, hearing.keys, hearing.holdings.heard, by_cable, self._late, self._arrived
         )
 
     def _link(self, batch: slice, arrivals: Frames) -> None:
@@ -169,7 +170,7 @@ def arrivals_of(
     pictures: Pictures,
     keys: Ints,
     heard: Frames,
-    gateway: NDArray[np.bool_],
+    by_cable: Ints,
     late_frames: int,
     before: Frames,
 ) -> Frames:
@@ -178,7 +179,7 @@ def arrivals_of(
     first, end = np.searchsorted(keys, first_key), np.searchsorted(keys, last_key, side="right")
     all_sent = end - first >= last_key + 1 - first_key
     tables = (pictures.frame, pictures.follows, pictures.keyframe, first_key > 0)
-    return _decode(tables, (all_sent, first, end), heard, gateway, late_frames, before)
+    return _decode(tables, (all_sent, first, end), heard, by_cable, late_frames, before)
 
 
 @native
@@ -186,7 +187,7 @@ def _decode(
     pictures: tuple[Ints, NDArray[np.bool_], NDArray[np.bool_], NDArray[np.bool_]],
     packets: tuple[NDArray[np.bool_], Ints, Ints],
     heard: Frames,
-    gateway: NDArray[np.bool_],
+    by_cable: Ints,
     late_frames: int,
     before: Frames,
 ) -> Frames:
@@ -202,7 +203,7 @@ def _decode(
                 for relay in range(relays):
                     whole[relay] = max(whole[relay], heard[packet, relay])
             for relay in range(relays):
-                frame = left[picture] if gateway[relay] else whole[relay]
+                frame = min(by_cable[picture, relay], whole[relay])
                 if layer:
                     frame = max(frame, arrivals[picture, layer - 1, relay])
                 if not keyframe[picture, layer]:

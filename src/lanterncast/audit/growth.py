@@ -1,6 +1,7 @@
 """When each relay and link came to be. mesh.json lists them all, in the order in which `apply` added them.
 
 What a mesh adds carries packets, and interferes, from the first frame of the epoch that brings it in.
+A relay gains or loses its cable in that frame too. mesh.json calls it a gateway if it ever was one.
 """
 
 import dataclasses
@@ -9,13 +10,12 @@ from collections.abc import Sequence
 from functools import lru_cache
 from typing import NamedTuple
 
-from msgspec import structs
-
 from lanterncast.audit.extent import Extent
-from lanterncast.audit.spans import FOREVER, covers
+from lanterncast.audit.spans import FOREVER, Span, covers, lasting, union
 from lanterncast.model.alteration import alteration, altered, differences
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Link, Mesh, load_mesh
+from lanterncast.model.plan import Plan
 from lanterncast.record.meshes import mesh_files
 
 
@@ -30,6 +30,8 @@ class Stage(NamedTuple):
     frame: int
     epoch: int
     size: Size
+    unplugged: frozenset[int]
+    """The gateways of mesh.json that are ordinary relays meanwhile."""
 
 
 class Growth:
@@ -53,9 +55,14 @@ class Growth:
         self.files = mesh_files(extent.directory)
         self.lacking = sorted(set(info.mesh_epochs) - self.files.keys())
         """The epochs whose mesh is lost. Each is taken to have brought in all that had been ordered."""
-        self.stages = [Stage(0, 0, self.at_launch)]
-        self._of_size = lru_cache(2)(self._cut_down)
-        awaited = sorted([*self.files, *self.lacking]) if max(size, self._least) > self.at_launch else []
+        later = set(mesh.gateways).difference(info.gateways or mesh.gateways)
+        unplugged = frozenset(relay for relay in later if relay < self.at_launch.relays)
+        self.stages = [Stage(0, 0, self.at_launch, unplugged)]
+        self._of_stage = lru_cache(2)(self._cut_down)
+        has_changed = (
+            max(size, self._least) > self.at_launch or later or any(new.uncabled for _, new in self.applied)
+        )
+        awaited = sorted([*self.files, *self.lacking]) if has_changed else []
         for _, fields in extent.lines("commits.jsonl") if awaited else ():
             epoch, seen = fields.get("epoch"), fields.get("frame")
             # A size cap may have taken a mesh's own line.
@@ -66,27 +73,56 @@ class Growth:
         return self._ordered[bisect_right(self._ordered, frame, key=lambda each: each[0]) - 1][1]
 
     def unbuilt_in(self, frame: int) -> frozenset[Link]:
-        return frozenset(self._mesh.links[self._size_in(frame).links :])
+        return frozenset(self._mesh.links[self._stage_in(frame).size.links :])
+
+    def unplugged_in(self, frame: int) -> frozenset[int]:
+        return self._stage_in(frame).unplugged
+
+    def cabled_spans(self) -> dict[int, list[Span]]:
+        """When each was a gateway that has not always been one."""
+        spells = list(lasting([(stage.frame, stage.unplugged) for stage in self.stages]))
+        return {
+            relay: union((start, end) for start, end, unplugged in spells if relay not in unplugged)
+            for relay in frozenset().union(*(stage.unplugged for stage in self.stages))
+        }
 
     def mesh_in(self, frame: int) -> Mesh:
-        return self._of_size(self._size_in(frame))
+        return self._of_stage(self._stage_in(frame))
 
-    def mesh_of(self, epoch: int) -> Mesh:
-        """It has every relay, but those still to come have no link and no cable."""
-        return self._of_size(max((s.size for s in self.stages if s.epoch <= epoch), default=self.at_launch))
+    def mesh_of(self, epoch: int, rescue: Plan | None = None) -> Mesh:
+        """It has every relay, but those still to come have no link and no cable.
+
+        A rescue is as installed. It floods, so a gateway that has lost its cable stays a root of its tree.
+        """
+        stage = next((s for s in reversed(self.stages) if s.epoch <= epoch), self.stages[0])
+        roots = {
+            r for r in stage.unplugged if rescue and rescue.rows[r].slots and rescue.rows[r].parent is None
+        }
+        return self._of_stage(stage._replace(unplugged=stage.unplugged - roots))
 
     def birth_frame(self, relay: int) -> int:
         return next((stage.frame for stage in self.stages if relay < stage.size.relays), FOREVER)
 
-    def _size_in(self, frame: int) -> Size:
-        return max(stage.size for stage in self.stages if stage.frame <= frame)
+    def _stage_in(self, frame: int) -> Stage:
+        return next(stage for stage in reversed(self.stages) if stage.frame <= frame)
 
     def _note_commit(self, extent: Extent, epoch: int, frame: int) -> None:
         size = max(
             self._least, self.ordered_by(self._ordered_in(epoch, frame) if epoch in self.files else frame)
         )
-        if size > self.stages[-1].size:
-            self.stages.append(Stage(_first_frame(extent, epoch, frame), epoch, size))
+        last = self.stages[-1]
+        unplugged = self._unplugged_by(epoch, frame, last.unplugged)
+        if size > last.size or unplugged != last.unplugged:
+            self.stages.append(
+                Stage(_first_frame(extent, epoch, frame), epoch, max(size, last.size), unplugged)
+            )
+
+    def _unplugged_by(self, epoch: int, frame: int, before: frozenset[int]) -> frozenset[int]:
+        """A roof that is removed stays as it was."""
+        mesh, ordered = self._mesh, [new for at, new in self.applied if at <= frame]
+        if epoch in self.files:
+            ordered.append(altered(mesh, alteration(mesh, load_mesh(self.files[epoch], recorded=True))))
+        return ordered[-1].uncabled | before & ordered[-1].retired if ordered else before
 
     def _ordered_in(self, epoch: int, frame: int) -> int:
         """A commit brings in all that was ordered up to the same mesh, even what that has removed again."""
@@ -98,13 +134,14 @@ class Growth:
         )
         return max(next(same, 0), next(enough, 0))
 
-    def _cut_down(self, size: Size) -> Mesh:
-        mesh = self._mesh
-        if size == (len(mesh.relays), len(mesh.links)):
-            return mesh
-        later = (structs.replace(site, gateway=False) for site in mesh.relays[size.relays :])
-        sites = (*mesh.relays[: size.relays], *later)
-        return dataclasses.replace(mesh, relays=sites, links=mesh.links[: size.links])
+    def _cut_down(self, stage: Stage) -> Mesh:
+        mesh, size = self._mesh, stage.size
+        mesh = mesh.with_gateways(r for r in mesh.gateways if r < size.relays and r not in stage.unplugged)
+        return (
+            dataclasses.replace(mesh, links=mesh.links[: size.links])
+            if size.links < len(mesh.links)
+            else mesh
+        )
 
 
 def _size_of(mesh: Mesh) -> Size:

@@ -21,6 +21,8 @@ from lanterncast.model.mesh import Link
 from lanterncast.record.tables import COVER_LAYERS, MAX_COVERS
 
 KEEP_S = 5.0
+PULLING_S = 0.5
+"""A cable may carry on for so long after the epoch has begun that does without it."""
 
 _Deaf = tuple[frozenset[int], frozenset[Link]]
 """The relays that are down, and the links that are cut."""
@@ -51,6 +53,8 @@ class Hearing:
         """None where events have been lost, which may have mended everything."""
         self._situations += [(*span, None) for span in without_events]
         self.gateway = np.array([site.gateway for site in mesh.relays])
+        """Whether each ever was one."""
+        self._cabled_spans = history.growth.cabled_spans()
         self.keys = np.empty(0, np.int64)
         """The packets being followed, sorted."""
         self.holdings = Holdings.empty(0, len(mesh.relays))
@@ -102,15 +106,36 @@ class Hearing:
                     self._open_until,
                     self._mesh.radio.slots,
                 )
-        cabled = self.gateway[relay]
-        made = self._made(first_key[cabled], frame[cabled]) & self._made(key[cabled], frame[cabled])
+        fed = self.fed_until(relay, frame)
+        cabled = fed >= 0
+        made = self._made(first_key[cabled], fed[cabled]) & self._made(key[cabled], fed[cabled])
         own, place = np.nonzero(covers[cabled] >= 0)
-        made[own[~self._made(self.keys[covers[cabled][own, place]], frame[cabled][own])]] = False
-        verdicts[cabled] = np.where(made, HAD, UNHEARD)
+        made[own[~self._made(self.keys[covers[cabled][own, place]], fed[cabled][own])]] = False
+        verdicts[cabled] = np.where(made, HAD, np.where((fed < frame)[cabled], verdicts[cabled], UNHEARD))
         self._unrecorded.note_hearers(self.keys, self.holdings.heard)
         self._report(sent, Clause.UNHEARD, rows[verdicts == UNHEARD], "it had not heard it")
         if self._takes_time:
             self._report(sent, Clause.TOO_SOON, rows[verdicts == TOO_SOON], "it had only just got it")
+
+    def fed_until(self, relay: Ints, frame: Ints) -> Ints:
+        """The last frame, up to each of these, in which that relay had a cable, or -1."""
+        last = np.where(self.gateway[relay], frame, -1)
+        for recabled, spans in self._cabled_spans.items():
+            last = np.where(relay == recabled, -1, last)
+            for start, end in spans:
+                pulled = end + self._mesh.radio.frames(PULLING_S)
+                last = np.where((relay == recabled) & (frame >= start), np.minimum(frame, pulled), last)
+        return last
+
+    def by_cable(self, left: Ints, relays: Ints) -> Ints:
+        """By picture and relay: when a cable could bring it, or FOREVER. They `left` the encoder then."""
+        frames = np.where(self.gateway[relays], left[:, None], FOREVER).astype(np.int64)
+        for recabled, spans in self._cabled_spans.items():
+            frames[:, relays == recabled] = FOREVER
+            for start, end in reversed(spans):
+                in_time = left - self._mesh.radio.frames(PULLING_S) <= end
+                frames[np.ix_(in_time, relays == recabled)] = np.maximum(left[in_time, None], start)
+        return frames
 
     def forget(self, relays: Ints) -> None:
         """They have been killed."""
@@ -152,7 +177,10 @@ class Hearing:
         def what(row: int) -> str:
             block = f"a code over seq {sent.seq_from[row]} to " if sent.seq_from[row] >= 0 else ""
             block = "an XOR with " if (sent.covers[row] >= 0).any() else block
-            cabled = clause is Clause.UNHEARD and self.gateway[sent.relay[row]]
+            cabled = (
+                clause is Clause.UNHEARD
+                and self.fed_until(sent.relay[row], sent.frame[row]) == sent.frame[row]
+            )
             return (
                 f"sent {block}seq {sent.seq[row]} of layer {sent.layer[row]} in slot {sent.slot[row]},"
                 f" but {'the head-end had not made it' if cabled else why}"

@@ -284,7 +284,7 @@ class History:
             links: tuple[Link, ...] = ()
             if isinstance(change, set):
                 world.block(world.blocked ^ change)
-                world.build_all_but(self.growth.unbuilt_in(frame))
+                world.build_all_but(self.growth.unbuilt_in(frame), self.growth.unplugged_in(frame))
             else:
                 kinds = _kinds(world, links := _lossy_links(self.mesh, action := self.faults[change][1]))
                 world.apply(action)

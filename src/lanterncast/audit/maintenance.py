@@ -28,11 +28,11 @@ from lanterncast.audit.spans import (
 )
 from lanterncast.audit.window import Sent
 from lanterncast.model.alteration import differences
-from lanterncast.model.mesh import load_mesh
+from lanterncast.model.mesh import Mesh, load_mesh
+from lanterncast.model.resolving import NO_WITNESS
 from lanterncast.model.world import Why
 
 LOSSY = "its path lost enough to cost a picture by itself"
-NO_WITNESS = "nothing is stored while the head-end and a controller are both down"
 NO_DISKS = "the controllers said that their disks took no writes"
 
 
@@ -45,12 +45,13 @@ class Maintenance:
         self._on_air = union((start, end) for start, end, now in situations if now.reachable)
         self._able = intersect(self._with_majority, self._on_air)
         """When a new plan could be committed and started."""
-        self._no_disks = without_disks(extent, history)
+        self.no_disks = without_disks(extent, history)
         self._no_witness = union(
             (start, end)
             for start, end, now in situations
             if not now.head_ends and len(now.controllers) < history.controllers
         )
+        self._storeless = union(self.no_disks + self._no_witness)
 
     def check_silence(self, sent: Sent, unknown: list[Span]) -> None:
         """A drain has 3 s to take hold, once there is a majority.
@@ -66,7 +67,7 @@ class Maintenance:
                 covers(due, frame) or (covers(spans, frame) and self._marks(epoch, relay))
                 for frame, epoch in zip(sent.frame[rows].tolist(), sent.epoch[rows].tolist(), strict=True)
             ]
-            if self._no_disks:
+            if self.no_disks:
                 owed = union((self._deadline(start, self._able), end) for start, end in spans)
                 frames = set(sent.frame[rows[np.logical_not(late)]].tolist())
                 self._pass_over(Clause.DRAINED, NO_DISKS, sum(covers(owed, frame) for frame in frames))
@@ -110,12 +111,24 @@ class Maintenance:
         )
         applied, epochs = self._history.applied, [*files, *growth.lacking]
 
+        def reached(frame: int, must_run: bool) -> int:
+            ran = value_at(running, frame)
+            return max(
+                (e for e in epochs if (e <= ran if must_run else self._commits.frame(e) <= frame)), default=0
+            )
+
+        def mesh_from(epoch: int) -> Mesh:
+            return load_mesh(files[epoch], recorded=True) if epoch in files else first
+
         def undone(number: int, due: int, must_run: bool) -> Iterator[tuple[int | None, str]]:
-            wanted, ran = [each for frame, each in applied[number:] if frame <= due], value_at(running, due)
-            reached = (e for e in epochs if (e <= ran if must_run else self._commits.frame(e) <= due))
-            newest = max(reached, default=0)
-            in_force = load_mesh(files[newest], recorded=True) if newest in files else first
-            if newest not in growth.lacking and all(left := [differences(in_force, each) for each in wanted]):
+            wanted = [each for frame, each in applied[number:] if frame <= due]
+            oldest, newest = (reached(frame, must_run) for frame in (applied[number][0], due))
+            in_force, earlier = mesh_from(newest), (mesh_from(e) for e in (0, *files) if oldest <= e < newest)
+            is_late = newest not in growth.lacking and all(
+                left := [differences(in_force, each) for each in wanted]
+            )
+            # It may have come and gone, if the next has since kept an old path standing.
+            if is_late and (len(wanted) == 1 or all(differences(each, wanted[0]) for each in earlier)):
                 yield None, f"an apply had yet to {'; '.join(left[0])}"
             unstarted = self._history.situation_at(due).unstarted
             for relay in sorted(unstarted.difference(*(each.retired for each in wanted))) if must_run else ():
@@ -123,15 +136,17 @@ class Maintenance:
 
         waits = defaultdict[str, list[Span]](list)
         for number, (start, _) in enumerate(applied):
+            was_to_be_refused = covers(self._storeless, start - 1) and covers(self._storeless, start)
             for must_run, able in ((False, self._with_majority), (True, self._able)):
-                owed, due = self._deadline(start, able), self._surely_due(start, able)
+                owed = self._deadline(start, able)
+                due = owed if was_to_be_refused else self._surely_due(start, able)
                 if start < judged[0] or owed >= judged[1] or not any(undone(number, owed, must_run)):
                     continue
                 if due < judged[1] and (found := list(undone(number, due, must_run))):
                     for relay, what in found:
                         self._findings.add(Clause.NOT_APPLIED, due, relay, what)
                     break
-                why = NO_DISKS if touches(self._no_disks, (start, owed)) else NO_WITNESS
+                why = NO_DISKS if touches(self.no_disks, (start, owed)) else NO_WITNESS
                 waits[why].append((owed, min(due, judged[1])))
         for why, spans in waits.items():
             self._pass_over(Clause.NOT_APPLIED, why, sum(end - start for start, end in union(spans)))
@@ -172,7 +187,7 @@ class Maintenance:
 
     def _surely_due(self, ordered: int, able: list[Span]) -> int:
         """The contract has no such waits, so from the deadline until then a late order is not judged."""
-        return self._deadline(ordered, subtract(able, union(self._no_disks + self._no_witness)))
+        return self._deadline(ordered, subtract(able, self._storeless))
 
     def _deadline(self, ordered: int, able: list[Span]) -> int:
         able = intersect([(ordered, FOREVER)], able)

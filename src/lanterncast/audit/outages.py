@@ -2,15 +2,14 @@
 
 from collections import defaultdict
 from collections.abc import Iterable
-from functools import reduce
 from itertools import chain, pairwise
 
 from msgspec import structs
 
 from lanterncast.audit.commits import Commits
 from lanterncast.audit.extent import Extent
+from lanterncast.audit.head_end_waits import HeadEndWaits, without_majority
 from lanterncast.audit.history import History, Situation
-from lanterncast.audit.pictures import GAP_S, LATE_S
 from lanterncast.audit.report import Clause, Excuse, Findings
 from lanterncast.audit.shelf import Running
 from lanterncast.audit.spans import FOREVER, Span, at_least, intersect, lasting, only_changes, subtract, union
@@ -23,7 +22,6 @@ from lanterncast.record.history_cap import MAX_OUTAGE_S as MAX_OUTAGE_S
 LAUNCH_S = 10.0
 
 AT_LAUNCH = f"launch is allowed {LAUNCH_S:g} s"
-HEAD_END_WAITS = "the restarted head-end had to wait for a controller majority"
 PLAN_WAITS = "it took a new plan, and there was no controller majority"
 _LACKED = {Clause.OUTAGE: "without the base layer", Clause.STARVATION: "without a second of base pictures"}
 
@@ -42,7 +40,7 @@ def find_outages(history: History, service: Service, end_frame: int) -> dict[int
 def check_outages(
     clause: Clause,
     outages: dict[int, list[Span]],
-    for_all: list[Span],
+    waits: HeadEndWaits,
     service: Service,
     first_frame: int,
     extent: Extent,
@@ -52,7 +50,7 @@ def check_outages(
     findings: Findings,
 ) -> tuple[list[Excuse], int]:
     """Checks starvations too. Returns why others over the limit are no breach, and the longest that is left
-    of any in the counted span after what is allowed for. `for_all` is when everybody is excused.
+    of any in the counted span after what is allowed for.
     """
     mesh, frame_s = history.mesh, history.mesh.radio.frame_ms / 1000
     limit, launch = mesh.radio.frames(MAX_OUTAGE_S), mesh.radio.frames(LAUNCH_S)
@@ -63,7 +61,7 @@ def check_outages(
         return start < first_frame and end <= (min(launch, first_frame) if has_served else launch)
 
     def unexcused(relay: int, outage: Span, excuses: list[Span], over: int = limit) -> list[Span]:
-        left = subtract([outage], union(excuses))
+        left = subtract([outage], union(excuses + waits.allowed(outage)))
         return [(a, b) for a, b in left if b - a > over and not at_launch(relay, a, b)]
 
     long = sorted((a, b, relay) for relay, spans in outages.items() for a, b in spans if b - a > limit)
@@ -71,19 +69,19 @@ def check_outages(
         return [], 0
     by_relay = _plan_excuses(mesh, lasting(history.situations), running, commits)
     unknown = _unknown_plans(extent, running, commits)
-    perhaps = intersect(_without_majority(history), unknown) + extent.lacking("events.jsonl")
+    perhaps = intersect(without_majority(history), unknown) + extent.lacking("events.jsonl")
     blocked = _unknown_blocks(extent, history, running, commits)
     excused: dict[str, dict[int, int]] = defaultdict(dict)
     for start, end, relay in long:
-        breaches = unexcused(relay, (start, end), for_all + by_relay[relay] + perhaps + blocked[relay])
+        breaches = unexcused(relay, (start, end), by_relay[relay] + perhaps + blocked[relay])
         for a, b in breaches:
             what = f"was reachable {_LACKED[clause]} for {(b - a) * frame_s:.2f} s"
             findings.add(clause, a, relay, what)
-        if not breaches and unexcused(relay, (start, end), for_all + subtract(by_relay[relay], unknown)):
+        if not breaches and unexcused(relay, (start, end), subtract(by_relay[relay], unknown)):
             findings.doubt([4], f"the record lacks what might excuse frame {start}'s {clause.value[1]}")
         elif not breaches:
-            waits = HEAD_END_WAITS if intersect([(start, end)], union(for_all)) else PLAN_WAITS
-            longest = excused[AT_LAUNCH if at_launch(relay, start, end) else waits]
+            why = next(iter(waits.during((start, end))), PLAN_WAITS)
+            longest = excused[AT_LAUNCH if at_launch(relay, start, end) else why]
             longest[relay] = max(longest.get(relay, 0), end - start)
     excuses = [
         Excuse(
@@ -99,7 +97,7 @@ def check_outages(
         for relay, spans in outages.items()
         for span in spans
         if span[1] > first_frame
-        for a, b in unexcused(relay, span, for_all + by_relay[relay] + perhaps + blocked[relay], 0)
+        for a, b in unexcused(relay, span, by_relay[relay] + perhaps + blocked[relay], 0)
     )
     return excuses, max(rest, default=0)
 
@@ -128,58 +126,6 @@ def _unknown_blocks(extent: Extent, history: History, running: Running, commits:
         for own in (own for relay, own in enumerate(spans) if relay not in joined):
             own.append((start, end))
     return spans
-
-
-def _without_majority(history: History) -> list[Span]:
-    return union(
-        (start, end) for start, end, situation in lasting(history.situations) if not situation.majority
-    )
-
-
-def head_end_excuses(extent: Extent, history: History, service: Service, fresh: list[Span]) -> list[Span]:
-    """A restarted head-end may wait for the majority, unless it has already had its 3 s with one.
-
-    Of two, each that works must be waiting. None is once a relay serves what can only be its video,
-    or once pictures leave it that some relay completes, which they do in `fresh`.
-    Since 0.3.0 a lone one needs no controller while all the gateways can tell it their newest stamp.
-    """
-    waits: dict[int, list[Span]] = defaultdict(list)
-    limit, in_flight = map(history.mesh.radio.frames, (MAX_OUTAGE_S, LATE_S + GAP_S))
-    for start, end in _without_majority(history):
-        for restart, action in history.faults:
-            for seat in action.head_ends if action.do == "restart" and start - limit <= restart < end else ():
-                waits[seat].append((max(start, restart), end))
-    served: list[Span] = []
-    for steps in service if waits else ():
-        served = union(served + at_least(steps, 1))
-    served = subtract(served, extent.lacking("served"))
-    changes = [frame for frame, action in history.faults if action.head_ends]
-    stale = history.mesh.radio.frames((extent.info.delay_s or LATE_S) + GAP_S)
-    excuses: list[Span] = []
-    for start, end, situation in lasting(history.situations) if waits else ():
-        seats = situation.head_ends or waits
-        since = max((frame for frame in changes if frame <= start), default=0)
-        signs = intersect(served, [(since + stale, end)]) + intersect(fresh, [(since + in_flight, end)])
-        aired = min([end, *(first for first, _ in signs)])
-        excuses += reduce(intersect, (union(waits[seat]) for seat in seats), [(start, aired)])
-    if excuses and history.head_ends == 1 and extent.info.version >= 3:
-        return intersect(union(excuses), _without_vouchers(extent, history, service))
-    return excuses
-
-
-def _without_vouchers(extent: Extent, history: History, service: Service) -> list[Span]:
-    """When some gateway was down or uncabled, or had not been seen to take a feed since it started."""
-    gap, spans = history.mesh.radio.frames(GAP_S), []
-    for gateway in history.mesh.gateways:
-        unfed = union((a, b) for a, b, situation in lasting(history.situations) if gateway in situation.unfed)
-        fed = subtract(at_least(service[gateway], 1), union(unfed + extent.lacking("served")))
-        starts = (f for f, action in history.faults if action.do == "restart" and gateway in action.relays)
-        born = history.growth.birth_frame(gateway)
-        for start in (born, *starts):
-            since = (a + gap for a, b in intersect(fed, [(start, FOREVER)]) if b - a > gap)
-            spans.append((start, next(since, FOREVER)))
-        spans += intersect(union(unfed + history.down[gateway]), [(born, FOREVER)])
-    return union(spans)
 
 
 def _without(plan: Plan, drained: frozenset[int]) -> Plan:

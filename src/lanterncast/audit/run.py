@@ -13,18 +13,19 @@ import numpy as np
 
 from lanterncast.audit import quality, timing
 from lanterncast.audit.audience import Crowd
-from lanterncast.audit.beyond_the_air import Lines, Servers, without_disks
+from lanterncast.audit.beyond_the_air import Lines, Servers
 from lanterncast.audit.claims import Claims
 from lanterncast.audit.commits import Commits
 from lanterncast.audit.darkness import Darkness
 from lanterncast.audit.decoding import Chains, Decoding
 from lanterncast.audit.extent import Extent
 from lanterncast.audit.guarantees import Guarantees
+from lanterncast.audit.head_end_waits import HeadEndWaits
 from lanterncast.audit.hearing import Hearing
 from lanterncast.audit.history import LEAD_S, SETTLE_S, History
 from lanterncast.audit.ladders import worth_over_time
 from lanterncast.audit.maintenance import Maintenance
-from lanterncast.audit.outages import MAX_OUTAGE_S, check_outages, find_outages, head_end_excuses
+from lanterncast.audit.outages import MAX_OUTAGE_S, check_outages, find_outages
 from lanterncast.audit.paths import Paths
 from lanterncast.audit.pictures import LATE_S, Footage
 from lanterncast.audit.playout import Playout
@@ -160,7 +161,7 @@ class Audit:
             self.crowd.add(stretches)
             self._waits.update(quality.raise_waits(stretches))
         guarantees = Guarantees(self.history, self.stretches_of, orders_last=extent.info.version >= 4)
-        quiet = subtract(self._quiet(servers), without_disks(extent, self.history))
+        quiet = subtract(self._quiet(servers), self._maintenance.no_disks)
         shortfalls = Shortfalls(self.history, self.commits, self.running, quiet, findings)
         guarantees.check(shortfalls)
         if self.playout:  # Earlier releases owed nothing there.
@@ -199,7 +200,7 @@ class Audit:
     def _check_outages(self, clause: Clause, spans: dict[int, list[Span]]) -> int:
         extent, history, running, commits = self._extent, self.history, self.running, self.commits
         first = extent.end if self._first_frame is None else min(self._first_frame, extent.end)
-        waits = head_end_excuses(extent, history, self._received, self._aired)
+        waits = HeadEndWaits(extent, history, self._received, self._aired)
         excused, longest = check_outages(
             clause, spans, waits, self._received, first, extent, history, running, commits, self._findings
         )

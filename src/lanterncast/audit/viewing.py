@@ -101,8 +101,9 @@ class Viewing:
         self._play((np.array(ending[0]), np.zeros(1, np.int64), np.array(ending[1])), nothing, relays)
 
     def _judge(self, pictures: Pictures, relays: Ints, heard: Frames) -> None:
-        before, gateway = np.ascontiguousarray(self._arrived[:, relays]), self._hearing.gateway[relays]
-        arrivals = arrivals_of(pictures, self._hearing.keys, heard, gateway, self._late, before)
+        before = np.ascontiguousarray(self._arrived[:, relays])
+        by_cable = self._hearing.by_cable(pictures.frame, relays)
+        arrivals = arrivals_of(pictures, self._hearing.keys, heard, by_cable, self._late, before)
         self._arrived[:, relays] = arrivals[-1]
         due = self._play((pictures.frame, pictures.number, pictures.unbroken), arrivals, relays)
         left = pictures.frame[:, None, None]

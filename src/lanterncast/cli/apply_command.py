@@ -65,7 +65,9 @@ def run(args: argparse.Namespace) -> int:
             {"do": "apply", "mesh": json.loads(mesh_json(after))}
             | ({} if args.anyway else {"may_strand": []})
         )
-        verdict = f"{args.mesh} is in force"
+        down = msgspec.convert(cluster.get("/mesh?hindrances"), Hindrances).failures.relays
+        off = [after.relays[r].id for r in range(len(before.relays), len(after.relays)) if r in down]
+        verdict = f"{args.mesh} is " + (f"stored, but {', '.join(off)} must yet start" if off else "in force")
     print(json.dumps(result) if args.json else "\n".join([*changes, *[dark] * bool(stranded), verdict]))
     return 0
 

@@ -44,14 +44,17 @@ def set_up(args: argparse.Namespace, mesh: Mesh, settings: Settings, earlier: Ne
             )
     network, keys = _placed(args, mesh, settings, earlier), keys_for(folder, mesh.radio, args.new_key_at)
     salt = earlier.salt if earlier and keeps_mesh else int(mesh.digest[:12], 16)
-    former = set(earlier.former_gateways if earlier else ())
+    former, turnovers = set((earlier or network).former_gateways), (earlier or network).turnovers
     if earlier and run_ids != {network.cables(mesh, keys).run_id}:
+        turnovers += 1
         former |= {site.id for site in issued if site.cables}
         former |= {before.relays[relay].id for relay in before.gateways}
     hosts = {place.host for place in network.controllers}
     stayed = [place.host in hosts for place in (earlier or network).controllers]
     has_moved = (earlier or network).has_moved or 2 * sum(stayed) <= len(stayed)
-    network = replace(network, salt=salt, has_moved=has_moved, former_gateways=tuple(sorted(former)))
+    network = replace(
+        network, salt=salt, has_moved=has_moved, turnovers=turnovers, former_gateways=tuple(sorted(former))
+    )
     cables, commands = network.cables(mesh, keys), dict[str, list[str]]()
     for role in cabled_roles(cables):
         commands.setdefault(role.host(cables), ["node", str(folder)]).append(str(role))

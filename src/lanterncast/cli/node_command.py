@@ -13,6 +13,7 @@ from lanterncast.cluster.folders import numbered_mark
 from lanterncast.cluster.launcher import Ending, conduct, take_part
 from lanterncast.field.cabled import CabledNodes
 from lanterncast.field.network import is_network
+from lanterncast.machines.closer import closing_files_if_killed
 from lanterncast.machines.roles import cabled_roles, roles_of
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import load_mesh
@@ -54,7 +55,8 @@ def run(args: argparse.Namespace) -> int:
         if cabled:
             cabled.run(roles, state_dir)
         else:
-            take_part(cluster, mesh, roles, state_dir)
+            with closing_files_if_killed():
+                take_part(cluster, mesh, roles, state_dir)
         if args.json:
             print(json.dumps({"ended": args.roles}))
         return 0
@@ -63,7 +65,7 @@ def run(args: argparse.Namespace) -> int:
     cluster = replace(cluster, page_credential=page_credential_in(args.folder))
     job = options.job_from(args, mesh, len(cluster.controllers), len(cluster.head_ends))
     job = dataclasses.replace(job, is_service=job.open_ended)
-    with conduct(cluster, mesh, roles, state_dir, job) as finish:
+    with closing_files_if_killed(), conduct(cluster, mesh, roles, state_dir, job) as finish:
         ending = finish()
         if not (ending.suspended and ending.counted):
             return options.audit_and_report(ending, job, as_json=args.json)

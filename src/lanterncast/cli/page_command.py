@@ -39,5 +39,7 @@ def run(args: argparse.Namespace) -> int:
         log.info("the operator's page is at %s, once a controller answers", url)
         if args.json:
             print(json.dumps({"url": url}), flush=True)
-        asyncio.run(first_of(until_stopped(), Page(cluster, mesh).serve(listener, args.host)))
+        asyncio.run(
+            first_of(until_stopped(), Page(cluster, mesh, has_hub=is_emulated).serve(listener, args.host))
+        )
     return 0

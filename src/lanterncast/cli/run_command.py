@@ -16,6 +16,7 @@ from lanterncast.cluster.job import Job
 from lanterncast.cluster.launcher import conduct
 from lanterncast.cluster.layout import on_this_machine
 from lanterncast.cluster.viewer_ports import ports_for_added_roofs
+from lanterncast.machines.closer import closing_files_if_killed
 from lanterncast.machines.roles import roles_of
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh, load_mesh
@@ -59,6 +60,7 @@ def run(args: argparse.Namespace) -> int:
     return run_here(args, mesh, job, args.state, args.shards)
 
 
+@closing_files_if_killed()
 def run_here(args: argparse.Namespace, mesh: Mesh, job: Job, state: Path | None, shards: int | None) -> int:
     """The audit comes when the ports and the store are free for the next run."""
     settings = options.settings_from(args, mesh)

@@ -220,7 +220,7 @@ class Conductor:
         await asyncio.Event().wait()
 
     async def _meet_the_show(self) -> None:
-        """Any node whose keeper has not come would be paused. With most of them it would only be deposed."""
+        """Any node whose keeper has not come would be paused."""
         patient_until_s = time.monotonic() + REJOIN_S
         while True:
             show = await running_show(self._cluster, self._mesh)
@@ -229,8 +229,8 @@ class Conductor:
             if not show:
                 self.needs_sequel = not self.interrupted
                 return
-            allowed = len(show.voters) // 2 if time.monotonic() > patient_until_s else 0
-            if len(absent & show.voters) <= allowed:
+            is_late = time.monotonic() > patient_until_s
+            if absent.isdisjoint(show.voters) or (is_late and show.can_spare(absent)):
                 return
 
     def _hear_ledger(self, ledger: Ledger) -> None:
@@ -265,7 +265,7 @@ class Conductor:
             await asyncio.sleep(_LOOK_S)
         await self._wait_wall(lambda: not self._job.term or live.running_epoch > 0, DEPOSED_S)
         on_air = live.running_epoch
-        async for commit, frame in committed(self._cluster):
+        async for commit, frame in committed(self._cluster, self._job.run_id if self._job.term else ""):
             if commit.plan.epoch + 1 >= on_air:  # This record has nothing of earlier ones.
                 live.hear_commit(commit, frame)
 

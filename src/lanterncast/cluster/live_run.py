@@ -297,7 +297,7 @@ class LiveRun:
             frame = self.frame if seen_frame is None else min(seen_frame, self.frame)
             self._commit_frame = max(frame, self._commit_frame)
             plans = self.installation.plans_of(commit)
-            if commit.run_id != self._run_id and mesh.revisions:
+            if commit.run_id != self._run_id and (mesh.revisions or mesh.uncabled):
                 self.record.mesh_from(plans[-1].epoch, mesh)
             for plan in plans if commit.run_id == self._run_id else plans[-1:]:
                 self.record.commit(self._commit_frame, plan)

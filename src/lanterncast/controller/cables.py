@@ -7,7 +7,6 @@ Invariant: a committed plan gives no gateway a parent. Relays ignore the tree, s
 """
 
 from collections.abc import Container, Set
-from dataclasses import replace
 from functools import lru_cache
 
 from msgspec import structs
@@ -39,16 +38,25 @@ def video_hops(
 @lru_cache(maxsize=4)
 def as_fed(mesh: Mesh, unfed: frozenset[int]) -> Mesh:
     """The mesh to plan for. A gateway that no radio link could feed stays one, for when it is mended."""
-    demoted = unfed.intersection(mesh.hops(unfed=unfed))
-    sites = (
-        structs.replace(site, gateway=False) if r in demoted else site for r, site in enumerate(mesh.relays)
-    )
-    return replace(mesh, relays=tuple(sites)) if demoted else mesh
+    return mesh.with_gateways(set(mesh.gateways) - unfed.intersection(mesh.hops(unfed=unfed)))
 
 
 def with_parents(fed: Mesh, mesh: Mesh, plan: Plan, down: Container[Link]) -> Plan:
     """The plan as one for `fed`. A gateway's branch that no neighbour can feed is left with no slots."""
-    orphans = [gateway for gateway in mesh.gateways if not fed.relays[gateway].gateway]
+    return _adopted(
+        fed, plan, [gateway for gateway in mesh.gateways if not fed.relays[gateway].gateway], down
+    )
+
+
+def rerooted(mesh: Mesh, plan: Plan, down: Container[Link]) -> Plan:
+    """Itself, unless it was made when other relays were the gateways."""
+    if any(plan.rows[gateway].parent is not None for gateway in mesh.gateways):
+        plan = without_parents(mesh, plan)
+    orphans = [relay for relay in sorted(mesh.uncabled) if plan.rows[relay].parent is None]
+    return _adopted(mesh, plan, orphans, down) if orphans else plan
+
+
+def _adopted(fed: Mesh, plan: Plan, orphans: list[int], down: Container[Link]) -> Plan:
     while offers := _offers(fed, plan, orphans, down):
         *_, orphan, parent = max(offers)
         orphans.remove(orphan)

@@ -28,6 +28,8 @@ FRAMES_PER_HOP = 2.9
 """For a table or the time to cross the dark."""
 FRAMES_PER_ROW = 0.1
 """To plan a patch and send its table."""
+STARTS_S, STARTING_RELAYS = 0.9, 120
+"""A machine takes so long to start so many relays. A larger city is taken to have more machines."""
 
 
 def _many_of(mesh: Mesh) -> float:
@@ -49,7 +51,7 @@ class Darkness:
         self._cut_off_at: dict[int, int] = {}
         """When a failure took each relay's path, if that was lately. A repair since then proves nothing."""
         self._complaints = Complaints(mesh, beliefs, reach)
-        self._away_since = self._looked_at = 0
+        self._away_since = self._looked_at = self._spread_at = self._unheard_count = 0
         self._too_slow_at = self._rebooted_at = -self._frames(PROMISE_S)
 
     def take_mesh(self, mesh: Mesh) -> None:
@@ -93,7 +95,8 @@ class Darkness:
         afresh = {r for r in late if beliefs.word_at[r] + frames(DARK_S) >= since[r] + wait}
         callers = late if len(late) >= self.many else afresh & overdue
         too_slow = dark and frame < self._too_slow_at + frames(NEWS_S)
-        return self._has_most_failed(frame) or (helps and bool(callers or too_slow or self._is_drenched()))
+        has_most_failed = self._has_most_failed(frame, lease_frames)
+        return has_most_failed or (helps and bool(callers or too_slow or self._is_drenched()))
 
     def begin_patch(self, frame: int, plan: Plan, lease_frames: int) -> frozenset[int]:
         """Whom the next repair is to patch. They stay so until what the patch uncovers has been heard."""
@@ -169,14 +172,24 @@ class Darkness:
             return frozenset()
         return (self._cut_off_at.keys() & reach.owed) - links.presumed_dead
 
-    def _has_most_failed(self, frame: int) -> bool:
-        """Whether most of the city has come back within reach, and is slow to light."""
-        beliefs, reach = self._beliefs, self._reach
+    def _has_most_failed(self, frame: int, lease_frames: int) -> bool:
+        """Whether most of the city has come back within reach, and is slow to light.
+
+        Relays boot one by one, which no rescue hastens. So it waits while more are heard, if it has the time.
+        """
+        beliefs, reach, frames, unheard = self._beliefs, self._reach, self._frames, self._reach.returned()
         blank = {r for r, light in beliefs.lights.items() if light is Light.BLANK and r in reach.reachable}
-        most = 2 * len(reach.returned() | blank) > len(self._mesh.relays) and beliefs.is_fed(frame)
-        if not (most and blank) or frame > self._looked_at + self._frames(DARK_S):
+        most = 2 * len(unheard | blank) > len(self._mesh.relays) and beliefs.is_fed(frame)
+        if not (most and blank) or frame > self._looked_at + frames(DARK_S):
             self._away_since = frame
         else:
             self._rebooted_at = frame
-        self._looked_at = frame
-        return frame >= self._away_since + self._frames(DARK_S)
+        self._spread_at = frame if len(unheard) < self._unheard_count else self._spread_at
+        self._looked_at, self._unheard_count = frame, len(unheard)
+        if (waited := frame - self._away_since) < frames(DARK_S):
+            return False
+        if frame >= self._spread_at + frames(DARK_S / 2):
+            return True
+        # Failures that are not yet known may double the rescue's way.
+        crossing = 2 * FRAMES_PER_HOP * reach.depth(reach.reachable - set(self._mesh.gateways))
+        return frames(STARTS_S) + waited + lease_frames + crossing >= frames(LAST_RESCUE_S)

@@ -87,6 +87,8 @@ class Improving:
         """New links, and until when each may come and go without being news."""
 
     def take_mesh(self, mesh: Mesh) -> None:
+        if mesh.uncabled != self._mesh.uncabled:  # Their trees have other roots.
+            self._earlier, self._found = [], None
         self._added |= dict.fromkeys(mesh.links[len(self._mesh.links) :])
         self._mesh, self._asks, self._relays = mesh, Conditions.of(mesh).asks, _relays_of_points(mesh)
 
@@ -107,6 +109,8 @@ class Improving:
     def finished(self, frame: int, result: PlanDone | PlanFailed) -> None:
         job, before = result.job, self._found
         changed = result if isinstance(result, PlanDone) and result.plan != job.plan else None
+        if job.orders.mesh_in(self._mesh).uncabled != self._mesh.uncabled:
+            return
         if isinstance(result, PlanDone) and not changed:
             self._notice_rate(result.floor_mbps)
         if job.kind == "repair":

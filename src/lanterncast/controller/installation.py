@@ -20,7 +20,7 @@ from lanterncast.model.lineage import Revisions, founding, installed_neighbours,
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Plan, Row, padded
 from lanterncast.planner.rescue import rescue_plan
-from lanterncast.planner.room import extended, roomy_rescue, roomy_turns
+from lanterncast.planner.room import extended, roomy_rescue, roomy_turns, with_lifelines
 from lanterncast.planner.turns import Turns
 from lanterncast.wire.cable import Commit
 from lanterncast.wire.site import MOST_ADDED_SLOTS, MOST_RESCUE_SLOTS, SiteConfig
@@ -51,12 +51,17 @@ class Installation:
         """With turns and rescue slots in its last revision. Raises `NoRoom` if that does not fit."""
         old = self.revised(revised(mesh, earlier := mesh.revisions[:-1]))
         before = old._fixed_plan(earlier)
-        plan = extended(old.mesh, before, mesh, MOST_ADDED_SLOTS if old.rescue else 0)
+        whole, most_slots = revised(mesh, mesh.revisions), MOST_ADDED_SLOTS if old.rescue else 0
+        plan = extended(old.mesh, before, whole, most_slots)
+        plan = with_lifelines(old.mesh, plan, mesh, most_slots) if old.rescue else plan
         pairs = enumerate(zip(padded(before, mesh).rows, plan.rows, strict=True))
         last = structs.replace(
             mesh.revisions[-1],
             rows=tuple((relay, row) for relay, (had, row) in pairs if row != had),
             rescuers=frozenset(r for way in mesh.revisions[-1].links for r in way if plan.rows[r].slots),
+            crowded_out=frozenset(
+                relay for relay in whole.gateways if old.rescue and not plan.rows[relay].slots
+            ),
         )
         return with_revisions(mesh, (*earlier, last))
 

@@ -122,7 +122,10 @@ class _Shell:
             async for tick in self._own.ticks() if self._own else ticks(self._cluster, name):
                 self._frame = self._store.readers.frame = tick.frame
                 self._isolate(self._index in tick.isolated)
-                self._controller.note_reach(self._cables.kin, self._store.stretch)
+                store = self._store
+                self._controller.note_reach(
+                    self._cables.kin, store.stretch, has_slow_disk=store.has_slow_disk
+                )
                 if orders := self._orders.read():
                     self._controller.obey(orders)
                 self._step(None)
@@ -135,6 +138,8 @@ class _Shell:
             return
         if self._own and isinstance(message, HeadEndStatus) and (message.serial or message.orders):
             return  # Real radios have no standing orders, and a stolen gateway must not bring any.
+        if self._turnover and isinstance(message, HeadEndStatus):
+            self._turnover.hear(message)
         if isinstance(message, Report):
             self._surveyor.hear(self._frame, message)
         if isinstance(message, Rise):

@@ -1,9 +1,9 @@
 """How long a mesh can take to bring the base layer back, and which failures it cannot meet in time.
 
-The slowest recovery is from a reboot of everything. The head-end starts and waits out a lease, and then the
-time crosses the mesh hop by hop, since each relay must measure its clock and think before it speaks. A cut
-during the reboot sends that the long way round. Where the rescue has no room for every relay, failures must
-also be reported and repaired.
+The slowest recovery is from a reboot of everything. Relays start while the head-end starts and waits out a
+lease. Then the time crosses the mesh hop by hop, since each relay must measure its clock and think before it
+speaks. A cut during the reboot sends that the long way round. Where the rescue has no room for every relay,
+failures must also be reported and repaired.
 """
 
 import math
@@ -11,7 +11,7 @@ import math
 import numpy as np
 from scipy.sparse.csgraph import connected_components
 
-from lanterncast.controller.darkness import CURE_S, FRAMES_PER_HOP
+from lanterncast.controller.darkness import CURE_S, FRAMES_PER_HOP, STARTING_RELAYS, STARTS_S
 from lanterncast.controller.installation import Installation, install
 from lanterncast.controller.lease_length import lease_frames, sender_hops
 from lanterncast.model.mesh import Mesh
@@ -19,19 +19,19 @@ from lanterncast.model.plan import Plan
 from lanterncast.model.world import USABLE_LOSS
 from lanterncast.planner.time_reach import guard_warning
 from lanterncast.planner.turns import Turns
+from lanterncast.wire.bursts import BURST_S, depth_of, waits_s
 from lanterncast.wire.cable import PROMISE_S
 from lanterncast.wire.leases import THINKING_FRAMES
 
 AIM_S = 2.0
 """Outages are meant to end by now, which leaves the rest of the promise for what nobody has foreseen."""
-RESTART_S = 0.85
+HEAD_END_S, KEYFRAME_S = 0.5, 0.35
 """For the head-end to start, and for a keyframe to follow the time."""
 WAYS = 4
 """At each distance, only so many of the widest ways are tried."""
-BURST_S, SIGMAS = 0.1, 4
-"""A delay is to outlast the waits that such bursts cause along a path, up to so far above their mean."""
-MENDING_S = 0.3
-"""To ask, catch up and hand over. It is fitted to simulated rows: journal/bugs has them, under F54."""
+NEEDED_SIGMAS, LEAST_SIGMAS = 5, 2
+"""A delay is to outlast the waits that bursts cause along a path, up to the first of these above their mean.
+Under the second, those waits alone break promise 4. journal/bugs has the figures for both, under F54."""
 
 
 def worst_recovery_s(mesh: Mesh, plan: Plan) -> float:
@@ -77,19 +77,16 @@ def recovery_warning(mesh: Mesh, plan: Plan) -> str | None:
 
 def delay_warning(mesh: Mesh, plan: Plan, delay_s: float) -> str | None:
     """If bursts on usable links would often hold a picture up for longer."""
-    hops, clear = max(mesh.hops().values(), default=0), 1 - USABLE_LOSS
-    bursts = 1 / 2 + USABLE_LOSS / clear  # The rest of the one that a packet meets, and those that follow it.
-    mean, square = USABLE_LOSS * bursts, USABLE_LOSS * (1 / 12 + USABLE_LOSS / clear**2 + bursts**2)
-    waits_s = BURST_S * (hops * mean + SIGMAS * math.sqrt(hops * (square - mean**2)))
-    crossing_s = lease_frames(mesh, plan) * mesh.radio.frame_ms / 1000
-    least_s = math.ceil(10 * (waits_s + crossing_s + MENDING_S)) / 10
-    if not hops or delay_s >= least_s:
+    hops, crossing_s = depth_of(mesh), lease_frames(mesh, plan) * mesh.radio.frame_ms / 1000
+    needed_s = math.ceil(10 * (waits_s(hops, NEEDED_SIGMAS) + crossing_s)) / 10
+    if not hops or delay_s >= needed_s:
         return None
+    is_hopeless = delay_s < waits_s(hops, LEAST_SIGMAS)
     return (
         f"A delay of {delay_s:g} s is too short for {hops}-hop paths and frames of {mesh.radio.frame_ms:g} "
         f"ms if links lose {USABLE_LOSS:.0%} in bursts of {BURST_S:g} s. Viewers can then go over "
-        f"{PROMISE_S:g} s without a steady picture. That needs --delay {least_s:g}, and longer bursts more."
-    )
+        f"{PROMISE_S:g} s without a steady picture. That needs --delay {needed_s:g}, and longer bursts more."
+    ) + " Where such a path is the only way, no plan or radio could do with this delay." * is_hopeless
 
 
 def detour_hops(mesh: Mesh) -> int:
@@ -118,8 +115,9 @@ def _recovery_s(installation: Installation, plan: Plan, hops: int) -> float:
     mesh = installation.mesh
     frame_s, lease = mesh.radio.frame_ms / 1000, lease_frames(mesh, plan)
     repairs_s = bool(_left_out(installation)) * 2 * (CURE_S + lease * frame_s)
-    frames = max(lease, installation.rescue_lease_frames) + FRAMES_PER_HOP * hops
-    return round(RESTART_S + frames * frame_s + repairs_s, 1)
+    stamped_s = HEAD_END_S + max(lease, installation.rescue_lease_frames) * frame_s
+    started_s = STARTS_S * min(1, len(mesh.relays) / STARTING_RELAYS)
+    return round(max(stamped_s, started_s) + FRAMES_PER_HOP * hops * frame_s + KEYFRAME_S + repairs_s, 1)
 
 
 def _left_out(installation: Installation) -> int:

@@ -10,7 +10,7 @@ new set-up, or have been taken out of it and stopped dialling. Their relays then
 from collections.abc import Mapping, Set
 
 from lanterncast.stream.picture import MOST_DELAY_S
-from lanterncast.wire.cable import CONTROLLER, HEAD_END, Commit, kind_of
+from lanterncast.wire.cable import CONTROLLER, HEAD_END, Commit, HeadEndStatus, kind_of
 
 FADING_S = MOST_DELAY_S + 1
 """A relay sends for at most the delay after its last word from a gateway."""
@@ -30,6 +30,11 @@ class Turnover:
         self._needed = {f"{HEAD_END} {seat}": f"{HEAD_END} {seat}" for seat in range(head_ends)}
         self._needed |= {name: f"{kind_of(name)} {site}" for name, site in veterans.items()}
         self._clear_s: float | None = None
+
+    def hear(self, status: HeadEndStatus) -> None:
+        """A set-up that has been on the air has had all its gateways back, whatever the store says."""
+        if status.has_aired:
+            self._needed = {name: words for name, words in self._needed.items() if kind_of(name) == HEAD_END}
 
     def holds(self, newest: Commit | None, reached: Set[str], strangers: Set[str], now_s: float) -> bool:
         """Whether a controller that has read this commit must not lead yet.

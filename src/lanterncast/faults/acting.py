@@ -11,7 +11,7 @@ from lanterncast.faults.notes import Notes
 from lanterncast.machines.roles import Role
 from lanterncast.model.errors import UserError
 from lanterncast.model.plan import Plan
-from lanterncast.model.resolving import NO_MAJORITY
+from lanterncast.model.resolving import NO_MAJORITY, why_nothing_is_stored
 from lanterncast.model.scenario import ORDERS, Event, Verb
 from lanterncast.model.world import Action
 from lanterncast.record.record import RecordWriter
@@ -52,9 +52,16 @@ class Acting:
         action = self._resolve(event, self._running_plan())
         if event.do == "pause":  # Those whose machine is away are paused only on record.
             action = _joined(action, self._faults.running_unseen(self._named_already(event, "resume")))
-        if action.mesh and not self._has_majority():
-            action = Action("apply", event.at, refusal=(event, NO_MAJORITY))
+        if action.mesh and (why := self._why_nothing_is_stored()):
+            action = Action("apply", event.at, refusal=(event, why))
         return action
+
+    def _why_nothing_is_stored(self) -> str | None:
+        """By the controllers' own word."""
+        if not self._has_majority():
+            return NO_MAJORITY
+        awaited = self._notes.standing.store_waits
+        return str(awaited) if awaited else why_nothing_is_stored(self._world, self._notes.bad_disks)
 
     def _resolve(self, event: Event, plan: Plan | None) -> Action:
         notes = self._notes

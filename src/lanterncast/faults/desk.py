@@ -7,7 +7,8 @@ whatever its predecessor left on the way. Until then it takes no order, and the 
 Invariant: while it is open, `orders` hold all that the world shows as ordered, and were made from all that
 the store ever held. Every controller is told them whenever they change or it starts, so whichever leads next
 commits them. A roof or link that they retire is taken down only once a plan runs that was made without it. A
-roof that they add is switched on only once a plan has been on the air that was made with it.
+roof that they add is switched on only once a plan has been on the air that was made with it. Cables
+are plugged in and pulled by the same two rules.
 """
 
 import dataclasses
@@ -17,7 +18,7 @@ from collections.abc import Callable, Iterator
 from msgspec import structs
 
 from lanterncast.model.alteration import alteration, altered, bridged
-from lanterncast.model.lineage import revised, revisions_until
+from lanterncast.model.lineage import Recabling, installed_gateways, revised, revisions_until
 from lanterncast.model.mesh import Mesh, Way, link
 from lanterncast.model.standing_orders import StandingOrders
 from lanterncast.model.stranding import Hindrances
@@ -51,10 +52,16 @@ class Desk:
         self._aired = 0
         """How many of those may have their roofs switched on."""
         self._starting: set[int] = set()
+        self._unfed_goal: Mesh | None = None
+        self.unconnected: Callable[[], set[int]] = set
+        """The gateways that no head-end reaches, even if the record shows no cut."""
         self._losses: dict[Way, float] = {}
         """Those that the works have set. Each run begins with the ones that its links were installed with."""
         self.returning: set[int] = set()
         """Roofs that were switched off as removed, and are to be switched on if the mesh has them again."""
+        self.recabling = Recabling()
+        self._cabled: Mesh | None = None
+        """What the air is to be told, and the last mesh for which that was settled."""
 
     def birth_of(self, relay: int) -> int:
         """For its site configuration. 0 for a founder."""
@@ -127,6 +134,7 @@ class Desk:
             yield from filter(
                 _does_anything, [self._drain_the_removed(0), *self._begin_works(0), *self._finish_works(0)]
             )
+            self._recable()
         if is_launch or (stored.succeeds is not None and stored == self.orders):
             self.is_open = True
             self._offer(structs.replace(stored, succeeds=None))
@@ -144,6 +152,8 @@ class Desk:
         if is_news and (bridge := self._ordered) is not goal:  # It may be waiting for any that is down.
             self._starting = world.down_relays() - goal.retired
             self._proven = dataclasses.replace(bridge, retired=bridge.retired | self._starting)
+            if leaving := (goal.retired | goal.uncabled).intersection(bridge.gateways) - bridge.retired:
+                self._proven = self._proven.with_gateways(leaving)
         drained = {goal.relay_index[name] for name in stored.drained if name in goal.relay_index}
         if drains := tuple(sorted(world.drained_by_order - drained - self._begun.retired)):
             yield Action("undrain", drains=drains)
@@ -176,6 +186,8 @@ class Desk:
         ):
             # The head-ends may have ceased to count the old ones. Once those are off, none can mislead them.
             is_due, self._aired = True, len(self.births)
+        if mesh is not self._wanted and at + PROOF_S / 2 >= self._proven_at and self._needs_an_old_cable():
+            self._proven_at = at + PROOF_S
         if mesh is not self._begun:
             due = self._begin_works(at)
         elif mesh is not self._built and is_due:
@@ -184,8 +196,11 @@ class Desk:
             self._proven = mesh
             if mesh is not self._wanted is world.mesh:
                 self.follow_world()
+        if is_due and mesh is self._built is not self._cabled:
+            self._recable()
         self._aired = max(self._aired, bisect_right(self.births, running_epoch))
-        waiting = sorted(world.unstarted - world.mesh.retired)
+        old_path = (self._wanted.retired - mesh.retired) & world.mesh.retired
+        waiting = sorted(world.unstarted - (world.mesh.retired - old_path))
         issued = tuple(relay for relay in waiting if len(revisions_until(world.mesh, relay)) <= self._aired)
         self._starting = {r for r in self._starting - world.mesh.retired if world.relays[r] is not State.LIVE}
         if self._starting and mesh is not self._wanted:  # Their machine is away.
@@ -194,9 +209,38 @@ class Desk:
         self._starting.update(relay for action in due if action.do == "restart" for relay in action.relays)
         return list(filter(_does_anything, due))
 
+    def _needs_an_old_cable(self) -> bool:
+        """Whether the old path is all that feeds somebody, since a gateway that is to do so cannot yet."""
+        world, goal = self._world, self._wanted
+        unfed = self.unconnected() | world.down_relays() | world.unfed_gateways()
+        if unfed.intersection(goal.gateways) <= goal.retired:
+            return False
+        if self._unfed_goal is goal:  # A failure of the old one, or of the head-end, has not mended that.
+            return True
+        now, then, hoped = (
+            mesh.hops(mesh.retired_links, mesh.retired, without, world.drained_by_order).keys()
+            for mesh, without in ((self._ordered, unfed), (goal, unfed), (goal, set()))
+        )
+        is_needed = any(goal.access_points_at[relay] for relay in (now & hoped) - then)
+        started = self.recabling.plugged_in(self._ordered) - world.unstarted - self.returning
+        if is_needed and started.union(goal.retired).issuperset(goal.gateways):
+            self._unfed_goal = goal
+        return is_needed
+
     def _has_only_new_gateways(self) -> bool:
         mesh, waiting = self._ordered, self._world.unstarted | self.returning
-        return all(relay in mesh.retired or relay in waiting for relay in mesh.gateways)
+        return self.recabling.plugged_in(mesh).intersection(mesh.gateways) <= mesh.retired | waiting
+
+    def _recable(self) -> None:
+        """One that has joined a show cannot know what its predecessor left undone."""
+        mesh, has_joined, self._cabled = (
+            self._built,
+            self.closings or (self.term and not self._cabled),
+            self._built,
+        )
+        relays = installed_gateways(mesh).symmetric_difference(mesh.gateways) - mesh.retired
+        if relays != self.recabling.relays or (has_joined and len(mesh.gateways_ever) > 1):
+            self.recabling = Recabling(self._stored_epoch, relays)
 
     def _returns(self, at: float) -> list[Action]:
         """A gateway waits until the others have been told that it counts again (`wire.tenure`)."""
@@ -208,8 +252,9 @@ class Desk:
             mesh.retired, () if is_alone or mesh is self._built else mesh.gateways
         )
         self.returning -= back
+        dead = (relay for relay in sorted(back - world.unstarted) if world.relays[relay] is State.DEAD)
         return [
-            Action("restart", at, relays=tuple(filter(world.can_restart, sorted(back)))),
+            Action("restart", at, relays=tuple(dead)),
             Action(
                 "undrain",
                 at,

@@ -241,7 +241,7 @@ class Faults:
 
     def match_mesh(self, running_epoch: int) -> None:
         """A roof whose machine is away is ordered to start once, and goes on record when it has."""
-        works = []
+        works, recabling = [], self.desk.recabling
         for action in self.desk.works_due(running_epoch, self.at):
             if action.do == "restart":
                 away = [node for node in self.named(action) if node.is_away(self.out_of_reach)]
@@ -252,6 +252,8 @@ class Faults:
             works += [action] * (action.do != "restart" or bool(action.relays))
         if works:
             self.carry_out(works)
+        if self.desk.recabling != recabling:
+            self._apply(self.roofs.growth(), _Pending())
 
     def lose(self, role: Role, why: str, cause: Cause = "outside") -> None:
         """Its machine may be dead or only cut off. Either way its nodes are not live until it is back."""

@@ -42,7 +42,8 @@ class Notes:
         """The relays that stay silent, because their site configuration is not this city's."""
         self._early = deque[tuple[Role, FromKeeper]](maxlen=MAX_KEPT_NOTES)
         """From added roofs, which a conductor that joins a show knows only once it has read the store."""
-        self._bad_disks: set[int] = set()
+        self.bad_disks: set[int] = set()
+        """The controllers that say that theirs take no writes."""
         self.standing = Standing(faults.world)
 
     def long_dark_after(self, frame: int) -> bool:
@@ -65,8 +66,8 @@ class Notes:
             case Misconfigured(relay) if role.kind == "relays" and relay in nodes:
                 self.misconfigured.add(relay)
                 log.warning("%s", complaint(self._mesh, relay))
-            case Seated(trouble, is_disks) if is_disks != (role.number in self._bad_disks) and not ending:
-                self._bad_disks ^= {role.number}
+            case Seated(trouble, is_disks) if is_disks != (role.number in self.bad_disks) and not ending:
+                self.bad_disks ^= {role.number}
                 self._record().disk(self._frame(), role.number, trouble if is_disks else None)
             case Leading() | StoreWaits() | Active():
                 was_active = self.standing.last_active

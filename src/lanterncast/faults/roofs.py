@@ -61,7 +61,10 @@ class Roofs:
 
     def growth(self) -> list[Command]:
         """What the air has yet to be told."""
-        before, self._grown = self._grown, Grow(self._world.mesh.revisions, self._desk.births)
+        before, self._grown = (
+            self._grown,
+            Grow(self._world.mesh.revisions, self._desk.births, self._desk.recabling),
+        )
         return [] if self._grown == before else [self._grown]
 
     def _admit(self, mesh: Mesh) -> Mesh:

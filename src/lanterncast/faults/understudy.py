@@ -15,7 +15,8 @@ from msgspec.structs import replace
 from lanterncast.air.air_messages import Command
 from lanterncast.air.deputy import Deputy
 from lanterncast.controller.installation import install
-from lanterncast.controller.store.reader import committed
+from lanterncast.controller.store.keys import KEPT_EPOCHS
+from lanterncast.controller.store.reader import Sighting, sightings
 from lanterncast.faults.desk import Desk
 from lanterncast.faults.roofs import Roofs, on_the_links
 from lanterncast.model.mesh import Mesh
@@ -25,7 +26,7 @@ from lanterncast.net.allegiance import BEAT_S
 from lanterncast.net.config import Cluster
 from lanterncast.net.inquiries import Show
 from lanterncast.net.keepsake import Keepsake
-from lanterncast.net.ledger import Ledger, Works
+from lanterncast.net.ledger import LEDGER, Ledger, Works
 from lanterncast.net.processes import first_of
 from lanterncast.net.transport import Channel, packed
 
@@ -35,6 +36,8 @@ class Stored(Struct, frozen=True, array_like=True):
     orders: StandingOrders = StandingOrders()
     epochs: tuple[int, ...] = ()
     """The first and the last that were seen to have them."""
+    commits: tuple[Sighting, ...] = ()
+    """From the one on the air on, for a command that joins while the store cannot be read."""
 
 
 class Foreman:
@@ -61,6 +64,7 @@ class Foreman:
         for _ in range(2):  # To begin them, and to finish those that are overdue.
             for action in desk.works_due(running_epoch, now_s):
                 commands += self._take(action)
+        commands += self._roofs.growth()
         first, last = stored.epochs or (0, -1)
         return commands, Works(
             self.show,
@@ -100,12 +104,16 @@ class _Understudy:
     async def run(self) -> None:
         await first_of(self._deputy.run(), self._read_each_run(), self._keep_the_ledger())
 
-    async def _admit(self, connection: socket.socket) -> None:
+    async def _admit(self, name: str, connection: socket.socket) -> None:
         await (line := Channel[None](None, lambda _: None)).open(connection)
-        line.send(self._ledger)
-        self._readers.add(line)
+        if name == LEDGER:
+            line.send(self._ledger)
+            self._readers.add(line)
+        else:
+            for sighting in self._stored.commits:
+                line.send(sighting)
         await line.until_closed()
-        self._readers.remove(line)
+        self._readers.discard(line)
 
     async def _read_each_run(self) -> None:
         """Afresh, since the next may have another store."""
@@ -119,17 +127,27 @@ class _Understudy:
             await first_of(self._read(run_id := self._deputy.seat.run_id), until_another_than(run_id))
 
     async def _read(self, run_id: str) -> None:
-        async with aclosing(committed(self._cluster)) as commits:
-            async for commit, _ in commits:
-                known, epoch = self._stored_in(run_id), commit.plan.epoch
-                first, last = known.epochs or (epoch, 0)
-                if commit.run_id == run_id and epoch > last:
-                    orders = replace(commit.orders, succeeds=None)
-                    if orders == known.orders:
-                        self._stored = replace(known, epochs=(first, epoch))
-                    else:
-                        self._stored = Stored(run_id, orders, (epoch, epoch))
-                        self._kept.save(self._stored)
+        async with aclosing(sightings(self._cluster)) as seen:
+            async for sighting in seen:
+                if sighting.entry.run_id == run_id:
+                    self._keep(sighting)
+
+    def _keep(self, sighting: Sighting) -> None:
+        """Only new orders go to the disk, which a controller may share."""
+        run_id, epoch = sighting.entry.run_id, sighting.entry.epoch
+        known = self._stored_in(run_id)
+        first, last = known.epochs or (epoch, 0)
+        if epoch > last:
+            orders, on_air = (
+                replace(sighting.entry.commit().orders, succeeds=None),
+                self._deputy.seat.oldest_epoch(run_id),
+            )
+            is_news = orders != known.orders
+            commits = (*(each for each in known.commits if each.entry.epoch + 1 >= on_air), sighting)
+            self._stored = Stored(
+                run_id, orders, (epoch if is_news else first, epoch), commits[-KEPT_EPOCHS:]
+            )
+            self._kept.save(self._stored, to_disk=is_news)
 
     def _stored_in(self, run_id: str) -> Stored:
         return self._stored if self._stored.run_id == run_id else Stored(run_id)

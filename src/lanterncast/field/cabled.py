@@ -7,6 +7,7 @@ from pathlib import Path
 from lanterncast.controller.turnover import Turnover
 from lanterncast.field.keeping import keep, run_watched
 from lanterncast.field.network import KEYS_FILE, NETWORK_FILE, Keys, Network, load
+from lanterncast.head_end.airing import Airing
 from lanterncast.machines.controller_folder import ControllerFolder
 from lanterncast.machines.roles import Role, with_encoding
 from lanterncast.model.mesh import Mesh
@@ -44,7 +45,10 @@ class CabledNodes:
         clip = prepare(cluster, mesh, seat, state_dir)
         held.enter_context(handed_on(watermark, cluster, str(role), leave=True))
         self._retiring_s = RETIRING_S * bool(cluster.standby)
-        return lambda: run_watched(run_head_end(cluster, mesh, seat, watermark, clip, self._time()))
+        aired, set_up = state_dir / f"aired-{seat}", f"{cluster.run_id} {self._network.turnovers}"
+        return lambda: run_watched(
+            run_head_end(cluster, mesh, seat, watermark, clip, self._time(), airing=Airing(aired, set_up))
+        )
 
     def _controller(self, role: Role, state_dir: Path, held: ExitStack) -> Callable[[], None]:
         from lanterncast.controller.process import preload, run_controller

@@ -29,7 +29,7 @@ NOWHERE = Address(LOOPBACK, 0)
 
 Key = Annotated[bytes, Meta(min_length=32, max_length=32)]
 T = TypeVar("T")
-_NEWER = ("salt", "plan_key")
+_NEWER = ("salt", "plan_key", "waited_s")
 
 
 class Keys(Struct, frozen=True, forbid_unknown_fields=True):
@@ -55,6 +55,8 @@ class Network(Struct, frozen=True, forbid_unknown_fields=True):
     """Those of this folder's earlier set-ups, which may still be on the air (`controller.turnover`)."""
     has_moved: bool = False
     """Whether most of its controllers were ever replaced at once."""
+    turnovers: int = 0
+    """How often its `run_id` has changed, which may have been back to an earlier one."""
 
     def cables(self, mesh: Mesh, keys: Keys) -> Cluster:
         """Nodes that were set up for another mesh have another `run_id`, and are refused."""

@@ -3,6 +3,7 @@
 Two gateways whose clocks differ would collide. So one that finds air joins it only if it keeps the same time,
 and otherwise waits for silence. Silence proves little while another gateway's air may still be on its way. So
 it also waits for that to cross, and of those that start together the first in the mesh file goes first.
+That wait ends early if the others' reports show that their air has stopped spreading, as at a dead roof.
 
 Invariant: nobody without the key can hold a gateway back for longer than relays outlast their gateway,
 except with a recording made since it left the air, and while another gateway is on the cables.
@@ -10,9 +11,10 @@ except with a recording made since it left the air, and while another gateway is
 
 from collections.abc import Mapping, Set
 
+from lanterncast.mac.keyring import FIRST_LAP, Lap
 from lanterncast.net.own_time import TOLERANCE_S
 from lanterncast.relay.config import RelayConfig
-from lanterncast.wire.cable import GATEWAY, PROMISE_S
+from lanterncast.wire.cable import DARK_S, GATEWAY, PROMISE_S, REPORT_EVERY_FRAMES, Light, LinksFact, Report
 
 LISTENING_CYCLES = 2
 HOP_CYCLES = 4
@@ -29,17 +31,41 @@ def lost_s(config: RelayConfig) -> float:
     return max(PROMISE_S, config.delay_s)
 
 
+class _Spread:
+    """Between which frames another gateway is known to have been fed, with no relay joining its air."""
+
+    def __init__(self) -> None:
+        self.first = self.last = -2 * REPORT_EVERY_FRAMES
+
+    def hear(self, report: Report, unfed_frames: int) -> None:
+        """A relay that has just joined lacks video or a table, or has not judged every neighbour yet."""
+        missed_some = not 0 <= report.frame - self.last < 2 * REPORT_EVERY_FRAMES
+        if missed_some or not report.epoch or report.frame - report.fed_frame > unfed_frames:
+            self.first = report.frame
+        self.last = report.frame
+        for fact in report.facts:
+            if isinstance(fact, LinksFact) and (fact.light is not Light.LIT or None in fact.links):
+                self.first = max(self.first, fact.frame)
+
+
 class Precedence:
     """All its times are by the gateway's own clock."""
 
-    def __init__(self, config: RelayConfig, peers: Mapping[int, int], boot_ns: int, mark_frame: int) -> None:
-        """`peers` has the hops to each other gateway. Before `mark_frame` this one was on the air itself."""
+    def __init__(
+        self,
+        config: RelayConfig,
+        peers: Mapping[int, int],
+        boot_ns: int,
+        mark_frame: int,
+        lap: Lap = FIRST_LAP,
+    ) -> None:
+        """`peers` has the hops to each other gateway. It was on the air until `mark_frame` of that `lap`."""
         self.is_in_step = False
         """The air keeps its time, or it has put that there."""
         self.is_overtaken = False
         """It has since heard air that is ahead of its own, which no delay or recording can be."""
         self._config, self._peers = config, peers
-        self._newest_ns = mark_frame * config.radio.frame_ns - 1
+        self._newest = lap, mark_frame * config.radio.frame_ns - 1
         self._clear_ns = boot_ns + listening_ns(config)
         self._faded_ns = boot_ns + round(lost_s(config) * 1e9)
         """The air that its last process or another gateway kept going has died away by then."""
@@ -47,14 +73,20 @@ class Precedence:
         """From then it has heard no other time at all, not even what may be a recording."""
         self._cabled_ns: int | None = None
         self._fed_ns: int | None = None
+        self._spreads = {peer: _Spread() for peer in peers}
 
-    def hear(self, nominal_ns: int, arrival_ns: int) -> None:
-        """For every packet with a right tag, since the radio refuses those of another time."""
+    def hear_report(self, report: Report) -> None:
+        """That of another gateway, which is on the air."""
+        if spread := self._spreads.get(report.gateway):
+            spread.hear(report, self._config.radio.frames(DARK_S))
+
+    def hear(self, nominal_ns: int, arrival_ns: int, lap: Lap = FIRST_LAP) -> None:
+        """For every packet of its own lap or a later one, since the radio refuses those of another time."""
         late_ns, guard_ns = arrival_ns - nominal_ns, self._config.radio.guard_us * 1000
         if abs(late_ns) <= guard_ns / 2:
             self.is_in_step = True
-        elif nominal_ns > self._newest_ns:
-            self._newest_ns, self._silent_ns = nominal_ns, arrival_ns + listening_ns(self._config)
+        elif (lap, nominal_ns) > self._newest:
+            self._newest, self._silent_ns = (lap, nominal_ns), arrival_ns + listening_ns(self._config)
             self.is_overtaken |= self.is_in_step and -late_ns > guard_ns
             if late_ns <= 2e9 * TOLERANCE_S or arrival_ns < self._faded_ns:  # No head-end feeds a later one.
                 self._clear_ns = self._silent_ns
@@ -76,7 +108,13 @@ class Precedence:
         begun_ns = (self._cabled_ns or 0) + max(rivals.values(), default=0)
         elders_ns = sum(crossing_ns for peer, crossing_ns in rivals.items() if peer < config.index)
         self.is_in_step |= now_ns >= max(begun_ns, self._fed_ns + 2 * elders_ns)
+        self.is_in_step |= all(map(self._has_stopped, rivals))
         return self.is_in_step
+
+    def _has_stopped(self, peer: int) -> bool:
+        """Its air has had the time of two hops to take one, and news of that a turn for each hop back."""
+        spread, cycles = self._spreads[peer], 2 * HOP_CYCLES + self._peers[peer]
+        return spread.last - spread.first >= cycles * self._config.site.cycle_frames
 
     def _rivals(self, reached: Set[str]) -> dict[int, int]:
         return {peer: hops for peer, hops in self._peers.items() if f"{GATEWAY} {peer}" in reached}

@@ -7,31 +7,35 @@ import asyncio
 import logging
 import math
 import secrets
+import time
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
+
+from msgspec import structs
 
 from lanterncast.field.challenge import Challenges
 from lanterncast.field.interface import RELAY_PRIORITY, Interface, run_in_real_time
 from lanterncast.field.keeping import keep, run_watched
 from lanterncast.field.network import NOWHERE, SiteFile
 from lanterncast.field.precedence import Precedence, listening_ns, lost_s
-from lanterncast.field.replay_mark import Mark, ReplayMark
+from lanterncast.field.replay_mark import STALE_S, Mark, ReplayMark
 from lanterncast.field.timeliness import Timeliness
 from lanterncast.field.warming import warm_up
-from lanterncast.mac.authentication import key_frame
+from lanterncast.mac.keyring import LAST_LAP, Lap
 from lanterncast.mac.one_radio import OneRadio, Slot
 from lanterncast.mac.radio import INBOX
 from lanterncast.machines.machine import claim_file_descriptors
 from lanterncast.net.config import Cluster, new_secret
 from lanterncast.net.connections import connect_near
-from lanterncast.net.own_time import STEP_NS, OwnTime, StartAfresh, steady_ns
+from lanterncast.net.own_time import DOUBT_S, STEP_NS, OwnTime, StartAfresh, steady_ns
 from lanterncast.net.processes import first_of
 from lanterncast.relay.relay import Relay
 from lanterncast.relay.shell import Shell
 from lanterncast.relay.uplink import Uplink
 from lanterncast.relay.viewers.line import Poller
 from lanterncast.relay.viewers.vault import Vault
-from lanterncast.wire.cable import Feed, Message
+from lanterncast.wire.cable import GATEWAY, PROMISE_S, Feed, Message, Report, kind_of
 from lanterncast.wire.stamps import pulse_of
 
 LEAD_SHARE = 4
@@ -47,12 +51,15 @@ def run_rooftop(site: SiteFile, interface_name: str, state: Path, drift_ppm: flo
     config = site.config
     interface = Interface(interface_name, config.radio.slot_bytes, config.lateness_ns)
     cluster = site.cables or Cluster(NOWHERE, NOWHERE, NOWHERE, NOWHERE, (), (), secret=new_secret())
-    vault = Vault()
+    vault, mark = Vault(), ReplayMark(state, site)
     claim_file_descriptors(1)
     warm_up(config)
+    loading_s, loaded_ns = time.process_time(), steady_ns()
 
     async def relay() -> None:
-        rooftop = _Rooftop(site, cluster, interface, ReplayMark(state, site), drift_ppm / 1e6)
+        waited_s = loading_s * (steady_ns() - loaded_ns < PROMISE_S * 1e9)
+        late = structs.replace(site, config=replace(config, waited_s=waited_s))
+        rooftop = _Rooftop(late, cluster, interface, mark, drift_ppm / 1e6)
         run_in_real_time(RELAY_PRIORITY)
         await rooftop.run()
 
@@ -63,14 +70,29 @@ def run_rooftop(site: SiteFile, interface_name: str, state: Path, drift_ppm: flo
             run_viewers([Post(site.viewers, site.access_points)], config.layers, cluster.secret, vault)
         )
 
+    def note_state() -> None:
+        for each in sockets:  # A frozen disk can keep this process from ending, and they hold the ports.
+            each.close()
+        mark.keep_writing()
+
+    sockets = [interface.socket, *interface.queue, *vault.ends]
     mains = {"lc transmitter": interface.transmit, f"relay {site.id}": lambda: run_watched(relay())}
+    mains["lc state"] = note_state
     log.info("relay %s listens on %s", site.id, interface_name)
     if not config.plan_key:
         log.warning("this site file is too old to check plans by; run `setup` again, and copy the new one")
     if site.access_points:
         mains[VIEWERS] = viewers
         log.info("its viewers are served on %s", site.viewers)
-    keep(mains, [interface.socket, *interface.queue, *vault.ends], spare={VIEWERS})
+    keep(mains, sockets, spare={VIEWERS})
+
+
+def _gateways_time(site: SiteFile, left: Mark) -> OwnTime:
+    """Its last process's, if the air may still keep that. On any other it would have to wait for silence."""
+    own = OwnTime(site.config.radio, site.began_s, -left.ahead_ns if left.is_recent(steady_ns()) else None)
+    if own.is_off:
+        log.warning("this machine's clock has been set; the gateway tries the time that it had on the air")
+    return own
 
 
 class _WaryUplink(Uplink):
@@ -80,8 +102,18 @@ class _WaryUplink(Uplink):
         super().__init__(cluster, relay)
         self._time, self._precedence = own, precedence
         self._warn_frame: float = own.frame + relay.config.radio.frames(TALLY_S)
+        self._settled_frame = own.frame + relay.config.radio.frames(DOUBT_S)
+
+    def check_time(self) -> None:
+        """Gateways agree only through their wall clocks, so one that starts beside another goes by that."""
+        is_starting = self._time.frame <= self._settled_frame
+        gateways = is_starting and sum(kind_of(name) == GATEWAY for name in self.cables.reached)
+        self._time.check(needs_wall=gateways > 1)
 
     def hear(self, message: Message) -> None:
+        if isinstance(message, Report):
+            self._precedence.hear_report(message)
+            return
         now_ns, reached = self._time.at(steady_ns()), self.cables.reached
         is_unopposed = self._precedence.is_unopposed(now_ns, reached)
         if not is_unopposed and self._time.frame > self._warn_frame:
@@ -89,9 +121,12 @@ class _WaryUplink(Uplink):
             log.warning("this gateway is silent, since the air does not agree with its clock")
         if not (self._time.admits(message, vouches=is_unopposed) and self._time.is_sure):
             return
-        is_held = isinstance(message, Feed) and not self._precedence.is_in_step
+        was_in_step = self._precedence.is_in_step
+        is_held = isinstance(message, Feed) and not was_in_step
         if not is_held or (is_unopposed and self._precedence.may_lead(now_ns, reached)):
             super().hear(message)
+        if self._precedence.is_in_step != was_in_step:
+            log.debug("this gateway has found no air to join, and begins its own")
 
 
 class _Rooftop:
@@ -104,21 +139,25 @@ class _Rooftop:
         self._shell: Shell = Shell(config, cluster.run_id, dial_viewers, poller)
         self._config, self._relay = config, self._shell.relay
         self._interface, self._mark, self._offered = interface, mark, 0
-        self._time = OwnTime(config.radio, site.began_s) if config.gateway else None
+        self._left, self._keys = mark.newest, site.keys
+        """The frame that its last process left, and the last time that either was sure of."""
+        self._time = _gateways_time(site, self._left) if config.gateway else None
         self._shift_ns, self._drift = (self._time.at(0), 0.0) if self._time else (0, drift)
         self._timeliness = Timeliness(config, self._relay.clock)
         self._challenges = Challenges(config, site.keys, self._relay.clock, secrets.token_bytes(8))
-        self._left, self._keys = mark.read(), site.keys
-        """The frame that its last process left, and the last time that either was sure of."""
         self._behind_ns: int | None = None
         """Since when it has heard only air from before that mark."""
-        self._precedence = Precedence(config, site.peers, self._local(steady_ns()), self._left.frame)
-        self._radio = self._new_radio(0 if config.gateway else self._left.frame)
+        left, boot_ns = self._left, self._local(steady_ns())
+        self._precedence = Precedence(config, site.peers, boot_ns, left.frame, left.lap)
+        self._radio = self._new_radio(left.frame, left.lap)
         self._uplink = self._time and _WaryUplink(cluster, self._relay, self._time, self._precedence)
         self._lead_ns = config.radio.frame_ns // LEAD_SHARE
         self._lost_frames = config.radio.frames(lost_s(config))
         if config.gateway:
             self._precedence.is_in_step = self._left.vouches(steady_ns(), -self._shift_ns, STEP_NS)
+        is_stale = config.gateway and left.frame > 0 and not self._precedence.is_in_step
+        self._unmarked_frames = config.radio.frames(STALE_S) * is_stale
+        """By another clock than this, its last process may have gone on for so long after that mark."""
 
     async def run(self) -> None:
         list(self._interface.arrivals())  # These are from before its boot.
@@ -153,22 +192,29 @@ class _Rooftop:
     def _fill(self, slot: Slot) -> bytes:
         radio, challenges = self._radio, self._challenges
         frame_ns = slot.start_ns - slot.slot * self._config.radio.frame_ns // self._config.radio.slots
+        frame = self._relay.clock.frame_at(frame_ns)
+        wanted = self._left.lap_for(frame - self._unmarked_frames)
+        if self._time and frame >= wanted.key_frame and wanted > radio.authenticator.lap:
+            log.warning("the clocks may have been set back, so the radios change to a fresh key")
+            radio.authenticator.enter(wanted)
         if radio.is_sure_of(slot) and not radio.is_spent:
-            packet = challenges.packet_for(self._relay.clock.frame_at(frame_ns), slot.slot)
+            packet = challenges.packet_for(frame, slot.slot, radio.authenticator.lap, wanted)
             if packet:
                 return packet
         return radio.send(slot) if challenges.is_sure else b""
 
-    def _new_radio(self, not_before_frame: int) -> OneRadio:
-        return OneRadio(self._config, self._keys, secrets.randbits(8), not_before_frame)
+    def _new_radio(self, not_before_frame: int, lap: Lap) -> OneRadio:
+        return OneRadio(self._config, self._keys, secrets.randbits(8), not_before_frame, lap)
 
     def _mark_now(self) -> Mark:
-        frame, precedence = self._radio.not_before_frame, self._precedence
+        left, own, precedence = self._left, self._radio.authenticator, self._precedence
+        if self._relay.epoch or not self._time:
+            lap, frame = max((left.lap, left.frame), (own.lap, own.not_before_frame))
+            left = left._replace(lap=lap, frame=frame)
         if self._time:
-            is_sure = precedence.is_in_step and not precedence.is_overtaken
-            frame = frame if self._relay.epoch else self._left.frame
-            return Mark(frame, steady_ns() * is_sure, -self._shift_ns)
-        return self._left._replace(frame=frame)
+            is_sure = precedence.is_in_step and not (precedence.is_overtaken or self._time.is_given_up)
+            return left._replace(sure_ns=steady_ns() * is_sure, ahead_ns=-self._shift_ns)
+        return left
 
     async def _until_before(self, local_ns: int) -> None:
         """Slots that are close together share a wake."""
@@ -183,8 +229,8 @@ class _Rooftop:
             raise StartAfresh("its site file is not for the mesh that is on the air, so it is silent")
         if self._radio.is_spent or self._timeliness.is_contradicted or self._precedence.is_overtaken:
             raise StartAfresh("the air has changed to another time or a new key")
-        if self._time:
-            self._time.check()
+        if self._uplink:
+            self._uplink.check_time()
         elif inbox and self._relay.frame - pulse_of(INBOX.unpack_from(inbox)[3]) > self._lost_frames:
             raise StartAfresh("it has no word from any gateway")
 
@@ -198,6 +244,14 @@ class _Rooftop:
             interface.check()
             if self._offered and not self._challenges.is_sure:
                 log.warning("no neighbour answers this relay, so what it hears may be a recording")
+            own = self._radio.authenticator
+            if (
+                self._time
+                and self._relay.epoch
+                and self._time.frame + self._lost_frames < own.not_before_frame
+            ):
+                cure = "replace the key" if own.lap.number == LAST_LAP else "no replaced key returns"
+                log.warning("this gateway is silent until its clock is where it was before: %s", cure)
             dropped = self._radio.dropped
             if forged := self._relay.refused_chunks - chunks:
                 log.warning("%d pieces of plans were forged: the network's key may be stolen", forged)
@@ -210,9 +264,16 @@ class _Rooftop:
 
     def _listen(self) -> None:
         for packet, at_ns in self._interface.arrivals():
-            if not self._challenges.takes(packet, arrival_ns := self._local(at_ns)):
-                witness = self._precedence.hear if self._time else self._doubt_mark
+            arrival_ns, own = self._local(at_ns), self._radio.authenticator
+            if not self._challenges.takes(packet, arrival_ns, own):
+                witness = self._weigh if self._time else self._doubt_mark
                 self._radio.hear(packet, arrival_ns, self._believes, witness)
+            own.is_live = self._challenges.is_sure
+
+    def _weigh(self, nominal_ns: int, arrival_ns: int, lap: Lap) -> None:
+        """A recording of an earlier lap can be on time, or even ahead."""
+        if lap >= self._radio.authenticator.lap:
+            self._precedence.hear(nominal_ns, arrival_ns, lap)
 
     def _believes(self, sender: int, nominal_ns: int, arrival_ns: int) -> bool:
         if not self._timeliness.believes(sender, nominal_ns, arrival_ns):
@@ -220,19 +281,20 @@ class _Rooftop:
         at_ns, guard_ns = self._steady(arrival_ns), self._config.radio.guard_us * 1000
         self._challenges.is_sure |= self._left.vouches(at_ns, at_ns - nominal_ns, guard_ns)
         if self._challenges.is_sure:
-            self._left = Mark(self._left.frame, at_ns, at_ns - nominal_ns)
+            self._left = self._left._replace(sure_ns=at_ns, ahead_ns=at_ns - nominal_ns)
         return True
 
-    def _doubt_mark(self, nominal_ns: int, arrival_ns: int) -> None:
+    def _doubt_mark(self, nominal_ns: int, arrival_ns: int, lap: Lap) -> None:
         """If all the air is from before the mark, a challenge can tell which is wrong. No old key returns."""
-        frame, least = self._left.frame, key_frame(self._keys, self._left.frame)
-        if least <= nominal_ns // self._config.radio.frame_ns < frame == self._radio.not_before_frame:
+        own, marked = self._radio.authenticator, (self._left.lap, self._left.frame)
+        heard = lap, nominal_ns // self._config.radio.frame_ns
+        if lap.key_frame == own.lap.key_frame and heard < marked == (own.lap, own.not_before_frame):
             self._behind_ns = arrival_ns if self._behind_ns is None else self._behind_ns
             if arrival_ns - self._behind_ns > listening_ns(self._config):
                 log.warning(
                     "the air is earlier than %s says, so the relay asks its neighbours", self._mark.path
                 )
-                self._left, self._radio = Mark(least), self._new_radio(least)
+                self._left, self._radio = self._left._replace(sure_ns=0), self._new_radio(lap.key_frame, lap)
 
     def _local(self, steady_ns: int) -> int:
         return steady_ns + round(steady_ns * self._drift) + self._shift_ns

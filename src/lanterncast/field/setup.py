@@ -30,7 +30,7 @@ from lanterncast.field.network import (
     load,
     load_site,
 )
-from lanterncast.mac.authentication import key_frame
+from lanterncast.mac.keyring import key_frame
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh, Radio, mesh_json
 from lanterncast.net.config import MESH_FILE, new_secret

@@ -8,7 +8,7 @@ Invariant: a piece that is lost or goes astray costs only time, since a ward ask
 """
 
 from collections import Counter, deque
-from collections.abc import Sequence, Set
+from collections.abc import Mapping, Sequence
 from functools import reduce
 from operator import or_
 
@@ -35,10 +35,11 @@ class Dispatch:
         """No row has changed since."""
         self._entries: list[list[Entry]] = []
         """The same, by ward."""
-        self._heard: list[tuple[Plan, Mesh, Set[int]]] = []
+        self._heard: list[tuple[Plan, Mesh, Mapping[int, int]]] = []
         """Since the last that was announced."""
         self._entered: Plan | None = None
-        self._guaranteed: Set[int] = frozenset()
+        self._guaranteed: Mapping[int, int] = {}
+        """Layers, by relay."""
         self._announced: deque[Plan] = deque(maxlen=2)
         self._replaced: deque[tuple[int, int]] = deque(maxlen=MOST_EPOCHS_BACK)
         """The last few epochs, each after the frame in which the next was announced."""
@@ -54,9 +55,9 @@ class Dispatch:
         """When each of the last lease's answers went there."""
         self._due: list[bytes] = []
 
-    def note(self, plan: Plan, mesh: Mesh | None = None, guaranteed: Set[int] = frozenset()) -> None:
+    def note(self, plan: Plan, mesh: Mesh | None = None, guaranteed: Mapping[int, int] | None = None) -> None:
         """Call with each ordinary epoch. Any row may have differed in one that is left out."""
-        self._heard.append((plan, mesh or self._mesh, guaranteed))
+        self._heard.append((plan, mesh or self._mesh, guaranteed or {}))
 
     def announce(self, frame: int, hops: int, lease_frames: int) -> int:
         """Floods the newest plan's changes. Returns the most pieces that any relay has to pass on.
@@ -67,6 +68,8 @@ class Dispatch:
         for plan, mesh, guaranteed in self._heard:
             if len(mesh.revisions) > len(self._mesh.revisions):
                 self._grow(mesh, plan.epoch)
+            elif len(mesh.revisions) == len(self._mesh.revisions) and mesh.uncabled != self._mesh.uncabled:
+                self._mesh = mesh
             self._enter(plan, guaranteed)
         self._entries = [
             [(ward * PAGE_KEYS + relay, self._changed[relay], self._rows[relay]) for relay in page]
@@ -125,15 +128,16 @@ class Dispatch:
         self._mesh, self._wards, self._entered = mesh, assign_wards(mesh), None
         self._pages = pages_of(mesh, self._wards)
 
-    def _enter(self, plan: Plan, guaranteed: Set[int]) -> None:
-        marked_anew, self._guaranteed = guaranteed ^ self._guaranteed, guaranteed
+    def _enter(self, plan: Plan, guaranteed: Mapping[int, int]) -> None:
+        marked_anew = {relay for relay, _ in guaranteed.items() ^ self._guaranteed.items()}
+        self._guaranteed = guaranteed
         before, missed = self._entered, plan.epoch > self._epoch + 2
         self._entered, self._epoch = plan, plan.epoch
         neighbours, amendments = neighbours_by_age(self._mesh), amendments_of(self._mesh)
         alike = before.rows if before else None
         for relay, row in enumerate(plan.rows):
             if not (alike and row == alike[relay]) or relay in marked_anew:
-                data = pack_row(row, neighbours[relay], amendments.get(relay), relay in guaranteed)
+                data = pack_row(row, neighbours[relay], amendments.get(relay), guaranteed.get(relay, 0))
                 if data != self._rows[relay]:
                     self._rows[relay], self._changed[relay] = data, plan.epoch
         if missed:

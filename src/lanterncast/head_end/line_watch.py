@@ -4,7 +4,8 @@ It goes only by what the gateways say: how late their feeds are, whether those a
 their grants take. It decides nothing.
 """
 
-from lanterncast.head_end.lines import LATE_FRAMES, STANDING_S, STEP_S
+from lanterncast.head_end.lines import PROOF_S, STEP_S
+from lanterncast.head_end.valve import LATE_FRAMES, STANDING_S
 from lanterncast.model.mesh import Mesh
 from lanterncast.record.lines import LineChange, LineState
 from lanterncast.wire.cable import GATEWAY, Committed, Grant, Message, Report
@@ -22,8 +23,8 @@ class LineWatch:
     def hear(self, message: Message) -> None:
         match message:
             case Committed(commit):
-                for gateway in commit.orders.mesh_in(self._mesh).gateways[len(self._lines) :]:
-                    self._lines[f"{GATEWAY} {gateway}"] = _Line(self._mesh, gateway)
+                for gateway in commit.orders.mesh_in(self._mesh).gateways:
+                    self._lines.setdefault(f"{GATEWAY} {gateway}", _Line(self._mesh, gateway))
             case Grant(arbiter, self._seat) if line := self._lines.get(arbiter):
                 line.hear_grant(self._frame, self._frame - message.frame)
             case Report(gateway, feed_lag=int(lag), feed_cap=cap) if self._active:
@@ -67,7 +68,7 @@ class _Line:
         self._gateway, self._term_frames = gateway, term_frames(mesh.radio)
         self._late, self._unusable = _Sign(frames(STANDING_S), lull), _Sign(lull, lull)
         # A restarted head-end cuts its feeds down too, but only for as long as it takes to add every layer.
-        self._thin = _Sign(frames((len(mesh.layers) + 3) * STEP_S), lull)
+        self._thin = _Sign(frames((len(mesh.layers) + 3) * STEP_S + PROOF_S), lull)
         self._lag = self._round_trip = 0
         self._state: LineState | None = None
 

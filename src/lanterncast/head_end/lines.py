@@ -1,46 +1,38 @@
 """How much of the feed each gateway's line can carry.
 
-A line that is too thin fills up, and then the stamps arrive expired, so that not even the base layer is sent.
-So a gateway says how late its feeds are. If they are late and not catching up, it gets the base layer alone,
-and then one step more at a time, up to the last that its line bore. A queue that has put the city in the dark
-anyway is first left to drain. The gateway repeats the step, for a head-end that is not feeding it yet.
+A gateway says how late its feeds are, and the line's `Valve` holds back what would only queue. That waits in
+`Arrears`, so the delay hides a short dip, as it does a short break. A line that keeps filling for longer is
+thin. It gets the base layer alone, and then one step more at a time, up to the last that it bore.
+The gateway repeats the step, for a head-end that is not feeding it yet.
 
 Viewers see none of those steps. The gateway drops the layers that are on trial, until the line has borne them
-for a while and they join its `Offering`.
+for a while and they join its `Offering`. Only the active head-end steers, whichever way its feeds go.
 
-At first a full line looks like a broken one. So while feeds are overdue the upper layers wait in `Arrears`,
-where they flood nothing and are not lost. Only the active head-end steers, whichever way its feeds go.
-
-Invariant: a line loses its base layer only until what flooded it has arrived, and one that has never been
-late gets all of the feed.
+Invariant: no base packet is dropped while it could still be played, and no layer for a dip of under `DIP_S`.
 """
 
 import logging
 import math
+import sys
 from collections.abc import Iterable, Iterator
 
 from msgspec.structs import replace
 
 from lanterncast.head_end.arrears import Arrears
 from lanterncast.head_end.offering import Offering
+from lanterncast.head_end.valve import LATE_FRAMES, STANDING_S, Valve
 from lanterncast.model.mesh import MAX_RELAYS, Mesh
 from lanterncast.stream.packets import Packet
-from lanterncast.wire.cable import DRAINING, GATEWAY, LEAN, Feed, Message, Report, is_among
-from lanterncast.wire.lag import Lag
-from lanterncast.wire.leases import CABLE_FRAMES, SLACK_FRAMES
+from lanterncast.wire.cable import DRAINING, GATEWAY, LEAN, Feed, Message, Notice, Report, is_among
 
-LATE_FRAMES = SLACK_FRAMES - CABLE_FRAMES
-"""Leases begin to lapse about here."""
-FLOODED_FRAMES = 2 * SLACK_FRAMES
-"""Behind such a queue no stamp is of any use."""
 LEAN_EVERY_FRAMES = 3
 """A stamp and its headers in every frame would be a third of what the base layer alone needs."""
-STANDING_S = 0.1
-"""The queue that a cut, a pause or jitter leaves would be shrinking by then."""
+DIP_S = 1.0
+"""Layers that have waited so long are given up early enough for relays to let them fall together."""
 STEP_S, RETRY_S = 1.0, 60.0
 """From one step to the next, and to one that the line did not bear."""
 PROOF_S = 3.0
-"""A step that has had no queue for so long fits. A lag that the lowest has not shortened is no queue."""
+"""A step that has had no queue for so long fits."""
 
 Mail = tuple[str, Message]
 """For one node, such as "gateway 17", or for all of a kind, such as "gateway"."""
@@ -58,154 +50,189 @@ class Lines:
             line = self._lines.setdefault(f"{GATEWAY} {gateway}", _Line(mesh, gateway, restarted))
             line.name = mesh.relays[gateway].id
 
+    def note_guarantees(self, *, any_stands: bool) -> None:
+        for line in self._lines.values():
+            line.is_guaranteed = any_stands
+
     def hear(self, report: Report) -> bool:
-        """Whether a line has got its base layer back, and so needs a keyframe."""
+        """Whether a line has lost some of its base layer, and now needs a keyframe."""
         name = f"{GATEWAY} {report.gateway}"
-        if name not in self._lines and len(self._mesh.relays) <= report.gateway < MAX_RELAYS:
+        if name not in self._lines and 0 <= report.gateway < MAX_RELAYS:
             self._lines[name] = _Line(self._mesh, report.gateway, True)  # No commit has told of it yet.
-        if (line := self._lines.get(name)) is None:
-            return False
-        was_draining = line.step == DRAINING
-        line.hear(report)
-        return was_draining and line.step != DRAINING
+        return name in self._lines and self._lines[name].hear(report)
 
     def lags(self, frame: int) -> list[int]:
-        """How late the feeds are, at each gateway that has just had one."""
-        fresh = frame - self._mesh.radio.frames(STEP_S)
-        return [line.lag for line in self._lines.values() if line.measured_at > fresh]
+        """How late the next feed may be, at each gateway that has just had one.
+
+        Behind a queue nobody can tell. A silent line may be cut, so it counts only if no other is in time.
+        """
+        lines = list(self._fed(frame))
+        all_late = all(line.valve.is_full or line.valve.is_overdue for line in lines)
+        return [sys.maxsize if all_late or line.valve.is_full else line.likely_lag for line in lines]
+
+    def is_catching_up(self, frame: int) -> bool:
+        """Whether a gateway that its feeds reach is owed video, which no other head-end could send."""
+        return any(line.arrears.waited_frames(frame) for line in self._fed(frame))
+
+    @property
+    def is_at_rest(self) -> bool:
+        """Whether no packet waits for the next lean feed."""
+        return not any(line.batch for line in self._lines.values())
 
     def start_afresh(self) -> None:
         """For a new tenure, whose packets cannot be followed by older ones."""
         for line in self._lines.values():
             line.arrears.forgive()
+            line.batch.clear()
 
     def fit(self, mail: Iterable[Mail]) -> Iterator[Mail]:
         """The same mail, with each feed cut down to what its line carries."""
         for to, message in mail:
             if isinstance(message, Feed):
+                if any(message.frame < line.offering.rationed_until for line in self._lines.values()):
+                    message = replace(message, notice=replace(message.notice or Notice(), is_rationed=True))
                 feeds = {n: line.fit(message) for n, line in self._lines.items() if is_among(n, (to,))}
                 if any(feed is not message for feed in feeds.values()):
                     yield from ((name, feed) for name, feed in feeds.items() if feed)
                     continue
             yield to, message
 
+    def _fed(self, frame: int) -> Iterator["_Line"]:
+        fresh = frame - self._mesh.radio.frames(STEP_S)
+        return (line for line in self._lines.values() if line.measured_at > fresh)
+
 
 class _Line:
     def __init__(self, mesh: Mesh, gateway: int, restarted: bool) -> None:
         self.name = mesh.relays[gateway].id if gateway < len(mesh.relays) else str(gateway)
-        self._frames = mesh.radio.frames
+        self._mesh, self._frames = mesh, mesh.radio.frames
         self._whole = LEAN + len(mesh.layers) + 1
         """One step above all the layers, so that after one failure all are soon tried again."""
         self.step = LEAN if restarted else self._whole
         """As `Feed.cap`, but with what is on trial."""
         self.lag, self.measured_at = 0, -math.inf
-        self._offering, self._layer_count = Offering(mesh), len(mesh.layers)
+        self.offering, self._layer_count = Offering(mesh), len(mesh.layers)
+        self.is_guaranteed = False
         self._borne = 0
         """The step to go back to, once the queue of a trial has gone."""
         self._is_unknown, self._too_high = restarted, 0
-        self.arrears, self._lag = Arrears(mesh), Lag()
-        self._is_stalled = False
-        self._batch: list[Packet] = []
-        self._too_late = 0
-        """The lag at which `_too_high` was given up."""
-        self._queue: tuple[int, int] | None = None
-        """The least lag since the line has had a queue, and its frame."""
-        self._changed_at = self._prompt_since = self._flooded_until = self._sent_at = 0
+        self.arrears, self.valve = Arrears(mesh), Valve(mesh)
+        self.batch: list[Packet] = []
+        self._changed_at = self._prompt_since = self._sent_at = self._fell_at = 0
         self._fed_at = -math.inf
+
+    @property
+    def likely_lag(self) -> int:
+        """On a thin line, a trial may begin a queue at any time."""
+        return max(self.lag, LATE_FRAMES * (self.step < self._too_high))
 
     @property
     def _layers(self) -> int:
         return min(self.step, max(1, self.step - LEAN), self._layer_count)
 
     @property
-    def _offered_step(self) -> int:
-        is_on_trial = self._layers > self._offering.layers
-        return LEAN + self._offering.layers if is_on_trial else self.step
+    def _wait_frames(self) -> int:
+        """For the next step. For a guarantee, one that failed waits about as long as the line was thin."""
+        if self.step + 1 != self._too_high:
+            return self._frames(STEP_S)
+        thin_frames = max(self._prompt_since - self._fell_at, self._frames(PROOF_S))
+        return min(thin_frames, self._frames(RETRY_S)) if self.is_guaranteed else self._frames(RETRY_S)
 
-    def hear(self, report: Report) -> None:
-        if report.feed_lag is not None:
-            self.lag, self.measured_at = report.feed_lag, report.frame
-        if self._is_unknown or report.frame > self._fed_at + self._frames(STEP_S):
+    @property
+    def _offered_step(self) -> int:
+        is_on_trial = self._layers > self.offering.layers
+        return LEAN + self.offering.layers if is_on_trial else self.step
+
+    def hear(self, report: Report) -> bool:
+        """As `Lines.hear`."""
+        frame, lag, was_full = report.frame, report.feed_lag, self.valve.is_full
+        if 0 <= self.measured_at - frame < self._frames(PROOF_S):  # It has come again, by a detour.
+            return False
+        if report.intake:
+            self.arrears.hear(frame, report.intake)
+        if lag is not None:
+            self.lag, self.measured_at = lag, frame
+        if self._is_unknown or frame > self._fed_at + self._frames(STEP_S):
             self._follow(report)
-        elif report.feed_lag is not None:
-            self._measure(report.frame, report.feed_lag)
-        if intake := report.intake:
-            self.arrears.hear(intake)
-            lag = report.frame - intake.newest if report.feed_lag is None else report.feed_lag
-            self._is_stalled = lag > max(self._lag.usual, LATE_FRAMES)
+        elif lag is not None:
+            self._measure(frame, lag)
+        elif report.intake:
+            self.valve.hear_silence(frame - report.intake.newest)
+        resumes = self.valve.is_opening or (was_full and not self.valve.is_full)
+        if stale := self.arrears.stale_layers(frame, report.delay_frames) if resumes else set():
+            self._fall_to_the_base(frame)
+        if 1 in stale:
+            self.arrears.forgive()
+            self.offering.note_break(frame)
+        return 1 in stale
 
     def fit(self, feed: Feed) -> Feed | None:
-        frame, self._fed_at = feed.frame, feed.frame
-        chunks = () if self.step == DRAINING else feed.chunks
-        self._batch += feed.packets
-        every_frames = {DRAINING: self._frames(STANDING_S), LEAN: LEAN_EVERY_FRAMES}.get(self.step, 0)
+        frame, self._fed_at, valve = feed.frame, feed.frame, self.valve
+        cap, layers, tried_frames = self._offered_step, self._layers, frame - self._changed_at
+        if self.step == LEAN + 1 and tried_frames < self._frames(STEP_S):
+            cap, layers = LEAN, min(2, self._layer_count)  # Copies cannot swell, so a layer tries for them.
+        cap = cap if valve.cap is None else valve.cap
+        chunks = () if cap == DRAINING else feed.chunks
+        self.batch += self.offering.align(feed.packets, frame)
+        every_frames = {DRAINING: self._frames(STANDING_S), LEAN: LEAN_EVERY_FRAMES}.get(cap, 0)
         if frame < self._sent_at + every_frames and not chunks:
             return None
+        frames = max(1, every_frames)
         if self.step < self._whole:
-            self._batch = self._offering.swell(self._batch, self._layers, frame - self._changed_at)
-        packets = self.arrears.take(frame, self._batch, self._layers, stalled=self._is_stalled)
-        self._batch, self._sent_at = [], frame
-        if self._offered_step >= self._whole:
+            self.batch = self.offering.swell(self.batch, layers, tried_frames, frames)
+        most = valve.pace * frames
+        packets = self.arrears.take(frame, self.batch, layers, most, base_only=valve.is_base_only)
+        self.batch, self._sent_at = [], frame
+        if cap >= self._whole:
             return feed if packets == feed.packets else replace(feed, packets=packets)
-        return replace(feed, chunks=chunks, packets=packets, cap=self._offered_step)
+        return replace(feed, chunks=chunks, packets=packets, cap=cap)
 
     def _follow(self, report: Report) -> None:
         """It goes on from what the gateway has had. Its own line may differ, and is measured anew."""
-        self._lag = Lag()
-        self._queue, self._too_high, self._is_unknown = None, 0, False
-        self._offering.layers, self._borne = self._layer_count, 0
+        self.valve, self._too_high, self._borne, self._is_unknown = Valve(self._mesh), 0, 0, False
         self._go_to(self._whole if report.feed_cap is None else max(LEAN, report.feed_cap), report.frame)
+        self.offering.follow(report.frame, self._layers)
+        self._fell_at = report.frame
 
     def _measure(self, frame: int, lag: int) -> None:
-        self._lag.hear(lag)
-        if self.step == DRAINING:
-            if frame - lag >= self._changed_at:
-                self._go_to(LEAN, frame)
-        elif lag > self._lag.usual:
-            self._watch_queue(frame, lag)
-        else:
-            self._queue = None
+        is_on_trial = self.step > self._offered_step
+        if self.valve.hear(frame, lag, wary=is_on_trial or self._layers == 1):
+            dip_frames = max(frame - self.valve.dipped_at, self.arrears.waited_frames(frame))
+            if is_on_trial:
+                self._too_high = LEAN + self._layers
+                self._borne = self._too_high - 1
+                self._go_to(self._offered_step if self.offering.layers > 1 else LEAN, frame)
+            elif self._layers == 1 or dip_frames > self._frames(DIP_S):
+                self._fall_to_the_base(frame)
+                if (carried := self.arrears.layers_carried) > 1:
+                    self._borne = min(LEAN + carried, self._too_high - 1)
+        if self.valve.is_full or self.arrears.waited_frames(frame) > self._frames(STANDING_S):
+            self._prompt_since = frame
+        elif self.valve.is_prompt:
             self._climb(frame)
 
     def _climb(self, frame: int) -> None:
-        if self._too_late <= self._lag.wander:  # That was no queue after all.
+        if self.valve.lag.explains(self.valve.worst_lag):  # That was no queue after all.
             self._borne, self._too_high = max(self._borne, self._too_high), 0
-        failed, prompt_frames = self.step + 1 == self._too_high, frame - self._prompt_since
+        prompt_frames = frame - self._prompt_since
         if prompt_frames >= self._frames(PROOF_S):
-            self._offering.rise(frame, self._layers)
+            self.offering.rise(self._sent_at, self._layers, is_guaranteed=self.is_guaranteed)
+            if self.step + 1 == self._whole:  # The last step adds nothing to what the line has borne.
+                self._too_high = 0
         if self.step < self._borne:
             self._go_to(self._borne, frame)
-        elif self.step < self._whole and prompt_frames >= self._frames(RETRY_S if failed else STEP_S):
+        elif self.step < self._whole and prompt_frames >= self._wait_frames:
             self._go_to(self.step + 1, frame)
 
-    def _watch_queue(self, frame: int, lag: int) -> None:
-        if self._queue is None or lag < self._queue[0] or frame - lag < self._changed_at:
-            self._queue = lag, frame
-        standing = frame >= self._queue[1] + self._frames(STANDING_S)
-        if standing or frame - lag < self._flooded_until:
-            self._prompt_since = frame
-        if standing and self.step > self._offered_step:
-            self._too_high, self._too_late, self._borne = LEAN + self._layers, lag, LEAN + self._layers - 1
-            self._fall(frame, self._offered_step if self._offering.layers > 1 else LEAN)
-        elif standing and self.step > LEAN and (self._layers == 1 or lag > LATE_FRAMES):
+    def _fall_to_the_base(self, frame: int) -> None:
+        if self.step > LEAN:
             log.warning(
                 "the line to gateway %s is too slow for the video, so it gets fewer layers", self.name
             )
-            self._too_high, self._too_late, self._borne = self.step, lag, 0
-            self._offering.fall(frame)
-            self._fall(frame, LEAN)
-        elif frame - lag < self._flooded_until and lag > self._lag.least + FLOODED_FRAMES:
-            self._offering.fall(frame)
-            self._offering.note_break(frame)
-            self._borne = 0
-            self._go_to(DRAINING, frame)
-        elif self.step == LEAN and frame >= self._queue[1] + self._frames(PROOF_S):
-            self._lag.start_afresh()
-
-    def _fall(self, frame: int, step: int) -> None:
-        self._flooded_until = frame
-        self._lag.steer()
-        self._go_to(step, frame)
+            self._too_high, self._fell_at = self.step, frame
+        self._borne = 0
+        self.offering.fall(frame)
+        self._go_to(LEAN, frame)
 
     def _go_to(self, step: int, frame: int) -> None:
         self.step, self._changed_at, self._prompt_since = step, frame, frame

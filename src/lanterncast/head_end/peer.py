@@ -65,10 +65,13 @@ class Peer:
         led = self._arbiters.has_majority(self._answering(frame))
         return min(1, len(self.gateways(frame))), -source_rank, int(led)
 
-    def is_fitter(self, frame: int, source_rank: int) -> bool:
-        """Whether the other has been so for a while. Call in every frame."""
-        word = self.word(frame)
-        if word is None or word.active or word.fitness <= self.fitness(frame, source_rank):
+    def is_fitter(self, frame: int, source_rank: int, *, is_catching_up: bool = False) -> bool:
+        """Whether the other has been so for a while. Call in every frame.
+
+        A hand-over would lose the arrears. So while they get through, no gateway's silence calls for one.
+        """
+        word, (has_gateway, *rest) = self.word(frame), self.fitness(frame, source_rank)
+        if word is None or word.active or word.fitness <= (has_gateway or is_catching_up, *rest):
             self._as_good_frame = frame
         return frame - self._as_good_frame > WORSE_FOR_TERMS * self._arbiters.term_frames
 

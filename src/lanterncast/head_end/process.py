@@ -8,6 +8,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from lanterncast.encoding.clip import Clip
+from lanterncast.head_end.airing import Airing
 from lanterncast.head_end.launch import videos_of
 from lanterncast.head_end.line_watch import LineWatch
 from lanterncast.head_end.lines import Mail
@@ -25,7 +26,7 @@ from lanterncast.net.ticks import LastTick, PictureLine, Tick, ticks
 from lanterncast.net.watermark import Watermark
 from lanterncast.stream.sizes import picture_size
 from lanterncast.system.garbage import collect_in_short_pauses
-from lanterncast.wire.cable import CONTROLLER, HEAD_END, Message, Rise
+from lanterncast.wire.cable import CONTROLLER, GATEWAY, HEAD_END, HeadEndStatus, Message, Report, Rise
 from lanterncast.wire.signing import signing_key
 
 RETIRING_S = 3 * PATIENCE_S
@@ -41,10 +42,11 @@ async def run_head_end(
     clip: Clip | None,
     own: OwnTime | None = None,
     last_tick: LastTick | None = None,
+    airing: Airing | None = None,
 ) -> None:
     """With its `own` time it needs no hub, and keeps no record."""
     collect_in_short_pauses()
-    await _Shell(cluster, mesh, seat, watermark, clip, own).run(last_tick)
+    await _Shell(cluster, mesh, seat, watermark, clip, own, airing).run(last_tick)
 
 
 class _Shell:
@@ -56,8 +58,10 @@ class _Shell:
         watermark: Watermark,
         clip: Clip | None,
         own: OwnTime | None = None,
+        airing: Airing | None = None,
     ) -> None:
-        self._own = own
+        self._airing = airing
+        self._own, self._off_air = own, set[int]()
         self._cluster, self._mesh, self._seat, self._watermark = cluster, mesh, seat, watermark
         file = cluster.settings.record  # It forks, so it comes before the studio's threads.
         self._recording = Recording(Path(file), picture_size(mesh.layers)) if file else None
@@ -89,6 +93,8 @@ class _Shell:
     def _hear(self, message: Message) -> None:
         if self._own and not self._own.admits(message):
             return
+        if self._own and isinstance(message, Report):
+            self._pass_on(message)
         if isinstance(message, Rise):
             answer = self._seat, testify(self._watermark, message.question)
             self._cables.send(f"{CONTROLLER} {message.controller}", replace(message, answer=answer))
@@ -96,6 +102,12 @@ class _Shell:
             self._lines.hear(message)
             self._waits.hear(message)
             self._post(self._station.hear(message))
+
+    def _pass_on(self, report: Report) -> None:
+        """A gateway that is not yet on the air must know how the others' air spreads (`field.precedence`)."""
+        (self._off_air.discard if report.epoch else self._off_air.add)(report.gateway)
+        for gateway in self._off_air if report.epoch else ():
+            self._cables.send(f"{GATEWAY} {gateway}", replace(report, feed_cap=None))
 
     async def _play(self, tick: Tick) -> None:
         cluster, studio, frame = self._cluster, self._studio, tick.frame
@@ -139,6 +151,8 @@ class _Shell:
 
     def _post(self, mail: list[Mail]) -> None:
         for to, message in mail:
+            if self._airing and isinstance(message, HeadEndStatus):
+                message = self._airing.noted_in(message)
             self._cables.send(to, message)
 
     def _cut(self, names: frozenset[str]) -> None:

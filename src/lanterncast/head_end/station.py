@@ -126,6 +126,7 @@ class Station:
             self._newest_mesh = mesh
             self._lookout.take_mesh(mesh)
             self._lines.take_mesh(mesh, restarted=is_first)
+        self._lines.note_guarantees(any_stands=bool(commit.orders.least_mbps_in(self._newest_mesh)))
 
     def _act(self, frame: int, pictures: Iterable[EncodedPicture]) -> Iterator[Mail]:
         if (head_end := self.head_end) is None:
@@ -266,7 +267,8 @@ class PairedStation(Station):
                 tenure.vouched = frozenset(head_end.stopgap.vouched)
         needs_our_grant = word is not None and word.active and not word.remembers  # For its stopgap.
         tenure.begin(frame, may_stand=cabled and not (self._retiring or needs_our_grant))
-        if head_end and tenure.standing is Standing.ACTIVE and self._leaving and head_end.is_at_rest:
+        may_go = self._leaving and self._lines.is_at_rest
+        if head_end and tenure.standing is Standing.ACTIVE and may_go and head_end.is_at_rest:
             seqs = head_end.packetizer.next_seqs
             self._given = Baton(frame, self._picture_frame, self._number, seqs, head_end.ladder)
             tenure.resign(frame)
@@ -315,7 +317,10 @@ class PairedStation(Station):
 
     def _should_leave(self, frame: int, head_end: HeadEnd) -> bool:
         radio, word = self._mesh.radio, self._peer.word(frame)
-        if self._peer.is_fitter(frame, self.source_rank) and self._asked_frame is None:
+        is_worse = self._peer.is_fitter(
+            frame, self.source_rank, is_catching_up=self._lines.is_catching_up(frame)
+        )
+        if is_worse and self._asked_frame is None:
             self._asked_frame = frame
         if self._asked_frame is None:
             return False
@@ -323,6 +328,7 @@ class PairedStation(Station):
         if waited_frames > radio.frames(2 * PATIENCE_S):
             self._asked_frame = None
         quiet = head_end.packetizer.backlog_frames <= radio.frames(SHORT_BACKLOG_S)
+        quiet &= not self._lines.is_catching_up(frame)
         ready = word is not None and word.can_take_over(head_end.epoch)
         return ready and (quiet or waited_frames >= radio.frames(PATIENCE_S))
 

@@ -24,6 +24,8 @@ BRIDGED_SHARE = 0.75
 """Of the delay. A longer break could not be made good in time, and fetching it would hold up what follows."""
 LATE_SHARE, LONG_SHARE = 0.85, 0.12
 """Of the delay. A queue that is so old, and would take so long to send, is skipped up to a keyframe."""
+STANDING_SHARE, LOSSY_COPIES = 0.35, 3
+"""The same at this age, if no slot is spare and links lose so much that floods are sent so often."""
 SHORT_SHARE = 0.04
 """So short a break is always made good."""
 
@@ -177,8 +179,10 @@ def _bridged_frames(radios: Radios, relay: int, layer: int, born: int) -> float:
 
     The packet that ends a break may itself be late. Base packets from before it would then come at their last
     moment, and keep newer ones waiting until theirs. A rescue, with its few slots, allows for less.
+    A short delay keeps so little that all of its base layer is worth fetching, or any burst would lose some.
     """
-    delay, ripeness = radios.delay_frames, radios.each[relay]["order"]["ripeness"] * (layer > 1)
+    delay = radios.delay_frames if layer > 1 else radios.patient_frames
+    ripeness = radios.each[relay]["order"]["ripeness"] * (layer > 1)
     epoch, age = radios.each[relay]["order"]["epoch"], radios.each[relay]["heard_frame"] - born
     longest = BRIDGED_SHARE * delay
     if epoch and epoch % 2 == 0:
@@ -224,16 +228,17 @@ def _is_too_late(radios: Radios, relay: int, packet: np.void, frame: int) -> boo
     """A sender with no slot to spare would stay as late for good, and nothing beyond it would be in time.
 
     One that has lately restarted skips upper layers that it could not play, as its district could not either.
+    Where repairs take what the base layer leaves, a queue never drains, and later hops need that time too.
     """
     layer, age = wide(packet["layer"]), frame - packet["born"]
     track, slots = radios.tracks[relay, layer], radios.each[relay]["order"]["slot_count"]
     is_long = track["waiting"] > LONG_SHARE * radios.delay_frames * slots > 0
     ripeness = radios.each[relay]["order"]["ripeness"] * (layer > 1) or radios.delay_frames
-    if (
-        is_long
-        and age > min(LATE_SHARE * radios.delay_frames, ripeness)
-        and packet["seq"] >= track["skipped"]
-    ):
+    stands = slots <= radios.base_slots and radios.each[relay]["order"]["flood_copies"] >= LOSSY_COPIES
+    late_frames = LATE_SHARE * radios.delay_frames
+    if stands:
+        late_frames = min(late_frames, STANDING_SHARE * radios.patient_frames)
+    if is_long and age > min(late_frames, ripeness) and packet["seq"] >= track["skipped"]:
         for seq in range(packet["seq"] + 1, track["top"]):
             if holds(radios, relay, layer, seq) and radios.video[place_of(radios, layer, seq)]["keyframe"]:
                 track["skipped"] = seq

@@ -21,11 +21,22 @@ from lanterncast.mac.buffer import (
     reach,
 )
 from lanterncast.mac.fields import RUN_BYTES, Octets, copy, record_at, wide
-from lanterncast.mac.radio import SEEK, VIDEO
+from lanterncast.mac.radio import MAX_ORDER_FRAMES, SEEK, VIDEO
 from lanterncast.mac.state import Radios
 from lanterncast.system.native import native_borrowing
 
 _OLDEST_AGE = 0x7FFF
+
+
+@native_borrowing
+def pass_over_stale(radios: Radios, inbox: np.void, frame: int) -> None:
+    """A radio that was deaf or has been restored holds much that is too old to be played."""
+    relay, oldest_born = wide(inbox["relay"]), frame - radios.delay_frames - MAX_ORDER_FRAMES
+    for layer in range(1, radios.layer_count + 1):
+        seq = next_held(radios, relay, layer, wide(inbox["next_seq"][layer]))
+        while seq < radios.tracks[relay, layer]["top"] and born_of(radios, layer, seq) < oldest_born:
+            inbox["next_seq"][layer] = seq + 1
+            seq = next_held(radios, relay, layer, seq + 1)
 
 
 @native_borrowing

@@ -20,6 +20,7 @@ from lanterncast.mac.codec import BadPacketError, Video, decode, encode
 from lanterncast.mac.fields import Octets
 from lanterncast.mac.hearing import RECEPTION, hear
 from lanterncast.mac.inboxes import list_wakes, new_inboxes, note_naps, start_listening, write_inboxes
+from lanterncast.mac.keyring import FIRST_LAP, Lap
 from lanterncast.mac.layout import SEQ_BITS, TAG_BYTES
 from lanterncast.mac.orders import make_batch, take_batch
 from lanterncast.mac.radio import ENVELOPE, ITEM, ORDER, SLOT, VIDEO, Order, nearest
@@ -56,7 +57,12 @@ class Fitting(Protocol):
 
 class OneRadio:
     def __init__(
-        self, config: Fitting, keys: Mapping[int, bytes], boot: int, not_before_frame: int = 0
+        self,
+        config: Fitting,
+        keys: Mapping[int, bytes],
+        boot: int,
+        not_before_frame: int = 0,
+        lap: Lap = FIRST_LAP,
     ) -> None:
         """`keys` are by their first frames, and `boot` differs from the last time."""
         self.dropped: Counter[str] = Counter()
@@ -64,7 +70,7 @@ class OneRadio:
         self._radio, self._number = radio, number = config.radio, config.index
         self._links = {other: link for link, other in enumerate(config.neighbours)}
         self._most_links = len(self._links) + ADDED_LINKS
-        self._authenticator = Authenticator(radio, keys, not_before_frame, exact=config.gateway)
+        self.authenticator = Authenticator(radio, keys, not_before_frame, lap, exact=config.gateway)
         self._radios = state.radios_for(
             radio, config.layers, config.delay_s, np.array([number]), [self._most_links], number + 1
         )
@@ -80,12 +86,12 @@ class OneRadio:
     @property
     def is_spent(self) -> bool:
         """It hears and sends no more, and must boot again with its relay (`authentication`)."""
-        return self._authenticator.is_spent
+        return self.authenticator.is_spent
 
     @property
     def not_before_frame(self) -> int:
         """For its next boot. All that it has heard or sent is older."""
-        return self._authenticator.not_before_frame
+        return self.authenticator.not_before_frame
 
     def begin_frame(self, local_ns: int, order: bytes = b"") -> bytes | None:
         """Puts in force the relay's answer to the last inbox. Returns the next, if the relay is to wake."""
@@ -125,7 +131,7 @@ class OneRadio:
         if not fill_packet(radios, record):
             return b""
         packet = packet_of(radios, record, self._number)
-        return self._authenticator.tagged(packet, encode(packet))
+        return self.authenticator.tagged(packet, encode(packet))
 
     def hear(
         self, data: bytes, arrival_ns: int, is_timely: Timely | None = None, witness: Witness | None = None
@@ -138,7 +144,7 @@ class OneRadio:
             link = self._links.get(packet.sender, len(self._links))
             if link == self._most_links or packet.sender == self._number not in self._links:
                 raise BadPacketError("no neighbour")
-            self._authenticator.admit(packet, data, tag, arrival_ns, is_timely, witness)
+            self.authenticator.admit(packet, data, tag, arrival_ns, is_timely, witness)
         except BadPacketError as error:
             self.dropped[str(error)] += 1
             return

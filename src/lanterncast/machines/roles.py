@@ -6,6 +6,7 @@ into every relay.
 
 import math
 import socket
+import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import closing, suppress
 from pathlib import Path
@@ -117,6 +118,8 @@ class _RelayKeeper(Keeper):
         self._run_relay = run_relay
         self._group, self._place = role.number, cluster.groups[role.number]
         self._hops = mesh.hops()
+        self._wanted_at: dict[int, float] = {}
+        """When each relay was last to be started."""
         self._viewers_at = dict(viewers_at)
         self._grown, self._sites = mesh, dict[int, bytes]()
         self.viewer_ports = {relay: address.port for relay, address in viewers_at.items()}
@@ -159,11 +162,12 @@ class _RelayKeeper(Keeper):
 
     def in_starting_order(self, nodes: Iterable[int]) -> Iterable[int]:
         """Forks come one by one. No controller leads without a gateway, and the mesh lights up from there."""
+        self._wanted_at |= (wanted := dict.fromkeys(nodes, time.monotonic()))
         # What is loaded or worked out before the forks is shared.
         shell_class(len(self.mesh.relays))
         if self._welcome:
             RelayConfig.of(self.mesh, SiteConfig.unpack(self._welcome.sites[self._nodes[0]]))
-        return sorted(nodes, key=lambda relay: self._hops.get(relay, math.inf))
+        return sorted(wanted, key=lambda relay: self._hops.get(relay, math.inf))
 
     def main(self, node: int, life: int, welcome: Welcome, line: socket.socket) -> None:
         def site_of(relay: int) -> SiteConfig:
@@ -172,8 +176,8 @@ class _RelayKeeper(Keeper):
 
         sites, mesh = self._sites, self._grown if node in self._sites else self.mesh
         site = misconfigured(mesh, node, site_of) if node in self.misconfigured else site_of(node)
-        discipline = self.cluster.settings.discipline
-        config = RelayConfig.of(mesh, site, delay_s=welcome.delay_s, discipline=discipline)
+        discipline, waited_s = self.cluster.settings.discipline, time.monotonic() - self._wanted_at[node]
+        config = RelayConfig.of(mesh, site, delay_s=welcome.delay_s, discipline=discipline, waited_s=waited_s)
         kind = shell_class(len(self.mesh.relays))
         self._run_relay(self.cluster, config, life, self._place, self._viewers_at[node], line, kind)
 

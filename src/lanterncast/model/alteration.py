@@ -30,6 +30,7 @@ class Alteration(Struct, frozen=True, cache_hash=True, dict=True):
     revisions: Revisions = ()
     losses: tuple[tuple[Way, float], ...] = ()
     """Where they are not those with which the link was installed or added."""
+    uncabled: frozenset[int] = frozenset()
 
 
 _in_use: WeakValueDictionary[tuple[Mesh, Alteration], Mesh] = WeakValueDictionary()
@@ -66,6 +67,7 @@ def alteration(mesh: Mesh, wanted: Mesh) -> Alteration | None:
         tuple(sorted((p for p in points if p not in usual), key=lambda p: index.get(p.id, len(index)))),
         mesh.revisions,
         tuple((way, now.get(way, 0.0)) for way in sorted(changed)),
+        frozenset(mesh.gateways) - {place[relay] for relay in wanted.gateways} - retired,
     )
     return Alteration(founding(mesh).digest, *parts) if any(parts) else None
 
@@ -90,6 +92,22 @@ def check_new_ids(before: Mesh, after: Mesh) -> None:
         raise UserError(f"a new relay cannot have the id {name!r}, by which no order could name it")
 
 
+def check_rescue(before: Mesh, after: Mesh) -> None:
+    """Raises UserError if access points would be left with only gateways that send nothing in a rescue."""
+    if not (silent := after.revisions[-1].crowded_out if after.revisions else frozenset()):
+        return
+    had, has = (mesh.hops(mesh.retired_links, mesh.retired, silent).keys() for mesh in (before, after))
+    left = (had - has) & after.hops(after.retired_links, after.retired).keys()
+    if points := sum(len(after.access_points_at[relay]) for relay in left):
+        names = _named(
+            after.relays[relay].id for relay in silent.intersection(after.gateways) - after.retired
+        )
+        raise UserError(
+            f"no rescue slot is free for {names}, so every rescue would darken {points:,} of the access "
+            "points. Keep the old gateway, or cable a roof that sends in the rescue"
+        )
+
+
 def bridged(mesh: Mesh, last: Mesh, proven: Mesh, now: Hindrances) -> Mesh:
     """With all that stands in the `last` mesh left standing, if some access point would else have a working
     path only by what is not in the `proven` one. Otherwise it is `mesh`."""
@@ -99,9 +117,10 @@ def bridged(mesh: Mesh, last: Mesh, proven: Mesh, now: Hindrances) -> Mesh:
     held = {relay for relay in mesh.retired - last.retired if relay < len(last.relays)}
     links = (mesh.retired_links | mesh.links_at(held)) - {*last.standing_links}
     retired = mesh.retired - held
-    kept = altered(
-        mesh, structs.replace(change, retired=retired, retired_links=links - mesh.links_at(retired))
-    )
+    uncabled = mesh.uncabled - (set(last.gateways) - last.retired)
+    uncabled |= held.intersection(mesh.gateways).difference(last.gateways)
+    change = structs.replace(change, retired=retired, retired_links=links - mesh.links_at(retired))
+    kept = altered(mesh, structs.replace(change, uncabled=uncabled))
     return altered(kept, alteration(kept, kept))  # It may be the installed one.
 
 
@@ -116,7 +135,8 @@ def _altered(installed: Mesh, change: Alteration) -> Mesh:
     mesh = revised(installed, change.revisions)
     points = {p.id: p for p in mesh.access_points + change.points if p.id not in change.removed_points}
     new = dataclasses.replace(
-        mesh,
+        mesh.with_gateways(set(mesh.gateways) - change.uncabled),
+        uncabled=change.uncabled,
         access_points=tuple(points.values()),
         retired=change.retired,
         retired_links=change.retired_links,
@@ -137,10 +157,12 @@ def _revision(mesh: Mesh, wanted: Mesh) -> Revision:
         wanted.as_listed((a, b)) for a, b in wanted.standing_links if link(place[a], place[b]) not in known
     ]
     lossy = (way for ends in new for way in (ends, ends[::-1]) if way in wanted.way_loss)
+    gateways = sorted(place[relay] for relay in wanted.gateways if place[relay] < len(mesh.relays))
     return Revision(
         sites,
         tuple((place[a], place[b]) for a, b in new),
         tuple(((place[a], place[b]), wanted.way_loss[a, b]) for a, b in lossy),
+        cabled=tuple(relay for relay in gateways if not mesh.relays[relay].gateway),
     )
 
 
@@ -149,9 +171,12 @@ def differences(before: Mesh, after: Mesh) -> list[str]:
     (sites, links, points), (new_sites, new_links, new_points) = map(_by_id, (before, after))
     both = points.keys() & new_points.keys()
     moved = {name for name in both if points[name][0] != new_points[name][0]}
+    recabled = [name for name, is_gateway in sites.items() if new_sites.get(name, is_gateway) != is_gateway]
     kinds = (
-        ("add the relays", new_sites - sites),
-        ("remove the relays", sites - new_sites),
+        ("add the relays", new_sites.keys() - sites),
+        ("remove the relays", sites.keys() - new_sites),
+        ("make gateways of", {name for name in recabled if new_sites[name]}),
+        ("make ordinary relays of", {name for name in recabled if sites[name]}),
         ("add the links", new_links.keys() - links),
         ("remove the links", links.keys() - new_links),
         (
@@ -166,10 +191,12 @@ def differences(before: Mesh, after: Mesh) -> list[str]:
     return [f"{what} {_named(names)}" for what, names in kinds if names]
 
 
-def _by_id(mesh: Mesh) -> tuple[set[str], dict[str, dict[str, float]], dict[str, tuple[str, int, float]]]:
+def _by_id(
+    mesh: Mesh,
+) -> tuple[dict[str, bool], dict[str, dict[str, float]], dict[str, tuple[str, int, float]]]:
     ids, loss = [site.id for site in mesh.relays], mesh.way_loss.get
     return (
-        {name for relay, name in enumerate(ids) if relay not in mesh.retired},
+        {site.id: site.gateway for relay, site in enumerate(mesh.relays) if relay not in mesh.retired},
         {
             _link_name((ids[a], ids[b])): {ids[a]: loss((a, b), 0), ids[b]: loss((b, a), 0)}
             for a, b in mesh.standing_links
@@ -181,11 +208,11 @@ def _by_id(mesh: Mesh) -> tuple[set[str], dict[str, dict[str, float]], dict[str,
 def _obstacles(mesh: Mesh, wanted: Mesh) -> Iterator[str]:
     if (wanted.radio, wanted.layers) != (mesh.radio, mesh.layers):
         yield "change the radio or the layers"
-    sites = {site.id: site for site in mesh.relays}
-    if len(sites.keys() | wanted.relay_index.keys()) > MAX_RELAYS:
+    places = {site.id: (site.x, site.y) for site in mesh.relays}
+    if len(places.keys() | wanted.relay_index.keys()) > MAX_RELAYS:
         yield f"number more than {MAX_RELAYS:,} relays, with those that it has removed"
-    if moved := [site.id for site in wanted.relays if sites.get(site.id, site) != site]:
-        yield f"change the place or cable of {_named(moved)}"
+    if moved := [at.id for at in wanted.relays if places.get(at.id, (at.x, at.y)) != (at.x, at.y)]:
+        yield f"change the place of {_named(moved)}"
 
 
 def _link_name(ends: Sequence[str]) -> str:

@@ -1,7 +1,7 @@
 """How a mesh grows while its relays stay as they were installed.
 
-A *lineage* is a founding mesh and its *revisions*, each of which appends relays and links. What is taken down
-stays in the mesh, since a retired roof may be switched on again.
+A *lineage* is a founding mesh and its *revisions*, each of which adds relays, links and cables. What is taken
+down stays in the mesh, since a retired roof may be switched on again.
 
 Invariant: within a lineage a relay keeps its number, and each of its neighbours keeps its place in
 `neighbours_by_age`.
@@ -28,9 +28,24 @@ class Revision(Struct, frozen=True, omit_defaults=True):
     """The relays to which it gives a turn or rescue slots, each with its row of the rescue plan."""
     rescuers: frozenset[int] = frozenset()
     """The ends of its links that have rescue slots. Both are chosen once, when it is admitted."""
+    cabled: tuple[int, ...] = ()
+    """The earlier relays that it makes gateways."""
+    crowded_out: frozenset[int] = frozenset()
+    """The gateways for which the rescue had no slots when it was admitted."""
 
 
 Revisions = tuple[Revision, ...]
+
+
+class Recabling(Struct, frozen=True, array_like=True):
+    """The relays whose cable is plugged in though they were installed with none, or the other way round."""
+
+    epoch: int = 0
+    """Whose mesh calls for that. Of two, the later holds."""
+    relays: frozenset[int] = frozenset()
+
+    def plugged_in(self, mesh: Mesh) -> frozenset[int]:
+        return installed_gateways(mesh) ^ self.relays
 
 
 def founding(mesh: Mesh) -> Mesh:
@@ -49,7 +64,7 @@ def revised(mesh: Mesh, revisions: Revisions) -> Mesh:
 @lru_cache(maxsize=4)
 def _revised(mesh: Mesh, revisions: Revisions) -> Mesh:
     ways = [way for revision in revisions for way in revision.links]
-    return replace(
+    grown = replace(
         mesh,
         relays=(*mesh.relays, *(site for revision in revisions for site in revision.relays)),
         links=(*mesh.links, *(link(*way) for way in ways)),
@@ -57,6 +72,12 @@ def _revised(mesh: Mesh, revisions: Revisions) -> Mesh:
         installed=mesh,
         revisions=revisions,
     ).with_way_loss(mesh.way_loss | {way: loss for revision in revisions for way, loss in revision.losses})
+    return grown.with_gateways([*grown.gateways, *(relay for each in revisions for relay in each.cabled)])
+
+
+def installed_gateways(mesh: Mesh) -> frozenset[int]:
+    """Those that had their cables from the first."""
+    return frozenset(mesh.gateways_ever).difference(*(revision.cabled for revision in mesh.revisions))
 
 
 def newcomers(mesh: Mesh) -> Iterator[tuple[Revision, range]]:

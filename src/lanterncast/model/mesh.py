@@ -131,6 +131,8 @@ class Mesh:
     """What it has added to that."""
     added_roofs: AddedRoofs = ()
     """Of the cluster from which its file was taken."""
+    uncabled: frozenset[int] = frozenset()
+    """The relays that have been gateways, and stand as ordinary ones."""
 
     @property
     def standing_links(self) -> list[Link]:
@@ -178,6 +180,17 @@ class Mesh:
     @cached_property
     def gateways(self) -> tuple[int, ...]:
         return tuple(relay for relay, site in enumerate(self.relays) if site.gateway)
+
+    @cached_property
+    def gateways_ever(self) -> tuple[int, ...]:
+        return tuple(sorted(self.uncabled.union(self.gateways)))
+
+    def with_gateways(self, gateways: Iterable[int]) -> "Mesh":
+        """Itself, if it has just these."""
+        sites, changed = list(self.relays), set(gateways).symmetric_difference(self.gateways)
+        for relay in changed:
+            sites[relay] = msgspec.structs.replace(sites[relay], gateway=not sites[relay].gateway)
+        return replace(self, relays=tuple(sites)) if changed else self
 
     @cached_property
     def least_mbps(self) -> tuple[tuple[int, float], ...]:

@@ -4,7 +4,7 @@ from collections.abc import Container, Iterable, Iterator, Sequence
 from typing import TYPE_CHECKING, TypeVar
 
 from lanterncast.model.actions import TRANSITIONS, Action, Cable, State
-from lanterncast.model.alteration import alteration, altered, check_new_ids
+from lanterncast.model.alteration import alteration, altered, check_new_ids, check_rescue
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Way, link
 from lanterncast.model.plan import Plan, relays_below
@@ -15,6 +15,7 @@ if TYPE_CHECKING:
     from lanterncast.model.world import World
 
 NO_MAJORITY = "there is no controller majority to store it"
+NO_WITNESS = "nothing is stored while the head-end and a controller are both down"
 
 T = TypeVar("T")
 
@@ -74,15 +75,24 @@ def resolve(world: "World", event: Event, plan: Plan | None, leader: int | None,
     )
 
 
+def why_nothing_is_stored(world: "World", without_disks: Iterable[int] = ()) -> str | None:
+    """These controllers run, but can write nothing."""
+    able, seats = len(world.working_controllers().difference(without_disks)), len(world.controllers)
+    if 2 * able <= seats:
+        return NO_MAJORITY
+    return NO_WITNESS if able < seats and not world.working_head_ends() else None
+
+
 def _resolve_mesh(world: "World", event: Event) -> Action:
     try:
         mesh = altered(world.mesh, alteration(world.mesh, applied_mesh(event)))
         check_new_ids(world.mesh, mesh)
         mesh = mesh if mesh.revisions == world.mesh.revisions else world.admit(mesh)
+        check_rescue(world.mesh, mesh)
     except UserError as error:
         return Action("apply", event.at, refusal=(event, str(error)))
-    if not world.has_majority():
-        return Action("apply", event.at, refusal=(event, NO_MAJORITY))
+    if why := why_nothing_is_stored(world):
+        return Action("apply", event.at, refusal=(event, why))
     all_dead = all(world.relays[relay] is State.DEAD for relay in world.mesh.gateways)
     back = world.mesh.retired - mesh.retired - world.unstarted if all_dead else frozenset()
     if (world.down_relays() - back).issuperset(world.mesh.gateways):

@@ -129,6 +129,15 @@ def guaranteed_mbps(mesh: Mesh, conditions: Conditions) -> dict[int, float]:
     return {point: min(mbps, whole[layers]) for point, mbps, layers in asked}
 
 
+def guaranteed_layers(mesh: Mesh, plan: Plan, least_mbps: dict[int, float]) -> dict[int, int]:
+    """By relay, the fewest that meet its access points' guarantees in this plan's ladder, or else all."""
+    rates, layers = mesh.rates_mbps(ladder_of(mesh, plan))[:-1], dict[int, int]()
+    for point, mbps in least_mbps.items():
+        relay = mesh.access_points[point].relay
+        layers[relay] = max(layers.get(relay, 0), sum(rate < mbps for rate in rates))
+    return layers
+
+
 def unmet_guarantees(mesh: Mesh, plan: Plan, conditions: Conditions) -> dict[int, float]:
     """The reachable access points that get less than they are guaranteed, each with the Mbps that it gets."""
     if not (owed := guaranteed_mbps(mesh, conditions)):
@@ -181,10 +190,12 @@ def received_layers(mesh: Mesh, plan: Plan, down_links: Container[Link] = ()) ->
     return received
 
 
-def heard_layers(mesh: Mesh, plan: Plan, down_links: Container[Link] = (), most: int = 0) -> list[int]:
+def heard_layers(
+    mesh: Mesh, plan: Plan, down_links: Container[Link] = (), most: int = 0, unfed: Container[int] = ()
+) -> list[int]:
     """For each relay, the layers that reach it from any neighbour, as in a running mesh before a repair."""
     top = most or len(mesh.layers)
-    heard = [top if site.gateway else 0 for site in mesh.relays]
+    heard = [top if site.gateway and relay not in unfed else 0 for relay, site in enumerate(mesh.relays)]
     for layers in range(top, 0, -1):
         reached = [relay for relay, count in enumerate(heard) if count >= layers]
         for sender in reached:

@@ -72,8 +72,11 @@ class World:
         self.guaranteed: set[str] = set()
         """The ids of those that were ordered. Only a mesh file with a new, higher rate replaces one."""
         self.cut: set[Link] = set()
+        self._taken_down: set[Link] = set()
         self.unbuilt: frozenset[Link] = frozenset()
         """Added links whose epoch has yet to begin. Only a record can tell."""
+        self.unplugged: frozenset[int] = frozenset()
+        """Likewise, the gateways that are none in the epoch on the air."""
         self._loss: dict[Link, float] = dict(mesh.link_loss)
         self._bursts: dict[Link, float] = {}
         self._given: dict[str, dict[Link, float]] = {}
@@ -145,6 +148,7 @@ class World:
                 self.cut_cables.update(action.cables)
             case "mend":
                 self.cut.difference_update(links)
+                self._taken_down.difference_update(links)
                 self.cut_cables.difference_update(action.cables)
             case "loss":
                 ways = action.ways or [way for ends in links for way in (ends, ends[::-1])]
@@ -187,6 +191,7 @@ class World:
     def _take_mesh(self, mesh: Mesh) -> None:
         """New roofs are off. Viewers follow their access point, as does a guarantee that was ordered."""
         self.unstarted.update(range(len(self.relays), len(mesh.relays)))
+        self._taken_down |= self.cut & self.mesh.retired_links
         self.relays += [State.DEAD] * (len(mesh.relays) - len(self.relays))
         for revision in mesh.revisions[len(self.mesh.revisions) :]:
             for way, rate in revision.losses:
@@ -225,8 +230,8 @@ class World:
     def block(self, links: Iterable[Link]) -> None:
         self.blocked, self._reachable = frozenset(links), None
 
-    def build_all_but(self, links: frozenset[Link]) -> None:
-        self.unbuilt, self._reachable = links, None
+    def build_all_but(self, links: frozenset[Link], gateways: frozenset[int] = frozenset()) -> None:
+        self.unbuilt, self.unplugged, self._reachable = links, gateways, None
 
     def asks(self, access_point: int) -> int:
         """What an access point asks for on behalf of its scripted viewers."""
@@ -239,6 +244,10 @@ class World:
         return {
             relay for relay, state in enumerate(self.relays) if state is not State.LIVE
         } | self.misconfigured
+
+    def removed_links(self) -> frozenset[Link]:
+        """One that an `apply` puts back is still among them until it is mended."""
+        return self.mesh.retired_links | self._taken_down
 
     def unusable_links(self) -> set[Link]:
         return self._too_lossy.union(self.cut, self.blocked, self.unbuilt)
@@ -268,7 +277,8 @@ class World:
     def unfed_gateways(self) -> set[int]:
         """Those with no cable left from a working head-end."""
         working, cut = self.working_head_ends(), self.cut_cables
-        return {relay for relay in self.mesh.gateways if all(Cable(seat, relay) in cut for seat in working)}
+        unfed = {relay for relay in self.mesh.gateways if all(Cable(seat, relay) in cut for seat in working)}
+        return unfed | self.unplugged
 
     def cut_off_from(self, seat: int) -> frozenset[str]:
         """The nodes, or kinds of node, to which a head-end has no cable, by their names on the cables."""
@@ -283,15 +293,16 @@ class World:
         if not self.working_head_ends():
             return dict.fromkeys(everyone, Why.HEAD_END_DOWN)
         mesh, down, cut = self.mesh, self.down_relays(), self.cut | self.unbuilt
+        gateways = set(mesh.gateways) - self.unplugged
         switched_off = dict.fromkeys(down & (idle := self.drained | self.unstarted), Why.MAINTENANCE)
-        if len(reachable) + len(down) == len(everyone) and down.isdisjoint(mesh.gateways):
+        if len(reachable) + len(down) == len(everyone) and down.isdisjoint(gateways):
             return dict.fromkeys(sorted(down), Why.RELAY_DOWN) | switched_off
         reasons = dict.fromkeys(everyone, Why.CUT_OFF)
         reasons |= dict.fromkeys(
-            mesh.hops(cut, down.difference(mesh.gateways), drained=self.drained), Why.GATEWAY_DOWN
+            mesh.hops(cut, down - gateways, self.unplugged, self.drained), Why.GATEWAY_DOWN
         )
         reasons |= dict.fromkeys(self._joined(cut, down), Why.LOSSY)
-        reasons |= dict.fromkeys(down.difference(mesh.gateways), Why.RELAY_DOWN)
+        reasons |= dict.fromkeys(down - gateways, Why.RELAY_DOWN)
         if idle:
             but_for_drains = mesh.hops(self.unusable_links(), down - idle, self.unfed_gateways())
             reasons |= dict.fromkeys(but_for_drains, Why.MAINTENANCE) | switched_off

@@ -1,14 +1,15 @@
 """Which hub a shard, a head-end or a controller follows. They are the voters, and `air.seat` counts them.
 
 The air's machine has seat 0, and the first machines with shards each have a deputy in another. A voter that
-has not heard its hub for `LOST_BEATS` wishes for the first deputy that it hears.
+has not heard its hub for `LOST_BEATS` wishes for the first deputy that it hears. On starved machines
+whichever deputy rules looks lost. So that wait doubles each time the air returns to one, until one keeps up.
 
 Invariant: a voter has a line to one hub at a time, and within a run its term never falls.
 """
 
 import asyncio
 from collections.abc import Callable
-from functools import partial
+from enum import IntEnum
 from typing import Any
 
 from msgspec import Struct
@@ -23,6 +24,7 @@ SEATS = 5
 VOTER = "voter"
 BEAT_S, LOST_BEATS = 0.1, 6
 """Longer than a hub takes to be replaced on its own machine, which keeps the record going."""
+_MOST_DOUBLINGS, _STEADY_BEATS = 4, 5 * LOST_BEATS
 
 
 class Reign(Struct, frozen=True, array_like=True):
@@ -41,8 +43,24 @@ class Reign(Struct, frozen=True, array_like=True):
         return self.run_id == other.run_id and self.term > other.term
 
 
+class Reach(IntEnum):
+    """How much of the show some voters make up."""
+
+    NO_HEAD_END = 0
+    HEAD_END = 1
+    MOST = 2
+    """Most shards and head-ends, with a head-end among them."""
+
+
+class Claim(Struct, frozen=True, array_like=True):
+    """From every seat, at every beat."""
+
+    reign: Reign | None
+    serves: Reach
+
+
 class Vote(Struct, frozen=True, array_like=True):
-    """To every seat, at every beat. Each sends the `Reign` that it claims, or None."""
+    """To every seat, at every beat."""
 
     follows: Reign
     wish: int | None = None
@@ -54,6 +72,8 @@ class Vote(Struct, frozen=True, array_like=True):
     """From its last tick."""
     epoch: int = 0
     """The newest in a shard's air."""
+    hub_serves: Reach = Reach.NO_HEAD_END
+    """By its hub's word, until that is lost."""
 
 
 def hub_seats(cluster: Cluster) -> list[Address]:
@@ -67,10 +87,13 @@ class Allegiance:
     ) -> None:
         self.reign, self._holds_air = Reign(cluster.run_id), holds_air
         self._secret, self._name, self._host, self._seats = cluster.secret, name, host, hub_seats(cluster)
-        self._lines: dict[int, Channel[Reign | None]] = {}
+        self._lines: dict[int, Channel[Claim]] = {}
         self.frame = self._beats = self._ruled_at = 0
-        self.physics = b""
+        self.physics, self._hub_serves = b"", Reach.NO_HEAD_END
         self.running_epoch: Callable[[], int] = lambda: 0
+        self._unsteady: list[int] = []
+        """The seats that have taken the air since a hub was last on time for `_STEADY_BEATS`."""
+        self._late_at = 0
         self._heard_at: dict[int, int] = {}
         self._hub: Channel[Any] | None = None
         self._moved = asyncio.Event()
@@ -97,7 +120,7 @@ class Allegiance:
         if self._moved.is_set():
             channel.close()
 
-    def hear(self, seat: int, claim: Reign | None) -> None:
+    def hear(self, seat: int, claim: Reign | None, serves: Reach = Reach.NO_HEAD_END) -> None:
         """Only the air's own command begins another run."""
         self._heard_at[seat] = self._beats
         if claim is None:
@@ -107,21 +130,30 @@ class Allegiance:
             has_moved, self.reign = claim.seat != self.reign.seat, claim
             self._tell(self._vote_for(None))  # So that the last hub stops at once.
             if has_moved:
+                self._unsteady, self._late_at = [*self._unsteady, seat] if seat else [], self._beats
                 self._moved.set()
                 if self._hub:
                     self._hub.close()
         if claim == self.reign:
-            self._ruled_at = self._beats
+            self._ruled_at, self._hub_serves = self._beats, serves
 
     def vote(self) -> Vote:
         """Call at every beat. So time for which this process was held up counts against nobody."""
         self._beats += 1
         heard = (seat for seat, at in self._heard_at.items() if seat and self._beats - at < LOST_BEATS)
-        is_lost = self.reign.term and self._beats - self._ruled_at > LOST_BEATS
-        return self._vote_for(min(heard, default=None) if is_lost else None)
+        if (silent_beats := self._beats - self._ruled_at) > LOST_BEATS:
+            self._late_at = self._beats
+        elif self._beats - self._late_at > _STEADY_BEATS:
+            self._unsteady.clear()
+        returns = len(self._unsteady) - len(set(self._unsteady))
+        is_lost = silent_beats > LOST_BEATS << min(returns, _MOST_DOUBLINGS)
+        if is_lost:
+            self._hub_serves = Reach.NO_HEAD_END
+        return self._vote_for(min(heard, default=None) if is_lost and self.reign.term else None)
 
     def _vote_for(self, wish: int | None) -> Vote:
-        return Vote(self.reign, wish, self._holds_air(), self.frame, self.physics, self.running_epoch())
+        epoch = self.running_epoch()
+        return Vote(self.reign, wish, self._holds_air(), self.frame, self.physics, epoch, self._hub_serves)
 
     async def _beat(self) -> None:
         while True:
@@ -135,7 +167,7 @@ class Allegiance:
     async def _keep_line(self, seat: int) -> None:
         address, name = self._seats[seat], f"{VOTER} {self._name}"
         while True:
-            line = self._lines[seat] = Braid[Reign | None](Reign | None, partial(self.hear, seat))
+            line = self._lines[seat] = Braid[Claim](Claim, lambda c: self.hear(seat, c.reign, c.serves))
             await line.open(await dial(address, self._secret, name, near=address.host == self._host))
             await line.until_closed()
             await asyncio.sleep(REDIAL_S)

@@ -10,6 +10,7 @@ from lanterncast.net.allegiance import BEAT_S, Reign, hub_seats
 from lanterncast.net.config import Address, Cluster
 from lanterncast.net.connections import dial_once
 from lanterncast.net.transport import receive
+from lanterncast.wire.cable import HEAD_END, kind_of
 
 INQUIRER = "inquirer"
 INQUIRY_S = 2
@@ -27,6 +28,11 @@ class Show(Struct, frozen=True, array_like=True):
     """Those that it hears."""
     hung: frozenset[str] = frozenset()
     """The nodes that have stopped answering the air, such as "relay 3" or "head-end 0"."""
+
+    def can_spare(self, voters: set[str]) -> bool:
+        """A hub that lacked most of its voters, or all its head-ends, would only be deposed."""
+        head_ends = {voter for voter in self.voters if kind_of(voter) == HEAD_END}
+        return 2 * len(voters & self.voters) <= len(self.voters) and not (head_ends and head_ends <= voters)
 
 
 class Outlook(Struct, frozen=True, array_like=True):

@@ -30,12 +30,12 @@ class Keepsake(Generic[T]):
         self._decode, self._file = msgspec.msgpack.Decoder(shape).decode, file
         self._places, self._newest = [mmap.mmap(-1, _PLACE_BYTES) for _ in range(2)], mmap.mmap(-1, 1)
 
-    def save(self, value: T) -> None:
+    def save(self, value: T, *, to_disk: bool = True) -> None:
         """Waits for no disk."""
         if len(data := framed(msgspec.msgpack.encode(value))) <= _PLACE_BYTES:
             self._places[other := 1 - self._newest[0]][: len(data)] = data
             self._newest[0] = other
-            if self._file:
+            if self._file and to_disk:
                 self._unwritten.set()
 
     def load(self) -> T | None:

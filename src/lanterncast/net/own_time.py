@@ -51,10 +51,12 @@ def lifetime_s(radio: Radio) -> int:
 
 
 class OwnTime:
-    def __init__(self, radio: Radio, began_s: int) -> None:
-        self._radio, self._began_s, self._lead_ns = radio, began_s, wall_lead_ns()
+    def __init__(self, radio: Radio, began_s: int, shift_ns: int | None = None) -> None:
+        """With the `at(0)` of an earlier process as `shift_ns`, it counts on from that one's reading."""
+        self._radio, self._began_s = radio, began_s
+        self._lead_ns = wall_lead_ns() if shift_ns is None else shift_ns + began_s * 10**9
         self._tolerance_frames = max(2, radio.frames(TOLERANCE_S))
-        self._first_frame = math.inf
+        self._first_frame, self.is_given_up = math.inf, False
         self._agreed_frame, self._warned = self.frame, False
 
     def at(self, steady_ns: int) -> int:
@@ -67,6 +69,11 @@ class OwnTime:
     @property
     def is_sure(self) -> bool:
         return self.frame >= self._first_frame
+
+    @property
+    def is_off(self) -> bool:
+        """Whether the wall clock has been stepped since it was read."""
+        return abs(wall_lead_ns() - self._lead_ns) > STEP_NS
 
     def admits(self, message: Message, *, vouches: bool = False) -> bool:
         """Not if it is from the future. A gateway's report can confirm this clock, as can what `vouches`."""
@@ -83,9 +90,10 @@ class OwnTime:
             log.warning("this clock and one at the other end of a cable are %.1f s apart", apart_s)
         return ahead_frames <= self._tolerance_frames
 
-    def check(self) -> None:
+    def check(self, *, needs_wall: bool = False) -> None:
         """Call in every frame. A step of the wall clock is followed once nobody confirms the old time."""
-        if self._is_doubted and abs(wall_lead_ns() - self._lead_ns) > STEP_NS:
+        if (needs_wall or self._is_doubted) and self.is_off:
+            self.is_given_up = True
             raise StartAfresh("this machine's clock has been set")
         if self.is_sure and self.frame >= self._radio.frames(lifetime_s(self._radio)):
             raise UserError("this network has used up its frame numbers; run `setup` with a new folder")

@@ -40,7 +40,15 @@ _Sleep = tuple[int, str, tuple[bytes, ...]]
 
 def die_with_parent() -> None:
     """From now on, the end of the thread that started this process kills it, even if it is stopped."""
-    _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL, 0, 0, 0)
+    signal_at_parents_end(signal.SIGKILL)
+
+
+def signal_at_parents_end(number: signal.Signals) -> None:
+    _prctl(_PR_SET_PDEATHSIG, number, 0, 0, 0)
+
+
+def name_process(name: str) -> None:
+    _prctl(_PR_SET_NAME, name.encode(), 0, 0, 0)
 
 
 def adopt_orphans(adopting: bool) -> None:
@@ -270,7 +278,7 @@ def _flush_output() -> None:
 def _leave_parent(name: str, kept_fds: list[int]) -> None:
     gc.freeze()  # The parent's objects stay shared, and no finaliser of theirs closes a reused descriptor.
     os.setpgid(0, 0)
-    _prctl(_PR_SET_NAME, name.encode(), 0, 0, 0)
+    name_process(name)
     signal.set_wakeup_fd(-1)
     for number in _HANDLED:
         signal.signal(number, signal.SIG_DFL)

@@ -103,7 +103,8 @@ def extended(before: Mesh, installed: Plan, mesh: Mesh, most_slots: int) -> Plan
     """`installed` has the turns, and the rescue slots if there are any, of the mesh `before`.
 
     A relay that has come to be of use to the rescue gets the base layer's slots, if so many are free and
-    within `most_slots`: a newcomer, a leaf with a new link, or the neighbour of a relay that hears no sender.
+    within `most_slots`: a newcomer, a new gateway, a leaf with a new link, or the neighbour of a relay that
+    hears no sender.
     """
     rows = [*installed.rows, *[Row()] * (len(mesh.relays) - len(before.relays))]
     _check_new_interferers(before, rows, mesh)
@@ -120,16 +121,40 @@ def extended(before: Mesh, installed: Plan, mesh: Mesh, most_slots: int) -> Plan
     for relay in mesh.hops():
         gateway, near = mesh.relays[relay].gateway, mesh.neighbours[relay]
         had = () if relay in newcomers else before.neighbours[relay]
-        if rows[relay].slots or (had == near and relay not in newcomers):
+        if is_cabled_anew := gateway and relay not in before.gateways:
+            rows[relay] = replace(rows[relay], parent=None)
+        if rows[relay].slots or (had == near and relay not in newcomers and not is_cabled_anew):
             continue
         parent = None if gateway else feeder_of(relay)
         is_wanted = len(had) < 2 or any(feeder_of(other) is None for other in near)
         forwards = gateway or (parent is not None and len(near) > 1 and is_wanted)
-        free = (_free_slots(each, rows, relay, cycle) for each in (foreseen(mesh), mesh) if forwards)
+        free = (
+            _free_slots(each, rows, relay, _turn_slots(cycle)) for each in (foreseen(mesh), mesh) if forwards
+        )
         slots = next(filter(None, free), ())
         slots *= len(slots) <= most_slots
         rows[relay] = replace(rows[relay], parent=parent, slots=(slots,) if slots else ())
     return replace(installed, rows=tuple(rows))
+
+
+def with_lifelines(before: Mesh, rescue: Plan, mesh: Mesh, most_slots: int) -> Plan:
+    """The room that is kept for later turns goes to any relay that the rescue cannot do without.
+
+    That is a gateway, or one that leads to an installed relay which the rescue would else no longer reach.
+    """
+    rows, tried = list(rescue.rows), set[int]()
+    while True:
+        silent = {relay for relay, row in enumerate(rows) if not row.slots}
+        reached = mesh.hops(mesh.retired_links, mesh.retired, drained=silent)
+        ways = (way for ends in mesh.standing_links for way in (ends, ends[::-1]))
+        needed = {a for a, b in ways if b not in reached and b < len(before.relays)}.union(mesh.gateways)
+        if (relay := min((needed & silent & reached.keys()) - tried, default=None)) is None:
+            return replace(rescue, rows=tuple(rows))
+        tried.add(relay)
+        if 0 < len(slots := _free_slots(mesh, rows, relay, 0)) <= most_slots:
+            feeders = (near for near in mesh.neighbours[relay] if near in reached and rows[near].slots)
+            parent = None if mesh.relays[relay].gateway else next(feeders)
+            rows[relay] = replace(rows[relay], parent=parent, slots=(slots,))
 
 
 def _check_new_interferers(before: Mesh, rows: list[Row], mesh: Mesh) -> None:
@@ -163,12 +188,12 @@ def _free_turn(mesh: Mesh, rows: list[Row], relay: int, cycle_frames: int) -> Tu
     return free
 
 
-def _free_slots(mesh: Mesh, rows: list[Row], relay: int, cycle_frames: int) -> tuple[int, ...]:
-    """It leaves room for turns, without which later roofs could not come at all."""
+def _free_slots(mesh: Mesh, rows: list[Row], relay: int, spared: int) -> tuple[int, ...]:
+    """So many are `spared` for turns, without which later roofs could not come at all."""
     taken = set().union(*(_uses(rows[other]) for other in (relay, *_interferers(mesh, relay))))
     free = [slot for slot in range(mesh.radio.slots) if slot not in taken]
     base = mesh.layers[0].slots
-    return tuple(free[:base]) if base + _turn_slots(cycle_frames) <= len(free) else ()
+    return tuple(free[:base]) if base + spared <= len(free) else ()
 
 
 def _first_slot(turns: Turns) -> int:

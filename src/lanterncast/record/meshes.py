@@ -20,6 +20,7 @@ class _AtLaunch(Struct):
     relays: int | None = None
     links: int | None = None
     access_points: int | None = None
+    gateways: frozenset[int] | None = None
 
 
 def mesh_files(record: Path) -> dict[int, Path]:
@@ -61,6 +62,7 @@ def _at_launch(record: Path, ever: Mesh) -> Mesh:
         links=ever.links[: count.links],
         access_points=ever.access_points[: count.access_points],
     )
+    first = first.with_gateways(count.gateways.intersection(first.gateways)) if count.gateways else first
     links = set(first.links)
     return first.with_way_loss({way: q for way, q in ever.way_loss.items() if (min(way), max(way)) in links})
 
@@ -73,6 +75,7 @@ def _within(mesh: Mesh, ever: Mesh, plan: Plan) -> Plan:
         parent = None if row.parent is None else mesh.relay_index.get(ever.relays[row.parent].id)
         if row.parent in ever.neighbours[was] and parent not in mesh.neighbours[relay]:
             parent, has_orphans = None, True
+        has_orphans |= ever.relays[was].gateway and not site.gateway and parent is None
         rows.append(structs.replace(row, parent=parent))
     if has_orphans and plan.epoch % 2 == 0:
         hops = mesh.hops(drained={relay for relay, row in enumerate(rows) if not row.slots})

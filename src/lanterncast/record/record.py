@@ -16,7 +16,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from lanterncast.model.errors import UserError
-from lanterncast.model.lineage import revised
+from lanterncast.model.lineage import founding, revised
 from lanterncast.model.mesh import Mesh, mesh_json
 from lanterncast.model.plan import Plan, plan_json
 from lanterncast.model.scenario import MAX_CONTROLLERS, MAX_HEAD_ENDS, Cause
@@ -64,6 +64,8 @@ class RunInfo(Struct, omit_defaults=True):
     relays: Annotated[int, Meta(ge=1)] | None = None
     links: Annotated[int, Meta(ge=0)] | None = None
     """The same for each."""
+    gateways: tuple[Annotated[int, Meta(ge=0)], ...] | None = None
+    """Those at launch, once `apply` has cabled another of the relays."""
     first_grown: tuple[int, int] | None = None
     """How many relays and links there were after the first change of mesh. One that is taken over from an
     earlier run brings those that it has removed again, which no event names."""
@@ -276,6 +278,9 @@ class RecordWriter:
         if new or mesh.revisions != ever.revisions:
             whole = revised(mesh, mesh.revisions)
             self._ever = dataclasses.replace(whole, access_points=ever.access_points + new)
+            if self.info.gateways is None and any(revision.cabled for revision in mesh.revisions):
+                self.info.gateways = founding(mesh).gateways
+                self._save_info()
             replace = self._texts.replace_first if self._is_claimed else self._texts.replace
             replace("mesh.json", mesh_json(self._ever))
             if is_first and mesh.revisions:

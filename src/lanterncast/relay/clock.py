@@ -58,6 +58,11 @@ class Clock:
         self._marks: list[tuple[int, float, float]] = []
         """One or two earlier copies to measure the rate against: when, offset and bound."""
 
+    def let_go(self, true_ns: int) -> None:
+        """It was exact until then at least, and wanders from there."""
+        self.exact, self._anchor_ns = False, true_ns
+        self._set_rate(0.0, 0.0, WANDER_BOUND)
+
     def frame_at(self, local_ns: int) -> int:
         """The earliest that it can be, which is the true one while the relay may send.
 

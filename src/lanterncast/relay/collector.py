@@ -73,12 +73,17 @@ class Collector:
         return horizon - self._fed_horizon <= SLACK_FRAMES - CABLE_FRAMES
 
     def note_feed(self, feed: Feed, frame: int, horizon: int) -> None:
-        self._feed_cap, self._fed_horizon, lag_frames = feed.cap, horizon, frame - feed.frame
+        """A copy that has been overtaken by another way says nothing of the way that is in use."""
+        self._fed_horizon, newest = horizon, feed.frame if self._newest_feed is None else self._newest_feed
+        if feed.frame < newest <= frame + CABLE_FRAMES:
+            return
+        self._feed_cap, lag_frames = feed.cap, frame - feed.frame
         self._feed_lag = max(0, lag_frames if self._feed_lag is None else min(lag_frames, self._feed_lag))
-        newest = feed.frame if self._newest_feed is None else self._newest_feed
         if feed.frame - newest > self._bridged_frames:
             self._wanted_from = feed.frame
         elif feed.frame - newest > 1:
+            if len(self._gaps) == KEPT_GAPS:  # A burst of lean feeds must not push out word of a loss.
+                self._gaps.appendleft((self._gaps.popleft()[0], self._gaps.popleft()[1]))
             self._gaps.append((newest, feed.frame))
         self._newest_feed = max(newest, feed.frame)
 
@@ -113,6 +118,7 @@ class Collector:
             feed_cap,
             claim_lag,
             self._intake(frame),
+            delay_frames=self._delay_frames,
         )
 
     def _intake(self, frame: int) -> Intake | None:

@@ -1,8 +1,8 @@
 """All that a relay knows when it boots."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
-from lanterncast.model.lineage import installed_neighbours
+from lanterncast.model.lineage import installed_gateways, installed_neighbours
 from lanterncast.model.mesh import Layer, Mesh, Radio
 from lanterncast.stream.picture import DELAY_S
 from lanterncast.wire.site import SiteConfig
@@ -14,6 +14,7 @@ class RelayConfig:
     radio: Radio
     layers: tuple[Layer, ...]
     gateway: bool
+    """As it was installed. Its radio says if that has changed."""
     asks: tuple[int, ...]
     """What each of its access points asks for while it has no viewers."""
     neighbours: tuple[int, ...]
@@ -27,6 +28,8 @@ class RelayConfig:
     """Where no conductor hands out access points, this puts them under the seal (`wire.stamps`)."""
     plan_key: bytes | None = None
     """The public half (`wire.signing`). Without it, as in the emulator, no signature is checked."""
+    waited_s: float = field(default=0, compare=False)
+    """For how long its start was held up, as by other relays'. Its viewers have been dark meanwhile."""
 
     @property
     def index(self) -> int:
@@ -34,8 +37,15 @@ class RelayConfig:
 
     @staticmethod
     def of(
-        mesh: Mesh, site: SiteConfig, *, delay_s: float = DELAY_S, discipline: bool = True
+        mesh: Mesh,
+        site: SiteConfig,
+        *,
+        delay_s: float = DELAY_S,
+        discipline: bool = True,
+        waited_s: float = 0,
     ) -> "RelayConfig":
         asks = tuple(mesh.access_points[position].asks for position in mesh.access_points_at[site.relay])
-        gateway, near = mesh.relays[site.relay].gateway, installed_neighbours(mesh, site.relay)
-        return RelayConfig(site, mesh.radio, mesh.layers, gateway, asks, near, delay_s, discipline)
+        gateway, near = site.relay in installed_gateways(mesh), installed_neighbours(mesh, site.relay)
+        return RelayConfig(
+            site, mesh.radio, mesh.layers, gateway, asks, near, delay_s, discipline, waited_s=waited_s
+        )

@@ -52,7 +52,7 @@ class TableSync:
         """The radio still has chunks to send, which may well be those that a neighbour asks for."""
         self.wants: dict[int, int] = {}
         """At a gateway, for the head-end: the epoch that each ward holds."""
-        self._table, self._outbox, self._gateway = table, outbox, gateway
+        self._table, self._outbox, self.is_gateway = table, outbox, gateway
         self._ward = table.low // PAGE_KEYS
         self._want_frame: int | None = None
         self._ask_frames: dict[int, int] = {}
@@ -87,7 +87,7 @@ class TableSync:
 
     def hear_want(self, frame: int, body: bytes, asked: set[bytes]) -> None:
         """`asked` holds the wants that were answered from the same inbox."""
-        if len(body) == WARD_WANT.size and self._gateway:
+        if len(body) == WARD_WANT.size and self.is_gateway:
             ward, _, _, held = WARD_WANT.unpack(body)
             self.wants[ward] = min(held, self.wants.get(ward, held))
         elif len(body) == WANT.size and not self.sending and body not in asked:
@@ -153,7 +153,7 @@ class TableSync:
         self._ask_frames[ward] = frame + ASK_EVERY_FRAMES
         subject = (0xFFFF >> SUBJECT_SHIFT) - held % WARD_SUBJECTS
         body = WARD_WANT.pack(ward, frame & 0xFFFF, subject << SUBJECT_SHIFT | FOREMOST, held)
-        if self._gateway:
+        if self.is_gateway:
             self.hear_want(frame, body, set())
         else:
             self._outbox.append(item(ALERT, WANT_ROWS, 0, body))

@@ -150,6 +150,6 @@ class HeadEnds:
         elif to == HEAD_END:
             self.deliver(f"{HEAD_END} {seat}", message)
         else:
-            for gateway in self._world.mesh.gateways:
+            for gateway in self._world.mesh.gateways_ever:
                 if is_among(name := f"gateway {gateway}", (to,)) and name not in cut:
                     self._to_gateway(gateway, message)

@@ -12,9 +12,9 @@ from lanterncast.air.air import Air, lost_rows, sent_rows, warm_up
 from lanterncast.air.air_messages import Played, join_borders
 from lanterncast.machines.misconfiguring import complaint
 from lanterncast.model.districts import district_count, districts_with, share_out
-from lanterncast.model.lineage import founding, handed_down
+from lanterncast.model.lineage import Recabling, founding, handed_down
 from lanterncast.model.mesh import Mesh
-from lanterncast.model.scenario import Scenario
+from lanterncast.model.scenario import Scenario, applied_mesh
 from lanterncast.record.record import RecordWriter
 from lanterncast.relay.compiled import compiling, relay_class
 from lanterncast.relay.config import RelayConfig
@@ -37,7 +37,11 @@ class Rooftops:
         def crew_of(owned: list[int], kind: type[Relay] = Relay) -> Crew:
             seed, offset_ms, drift_ppm = scenario.seed, scenario.offset_ms, scenario.drift_ppm
             air = Air(mesh, seed=seed, offset_ms=offset_ms, drift_ppm=drift_ppm, delay_s=delay_s, owned=owned)
-            return Crew(air, mesh.gateways, kind)
+            return Crew(air, self._beside_cables(mesh), kind)
+
+        applied = (applied_mesh(event) for event in scenario.events if event.do == "apply")
+        self._ever_cabled = {each.relays[relay].id for each in applied for relay in each.gateways}
+        """By id, since a relay cannot move here from another process once it gets its cable."""
 
         self.frame = 0
         """The next to be played."""
@@ -56,7 +60,8 @@ class Rooftops:
             kind = self._kind = relay_class(len(mesh.relays))
             self._crews = [
                 CrewProcess(
-                    partial(crew_of, share, kind), has_gateways=not set(mesh.gateways).isdisjoint(share)
+                    partial(crew_of, share, kind),
+                    has_gateways=not set(share).isdisjoint(self._beside_cables(mesh)),
                 )
                 for share in shares
             ]
@@ -66,7 +71,7 @@ class Rooftops:
         self._is_playing = False
         """The crews' outcomes are still those of the frame before the last."""
         self._layers: dict[int, int] = {}
-        self._due_frame = 0
+        self._due_frame, self._recabling = 0, Recabling()
 
     @property
     def air(self) -> Air:
@@ -90,18 +95,30 @@ class Rooftops:
         self._layers[index] = 0
         self.misconfigured.discard(index)
         self.on_air(Air.boot, index)
-        if config.gateway:
+        if index in self._beside_cables(self._mesh):
             self._gateways[index] = self._kind(config)
         else:
             self._crews[self._homes[index]].tell(Crew.start_relay, index, config)
 
     def grow(self, mesh: Mesh, births: Sequence[int]) -> None:
         self._mesh, self._homes = mesh, handed_down(mesh, self._homes[: len(founding(mesh).relays)])
+        gateways = self._beside_cables(mesh)
+        for relay in (self._layers.keys() & gateways) - self._gateways.keys():
+            self._gateways[relay] = self._only_crew.relays.pop(relay)
         for number, crew in enumerate(self._crews):
             owned = [relay for relay, home in enumerate(self._homes) if home == number]
-            crew.tell(Crew.grow, mesh.revisions, births, owned, mesh.gateways)
+            crew.tell(Crew.grow, mesh.revisions, births, owned, gateways)
             if isinstance(crew, CrewProcess):
-                crew.has_gateways = not set(mesh.gateways).isdisjoint(owned)
+                crew.has_gateways = not set(gateways).isdisjoint(owned)
+
+    def recable(self, recabling: Recabling) -> None:
+        if recabling != self._recabling:
+            self._recabling = recabling
+            self.on_air(Air.recable, recabling)
+
+    def _beside_cables(self, mesh: Mesh) -> list[int]:
+        index = mesh.relay_index
+        return [*mesh.gateways_ever, *(index[name] for name in self._ever_cabled if name in index)]
 
     def on_air(self, method: Callable[..., None], *arguments: Any) -> None:
         """Calls a method of every replica."""

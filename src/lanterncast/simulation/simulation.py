@@ -232,10 +232,13 @@ class Simulation:
             min(self.head_ends.running_epoch, self._aired_epoch), at
         ):
             self._carry_out(action)
+        self._roofs.recable(self.controllers.desk.recabling)
         self._tick_cables()
         self._feed_gateways()
         for index in self._roofs.step():
-            if report := self._roofs.relay(index).take_report():
+            node, relay = self._relays[index], self._roofs.relay(index)
+            node.gateway = (node.gateway or Gateway(relay)) if relay.is_gateway else None
+            if report := relay.take_report():
                 self._aired_epoch = max(self._aired_epoch, report.epoch)
                 self.controllers.broadcast(report)
                 self._agenda.after(costs.CABLE_S, partial(self.head_ends.deliver, f"gateway {index}", report))
@@ -285,7 +288,9 @@ class Simulation:
         node = self._relays[index]
         if verb == "restart":
             node = self._relays[index] = _RelayNode()
-            self._agenda.after(self._start_s(), partial(node.run, partial(self._boot_relay, index, node)))
+            start_s = self._start_s()
+            boot = partial(self._boot_relay, index, node, start_s - costs.RELAY_START_S)
+            self._agenda.after(start_s, partial(node.run, boot))
         elif verb == "resume":
             if node.has_started:
                 self._roofs.on_air(Air.resume, index)
@@ -301,7 +306,7 @@ class Simulation:
         self._starts.append(self._agenda.now + self._agenda.ticks(start_s))
         return start_s
 
-    def _boot_relay(self, index: int, node: _RelayNode) -> None:
+    def _boot_relay(self, index: int, node: _RelayNode, waited_s: float = 0) -> None:
         mesh = self.world.mesh
         birth_epoch = self.controllers.desk.birth_of(index) if mesh.revisions else 0
         installation = self.installation.revised(mesh)
@@ -309,7 +314,9 @@ class Simulation:
         if index in self.world.misconfigured:
             site = misconfigured(mesh, index, partial(installation.site, birth_epoch=birth_epoch or 1))
         options, node.has_started = self._options, True
-        config = RelayConfig.of(mesh, site, delay_s=options.delay_s, discipline=options.discipline)
+        config = RelayConfig.of(
+            mesh, site, delay_s=options.delay_s, discipline=options.discipline, waited_s=waited_s
+        )
         self._roofs.boot(index, config)
         node.gateway = Gateway(self._roofs.relay(index)) if config.gateway else None
         self._seat(index)

@@ -83,11 +83,13 @@ class Fetcher:
                 container.close()
                 if not is_hls:
                     return self._as_film()
+        is_a_guess = not (self._hls or path.endswith(".m3u8"))
         self._hls = self._hls or Hls(self._url, self._roots, self._timeout_s)
         try:
             return self._hls.open(self._options)
-        except NoPlaylistError:
-            self._hls = None
+        except Exception as error:
+            if is_a_guess or isinstance(error, NoPlaylistError):
+                self._hls = None
             raise
 
     def close(self) -> None:

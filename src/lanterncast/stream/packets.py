@@ -38,6 +38,8 @@ With so many more numbers than packets, even a quick takeover is a jump that no 
 
 BUSY_SLOTS, OF_SLOTS = 11, 12
 """Even in a backlog some slots stay idle, for relays to resend what a neighbour lost."""
+HASTE = 4
+"""A `hasty` base layer leaves at so many times its slots' pace."""
 MAX_BACKLOG_S = 0.7
 """At the running ladder's pace. The encoder keeps to half of it; the rest is for a ladder that shrinks."""
 CARRIED_BACKLOG_S = 0.2
@@ -119,12 +121,15 @@ class Packetizer:
             for queue, old, new in zip(self._queues, running, ladder, strict=True)
         )
 
-    def take(self, frame: int, ladder: Ladder | None = None, *, paced: bool = True) -> list[Packet]:
+    def take(
+        self, frame: int, ladder: Ladder | None = None, *, paced: bool = True, hasty: bool = False
+    ) -> list[Packet]:
         """This frame's packets, at the running `ladder`'s pace, or else all. Call at most once a frame."""
         packets: list[Packet] = []
         self._frames_to_wait = max(0, self._frames_to_wait - 1)
         if not any(queue.is_ahead_of(frame, paced) for queue in self._queues):
             for queue, slots in zip(self._queues, ladder or self._whole, strict=True):
+                queue.speed = HASTE if hasty and queue is self._queues[0] else 1
                 queue.take(frame, slots, packets, self.rows, paced)
         return packets
 
@@ -133,6 +138,7 @@ class _Queue:
     """One layer's packets, waiting for slots."""
 
     def __init__(self, radio: Radio, layer: int, slots: int, first_seq: int) -> None:
+        self.speed = 1
         self._layer, self._slots = layer, slots
         self._body_bytes = radio.payload_bytes - PREFIX_BYTES
         self._running_slots = slots
@@ -208,7 +214,8 @@ class _Queue:
         unfilled = not self._full and frame - self._open_frame >= self._hold_frames
         if self._open and (unfilled or not paced):
             self._close()
-        self._credit = min(self._credit + slots * BUSY_SLOTS, (slots + 1) * OF_SLOTS - 1)
+        pace = slots * self.speed
+        self._credit = min(self._credit + pace * BUSY_SLOTS, (pace + 1) * OF_SLOTS - 1)
         if not paced:
             self._credit = len(self._full) * OF_SLOTS
         for _ in range(min(len(self._full), self._credit // OF_SLOTS)):

@@ -57,6 +57,8 @@ class Reassembler:
         """A keyframe waits until the last moment for so many layers."""
         self.timely = layer_count
         """No layer above these rises, since it would soon fall again."""
+        self.least_rise = 0
+        """Its layers rise to no fewer than these."""
         self.allowed = layer_count
         """Any layer above these falls at once."""
         self.flowing = layer_count
@@ -167,6 +169,8 @@ class Reassembler:
                     return False
                 break
             count += 1
+        if count < self.least_rise:
+            count = min(count, self.layers)
         if count < self.layers:
             count = min(count, self.flowing)
             for frame, left in self._cuts:

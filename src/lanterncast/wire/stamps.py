@@ -56,7 +56,8 @@ def notice_in(stamp: Stamp, rest: int) -> Notice | None:
         return Notice(is_troubled=True)
     if pulse_of(rest) < stamp.start:
         return None
-    return Notice(is_troubled=bool(rest >> _SEAL_BITS & 1), is_ordered=bool(rest >> _SEAL_BITS & 2))
+    bits = rest >> _SEAL_BITS
+    return Notice(is_troubled=bool(bits & 1), is_ordered=bool(bits & 2), is_rationed=bool(bits & 4))
 
 
 def has_drains(rest: int) -> bool:
@@ -82,7 +83,7 @@ def is_sealed_by(rest: int, fingerprint: int) -> bool:
 def _pack_notice(notice: Notice, epoch: int, pulse: int) -> int:
     if is_rescue(epoch):
         return FURTHEST_BELOW if notice is UNKNOWN else sum({_cell(relay, pulse) for relay in notice.drained})
-    return notice.is_troubled | notice.is_ordered << 1
+    return notice.is_troubled | notice.is_ordered << 1 | notice.is_rationed << 2
 
 
 def _cell(relay: int, pulse: int) -> int:

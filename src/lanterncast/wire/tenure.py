@@ -23,6 +23,8 @@ a head-end that relies on all the gateways has learnt of it by then, or has no l
 A gateway may be removed, in two steps (`Removals`), and comes back by the same two. The quorums before and
 after a step share an arbiter, and a step that makes them smaller waits until a quorum has heard of the last
 from this very tenure. A gateway that comes back starts as an added one does, or while all others are dead.
+
+A relay that gains or loses its cable is added or removed in just that way: to be plugged in is its start.
 """
 
 from collections.abc import Set
@@ -57,11 +59,15 @@ def is_usable(round_trip_frames: int, term_frames: int) -> bool:
 
 
 def added_gateways(mesh: Mesh) -> frozenset[str]:
-    return frozenset(f"{GATEWAY} {relay}" for relay in mesh.gateways[len(founding(mesh).gateways) :])
+    return frozenset(
+        f"{GATEWAY} {relay}" for relay in set(mesh.gateways_ever).difference(founding(mesh).gateways)
+    )
 
 
 def removed_gateways(mesh: Mesh) -> frozenset[str]:
-    return frozenset(f"{GATEWAY} {relay}" for relay in mesh.retired.intersection(mesh.gateways))
+    return frozenset(
+        f"{GATEWAY} {relay}" for relay in mesh.retired.intersection(mesh.gateways) | mesh.uncabled
+    )
 
 
 class Arbiters(NamedTuple):

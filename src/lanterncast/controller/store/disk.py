@@ -32,7 +32,7 @@ from lanterncast.wire.store import Level
 RELEASED_DATA = "etcd"
 LOG_BYTES = 64_000_000
 """etcd does not start unless it can set so much aside."""
-HUNG_S = 3
+SLOW_S, HUNG_S = 0.25, 3
 
 _NO_ROOM = (errno.ENOSPC, errno.EDQUOT, errno.EROFS)
 
@@ -50,6 +50,7 @@ class Disk:
         self.sockets = self.folder / "sockets"
         self._writer = ThreadPoolExecutor(1)
         self._busy_since_s: float | None = None
+        self._slow_until_s = 0.0
         self._folder_fd: int | None = None
         try:
             self._claim()
@@ -75,6 +76,12 @@ class Disk:
     def stall(self) -> str | None:
         since_s = self._busy_since_s
         return f"{self.folder} does not answer" if since_s and time.monotonic() > since_s + HUNG_S else None
+
+    @property
+    def is_slow(self) -> bool:
+        """In a long write, or just after one, which the other controllers' disks may not have finished."""
+        since_s, now_s = self._busy_since_s, time.monotonic()
+        return now_s < self._slow_until_s or (since_s is not None and now_s > since_s + SLOW_S)
 
     async def make_room(self) -> None:
         """For a new etcd. No other may be running."""
@@ -104,12 +111,14 @@ class Disk:
 
     async def _do(self, path: Path, work: Callable[[], None]) -> None:
         def timed() -> None:
-            self._busy_since_s = time.monotonic()
+            self._busy_since_s = began_s = time.monotonic()
             try:
                 work()
             except OSError as error:
                 raise Unwritable(f"{path}: {error.strerror}") from error
             finally:
+                if (took_s := time.monotonic() - began_s) > SLOW_S:
+                    self._slow_until_s = began_s + took_s + min(took_s, HUNG_S)
                 self._busy_since_s = None
 
         await asyncio.wrap_future(self._writer.submit(timed))

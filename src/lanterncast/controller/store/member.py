@@ -59,6 +59,8 @@ class Member:
         self.status = Running(admission.founding, starting=True)
         self.client = Client(etcd, self._settle)
         self.is_open = False
+        self.awaiting_others = 0
+        """How many of its requests wait for other controllers' disks."""
         self.dismissal: asyncio.Future[str] = asyncio.Future()
         """Why another controller has asked it to end."""
         self._disk = disk
@@ -186,8 +188,15 @@ class Member:
     async def _settle(self, revision: int) -> None:
         """Returns once a majority of disks, this one among them, have `revision`, and it is announced."""
         cluster, others = self.status.founding.cluster, majority(self._seats) - 1
-        kept_elsewhere = self._convince(lambda: AskToKeep(cluster, revision, self.bulk), others)
-        await _first(2, [self._copying.keep(revision), kept_elsewhere])
+
+        async def keep_elsewhere() -> None:
+            self.awaiting_others += 1
+            try:
+                await self._convince(lambda: AskToKeep(cluster, revision, self.bulk), others)
+            finally:
+                self.awaiting_others -= 1
+
+        await _first(2, [self._copying.keep(revision), keep_elsewhere()])
         await self._announce(revision)
 
     async def _announce(self, revision: int) -> None:

@@ -7,7 +7,7 @@ Invariant: the wait grows only once the store has moved on past a swap that was 
 
 from lanterncast.controller.effects import StoreFailed, StoreRead, StoreSwapped, SwapStore
 
-MOST_FACTOR = 8
+MOST_FACTOR = 64
 
 
 class Patience:

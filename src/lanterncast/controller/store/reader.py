@@ -18,7 +18,8 @@ from msgspec import Struct
 from lanterncast.controller.store.client import Client
 from lanterncast.controller.store.keys import EPOCHS, KEPT_EPOCHS, Contents, Entry
 from lanterncast.controller.store.peers import READER
-from lanterncast.net.config import Cluster
+from lanterncast.net.allegiance import hub_seats
+from lanterncast.net.config import Address, Cluster
 from lanterncast.net.connections import REDIAL_S, dial
 from lanterncast.net.transport import Channel, receive
 from lanterncast.wire.cable import Commit
@@ -37,26 +38,41 @@ class Sighting(Struct, frozen=True, array_like=True):
     """From its writer alone: the frame in which it asked to commit. An earlier date is a stale clock's."""
 
 
-async def committed(cluster: Cluster) -> AsyncGenerator[tuple[Commit, int | None], None]:
+async def committed(
+    cluster: Cluster, joined_run: str = ""
+) -> AsyncGenerator[tuple[Commit, int | None], None]:
+    """What `sightings` gives, unpacked."""
+    async with contextlib.aclosing(sightings(cluster, joined_run)) as seen:
+        async for sighting in seen:
+            yield sighting.entry.commit(), sighting.frame
+
+
+async def sightings(cluster: Cluster, joined_run: str = "") -> AsyncGenerator[Sighting, None]:
     """This run's epochs, after the last of any earlier run, for as long as one controller can be reached.
 
     Each comes with the frame in which it was seen. It listens to every member. If one of them contradicts an
     earlier commit, that epoch comes a second time, so that the record shows the broken promise.
+
+    For a `joined_run` the deputies also tell what they have read, since the store may have no majority.
     """
     arrivals: asyncio.Queue[Sighting] = asyncio.Queue(KEPT_EPOCHS)
     seen: dict[int, Entry] = {}
 
-    async def follow(seat: int) -> None:
+    async def follow(address: Address, secret: str, only_run: str = "") -> None:
         while True:
-            connection = await dial(cluster.controllers[seat].store, cluster.store_secret, READER)
+            connection = await dial(address, secret, READER)
             with contextlib.suppress(OSError):
                 reader, writer = await asyncio.open_connection(sock=connection)
                 with contextlib.closing(writer):
                     while True:
-                        await arrivals.put(await receive(reader, Sighting))
+                        sighting = await receive(reader, Sighting)
+                        if only_run in ("", sighting.entry.run_id):
+                            await arrivals.put(sighting)
             await asyncio.sleep(REDIAL_S)
 
-    followers = [asyncio.create_task(follow(seat)) for seat in range(len(cluster.controllers))]
+    sources = [follow(place.store, cluster.store_secret) for place in cluster.controllers]
+    sources += (follow(seat, cluster.secret, joined_run) for seat in hub_seats(cluster)[1:] if joined_run)
+    followers = [asyncio.create_task(source) for source in sources]
     newest = 0
     try:
         async for entry, frame in earliest_dates(arrivals):
@@ -69,7 +85,7 @@ async def committed(cluster: Cluster) -> AsyncGenerator[tuple[Commit, int | None
             seen[entry.epoch] = entry
             if len(seen) > KEPT_EPOCHS:
                 del seen[min(seen)]
-            yield entry.commit(), frame
+            yield Sighting(entry, frame)
     finally:
         for follower in followers:
             follower.cancel()

@@ -8,7 +8,7 @@ import contextlib
 import logging
 import socket
 import time
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 from typing import Any
 
@@ -21,7 +21,7 @@ from lanterncast.controller.store.keys import Contents, Entry, bulk_of, revision
 from lanterncast.controller.store.leaving import reason_to_stop
 from lanterncast.controller.store.member import Member
 from lanterncast.controller.store.mouths import tunnel_mouths
-from lanterncast.controller.store.patience import Patience
+from lanterncast.controller.store.patience import MOST_FACTOR, Patience
 from lanterncast.controller.store.peers import (
     QUESTION,
     READER,
@@ -90,6 +90,10 @@ class Store:
         return self.peers.stretch * bulk * self._patience.factor
 
     @property
+    def has_slow_disk(self) -> bool:
+        return self._disk.is_slow
+
+    @property
     def status(self) -> Status:
         if self._member:
             return self._member.status
@@ -104,7 +108,7 @@ class Store:
         now_s, allowed_s = asyncio.get_running_loop().time, DEADLINE_S * self.stretch
         began_s, deadline = now_s(), asyncio.timeout(allowed_s)
         with contextlib.suppress(EtcdError, TimeoutError):
-            async with deadline:
+            async with deadline, self._allowing_for_the_disk(deadline, began_s + allowed_s):
                 while not (self._member and self._member.is_open):
                     await self._opened.wait()
                 client = self._member.client
@@ -117,6 +121,25 @@ class Store:
         if swap and deadline.expired():
             self._patience.give_up(swap)
         return StoreFailed(refused=False)
+
+    @contextlib.asynccontextmanager
+    async def _allowing_for_the_disk(self, deadline: asyncio.Timeout, due_s: float) -> AsyncIterator[None]:
+        """Puts the deadline off while this disk is slow, unless the others could do better without it."""
+        loop, last_s = asyncio.get_running_loop(), due_s + MOST_FACTOR * DEADLINE_S
+        looking: asyncio.TimerHandle
+
+        def look(at_s: float) -> None:
+            nonlocal looking
+            is_common = at_s > due_s or not self._others or (self._member and self._member.awaiting_others)
+            if is_common and self._disk.is_slow and at_s < last_s and not deadline.expired():
+                deadline.reschedule(at_s := max(at_s, loop.time()) + WATCH_S)
+                looking = loop.call_at(at_s - POLL_S, look, at_s)
+
+        looking = loop.call_at(due_s - POLL_S, look, due_s)
+        try:
+            yield
+        finally:
+            looking.cancel()
 
     async def run(self, on_wait: Callable[[Awaited | None], None] = lambda awaited: None) -> None:
         """Until cancelled. `on_wait` hears whom the store waits for, and None when that is over."""

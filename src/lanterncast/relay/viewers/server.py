@@ -39,6 +39,7 @@ from lanterncast.relay.viewers.pacer import Pacer
 from lanterncast.relay.viewers.showing import BINARY, PADDING, PONG, TEXT, Muxer, Place, message
 from lanterncast.relay.viewers.switchboard import RelayLine, Switchboard, nearest_beat_s
 from lanterncast.relay.viewers.vault import Memory
+from lanterncast.stream.picture import PICTURES_PER_S
 from lanterncast.stream.sizes import picture_size
 from lanterncast.system.hosts import host_name
 from lanterncast.system.proxies import asked_host
@@ -57,6 +58,8 @@ STARTING_S = 8
 DISMISSALS_PER_S, LONGEST_DISMISSAL_S = 500, 3
 """Players come back through the front port, so a process lets its crowd go a few at a time."""
 MAX_MESSAGE_BYTES = 64
+SET_BACK_S = 1
+"""Pictures that are due so much earlier than the last show that the network's clocks have been set back."""
 MAX_PADDING_KB = 64
 FORMAT_KEYS = ("codec", "codecs", "vcodec", "acodec", "format", "container")
 """Any other unknown key is passed over, since links pick some up as they are shared."""
@@ -101,6 +104,7 @@ class ViewerServer:
         self._told: Counts = {}
         self._pacer, self._crowd = Pacer(), crowd
         self._counting = self._writing = False
+        self._latest: Picture | None = None
 
     async def follow(self, board: Switchboard, connection: socket.socket) -> None:
         """For one life of the relay."""
@@ -148,7 +152,10 @@ class ViewerServer:
         return not self._relay_is_here.is_set() and self._loop.time() - self._left_s > HOLD_S
 
     def _hear(self, news: News, pictures: list[Picture]) -> None:
-        if news.run_id != self._news.run_id:  # Its pictures' times begin again, which no player expects.
+        latest = self._latest if news.run_id == self._news.run_id else None
+        self._latest = pictures[-1] if pictures else latest
+        # The pictures' times begin again, which no player expects.
+        if news.run_id != self._news.run_id or (latest and pictures and _is_set_back(latest, pictures[-1])):
             self._pacer = Pacer()
             self._audience.forget_pictures()
             self.hls.begin_again()
@@ -382,3 +389,9 @@ def _connection(request: web.BaseRequest) -> Connection:
     if request.transport is None or request.transport.is_closing():
         raise web.HTTPGone
     return cast(Connection, request.transport.get_protocol())
+
+
+def _is_set_back(before: Picture, after: Picture) -> bool:
+    """A relay that plays later than it did repeats some pictures, too."""
+    later_s = max(0, before.early_ms - after.early_ms) / 1000
+    return (before.number - after.number) / PICTURES_PER_S > later_s + SET_BACK_S

@@ -65,7 +65,7 @@ def faults_of(monitor: Monitor) -> Iterator[Fault]:
     for controller, state in enumerate(world.controllers):
         if state is not State.LIVE or controller in world.isolated:
             yield Fault("controller", str(controller), _WORDS.get(state, "isolated"))
-    for a, b in sorted(world.unusable_links() - world.mesh.retired_links):
+    for a, b in sorted(world.unusable_links() - world.removed_links()):
         yield _link_fault(sites[a], sites[b], "cut" if (a, b) in world.cut else "too lossy")
 
 

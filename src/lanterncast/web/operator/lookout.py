@@ -44,7 +44,7 @@ class Lookout:
     unasked: Mapping[Cause, int] = {}
     restarts: Sequence[float] = ()
 
-    def __init__(self, cluster: Cluster, mesh: Mesh, rescue: Plan | None) -> None:
+    def __init__(self, cluster: Cluster, mesh: Mesh, rescue: Plan | None, *, has_hub: bool = True) -> None:
         self.world = World(mesh, len(cluster.controllers), head_ends=len(cluster.head_ends))
         self.delay_s, self.ending = cluster.settings.delay_s, False
         self.frame = self.running_epoch = 0
@@ -63,9 +63,10 @@ class Lookout:
         self._heard_s: dict[Node, float] = {}
         self._surveys: dict[int, Survey] = {}
         self._survey: Survey | None = None
+        self._has_hub, self._frame_0_s = has_hub, 0.0
         self._sources: dict[int, Sourced] = {}
         self._imagined: object = None
-        self._planned_for: tuple[Plan | None, frozenset[Link]] | None = None
+        self._planned_for: tuple[Plan | None, frozenset[Link], frozenset[int]] | None = None
         self._planned, self._joined = [1] * len(mesh.relays), set[int]()
 
     @property
@@ -174,7 +175,7 @@ class Lookout:
                 self._survey = survey
                 self._believed.hear(survey)
                 self.frame, self.running_epoch = (
-                    max(self.frame, survey.frame),
+                    self._frame_of(survey, now_s),
                     max(self.running_epoch, survey.epoch),
                 )
         if self._survey:
@@ -185,6 +186,13 @@ class Lookout:
             self._count_viewers(self._survey, words)
         if self.first_frame is None and self.frame and self._is_under_way():
             self.first_frame = self.frame
+
+    def _frame_of(self, survey: Survey, now_s: float) -> int:
+        """With no hub, frames follow wall clocks, which may step. So the page counts on by its own."""
+        radio = self._mesh.radio
+        if not self.frame:
+            self._frame_0_s = now_s - survey.frame * radio.frame_ms / 1000
+        return max(self.frame, survey.frame if self._has_hub else radio.frames(now_s - self._frame_0_s))
 
     def _is_under_way(self) -> bool:
         late = self.frame > self._mesh.radio.frames(LAUNCH_S)
@@ -219,9 +227,9 @@ class Lookout:
             self.rescue or (running[-1] if running else None),
             belief.cut | mesh.links_at(belief.dead),
         )
-        if (plan, down) != self._planned_for:
-            self._planned_for, self._joined = (plan, down), set(mesh.hops(down, belief.dead))
-            self._planned = heard_layers(mesh, plan, down) if plan else self._planned
+        if (now := (plan, down, belief.unfed)) != self._planned_for:
+            self._planned_for, self._joined = now, set(mesh.hops(down, belief.dead, belief.unfed))
+            self._planned = heard_layers(mesh, plan, down, unfed=belief.unfed) if plan else self._planned
         has_video = survey.is_fed and survey.epoch > 0
         for relay, planned in enumerate(self._planned):
             if word := words.get(relay):

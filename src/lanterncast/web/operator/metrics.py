@@ -107,7 +107,7 @@ def _cluster(monitor: Monitor) -> Iterator[Metric]:
     yield _metric("roles_out_of_reach", "Shards and keepers of nodes that do not answer.", roles, "kind")
     unasked = {cause: run.unasked.get(cause, 0) for cause in get_args(Cause)}
     yield _metric("node_failures_total", "Nodes and servers that died or hung unasked.", unasked, "cause")
-    yield _metric("links_cut", "Links that are cut.", len(world.cut - world.mesh.retired_links))
+    yield _metric("links_cut", "Links that are cut.", len(world.cut - world.removed_links()))
     lossy = lossy_links.lossy(monitor)
     yield _metric("links_lossy", "Links that the controllers believe to lose 5% or more.", len(lossy))
     meaning = "Lossy links that lose at least twice what the mesh file says."

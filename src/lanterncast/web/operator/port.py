@@ -282,7 +282,7 @@ class _Front:
             "isolated_head_ends": sorted(world.isolated_head_ends),
             "cut_cables": len(world.cut_cables),
             "lives": {relay: monitor.life(relay) for relay in monitor.down_relays - self._mesh.retired},
-            "cut": world.cut - self._mesh.retired_links,
+            "cut": world.cut - world.removed_links(),
             "lossy": world.way_loss != self._mesh.way_loss,
             "losses": [(*ends, round(loss, 2)) for ends, loss in lossy_links.lossy(monitor).items()],
             "beyond_reach": self._run.beyond_reach,

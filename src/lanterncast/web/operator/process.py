@@ -25,7 +25,8 @@ from lanterncast.wire.cable import CONTROLLER, HEAD_END
 
 
 class Page:
-    def __init__(self, cluster: Cluster, mesh: Mesh) -> None:
+    def __init__(self, cluster: Cluster, mesh: Mesh, *, has_hub: bool = True) -> None:
+        self._has_hub = has_hub
         self._cluster, self._mesh, self._rescue = cluster, mesh, install(mesh).rescue
         self._ways = Ways.planned(cluster, mesh)
         self._canvass = Canvass(self._ways.addresses)
@@ -50,7 +51,10 @@ class Page:
 
     async def _follow_a_run(self) -> None:
         """Until it has fallen silent and another is heard, since each counts its frames from 0."""
-        cluster, lookout = self._cluster, Lookout(self._cluster, self._mesh, self._rescue)
+        cluster, lookout = (
+            self._cluster,
+            Lookout(self._cluster, self._mesh, self._rescue, has_hub=self._has_hub),
+        )
         bulletins = asyncio.Queue[tuple[Node, Bulletin]]()
         surveyed = asyncio.Event()
 

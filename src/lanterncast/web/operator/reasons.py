@@ -135,7 +135,7 @@ def _reason(monitor: Monitor, relay: int, asks: int, gets: int, dark_for: str) -
         return f"The line to its gateway, {mesh.relays[path[-1]].id}, is too thin to carry more.", path[-1]
     down_relays, unusable = monitor.down_relays, world.unusable_links()
     down_links = unusable | mesh.links_at(down_relays)
-    if (heard := heard_layers(mesh, plan, down_links)[relay]) > gets:
+    if (heard := heard_layers(mesh, plan, down_links, unfed=world.unfed_gateways())[relay]) > gets:
         if _lossy_on_path(monitor, relay):
             return f"The plan brings it {_layers(heard)}, but loss has broken layer {gets + 1} of late.", None
         return f"The plan brings it {_layers(heard)}. It is waiting for the stream, or for a keyframe.", None

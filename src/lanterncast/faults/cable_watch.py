@@ -29,7 +29,7 @@ class CableWatch:
         self._cluster, self._faults, self._later = cluster, faults, later
         self._peers: dict[int, frozenset[str]] = {}
         """By head-end. They may name gateways of which the store has yet to tell."""
-        faults.desk.unconnected = self._unconnected
+        faults.desk.cabling.unconnected = self._unconnected
 
     def _unconnected(self) -> set[int]:
         """None is known to be, until each working head-end has said whom it reaches."""

@@ -17,8 +17,9 @@ from collections.abc import Callable, Iterator
 
 from msgspec import structs
 
+from lanterncast.faults.cabling import Cabling
 from lanterncast.model.alteration import alteration, altered, bridged
-from lanterncast.model.lineage import Recabling, installed_gateways, revised, revisions_until
+from lanterncast.model.lineage import Recabling, revised, revisions_until
 from lanterncast.model.mesh import Mesh, Way, link
 from lanterncast.model.standing_orders import StandingOrders
 from lanterncast.model.stranding import Hindrances
@@ -52,16 +53,15 @@ class Desk:
         self._aired = 0
         """How many of those may have their roofs switched on."""
         self._starting: set[int] = set()
-        self._unfed_goal: Mesh | None = None
-        self.unconnected: Callable[[], set[int]] = set
-        """The gateways that no head-end reaches, even if the record shows no cut."""
         self._losses: dict[Way, float] = {}
         """Those that the works have set. Each run begins with the ones that its links were installed with."""
         self.returning: set[int] = set()
         """Roofs that were switched off as removed, and are to be switched on if the mesh has them again."""
-        self.recabling = Recabling()
-        self._cabled: Mesh | None = None
-        """What the air is to be told, and the last mesh for which that was settled."""
+        self.cabling = Cabling()
+
+    @property
+    def recabling(self) -> Recabling:
+        return self.cabling.recabling
 
     def birth_of(self, relay: int) -> int:
         """For its site configuration. 0 for a founder."""
@@ -179,14 +179,19 @@ class Desk:
         if not self.is_open and self._read_epoch + 1 < running_epoch:  # What it has read is out of date.
             return []
         is_due = self._stored_mesh is mesh and running_epoch >= self._stored_epoch
+        off = world.unstarted | self.returning
         if (
             self._stored_mesh is mesh is self._begun
             and at >= self._proven_at
-            and self._has_only_new_gateways()
+            and not self.cabling.started(mesh, off)
         ):
             # The head-ends may have ceased to count the old ones. Once those are off, none can mislead them.
             is_due, self._aired = True, len(self.births)
-        if mesh is not self._wanted and at + PROOF_S / 2 >= self._proven_at and self._needs_an_old_cable():
+        if (
+            mesh is not self._wanted
+            and at + PROOF_S / 2 >= self._proven_at
+            and self.cabling.needs_an_old_cable(world, mesh, self._wanted, off)
+        ):
             self._proven_at = at + PROOF_S
         if mesh is not self._begun:
             due = self._begin_works(at)
@@ -196,7 +201,7 @@ class Desk:
             self._proven = mesh
             if mesh is not self._wanted is world.mesh:
                 self.follow_world()
-        if is_due and mesh is self._built is not self._cabled:
+        if is_due and mesh is self._built is not self.cabling.mesh:
             self._recable()
         self._aired = max(self._aired, bisect_right(self.births, running_epoch))
         old_path = (self._wanted.retired - mesh.retired) & world.mesh.retired
@@ -209,38 +214,9 @@ class Desk:
         self._starting.update(relay for action in due if action.do == "restart" for relay in action.relays)
         return list(filter(_does_anything, due))
 
-    def _needs_an_old_cable(self) -> bool:
-        """Whether the old path is all that feeds somebody, since a gateway that is to do so cannot yet."""
-        world, goal = self._world, self._wanted
-        unfed = self.unconnected() | world.down_relays() | world.unfed_gateways()
-        if unfed.intersection(goal.gateways) <= goal.retired:
-            return False
-        if self._unfed_goal is goal:  # A failure of the old one, or of the head-end, has not mended that.
-            return True
-        now, then, hoped = (
-            mesh.hops(mesh.retired_links, mesh.retired, without, world.drained_by_order).keys()
-            for mesh, without in ((self._ordered, unfed), (goal, unfed), (goal, set()))
-        )
-        is_needed = any(goal.access_points_at[relay] for relay in (now & hoped) - then)
-        started = self.recabling.plugged_in(self._ordered) - world.unstarted - self.returning
-        if is_needed and started.union(goal.retired).issuperset(goal.gateways):
-            self._unfed_goal = goal
-        return is_needed
-
-    def _has_only_new_gateways(self) -> bool:
-        mesh, waiting = self._ordered, self._world.unstarted | self.returning
-        return self.recabling.plugged_in(mesh).intersection(mesh.gateways) <= mesh.retired | waiting
-
     def _recable(self) -> None:
-        """One that has joined a show cannot know what its predecessor left undone."""
-        mesh, has_joined, self._cabled = (
-            self._built,
-            self.closings or (self.term and not self._cabled),
-            self._built,
-        )
-        relays = installed_gateways(mesh).symmetric_difference(mesh.gateways) - mesh.retired
-        if relays != self.recabling.relays or (has_joined and len(mesh.gateways_ever) > 1):
-            self.recabling = Recabling(self._stored_epoch, relays)
+        has_joined = bool(self.closings or (self.term and not self.cabling.mesh))
+        self.cabling.settle(self._built, self._stored_epoch, has_joined=has_joined)
 
     def _returns(self, at: float) -> list[Action]:
         """A gateway waits until the others have been told that it counts again (`wire.tenure`)."""

@@ -26,11 +26,11 @@ LATENESS_NS = SECOND_NS // 5
 MESH = village().with_way_loss({(0, 3): 0.5})
 
 
-def radio_of(relay):
+def radio_of(relay, lateness_ns=LATENESS_NS):
     """This process moves to that relay's namespace."""
     with open(f"/run/netns/{Wiring.of_relay(relay)}") as namespace:
         assert ctypes.CDLL(None).setns(namespace.fileno(), 0) == 0
-    return Interface(INTERFACE, 128, LATENESS_NS)
+    return Interface(INTERFACE, 128, lateness_ns)
 
 
 def send_now(radio, deadline_ns=1 << 62):

@@ -23,25 +23,29 @@ INGRESS, EGRESS = 46, 47
 
 _BPF_CALLS = {"x86_64": 321, "aarch64": 280, "riscv64": 280, "armv7l": 386}
 _LOAD_PROGRAM, _CREATE_LINK, _CLASSIFIER = 5, 28, 3
-_PROGRAM = (
-    # Code, target register, source register, offset, constant.
-    (0x7A, 10, 0, -8, 0),  # room on the stack
-    (0x61, 2, 1, 16, 0),  # r2 = the frame's type
-    (0x55, 2, 0, 9, socket.htons(ETHER_TYPE)),  # if it is another's, pass
-    (0xB7, 2, 0, 0, ETHERNET_BYTES),
-    (0xBF, 3, 10, 0, 0),
-    (0x07, 3, 0, 0, -8),
-    (0xB7, 4, 0, 0, 8),
-    (0x85, 0, 0, 0, 26),  # bpf_skb_load_bytes: the deadline, onto the stack
-    (0x55, 0, 0, 5, 0),  # if it has none, drop
-    (0x85, 0, 0, 0, 125),  # r0 = bpf_ktime_get_boot_ns
-    (0x79, 1, 10, -8, 0),  # r1 = the deadline
-    (0x2D, 0, 1, 2, 0),  # if r0 > r1, drop
-    (0xB7, 0, 0, 0, -1),  # pass
-    (0x95, 0, 0, 0, 0),
-    (0xB7, 0, 0, 0, 2),  # drop
-    (0x95, 0, 0, 0, 0),
-)
+
+
+def _program(margin_ns: int) -> tuple[tuple[int, int, int, int, int], ...]:
+    return (
+        # Code, target register, source register, offset, constant.
+        (0x7A, 10, 0, -8, 0),  # room on the stack
+        (0x61, 2, 1, 16, 0),  # r2 = the frame's type
+        (0x55, 2, 0, 10, socket.htons(ETHER_TYPE)),  # if it is another's, pass
+        (0xB7, 2, 0, 0, ETHERNET_BYTES),
+        (0xBF, 3, 10, 0, 0),
+        (0x07, 3, 0, 0, -8),
+        (0xB7, 4, 0, 0, 8),
+        (0x85, 0, 0, 0, 26),  # bpf_skb_load_bytes: the deadline, onto the stack
+        (0x55, 0, 0, 6, 0),  # if it has none, drop
+        (0x85, 0, 0, 0, 125),  # r0 = bpf_ktime_get_boot_ns
+        (0x07, 0, 0, 0, margin_ns),  # r0 += the margin
+        (0x79, 1, 10, -8, 0),  # r1 = the deadline
+        (0x2D, 0, 1, 2, 0),  # if r0 > r1, drop
+        (0xB7, 0, 0, 0, -1),  # pass
+        (0x95, 0, 0, 0, 0),
+        (0xB7, 0, 0, 0, 2),  # drop
+        (0x95, 0, 0, 0, 0),
+    )
 
 
 def wrapped(packet: bytes, deadline_ns: int) -> bytes:
@@ -53,11 +57,12 @@ def unwrapped(data: bytes) -> bytes:
     return data[HEAD.size :][: HEAD.unpack_from(data)[1]] if len(data) >= HEAD.size else b""
 
 
-def open_gate(interface: str, side: int = EGRESS) -> int:
-    """It stands until the descriptor is closed."""
-    code = b"".join(pack("<BBhi", op, to | source << 4, *rest) for op, to, source, *rest in _PROGRAM)
+def open_gate(interface: str, side: int = EGRESS, margin_ns: int = 0) -> int:
+    """It shuts on each frame `margin_ns` before its deadline, and stands until the descriptor is closed."""
+    steps = _program(margin_ns)
+    code = b"".join(pack("<BBhi", op, to | source << 4, *rest) for op, to, source, *rest in steps)
     buffers = ctypes.create_string_buffer(code), ctypes.create_string_buffer(b"MIT")
-    program = _bpf(_LOAD_PROGRAM, pack("<IIQQ", _CLASSIFIER, len(_PROGRAM), *map(ctypes.addressof, buffers)))
+    program = _bpf(_LOAD_PROGRAM, pack("<IIQQ", _CLASSIFIER, len(steps), *map(ctypes.addressof, buffers)))
     try:
         return _bpf(_CREATE_LINK, pack("<III", program, socket.if_nametoindex(interface), side))
     finally:

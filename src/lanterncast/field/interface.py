@@ -24,6 +24,8 @@ from lanterncast.net.own_time import STEP_NS, steady_ns, wall_lead_ns
 
 SPIN_NS = 220_000
 """The transmitter wakes so early, and then watches the clock."""
+WAY_NS = 20_000
+"""What the kernel may need from the gate to the air. Measured in journal/bugs/bug-Z860-between-gates.md."""
 TRANSMITTER_PRIORITY, RELAY_PRIORITY = 50, 10
 
 _SO_TIMESTAMPNS_NEW = 64
@@ -79,15 +81,16 @@ class Interface:
         raw = socket.socket(socket.AF_PACKET, socket.SOCK_RAW | socket.SOCK_NONBLOCK)
         raw.bind((self._name, 0))
         ethernet = _EVERYONE + raw.getsockname()[4] + ETHER_TYPE.to_bytes(2)
-        open_gate(self._name)
+        open_gate(self._name, margin_ns=min(WAY_NS, self._lateness_ns // 4))
         gc.disable()
         run_in_real_time(TRANSMITTER_PRIORITY)
         while job := self.queue[1].recv(_MOST_BYTES):
             (start_ns,), data = _START.unpack_from(job), ethernet + job[_START.size :]
             if (wait_ns := start_ns - SPIN_NS - steady_ns()) > 0:
                 time.sleep(wait_ns / 1e9)
-                with suppress(OSError):  # The gate drops this one, but the caches are then warm.
-                    raw.send(ethernet + wrapped(data[-100:], 0))
+                if steady_ns() < start_ns:
+                    with suppress(OSError):  # The gate drops this one, but the caches are then warm.
+                        raw.send(ethernet + wrapped(data[-100:], 0))
             with suppress(OSError):
                 while steady_ns() < start_ns:
                     pass

@@ -3,8 +3,11 @@
 The search reads only the kernel's timestamps and the senders' Ethernet addresses, and nothing of a packet.
 """
 
+import math
 import socket
+import time
 from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, contextmanager
 from itertools import chain
 from pathlib import Path
 from struct import Struct, pack, unpack
@@ -35,21 +38,40 @@ class Capture:
                 each.bind((name, _EVERY_TYPE))
         self._file = path.open("wb")
         self._file.write(_FILE_HEAD)
+        self.senders = set[int]()
+        """Of all that has been saved."""
 
-    def save(self) -> None:
+    def save(self, end_ns: float = math.inf) -> None:
         for data, at_ns in chain.from_iterable(map(take_stamped, self._sockets)):
-            if int.from_bytes((kept := data[:KEPT_BYTES])[12:14]) == ETHER_TYPE:
+            if int.from_bytes((kept := data[:KEPT_BYTES])[12:14]) == ETHER_TYPE and at_ns <= end_ns:
+                self.senders.add(_sender(kept))
                 self._file.write(_RECORD.pack(*divmod(at_ns, 10**9), len(kept), len(data)) + kept)
 
-    def close(self) -> None:
+    def close(self, end_ns: float = math.inf) -> None:
         with self._file:
-            self.save()
+            self.save(end_ns)
         missed = 0
         for each in self._sockets:
             with each:
                 missed += unpack("II", each.getsockopt(_SOL_PACKET, _PACKET_STATISTICS, 8))[1]
         if missed:
             raise UserError(f"the capture missed {missed} packets, so it shows nothing")
+
+
+@contextmanager
+def ending_together(*captures: Capture) -> Iterator[None]:
+    """Closing one takes a while, in which the relays go on sending."""
+    try:
+        yield
+    finally:
+        end_ns = time.time_ns()
+        with ExitStack() as stack:
+            for capture in captures:
+                stack.callback(capture.close, end_ns)
+
+
+def _sender(frame: bytes) -> int:
+    return int.from_bytes(frame[10:12])
 
 
 class Overlaps(Result):
@@ -67,7 +89,7 @@ def read_capture(path: Path) -> Iterator[tuple[int, int]]:
         file.read(len(_FILE_HEAD))
         while head := file.read(_RECORD.size):
             seconds, nanoseconds, kept, _ = _RECORD.unpack(head)
-            yield seconds * 10**9 + nanoseconds, int.from_bytes(file.read(kept)[10:12])
+            yield seconds * 10**9 + nanoseconds, _sender(file.read(kept))
 
 
 def find_overlaps(mesh: Mesh, path: Path) -> Overlaps:

@@ -7,7 +7,7 @@ import sys
 import time
 from collections import Counter
 from collections.abc import Callable
-from contextlib import closing, suppress
+from contextlib import suppress
 from itertools import chain
 from pathlib import Path
 from typing import Any, NoReturn
@@ -25,7 +25,7 @@ from lanterncast.model.mesh import load_mesh
 from lanterncast.model.plan import Plan
 from lanterncast.net.config import LOOPBACK, MESH_FILE
 from lanterncast.net.processes import first_of
-from lanterncast.trial.capture import Capture, Overlaps, find_overlaps
+from lanterncast.trial.capture import Capture, Overlaps, ending_together, find_overlaps
 from lanterncast.trial.enclosure import end_with_outside, run_enclosed
 from lanterncast.trial.nodes import PAGE_PORT, Nodes
 from lanterncast.trial.player import Player
@@ -95,7 +95,7 @@ class Course:
 
     async def run(self) -> Outcome:
         trouble = None
-        with closing(self._capture), closing(self._sent):
+        with ending_together(self._capture, self._sent):
             self.nodes.start_all()
             try:
                 await first_of(self.tell_story(), self._follow_page(), self._follow_plans(), self._watch())
@@ -122,6 +122,10 @@ class Course:
             lambda: self.player.pictures and self.status.get("ready"), f"no video reached {far.id}", LAUNCH_S
         )
         log.info("ffplay is playing at %s", far.id)
+        try:  # Video can find its way round relays that are still loading.
+            await self.until(lambda: mesh.hops().keys() <= self._capture.senders, "not every relay has sent")
+        except _GaveUp as error:  # Its links may lose everything.
+            log.warning("%s", error)
         await self.play_for(self._wishes.seconds / 2)
         await self.until(self._path, f"no plan led to {far.id}")
         self._path_before = self._path()

@@ -35,14 +35,7 @@ class Wiring:
             open_gate(name, INGRESS)
             if site.gateway:
                 self.add_cable(name)
-        rules = (
-            f'iif "{self.of_relay(a)}" oif "{self.of_relay(b)}" numgen random mod {_PARTS} >= {lost} accept;'
-            for ends in mesh.links
-            for a, b in (ends, ends[::-1])
-            if (lost := round(mesh.way_loss.get((a, b), 0) * _PARTS)) < _PARTS
-        )
-        chain = f"type filter hook forward priority 0; policy drop; iifname cable* accept; {' '.join(rules)}"
-        _run(["nft", "--file", "-"], f"table bridge links {{ chain forward {{ {chain} }}; }}")
+        _run(["nft", "--file", "-"], _links_table(mesh))
 
     @staticmethod
     def of_relay(relay: int) -> str:
@@ -60,6 +53,18 @@ class Wiring:
         _ip(f"link add cable{self._cabled} up master {CABLES} type veth peer cable0 netns {name}")
         _ip(f"address add {host}/24 dev cable0", "link set cable0 up", inside=name)
         return host
+
+
+def _links_table(mesh: Mesh) -> str:
+    """One look-up for each port: this runs on the sender's core, where another may wait for the same slot."""
+    chains, ways = [], []
+    for a, b in sorted({way for ends in mesh.links for way in (ends, ends[::-1])}):
+        if (lost := round(mesh.way_loss.get((a, b), 0) * _PARTS)) < _PARTS:
+            chains.append(f"chain way{a}_{b} {{ numgen random mod {_PARTS} >= {lost} accept; }};")
+            ways.append(f'"{Wiring.of_relay(a)}" . "{Wiring.of_relay(b)}" : goto way{a}_{b}')
+    look_up = f"iif . oif vmap {{ {', '.join(ways)} }};" if ways else ""
+    forward = f"type filter hook forward priority 0; policy drop; iifname cable* accept; {look_up}"
+    return f"table bridge links {{ {' '.join(chains)} chain forward {{ {forward} }}; }}"
 
 
 def _ip(*commands: str, inside: str = "") -> None:

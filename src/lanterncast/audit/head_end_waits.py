@@ -130,11 +130,9 @@ def _without_vouchers(extent: Extent, history: History, service: Service) -> lis
         starts = (f for f, action in history.faults if action.do == "restart" and gateway in action.relays)
         born = history.growth.birth_frame(gateway)
         cabled, waits = recabled.get(gateway, [(0, FOREVER)]), []
-        for start in (born, *starts):
-            since = (a + gap for a, b in intersect(fed, [(start, FOREVER)]) if b - a > gap)
-            waits.append((start, next(since, FOREVER)))
-        for start in (start for start, _ in cabled if start):  # At first it has its video by radio.
-            since = (a + second for a, b in intersect(fed, [(start, FOREVER)]) if b - a > second)
+        plugged = ((start, second) for start, _ in cabled if start)  # At first it has its video by radio.
+        for start, wait in (*((start, gap) for start in (born, *starts)), *plugged):
+            since = (a + wait for a, b in intersect(fed, [(start, FOREVER)]) if b - a > wait)
             waits.append((start, next(since, FOREVER)))
         waits += intersect(union(unfed + history.down[gateway]), [(born, FOREVER)])
         spans += intersect(union(waits), cabled)

@@ -1,7 +1,10 @@
 """An old path stands until the one that replaces it works."""
 
+from types import SimpleNamespace
+
 import pytest
 
+from lanterncast.cluster.conductor import Conductor
 from lanterncast.faults.faults import Faults
 from lanterncast.machines.roles import Role
 from lanterncast.model.errors import UserError
@@ -207,17 +210,38 @@ async def test_t820_but_not_once_it_is_lost_itself():
     assert show.faults.desk.recabling.plugged_in(show.world.mesh) == {d}
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="T821")
-@story
-async def test_t821_the_old_gateway_counts_while_it_stands_in():
+async def standing_in():
+    """The only cable is on its way from g to d, and d has died."""
     show = Show()
     show.live.cable_watch.hear(0, frozenset({"gateway 0"}))
     await show.order("apply", mesh=document(DIAMOND.with_gateways([d := DIAMOND.relay_index["d"]])))
     show.world.apply(Action("kill", relays=(d,)))
     await show.play()
-    assert 0 in show.store[-1].mesh_in(DIAMOND).gateways
-    if not show.world.reachable():
-        pytest.fail("nobody counts as reachable")
+    assert 0 in show.store[-1].mesh_in(DIAMOND).gateways and 0 not in show.world.mesh.gateways
+    return show
+
+
+@story
+async def test_t821_the_old_gateway_counts_while_it_stands_in():
+    show = await standing_in()
+    assert show.names(show.world.reachable()) == "abcg"
+    await show.order("apply", mesh=document(DIAMOND))
+    await show.play()
+    assert show.world.gateways == show.faults.desk.recabling.plugged_in(show.world.mesh) == {0}
+
+
+@story
+async def test_t821_a_drain_names_those_whom_only_the_old_gateway_feeds():
+    show = await standing_in()
+    with pytest.raises(UserError, match=r"nothing was changed: at-a, at-c, at-b$"):
+        await show.order("drain", relays=("g",), may_strand=())
+
+
+@story
+async def test_t821_a_launch_does_not_wait_for_the_new_gateways_machine():
+    (show := await standing_in()).launch()
+    show.faults.relays[DIAMOND.relay_index["d"]] = SimpleNamespace(is_away=lambda _: True)
+    assert Conductor._reaches_a_gateway(show)
 
 
 @pytest.mark.parametrize("who", ["relays", "head_ends"])

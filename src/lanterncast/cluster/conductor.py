@@ -250,9 +250,8 @@ class Conductor:
         )
 
     def _reaches_a_gateway(self) -> bool:
-        faults, mesh = self.live.faults, self.live.world.mesh
-        gateways = (faults.relays[relay] for relay in mesh.gateways if relay not in mesh.retired)
-        return not all(gateway.is_away(faults.out_of_reach) for gateway in gateways)
+        faults = self.live.faults
+        return not all(faults.relays[relay].is_away(faults.out_of_reach) for relay in faults.world.gateways)
 
     async def _read_commits(self) -> None:
         live = self.live

@@ -67,9 +67,7 @@ class CableWatch:
     def _cables(self, seat: int) -> dict[Cable, str]:
         """Each with the name of its far end."""
         world = self._faults.world
-        gateways = sorted(
-            self._faults.desk.recabling.plugged_in(world.mesh).intersection(world.mesh.gateways)
-        )
+        gateways = sorted(self._faults.desk.recabling.plugged_in(world.mesh).intersection(world.gateways))
         cables = {Cable(seat, relay): f"{GATEWAY} {relay}" for relay in gateways}
         if seat == 0 and len(world.head_ends) > 1:
             cables[Cable(0, None)] = f"{HEAD_END} 1"

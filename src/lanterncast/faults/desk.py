@@ -9,6 +9,9 @@ the store ever held. Every controller is told them whenever they change or it st
 commits them. A roof or link that they retire is taken down only once a plan runs that was made without it. A
 roof that they add is switched on only once a plan has been on the air that was made with it. Cables
 are plugged in and pulled by the same two rules.
+
+One exception: a mesh that replaces a path is *held*, with all that is ordered after it, while an earlier
+replacement is about to end. Joined to that one, it would begin the proof again, and make the earlier late.
 """
 
 import dataclasses
@@ -58,6 +61,12 @@ class Desk:
         self.returning: set[int] = set()
         """Roofs that were switched off as removed, and are to be switched on if the mesh has them again."""
         self.cabling = Cabling()
+        self._held: Mesh | None = None
+        self._at = self._owed_since = 0.0
+        """The time now, and that of the oldest `apply` for which an old path stands."""
+        self._held_at = 0.0
+        self._is_ending = self._was_unfed = False
+        """Whether the replacement is about to end, and whether its proof has been put off for a cable."""
 
     @property
     def recabling(self) -> Recabling:
@@ -69,7 +78,18 @@ class Desk:
 
     @property
     def is_stored(self) -> bool:
-        return self.is_open and self._stored.serial == self.orders.serial
+        return self.is_open and self._stored.serial == self.orders.serial and not self._held
+
+    @property
+    def awaits_cable(self) -> bool:
+        """Whether an old gateway stands in for one that has no video."""
+        world, mesh, goal = self._world, self._ordered, self._wanted
+        return mesh is not goal and self.cabling.needs_an_old_cable(world, mesh, goal, self._waiting)
+
+    @property
+    def _waiting(self) -> set[int]:
+        """The roofs that have yet to be switched on."""
+        return self._world.unstarted | self.returning
 
     @property
     def mesh_is_stored(self) -> bool:
@@ -81,9 +101,17 @@ class Desk:
         world = self._world
         if not self.is_open:
             return
-        if world.mesh is not self._wanted or self._ordered is self._proven:
-            self._ordered = bridged(world.mesh, self._ordered, self._proven, Hindrances.of(world))
-            self._wanted = world.mesh
+        if world.mesh is not self._wanted:
+            mesh = world.mesh
+            if self._cabled - world.down_relays():  # Or no old path works.
+                mesh = bridged(mesh, self._ordered, self._proven, Hindrances.of(world))
+            if mesh is not world.mesh and self._is_ending:
+                self._held, self._held_at = world.mesh, self._held_at if self._held else self._at
+                return
+            if self._ordered is self._wanted:
+                self._owed_since = self._held_at if self._held else self._at
+            self._ordered, self._wanted, self._was_unfed = mesh, world.mesh, False
+        self._held = None
         goal, mesh = self._wanted, self._ordered
         elsewhere = (name for name in self.orders.drained if name not in goal.relay_index)
         least = [(point, world.least_mbps.get(n, 0)) for n, point in enumerate(goal.access_points)]
@@ -135,6 +163,7 @@ class Desk:
                 _does_anything, [self._drain_the_removed(0), *self._begin_works(0), *self._finish_works(0)]
             )
             self._recable()
+        self._world.keep_cabled(self._cabled)
         if is_launch or (stored.succeeds is not None and stored == self.orders):
             self.is_open = True
             self._offer(structs.replace(stored, succeeds=None))
@@ -179,28 +208,21 @@ class Desk:
         if not self.is_open and self._read_epoch + 1 < running_epoch:  # What it has read is out of date.
             return []
         is_due = self._stored_mesh is mesh and running_epoch >= self._stored_epoch
-        off = world.unstarted | self.returning
         if (
             self._stored_mesh is mesh is self._begun
             and at >= self._proven_at
-            and not self.cabling.started(mesh, off)
+            and not self.cabling.started(mesh, self._waiting)
         ):
             # The head-ends may have ceased to count the old ones. Once those are off, none can mislead them.
             is_due, self._aired = True, len(self.births)
-        if (
-            mesh is not self._wanted
-            and at + PROOF_S / 2 >= self._proven_at
-            and self.cabling.needs_an_old_cable(world, mesh, self._wanted, off)
-        ):
-            self._proven_at = at + PROOF_S
+        if at + PROOF_S / 2 >= self._proven_at and self.awaits_cable:
+            self._proven_at, self._was_unfed = at + PROOF_S, True
         if mesh is not self._begun:
             due = self._begin_works(at)
         elif mesh is not self._built and is_due:
             due = self._finish_works(at)
         elif mesh is not self._proven and at >= self._proven_at:
             self._proven = mesh
-            if mesh is not self._wanted is world.mesh:
-                self.follow_world()
         if is_due and mesh is self._built is not self.cabling.mesh:
             self._recable()
         self._aired = max(self._aired, bisect_right(self.births, running_epoch))
@@ -212,11 +234,35 @@ class Desk:
             self._proven_at = max(self._proven_at, at + PROOF_S)
         due = [self._drain_the_removed(at), *due, *self._returns(at), Action("restart", at, relays=issued)]
         self._starting.update(relay for action in due if action.do == "restart" for relay in action.relays)
+        self._move_on(at)
         return list(filter(_does_anything, due))
+
+    def _move_on(self, at: float) -> None:
+        """Gives up an old path once the new is proven, and then takes any mesh that was held for that."""
+        goal, orders, self._at = self._wanted, self.orders, at
+        if self.is_open and self._ordered is self._proven is not goal:
+            self._ordered = self._proven = goal
+            orders = structs.replace(orders, alteration=orders.goal, goal=None, aired=self._aired)
+            self._offer(structs.replace(orders, serial=orders.serial + 1))
+        if self._ordered is goal:
+            self._is_ending &= self._stored_mesh is not goal
+        else:
+            off = (self._waiting | self._starting) - goal.retired
+            is_stuck = self._was_unfed or any(relay < len(goal.relays) for relay in off)
+            self._is_ending = at >= self._owed_since + PROOF_S and not is_stuck
+        if self._held is self._world.mesh and not self._is_ending:
+            self.follow_world()
 
     def _recable(self) -> None:
         has_joined = bool(self.closings or (self.term and not self.cabling.mesh))
         self.cabling.settle(self._built, self._stored_epoch, has_joined=has_joined)
+        self._world.keep_cabled(self._cabled)
+
+    @property
+    def _cabled(self) -> frozenset[int]:
+        """Until it has settled the cables itself, it takes them to be as stored."""
+        mesh = self.cabling.mesh or self._ordered
+        return frozenset(mesh.gateways) - mesh.retired
 
     def _returns(self, at: float) -> list[Action]:
         """A gateway waits until the others have been told that it counts again (`wire.tenure`)."""

@@ -255,14 +255,15 @@ class Mesh:
         down_relays: Container[int] = (),
         unfed: Container[int] = (),
         drained: Container[int] = (),
+        cabled: Iterable[int] = (),
     ) -> dict[int, int]:
         """Links from the nearest gateway, for each relay that is joined to one, nearest first.
 
-        The `unfed` gateways count as ordinary relays. No path leads through the `drained`.
+        The `unfed` gateways count as ordinary relays, and the `cabled` relays as gateways. No path leads
+        through the `drained`.
         """
-        found = {
-            gateway: 0 for gateway in self.gateways if gateway not in down_relays and gateway not in unfed
-        }
+        gateways = (*self.gateways, *cabled)
+        found = {gateway: 0 for gateway in gateways if gateway not in down_relays and gateway not in unfed}
         todo = deque(found)
         while todo:
             relay = todo.popleft()

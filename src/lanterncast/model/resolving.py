@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, TypeVar
 from lanterncast.model.actions import TRANSITIONS, Action, Cable, State
 from lanterncast.model.alteration import alteration, altered, check_new_ids, check_rescue
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import Way, link
+from lanterncast.model.mesh import Mesh, Way, link
 from lanterncast.model.plan import Plan, relays_below
 from lanterncast.model.scenario import MAX_CONTROLLERS, Event, applied_mesh, unknown_names
 from lanterncast.model.stranding import Hindrances
@@ -91,13 +91,25 @@ def _resolve_mesh(world: "World", event: Event) -> Action:
         check_rescue(world.mesh, mesh)
     except UserError as error:
         return Action("apply", event.at, refusal=(event, str(error)))
-    if why := why_nothing_is_stored(world):
+    if why := why_nothing_is_stored(world) or _why_it_cannot_air(world, mesh):
         return Action("apply", event.at, refusal=(event, why))
-    all_dead = all(world.relays[relay] is State.DEAD for relay in world.mesh.gateways)
-    back = world.mesh.retired - mesh.retired - world.unstarted if all_dead else frozenset()
-    if (world.down_relays() - back).issuperset(world.mesh.gateways):
-        return Action("apply", event.at, refusal=(event, "no gateway is running to put it on the air"))
     return _unless_it_strands(world, event, Action("apply", event.at, mesh=mesh))
+
+
+def _why_it_cannot_air(world: "World", mesh: Mesh) -> str | None:
+    """With no gateway to air its epoch, a new one may start only as the old ones stop (`wire.tenure`)."""
+    down, gateways = world.down_relays(), set(mesh.gateways) - mesh.retired
+    all_dead = all(world.relays[relay] is State.DEAD for relay in world.gateways)
+    back = gateways.intersection(world.mesh.gateways, world.mesh.retired) - world.unstarted
+    if world.gateways - down or (all_dead and back):
+        return None
+    why = "no gateway is running to put it on the air"
+    if gateways <= down or gateways & world.gateways:
+        return f"{why}; first move the cable from every gateway to a roof that runs"
+    working = len(world.working_head_ends())
+    are_apart = working > 1 and Cable(0, None) in world.cut_cables
+    has_no_quorum = 0 < working < len(world.head_ends) and gateways <= down.union(world.mesh.gateways_ever)
+    return f"{why}, so both head-ends must run and reach each other" if are_apart or has_no_quorum else None
 
 
 def _unless_it_strands(world: "World", event: Event, order: Action) -> Action:
@@ -128,7 +140,9 @@ def _cables(world: "World", names: Sequence[tuple[int, int | str] | str]) -> lis
     if "all" in names:
         seats = range(len(world.head_ends))
         between = [Cable(0, None)] * (len(seats) > 1)
-        return between + [Cable(seat, relay) for seat in seats for relay in world.mesh.gateways]
+        cut = (to for _, to in world.cut_cables if to is not None)
+        gateways = sorted(world.gateways.union(world.mesh.gateways, cut))
+        return between + [Cable(seat, relay) for seat in seats for relay in gateways]
     index, pairs = world.mesh.relay_index, (ends for ends in names if not isinstance(ends, str))
     cables = (Cable(seat, index[to]) if isinstance(to, str) else Cable(0, None) for seat, to in pairs)
     return list(dict.fromkeys(cables))

@@ -36,6 +36,7 @@ class Hindrances(Struct, frozen=True):
     failures: Failures
     lingering_relays: frozenset[int] = frozenset()
     lingering_links: frozenset[Link] = frozenset()
+    lingering_cables: frozenset[int] = frozenset()
     """What the mesh has lost, and yet carries video until its replacement does."""
 
     @staticmethod
@@ -50,15 +51,17 @@ class Hindrances(Struct, frozen=True):
             frozenset(world.unfed_gateways() if world.working_head_ends() else ()),
         )
         lingering = mesh.retired - world.down_relays() - world.drained, mesh.retired_links - world.cut
-        return Hindrances(frozenset(world.drained_by_order), failures, *lingering)
+        cables = world.gateways.difference(mesh.gateways)
+        return Hindrances(frozenset(world.drained_by_order), failures, *lingering, cables)
 
     def stranded_by_drain(self, mesh: Mesh, relays: Collection[int]) -> list[str]:
         """The access points whose every path leads through these relays, drained yet or not."""
         before = structs.replace(self, drained=self.drained.difference(relays))
         meshes = [mesh] if relays else []
-        if relays and (self.lingering_relays or self.lingering_links):
+        if relays and (self.lingering_relays or self.lingering_links or self.lingering_cables):
             retired, links = mesh.retired - self.lingering_relays, mesh.retired_links - self.lingering_links
-            meshes.append(standing := dataclasses.replace(mesh, retired=retired, retired_links=links))
+            cabled = mesh.with_gateways(self.lingering_cables.union(mesh.gateways))
+            meshes.append(standing := dataclasses.replace(cabled, retired=retired, retired_links=links))
             vars(standing)["neighbours"] = mesh.neighbours
         lost = {name for each in meshes for name in before._stranded(each, each, self.drained.union(relays))}
         return [point.id for point in mesh.access_points if point.id in lost]

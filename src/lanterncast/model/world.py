@@ -77,6 +77,7 @@ class World:
         """Added links whose epoch has yet to begin. Only a record can tell."""
         self.unplugged: frozenset[int] = frozenset()
         """Likewise, the gateways that are none in the epoch on the air."""
+        self._cabled: frozenset[int] = frozenset()
         self._loss: dict[Link, float] = dict(mesh.link_loss)
         self._bursts: dict[Link, float] = {}
         self._given: dict[str, dict[Link, float]] = {}
@@ -92,6 +93,17 @@ class World:
         self.seats: dict[int, tuple[str | None, ...]] = {}
         """For each relay whose access points an `apply` has changed, as `seats_at` gives them."""
         self._reachable: frozenset[int] | None = None
+
+    @property
+    def gateways(self) -> frozenset[int]:
+        """Those in force: the mesh's, and any that it has lost but whose cables are still in."""
+        return frozenset(self.mesh.gateways) - self.mesh.retired | self._cabled
+
+    def keep_cabled(self, relays: frozenset[int]) -> None:
+        """These are gateways until the next call, whatever mesh is applied."""
+        before, self._cabled = self.gateways, relays
+        if self.gateways != before:
+            self._reachable = None
 
     @property
     def loss(self) -> dict[Link, float]:
@@ -277,7 +289,8 @@ class World:
     def unfed_gateways(self) -> set[int]:
         """Those with no cable left from a working head-end."""
         working, cut = self.working_head_ends(), self.cut_cables
-        unfed = {relay for relay in self.mesh.gateways if all(Cable(seat, relay) in cut for seat in working)}
+        gateways = self.gateways.union(self.mesh.gateways)
+        unfed = {relay for relay in gateways if all(Cable(seat, relay) in cut for seat in working)}
         return unfed | self.unplugged
 
     def cut_off_from(self, seat: int) -> frozenset[str]:
@@ -293,18 +306,20 @@ class World:
         if not self.working_head_ends():
             return dict.fromkeys(everyone, Why.HEAD_END_DOWN)
         mesh, down, cut = self.mesh, self.down_relays(), self.cut | self.unbuilt
-        gateways = set(mesh.gateways) - self.unplugged
+        gateways = self.gateways.union(mesh.gateways) - self.unplugged
         switched_off = dict.fromkeys(down & (idle := self.drained | self.unstarted), Why.MAINTENANCE)
         if len(reachable) + len(down) == len(everyone) and down.isdisjoint(gateways):
             return dict.fromkeys(sorted(down), Why.RELAY_DOWN) | switched_off
         reasons = dict.fromkeys(everyone, Why.CUT_OFF)
         reasons |= dict.fromkeys(
-            mesh.hops(cut, down - gateways, self.unplugged, self.drained), Why.GATEWAY_DOWN
+            mesh.hops(cut, down - gateways, self.unplugged, self.drained, gateways), Why.GATEWAY_DOWN
         )
         reasons |= dict.fromkeys(self._joined(cut, down), Why.LOSSY)
         reasons |= dict.fromkeys(down - gateways, Why.RELAY_DOWN)
         if idle:
-            but_for_drains = mesh.hops(self.unusable_links(), down - idle, self.unfed_gateways())
+            but_for_drains = mesh.hops(
+                self.unusable_links(), down - idle, self.unfed_gateways(), (), gateways
+            )
             reasons |= dict.fromkeys(but_for_drains, Why.MAINTENANCE) | switched_off
         return {relay: why for relay, why in reasons.items() if relay not in reachable}
 
@@ -316,7 +331,7 @@ class World:
         return 2 * len(self.working_controllers()) > len(self.controllers)
 
     def _joined(self, down_links: set[Link], down_relays: set[int]) -> Iterable[int]:
-        return self.mesh.hops(down_links, down_relays, self.unfed_gateways(), self.drained)
+        return self.mesh.hops(down_links, down_relays, self.unfed_gateways(), self.drained, self.gateways)
 
 
 def _set(each: dict[Way, float], worse: dict[Link, float], ways: Iterable[Way], value: float) -> None:

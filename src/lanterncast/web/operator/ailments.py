@@ -85,7 +85,7 @@ class Ailments:
         nodes = [Node("head-end", seat) for seat in world.working_head_ends()]
         nodes += [Node("controller", number) for number in sorted(world.working_controllers())]
         ends = [(node, f"{node.kind} {node.number}") for node in nodes]
-        gateways = [relay for relay in world.mesh.gateways if world.relays[relay] is State.LIVE]
+        gateways = [relay for relay in sorted(world.gateways) if world.relays[relay] is State.LIVE]
         cables = [(*end, f"gateway {relay}", relay) for end in ends for relay in gateways]
         for node, name, peer, gateway in (*cables, *((*a, b[1], None) for a, b in combinations(ends, 2))):
             at_head_end = node.kind == "head-end"

@@ -208,7 +208,9 @@ class Ledger:
         now, unfed = self._amiss(), set(world.working_head_ends()) <= set(action.head_ends)
         relays, links = now.relays.union(action.relays), now.links.union(action.links or ())
         return now._replace(
-            unfed=frozenset(world.mesh.gateways) if unfed else now.unfed, relays=relays, links=links
+            unfed=world.gateways.union(world.mesh.gateways) if unfed else now.unfed,
+            relays=relays,
+            links=links,
         )
 
     def _charge_darkness(self) -> None:

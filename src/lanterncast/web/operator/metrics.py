@@ -100,7 +100,7 @@ def _cluster(monitor: Monitor) -> Iterator[Metric]:
     unmet = sum(not each.met for each in guaranteed(monitor))
     yield _metric("guarantees_unmet", "Access points that get less than their least_mbps.", unmet)
     yield _metric("rescue_running", "1 while the city has only the base layer.", monitor.rescue is not None)
-    gateways = [standing[relay] for relay in world.mesh.gateways if relay in standing]
+    gateways = [world.relays[relay] for relay in world.gateways]
     yield _metric("gateways", "Gateways in each state.", _by_state(gateways), "state")
     kinds = Counter(role.partition(":")[0] for role in run.out_of_reach)
     roles = {kind: kinds[kind] for kind in _ROLES}

@@ -108,7 +108,7 @@ def _reason(monitor: Monitor, relay: int, asks: int, gets: int, dark_for: str) -
     if why is Why.GATEWAY_DOWN and world.unfed_gateways():
         return f"Every gateway that {name} has a path to is down, or has lost its cable.", None
     if why is Why.GATEWAY_DOWN:
-        down = sorted(monitor.down_relays.intersection(mesh.gateways))
+        down = sorted(monitor.down_relays.intersection(world.gateways))
         return f"Every gateway that {name} has a path to is down.", down[0] if len(down) == 1 else None
     if why is Why.MAINTENANCE:
         return f"Every path to {name} leads through a relay that is drained for maintenance.", None

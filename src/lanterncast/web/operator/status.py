@@ -91,7 +91,7 @@ def _head_end(monitor: Monitor, seat: int) -> str:
     if seat == run.active_head_end:
         return "active"
     too_far = {ailment.line for ailment in monitor.ailments if ailment.state == "too far"}
-    gateways = {(seat, gateway) for gateway in set(monitor.mesh.gateways) - monitor.down_relays}
+    gateways = {(seat, gateway) for gateway in run.world.gateways - monitor.down_relays}
     return "too far" if gateways and gateways <= too_far else "standby"
 
 

@@ -1,5 +1,17 @@
-# W823: a second move of the only cable makes the first late (open)
+# W823: a second move of the only cable made the first late
 
-**Found by** a tester, a model. With moves under 2 s apart and nothing failing, `run` sometimes exits 1 with `apply-not-in-force`.
+**Found by** a tester, a model. With moves under 2 s apart and nothing failing, `run` sometimes exited 1 with `apply-not-in-force`.
 
-**Cause.** Not traced. Three moves at each of five spacings, from 0.4 to 1.7 s, did not show it in the simulator, so it has no test yet.
+**Cause.** The second move joined the first, kept all its gateways, and began the proof again. A chain of moves never ended. Replaced roofs and links share that code.
+
+**Why the simulator had missed it.** A move takes only 1.4 s there, and a chain that soon returns to the first gateway ends at once. Five moves 0.9 s apart show it.
+
+**Fix.** Once a replacement is 0.8 s old, a mesh that needs another is held until the first is stored. Nothing is held behind one that waits for a machine or a cable, and a mesh that needs no old path, such as an undo, is never held.
+
+**Wrong guess.** That it shared T821's cause.
+
+**Weighed.** To count the proof from the oldest order would leave the newest gateway none.
+
+**Test.** `test_w823_...` in tests/simulation/test_moved_cables.py.
+
+**Cost.** The answer to a held `apply`, and to any order after it, comes later: by 0.75 s in one simulated chain.

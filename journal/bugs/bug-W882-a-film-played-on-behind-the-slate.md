@@ -11,3 +11,5 @@
 **Test.** `test_w882_…` in tests/sources/test_changed_servers.py.
 
 **Cost.** A film whose server keeps failing now alternates with the slate.
+
+**Open.** The tester's two cases on the web now pass, with a viewer who watches 10 s longer. A local file with a gap in both tracks still loses 4.9 s, since a file's place follows the clock.

@@ -11,5 +11,6 @@ With no mark it still waits, and that expected failure is in `tests/field/test_p
 **Many relays, open.** The time goes in loading. A relay needs 1.1 core-seconds for imports, 0.3 for its compiled radio and 0.2 for its viewer server, and in a trial all share the cores.
 Restarting eleven commands cost 9.7 s. Killing only their relay processes, which the keepers fork again, cost 0.8 s, and 1.15 s with no state files.
 The loading now counts toward a restarted relay's wait for its buffer, but one roof's restart still took 2.8 to 3.35 s.
+Numba and SciPy take 0.5 s of the imports. The radio's compiled code is loaded by Numba, so doing without it needs another way to build the radio, which was not tried. The expected failure is in `tests/field/test_loading.py`.
 
 **A change of key** cost 1.2 to 1.4 s at its moment. The rest is the restarts that hand out the new files.

@@ -12,6 +12,9 @@ which also gives players a second of their buffer back. tests/hls/test_steadying
 gaps of 3.9 to 7.9 s before (8 stops), and 3.5 to 9.0 s after (16). That shows no gain.
 On three cores with no other work, the same two relays gave gaps of 2.1, 2.1, 2.3, 2.5 and 3.1 s in five stops. The next segment came 1.7 to 2.2 s after the signal, of which 1 s is the wait before a server is called hung.
 
+A new transcoder also loaded SciPy, by way of the mesh's module, for one constant and one annotation. It no longer does, and its imports take 0.18 to 0.22 core-seconds where they took 0.51 to 0.62 (five starts each).
+The gap between segments was not measured again, so this stays open.
+
 **Test.** `test_t101_…` in tests/hls/test_faults.py.
 
 **Cost.** Up to 13 more segments in memory, about 7 MB, for each relay that makes HLS.

@@ -21,6 +21,7 @@ The earlier expected failure asked that a run might start beside a living one th
 
 **Still open.** systemd waits for every process of a unit, so it starts no other until the thaw or its own timeouts. A writer in a process of its own would not help: systemd would wait for that too, or kill it with the rows that it holds.
 It would have to leave the unit, and the exit code could then not say whether the record was saved ([D31](bug-D31-stopped-on-a-frozen-disk.md)). `test_t54_a_command_can_exit_…` is the expected failure.
+With `KillMode=process`, the command could name a short-lived child as the unit's main process, and stay behind to save. But systemd would then not end what a crashed command leaves, and a shutdown would not wait for the rows. That was neither built nor tried under systemd.
 
 **Two more holes,** which an independent tester, a model, showed on real processes, are closed.
 

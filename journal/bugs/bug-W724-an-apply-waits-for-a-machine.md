@@ -9,3 +9,5 @@
 **Still open.** The contract wants the change in force in 3 s, or refused, so the audit is right and is unchanged. Dropping the old path would darken viewers, and the manual allows a roof whose machine is down.
 
 **Tests.** Those named W724 in tests/web/test_orders.py and, expected to fail, in tests/simulation/test_judges_excuses.py.
+
+**A later attempt** is in journal/paths/w724-refuse-an-apply-that-waits.patch. The finders' scripts passed with it, but its rewritten test of real processes did not finish beside load, so it is not applied.

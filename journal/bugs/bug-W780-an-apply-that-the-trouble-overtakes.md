@@ -8,3 +8,5 @@
 Taking the order back by a second one was not tried. The first mesh could still run for a moment, and the guarantees of the access points that it removed would have to be restored.
 
 **Test.** The expected failure `test_w780_...` in tests/simulation/test_judges_excuses.py.
+
+**A later attempt** is in journal/paths/w724-refuse-an-apply-that-waits.patch. The finders' scripts passed with it, but its rewritten test of real processes did not finish beside load, so it is not applied.

@@ -21,4 +21,7 @@ Each pair of rows is worked out from the times in one run, with all transmitters
 
 **Test.** `test_z860_…` in tests/trial/test_edges.py.
 
+The trial's test then ran eleven times beside processes that churned memory, and the two counts differed by at most 0.06%. It passed seven times of seven on three cores, and twice of four on two.
+In both failures no plan led round the killed relay in 30 s, while the controllers' store kept losing its majority. The store uses the cables, which have no gate, so the likely cause is a want of CPU.
+
 **Cost.** A packet in the last 20 µs is dropped, though it might have been in time. A pause of the kernel that outlasts the margin still loses one between the gates.

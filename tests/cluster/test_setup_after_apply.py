@@ -1,12 +1,13 @@
-"""W118: `setup` leaves the viewers of the roofs that `apply` has added their addresses."""
+"""`setup` replaces what was applied (W891), and leaves added roofs' viewers their addresses (W118)."""
 
 import json
 
 import pytest
 
 from lanterncast.controller.installation import install
-from lanterncast.model.lineage import added_roofs
-from lanterncast.model.mesh import load_mesh, mesh_json
+from lanterncast.model.alteration import alteration, altered
+from lanterncast.model.lineage import file_for_setup
+from lanterncast.model.mesh import load_mesh, mesh_json, parse_mesh
 from lanterncast.model.scenario import Event
 from lanterncast.model.world import World
 from lanterncast.web.front.entrance import Ways
@@ -44,16 +45,31 @@ def test_w118_with_the_same_mesh_and_more_roles(setup, ladder):  # noqa: F811
 @pytest.mark.parametrize("controllers", ["abc", "abcde"])
 def test_w118_though_an_added_roof_was_removed_again(setup, ladder, controllers):  # noqa: F811
     before = addresses(setup(), mesh := applied(ladder, ["a2", "b2"], ["b2"]))
-    ladder.write_bytes(mesh_json(mesh, added_roofs(mesh)))
+    ladder.write_bytes(file_for_setup(mesh))
     for _ in range(2):
         assert addresses(setup(controllers), load_mesh(ladder)) == before
 
 
 def test_w118_though_the_neighbour_that_gave_it_its_machine_is_gone(setup, ladder):  # noqa: F811
     cluster, mesh = setup(), applied(ladder, ["b2"])
-    file = json.loads(mesh_json(mesh, added_roofs(mesh)))
+    file = json.loads(file_for_setup(mesh))
     other = next(name for name, at in cluster.relays.items() if at.group != cluster.relays["b2"].group)
     file["links"] = [ends for ends in file["links"] if "b2" not in ends] + [["by-b2", other]]
     file["relays"] = [site for site in file["relays"] if site["id"] != "b2"]
     ladder.write_text(json.dumps(file | {"access_points": []}))
     assert addresses(setup(), load_mesh(ladder)).items() < addresses(cluster, mesh).items()
+
+
+def test_w891_a_file_that_is_edited_back_to_the_installed_mesh_replaces_what_was_applied(ladder):
+    installed = load_mesh(ladder)
+    points = json.loads(ladder.read_text())["access_points"]
+
+    def edited(mesh, access_points):
+        return parse_mesh(json.dumps(json.loads(file_for_setup(mesh)) | {"access_points": access_points}))
+
+    for _ in range(3):
+        stored = alteration(installed, edited(installed, points[1:]))
+        restarted = altered(parse_mesh(mesh_json(installed).decode()), stored)
+        assert len(restarted.access_points) == len(points) - 1
+        installed = edited(restarted, points)
+        assert len(altered(installed, stored).access_points) == len(points)

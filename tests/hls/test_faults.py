@@ -3,6 +3,8 @@
 import http.client
 import io
 import re
+import subprocess
+import sys
 from types import SimpleNamespace
 from unittest.mock import MagicMock
 from urllib.parse import urlsplit
@@ -125,3 +127,9 @@ def test_t261_no_error_of_one_packet_ends_the_transcoder(monkeypatch):
     monkeypatch.setattr(av, "open", lambda *_, **__: stream)
     transcoding.decode(io.BytesIO(), given.append)
     assert len(given) == 2
+
+
+def test_t101_a_transcoder_does_not_keep_players_waiting_while_it_loads_the_mesh_libraries():
+    program = f"import sys, {transcoding.__name__}; print(*sys.modules)"
+    loaded = subprocess.check_output([sys.executable, "-c", program], text=True).split()
+    assert {"av", "scipy", "numba"}.intersection(loaded) == {"av"}

@@ -7,12 +7,16 @@ relay sends, which both brings the base layer and measures every link.
 Invariant: a link counts once each time that it turns unusable, so loss that lasts calls for one rescue.
 """
 
+from collections.abc import Collection
+
 from lanterncast.model.mesh import Mesh, Way
 
 LEAST_LINKS, LEAST_SHARE = 3, 0.03
 TOGETHER_S = 4.0
 HEAVY_LOSS = 0.45
 """Radios mend the base layer through less, as in a squall, so that waits until a relay is dark."""
+SURE_LINKS = 50
+"""If so many lose that much, half the share will do. A large city takes too long to report the rest."""
 
 
 class Downpour:
@@ -44,11 +48,11 @@ class Downpour:
 
     @property
     def is_on(self) -> bool:
-        return len(self._recent) >= self._many
+        return self._are_many(self._recent)
 
     @property
     def is_heavy(self) -> bool:
-        return 2 * sum(self._spoilt.get(way, 0) > HEAVY_LOSS for way in self._recent) >= self._many
+        return 2 * self._count_heavy(self._recent) >= self._many
 
     @property
     def is_measured(self) -> bool:
@@ -58,5 +62,11 @@ class Downpour:
     @property
     def is_unmeasured(self) -> bool:
         """Whether it has come since the last rescue. One roof's trouble says nothing of other links."""
-        new = [set(way) for way, at in self._recent.items() if at > self._rescued_at]
-        return len(new) >= self._many and not set.intersection(*new)
+        new = [way for way, at in self._recent.items() if at > self._rescued_at]
+        return self._are_many(new) and not set.intersection(*map(set, new))
+
+    def _are_many(self, ways: Collection[Way]) -> bool:
+        return len(ways) >= self._many or self._count_heavy(ways) >= max(SURE_LINKS, self._many / 2)
+
+    def _count_heavy(self, ways: Collection[Way]) -> int:
+        return sum(self._spoilt.get(way, 0) > HEAVY_LOSS for way in ways)

@@ -15,7 +15,7 @@ from functools import lru_cache
 
 from msgspec import Struct
 
-from lanterncast.model.mesh import AddedRoofs, Mesh, Site, Way, link
+from lanterncast.model.mesh import AddedRoofs, Mesh, Site, Way, link, mesh_json
 from lanterncast.model.plan import Row
 
 
@@ -125,6 +125,12 @@ def added_roofs(mesh: Mesh) -> AddedRoofs:
     founders, ids = len(founding(mesh).relays), [site.id for site in mesh.relays]
     hosts = (ids[founder] for founder in handed_down(mesh, range(founders)))
     return tuple(zip(ids, hosts, strict=True))[founders:]
+
+
+def file_for_setup(mesh: Mesh) -> bytes:
+    """However it is edited, a cluster that is set up from it keeps nothing else of what was applied."""
+    follows = mesh.installed.digest if mesh.installed else mesh.follows
+    return mesh_json(replace(mesh, follows=follows), added_roofs(mesh))
 
 
 def nearest(mesh: Mesh, relay: int, earlier: Sequence[int]) -> int:

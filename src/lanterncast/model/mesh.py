@@ -133,6 +133,8 @@ class Mesh:
     """Of the cluster from which its file was taken."""
     uncabled: frozenset[int] = frozenset()
     """The relays that have been gateways, and stand as ordinary ones."""
+    follows: str = ""
+    """If its file was taken from an altered mesh, the installed one's digest. So it never has that digest."""
 
     @property
     def standing_links(self) -> list[Link]:
@@ -243,7 +245,8 @@ class Mesh:
     def digest(self) -> str:
         """Equal for two meshes exactly when machines that hold them can run together."""
         whole = (self.fingerprint, self.access_points, sorted(self.link_loss), *self.lesser_loss)
-        return hashlib.sha256(msgspec.msgpack.encode(whole)).hexdigest()[:16]
+        marked = (whole, self.follows) if self.follows else whole
+        return hashlib.sha256(msgspec.msgpack.encode(marked)).hexdigest()[:16]
 
     def links_at(self, relays: Iterable[int]) -> frozenset[Link]:
         """Those that go down with these relays."""
@@ -309,6 +312,7 @@ class _MeshFile(Struct, kw_only=True, omit_defaults=True):
     link_loss: list[_LossEntry] = []
     access_points: list[_AccessPointEntry]
     added_roofs: AddedRoofs = ()
+    follows: str = ""
 
 
 def load_mesh(path: Path | str, *, recorded: bool = False) -> Mesh:
@@ -339,6 +343,7 @@ def parse_mesh(text: str, where: Path | str = "mesh", *, recorded: bool = False)
         ),
         origin=file.origin,
         added_roofs=file.added_roofs,
+        follows=file.follows,
         listed_backward=frozenset(ends for ends, way in listed.items() if way != ends),
     ).with_way_loss(losses)
 
@@ -359,6 +364,7 @@ def mesh_json(mesh: Mesh, added_roofs: AddedRoofs = ()) -> bytes:
         links=[(ids[a], ids[b]) for a, b in map(mesh.as_listed, mesh.standing_links)],
         link_loss=losses,
         added_roofs=added_roofs,
+        follows=mesh.follows,
         access_points=[
             _AccessPointEntry(p.id, ids[p.relay], p.asks, p.least_mbps or 0) for p in mesh.access_points
         ],

@@ -59,6 +59,12 @@ class FeedSource(Source):
             place_s = self._playing[0].place_s if self._playing else None
         return None if place_s is None else round(place_s * PICTURES_PER_S)
 
+    @property
+    def can_pause(self) -> bool:
+        """Whether it plays a film, which loses nothing by not being read."""
+        with self._changed:
+            return bool(self._playing) and self._playing[0].has_laps
+
     def follow(self, place: int) -> None:
         """Goes toward where another head-end has it. Call before each moment."""
         with self._changed:
@@ -110,7 +116,7 @@ class FeedSource(Source):
         self._inlet.close()
 
     def _keep_reading(self) -> None:
-        notes, has_hung_up = Notes(name_of(self._video)), False
+        notes, has_hung_up, may_be_still = Notes(name_of(self._video)), False, self._is_backup
         while not (self._closed or self._is_still):
             try:
                 with self._inlet.connection() as container:
@@ -123,10 +129,11 @@ class FeedSource(Source):
                         note=notes,
                         may_hang_up=not has_hung_up,
                     )
-                    has_hung_up = False
+                    has_hung_up, may_be_still = False, may_be_still and not tracks.manner.is_live
                     self._read(tracks)
                 goes_on = tracks.has_laps and tracks.has_had_picture
-                self._is_still = self._is_backup and tracks.is_still
+                self._is_still = may_be_still and tracks.is_still
+                may_be_still &= not tracks.has_had_picture
             except Exception as error:  # whatever a sender does, the next one must find us listening
                 self._report(cause_of(error))
                 has_hung_up, goes_on = has_hung_up or isinstance(error, NewTracksError), False

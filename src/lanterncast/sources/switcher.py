@@ -55,6 +55,13 @@ class _Input:
             else None
         )
 
+    def pauses(self) -> bool:
+        """Whether it is a film that is back, and has passed this tick of its doubt without playing."""
+        is_film = isinstance(self.source, FeedSource) and self.source.can_pause
+        if pauses := is_film and self.standing == "back" and self.doubt_ticks > 1:
+            self.doubt_ticks -= 1
+        return pauses
+
     def wake(self, tick: int, chosen: bool) -> Moment:
         """A file that has rested may have to seek. It is down until then, but has not failed."""
         self.standing = "down"
@@ -110,12 +117,14 @@ class Switcher:
         return moment
 
     def _best_moment(self, tick: int) -> Moment:
-        """A file that works is read only while it is on the air. A feed must be drained and judged always."""
+        """A file that works is read only while it is on the air. A feed must be drained and judged always,
+        unless it can pause behind a slate."""
         inputs, before, chosen = self._inputs, self.lineup.on_air, self.lineup.chosen
         moments = {
             at: each.moment(tick, at == chosen)
             for at, each in enumerate(inputs)
             if each.source.is_live or each.standing != "up" or at == before
+            if at == before or not (inputs[before].is_slate and each.pauses())
         }
         for resting in (each for at, each in enumerate(inputs) if at not in moments):
             resting.rest(tick)

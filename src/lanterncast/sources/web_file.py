@@ -10,6 +10,7 @@ import time
 from collections.abc import Callable
 from http import HTTPStatus
 from http.client import HTTPException, HTTPResponse
+from urllib.error import HTTPError
 
 from av.container import InputContainer
 
@@ -42,7 +43,11 @@ class WebFile:
 
     def connect(self) -> HTTPResponse:
         self.close()
-        answer = self._answer = self._downloads.ask(self._url, {"Range": f"bytes={self._at}-"})
+        try:
+            answer = self._answer = self._downloads.ask(self._url, {"Range": f"bytes={self._at}-"})
+        except HTTPError as error:
+            _check_same(not self.size or error.code != HTTPStatus.REQUESTED_RANGE_NOT_SATISFIABLE)
+            raise
         is_part = answer.status == HTTPStatus.PARTIAL_CONTENT
         self._answer_at, self._kept = self._at * is_part, bytearray()
         size = answer.getheader("Content-Range" if is_part else "Content-Length", "").rpartition("/")[2]

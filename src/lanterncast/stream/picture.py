@@ -5,8 +5,8 @@ from typing import NamedTuple
 from lanterncast.model.mesh import Layer, Radio
 from lanterncast.model.plan import Ladder
 from lanterncast.record.shows import Shows
+from lanterncast.stream.picture_rate import PICTURES_PER_S as PICTURES_PER_S
 
-PICTURES_PER_S = 30
 DELAY_S, LEAST_DELAY_S, MOST_DELAY_S = 2.5, 0.5, 10.0
 """Unless a run says otherwise, viewers are handed a picture the first of these after it left the encoder."""
 GAP_S = 0.25

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from lanterncast.stream import vp9
-from lanterncast.stream.picture import PICTURES_PER_S
+from lanterncast.stream.picture_rate import PICTURES_PER_S
 
 SAMPLES_PER_S = 48_000
 SOUND_PACKET_MS = 20

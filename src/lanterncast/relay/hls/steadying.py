@@ -11,7 +11,7 @@ from typing import Generic, NamedTuple, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from lanterncast.stream.picture import PICTURES_PER_S
+from lanterncast.stream.picture_rate import PICTURES_PER_S
 from lanterncast.stream.slices import SAMPLES_PER_S
 
 LATE_TICKS = PICTURES_PER_S // 2

@@ -21,7 +21,7 @@ import numpy as np
 from lanterncast.net.transport import packed
 from lanterncast.relay.hls.playlists import SOUND_BITS_PER_S, most_bits_per_s
 from lanterncast.relay.hls.steadying import Samples, Sound, Steadier
-from lanterncast.stream.picture import PICTURES_PER_S
+from lanterncast.stream.picture_rate import PICTURES_PER_S
 from lanterncast.stream.sizes import Size
 from lanterncast.stream.slices import SAMPLES_PER_S
 

@@ -20,8 +20,7 @@ from lanterncast.maps.roles import roles
 from lanterncast.model.alteration import alteration
 from lanterncast.model.errors import UserError
 from lanterncast.model.files import decode_json
-from lanterncast.model.lineage import added_roofs, founding
-from lanterncast.model.mesh import mesh_json
+from lanterncast.model.lineage import file_for_setup, founding
 from lanterncast.model.plan import Conditions, Plan, relays_below
 from lanterncast.model.scenario import parse_action
 from lanterncast.model.score import reachable, received_layers
@@ -189,7 +188,7 @@ class _Front:
         if "alteration" in request.query:
             return _json(alteration(self._mesh, self._mesh))
         mesh = founding(self._mesh) if "installed" in request.query else self._mesh
-        return web.Response(body=mesh_json(mesh, added_roofs(mesh)), content_type="application/json")
+        return web.Response(body=file_for_setup(mesh), content_type="application/json")
 
     async def cost_of_drain(self, request: web.Request) -> web.Response:
         names, index = request.query.getall("relay", []), self._mesh.relay_index

@@ -1,0 +1,15 @@
+# W882: a film on the web lost 5 s behind the slate after each failure
+
+**Found by** a tester, a model, on real processes.
+
+**Cause.** A source that is back must work for 5 s before it returns. A film on the web was played for that time, like a live feed.
+
+**Fix.** Behind a slate it pauses for those 5 s.
+
+**Not chosen.** Pausing behind a moving backup too. A film that is not read proves nothing, so a failing server would take the air from a healthy backup every 5 s. There the film still plays on.
+
+**Test.** `test_w882_…` in tests/sources/test_changed_servers.py.
+
+**Cost.** A film whose server keeps failing now alternates with the slate.
+
+**Open.** The tester's two cases on the web now pass, with a viewer who watches 10 s longer. A local file with a gap in both tracks still loses 4.9 s, since a file's place follows the clock.

@@ -25,6 +25,7 @@ def check_mesh(mesh: Mesh) -> None:
     try:
         again = parse_mesh(mesh_json(mesh).decode(), where)
         same = list(mesh.links) == list(again.links) and list(mesh.access_points) == list(again.access_points)
+        same = same and list(mesh.backhaul) == list(again.backhaul)
         same = same and {pair: loss for pair, loss in mesh.link_loss if loss} == dict(again.link_loss)
         hash((mesh.link_loss, mesh.lesser_loss))
     except (AttributeError, IndexError, TypeError, ValueError) as error:

@@ -20,6 +20,13 @@ from numpy.typing import NDArray
 from scipy import sparse
 from scipy.spatial import KDTree
 
+from lanterncast.model.backhaul import (
+    Backhaul,
+    BackhaulEntry,
+    backhaul_entries,
+    backhaul_problems,
+    read_backhaul,
+)
 from lanterncast.model.errors import UserError
 from lanterncast.model.files import decode_json, read_text
 
@@ -91,6 +98,8 @@ class Site(Struct, frozen=True, omit_defaults=True):
     x: float
     y: float
     gateway: bool = False
+    stand_in: bool = False
+    """It is a gateway only in place of the backhaul that really feeds it."""
 
 
 class AccessPoint(Struct, frozen=True, omit_defaults=True):
@@ -135,6 +144,8 @@ class Mesh:
     """The relays that have been gateways, and stand as ordinary ones."""
     follows: str = ""
     """If its file was taken from an altered mesh, the installed one's digest. So it never has that digest."""
+    backhaul: tuple[Backhaul, ...] = ()
+    """At most one between any two relays, which may have a link as well."""
 
     @property
     def standing_links(self) -> list[Link]:
@@ -191,7 +202,7 @@ class Mesh:
         """Itself, if it has just these."""
         sites, changed = list(self.relays), set(gateways).symmetric_difference(self.gateways)
         for relay in changed:
-            sites[relay] = msgspec.structs.replace(sites[relay], gateway=not sites[relay].gateway)
+            sites[relay] = Site(sites[relay].id, sites[relay].x, sites[relay].y, not sites[relay].gateway)
         return replace(self, relays=tuple(sites)) if changed else self
 
     @cached_property
@@ -218,6 +229,15 @@ class Mesh:
         return tuple(tuple(row.tolist()) for row in rows)
 
     @cached_property
+    def backhaul_at(self) -> dict[int, dict[int, Backhaul]]:
+        """For each relay that has any backhaul links, those links by their other ends."""
+        found: dict[int, dict[int, Backhaul]] = {}
+        for each in self.backhaul:
+            for near, far in (each.ends, each.ends[::-1]):
+                found.setdefault(near, {})[far] = each
+        return found
+
+    @cached_property
     def interference(self) -> sparse.csr_array:
         """Who interferes with whom, in the same form: within range, or within two links."""
         places = np.array([(site.x, site.y) for site in self.relays], dtype=float)
@@ -239,12 +259,17 @@ class Mesh:
     def fingerprint(self) -> str:
         """Equal for two meshes exactly when a plan for one is a plan for the other."""
         shape = (self.radio, self.layers, self.relays, sorted(self.links))
-        return hashlib.sha256(msgspec.msgpack.encode(shape)).hexdigest()[:16]
+        backhaul = sorted((each.pair, float(each.mbps)) for each in self.backhaul)
+        return hashlib.sha256(msgspec.msgpack.encode((*shape, *backhaul))).hexdigest()[:16]
 
     @cached_property
     def digest(self) -> str:
         """Equal for two meshes exactly when machines that hold them can run together."""
-        whole = (self.fingerprint, self.access_points, sorted(self.link_loss), *self.lesser_loss)
+        backhaul = sorted(
+            (each.pair, *map(float, (*map(each.loss_from, each.pair), each.delay_ms)))
+            for each in self.backhaul
+        )
+        whole = (self.fingerprint, self.access_points, sorted(self.link_loss), *self.lesser_loss, *backhaul)
         marked = (whole, self.follows) if self.follows else whole
         return hashlib.sha256(msgspec.msgpack.encode(marked)).hexdigest()[:16]
 
@@ -259,21 +284,27 @@ class Mesh:
         unfed: Container[int] = (),
         drained: Container[int] = (),
         cabled: Iterable[int] = (),
+        down_backhaul: Container[Link] = (),
     ) -> dict[int, int]:
-        """Links from the nearest gateway, for each relay that is joined to one, nearest first.
+        """Links of either kind from the nearest gateway, for each relay joined to one, nearest first.
 
         The `unfed` gateways count as ordinary relays, and the `cabled` relays as gateways. No path leads
         through the `drained`.
         """
         gateways = (*self.gateways, *cabled)
         found = {gateway: 0 for gateway in gateways if gateway not in down_relays and gateway not in unfed}
-        todo = deque(found)
+        todo, backhaul_at = deque(found), self.backhaul_at
         while todo:
             relay = todo.popleft()
             for other in () if relay in drained else self.neighbours[relay]:
                 if other not in found and other not in down_relays and link(relay, other) not in down_links:
                     found[other] = found[relay] + 1
                     todo.append(other)
+            if relay in backhaul_at and relay not in drained:
+                for other, each in backhaul_at[relay].items():
+                    if other not in found and other not in down_relays and each.pair not in down_backhaul:
+                        found[other] = found[relay] + 1
+                        todo.append(other)
         return found
 
     def _symmetric(self, pairs: NDArray[Any]) -> sparse.csr_array:
@@ -310,6 +341,7 @@ class _MeshFile(Struct, kw_only=True, omit_defaults=True):
     relays: Annotated[list[Site], Meta(min_length=1, max_length=MAX_RELAYS)]
     links: list[tuple[str, str]]
     link_loss: list[_LossEntry] = []
+    backhaul: list[BackhaulEntry] = []
     access_points: list[_AccessPointEntry]
     added_roofs: AddedRoofs = ()
     follows: str = ""
@@ -344,6 +376,7 @@ def parse_mesh(text: str, where: Path | str = "mesh", *, recorded: bool = False)
         origin=file.origin,
         added_roofs=file.added_roofs,
         follows=file.follows,
+        backhaul=read_backhaul(file.backhaul, index),
         listed_backward=frozenset(ends for ends, way in listed.items() if way != ends),
     ).with_way_loss(losses)
 
@@ -363,6 +396,9 @@ def mesh_json(mesh: Mesh, added_roofs: AddedRoofs = ()) -> bytes:
         relays=[site for relay, site in enumerate(mesh.relays) if relay not in mesh.retired],
         links=[(ids[a], ids[b]) for a, b in map(mesh.as_listed, mesh.standing_links)],
         link_loss=losses,
+        backhaul=backhaul_entries(
+            (each for each in mesh.backhaul if mesh.retired.isdisjoint(each.ends)), ids
+        ),
         added_roofs=added_roofs,
         follows=mesh.follows,
         access_points=[
@@ -408,6 +444,7 @@ def _problems(file: _MeshFile) -> Iterable[str]:
     for a, b in ((entry.first, entry.second) for entry in file.link_loss):
         if (a, b) not in linked and (b, a) not in linked:
             yield f"link_loss names {a!r} to {b!r}, which is not in links"
+    yield from backhaul_problems(file.backhaul, ids)
     for point in file.access_points:
         if point.relay not in ids:
             yield f"access point {point.id!r} names unknown relay {point.relay!r}"

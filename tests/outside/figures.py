@@ -17,6 +17,7 @@ TOLERANCE = {
     "worst_served_mbps": 0.01,
     "worst_5s_mbps": 0.05,
     "viewer_mean_mbps": 0.003,
+    "base_only_share": 0.002,
     "longest_outage_s": 0.1,
     "delay_ms_max": 10,
     "ask_to_service_p99_s": 0.1,
@@ -38,6 +39,7 @@ def recompute(record: Record, world: World, hearing: Hearing, service: Service) 
     means, worst_5s, switches, viewer_mbps, viewer_frames = [], [], {}, 0.0, 0
     rates = {spot["id"]: [np.zeros(0)] for spot in record.mesh["access_points"]}
     lives = {name: np.zeros((3, record.last + 1), np.int8) for name in rates}
+    got = {name: [np.zeros((2, 0), int)] for name in rates}  # what it asked for and got, while reachable
     for spot in record.stays:
         relay = record.index[spot["relay"]]
         stay = slice(max(record.first, spot["start"]), min(record.last + 1, spot["end"]))
@@ -45,6 +47,7 @@ def recompute(record: Record, world: World, hearing: Hearing, service: Service) 
         gets, frames = np.minimum(asks, serves), service.made[relay]
         rate = np.where((gets == asks) & whole[gets, frames], best_mbps, mbps[gets, frames])
         rates[spot["id"]].append(rate[stay][reachable[stay]])
+        got[spot["id"]].append(np.array([asks, gets])[:, stay][:, reachable[stay]])
         viewers = service.viewers(spot["id"]).sum(0)[:, stay]
         viewer_mbps += (viewers * np.minimum(mbps[1:, frames], mbps[serves, frames])[:, stay]).sum()
         viewer_frames += int(viewers.sum())
@@ -64,6 +67,7 @@ def recompute(record: Record, world: World, hearing: Hearing, service: Service) 
     since_0_4_0 = {
         "delay_s": record.delay / record.second,
         "worst_served_leaves_out": len(rates) - len(means),
+        **_shares(np.concatenate(own, axis=1) for own in got.values()),
     }
     return (since_0_4_0 if record.delay else {}) | {
         "dark_ap_s": dark.sum() / record.second,
@@ -86,6 +90,19 @@ def recompute(record: Record, world: World, hearing: Hearing, service: Service) 
     }
 
 
+def _shares(points):
+    """Each of `points` has an access point's asks and layers, in each frame in which it was reachable."""
+    frozen, wanted_more, had_no_more = [], 0, 0
+    for asks, gets in (point for point in points if point.size):
+        frozen.append(np.mean(gets == 0))
+        wanted_more += np.count_nonzero(asks >= 2)
+        had_no_more += np.count_nonzero(gets[asks >= 2] < 2)
+    return {
+        "base_only_share": had_no_more / wanted_more if wanted_more else 0,
+        "frozen_share_p99": sorted(frozen)[-1 - len(frozen) // 100] if frozen else None,
+    }
+
+
 def dark_access_points(record: Record, dark: np.ndarray) -> np.ndarray:
     """By frame, how many access points are at relays that are `dark[relay, frame]`."""
     return record.housed[:, -dark.shape[1] :].sum(0, where=dark)
@@ -93,8 +110,15 @@ def dark_access_points(record: Record, dark: np.ndarray) -> np.ndarray:
 
 def check_figures(record: Record, world: World, service: Service, figures: dict) -> Iterator[Breach]:
     at_gateways = service.dark & record.gateway[:, None]
-    gateway_breaks = dark_access_points(record, at_gateways[:, 1:] & ~at_gateways[:, :-1])[record.first :]
-    tolerance = TOLERANCE | {"dark_ap_s": 0.011 + TOLERANCE["longest_outage_s"] * gateway_breaks.sum()}
+    breaks, slack_s = at_gateways[:, 1:] & ~at_gateways[:, :-1], TOLERANCE["longest_outage_s"]
+    reachable_s = (world.reachable & (record.housed > 0))[:, record.first : record.last + 1].sum(
+        1
+    ) / record.second
+    unsure_s = 0.011 + slack_s * breaks[:, record.first :].sum(1)
+    tolerance = TOLERANCE | {
+        "dark_ap_s": 0.011 + slack_s * dark_access_points(record, breaks)[record.first :].sum(),
+        "frozen_share_p99": (unsure_s[reachable_s > 0] / reachable_s[reachable_s > 0]).max(initial=0),
+    }
     if figures["longest_stall_s"] > STALL_S:
         yield Breach("4 air-moves", f"it stood still for {figures['longest_stall_s']} s")
     for key, mine in figures.items():
@@ -106,7 +130,7 @@ def check_figures(record: Record, world: World, service: Service, figures: dict)
             service.longest_starvation_s(during & (record.housed > 0))
             for during in (service.owed, world.reachable)
         )
-        theirs, slack_s = record.report.get("longest_starvation_s"), TOLERANCE["longest_outage_s"]
+        theirs = record.report.get("longest_starvation_s")
         if theirs is None or not least - slack_s <= theirs <= most + slack_s:
             yield Breach("report longest_starvation_s", f"it says {theirs}, the checker finds {least}")
     yield from check_repairs(record, world, service.dark, TOLERANCE["longest_outage_s"], service.made)

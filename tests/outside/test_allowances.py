@@ -153,3 +153,20 @@ def test_a_relay_that_is_stopped_while_it_waits_for_a_picture_blames_no_earlier_
     dark = np.zeros_like(world.live)
     dark[B, start:] = True
     assert (not list(check_repairs(record, world, dark, 0.1))) == allowed
+
+
+def test_the_checker_works_out_the_base_only_and_frozen_shares_for_itself(sound):
+    record = copy.deepcopy(sound)
+    record.last = record.first + 799  # before the kill
+    say_served(
+        record, B, *((record.first + after, layers) for after, layers in ((100, 1), (300, 0), (400, 2)))
+    )
+    world = World(record)
+    hearing = Hearing(record, world)
+    service = Service(record, world, hearing)
+    figures = recompute(record, world, hearing, service)
+    before = (service.layers[:, record.first : record.first + 100] < 2).sum()
+    assert figures["base_only_share"] == pytest.approx((300 + before) / (5 * 800))
+    assert figures["frozen_share_p99"] == pytest.approx(100 / 800)
+    clauses = {breach.clause for breach in check_figures(record, world, service, figures)}
+    assert {"report base_only_share", "report frozen_share_p99"} <= clauses

@@ -1,6 +1,6 @@
 """What each access point asked for and got over the counted span, and the figures that follow."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -16,6 +16,8 @@ from lanterncast.model.world import asks_of
 MIN_REACHABLE_S = 10.0
 WORST_WINDOW_S = 5.0
 MAX_SWITCHES_PER_MIN = 4
+SHARE_DIGITS = 7
+"""Enough to show one frame in a day."""
 
 
 class Stretch(NamedTuple):
@@ -51,6 +53,12 @@ class Tally(NamedTuple):
     most_switches: int
     """In any minute."""
     ever_unreachable: bool
+    frozen_share: float | None
+    """Of its reachable time, the part for which it was dark. None if it was never reachable."""
+    asking_frames: int
+    """In which it was reachable, and asked for more than the base layer."""
+    base_only_frames: int
+    """Those of them in which it got the base layer or nothing."""
     short: list[list[Span]]
     """For a floor of 0, 1, 2, ... layers: when it was reachable, and lacked one of them that it asked for.
     Only the times that touch a failure's are kept."""
@@ -62,6 +70,8 @@ class Tally(NamedTuple):
             union((s.start, s.end) for s in lacking if s.receives < floor)
             for floor in range(len(mesh.layers) + 1)
         )
+        reachable = [s for s in stretches if s.reachable]
+        asking, frames = [s for s in reachable if s.asks > 1], _frames(reachable)
         return Tally(
             mean_rate_mbps(mesh, stretches),
             worst_window_mbps(mesh, stretches),
@@ -69,8 +79,29 @@ class Tally(NamedTuple):
             len(switches),
             busiest_minute(mesh, switches)[0],
             any(s.start < s.end and not s.reachable for s in stretches),
+            _frames(s for s in reachable if s.is_dark) / frames if frames else None,
+            _frames(asking),
+            _frames(s for s in asking if s.gets <= 1),
             [[span for span in spans if touches(near_failures, span)] for spans in short],
         )
+
+
+def _frames(stretches: Iterable[Stretch]) -> int:
+    return sum(stretch.end - stretch.start for stretch in stretches)
+
+
+def base_only_share(tallies: Sequence[Tally]) -> float | None:
+    """It is 0 if nobody asked for more than the base layer, and None if nobody was reachable."""
+    if all(tally.frozen_share is None for tally in tallies):
+        return None
+    asking = sum(tally.asking_frames for tally in tallies)
+    return round(sum(tally.base_only_frames for tally in tallies) / max(asking, 1), SHARE_DIGITS)
+
+
+def frozen_share_p99(tallies: Sequence[Tally]) -> float | None:
+    """The least share that 99% of the access points that were ever reachable do not exceed."""
+    shares = [tally.frozen_share for tally in tallies if tally.frozen_share is not None]
+    return round(float(np.percentile(shares, 99, method="inverted_cdf")), SHARE_DIGITS) if shares else None
 
 
 def stretches_of(

@@ -299,6 +299,8 @@ class Report(Struct, kw_only=True):
     unreachable_aps: int
     """Those that were ever unreachable. No rate or outage counts that time."""
     worst_5s_mbps: float | None
+    base_only_share: float | None
+    frozen_share_p99: float | None
     viewer_mean_mbps: float | None
     began_at: str | None
     viewers_peak: int
@@ -452,6 +454,8 @@ class Report(Struct, kw_only=True):
                 if self.longest_starvation_s is not None
                 else []
             ),
+            ("Base-only share", _share(self.base_only_share, "of the time in which more was asked for")),
+            ("Frozen share", _share(self.frozen_share_p99, "of reachable time, at the 99th percentile")),
             *([("Behind weak links", weak)] if self.weak_aps else []),
             ("Real video", video),
             ("New pictures", pictures),
@@ -474,6 +478,13 @@ class Report(Struct, kw_only=True):
 
 def as_sentence(words: str) -> str:
     return f"{words[0].upper()}{words[1:]}."
+
+
+def _share(value: float | None, of_what: str) -> str:
+    """A share that is not 0 is never shown as 0."""
+    if value is None:
+        return "not measured"
+    return f"{'under 0.01%' if 0 < value < 0.0001 else f'{round(100 * value, 2):g}%'} {of_what}"
 
 
 def _amount(value: float | None, unit: str) -> str:

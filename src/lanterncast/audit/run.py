@@ -382,6 +382,8 @@ class Audit:
             worst_served_leaves_out=rates.count(None),
             unreachable_aps=sum(tally.ever_unreachable for tally in tallies),
             worst_5s_mbps=_rounded(_lowest(tally.worst_window_mbps for tally in tallies)),
+            base_only_share=quality.base_only_share(tallies),
+            frozen_share_p99=quality.frozen_share_p99(tallies),
             viewer_mean_mbps=_rounded(total_mbps / viewer_frames if viewer_frames else None),
             began_at=began.isoformat(timespec="milliseconds") if (began := self.clock.began_at) else None,
             viewers_peak=self.crowd.peak()[0],

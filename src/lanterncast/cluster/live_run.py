@@ -41,6 +41,7 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.lineage import descends_from
 from lanterncast.model.mesh import Link, Mesh, Way
 from lanterncast.model.plan import Plan, padded
+from lanterncast.model.reason import Reason
 from lanterncast.model.scenario import Cause, Event, Verb
 from lanterncast.model.world import Action, State
 from lanterncast.net.bulletins import Bulletin, subscribe
@@ -115,6 +116,7 @@ class LiveRun:
         self.frame: int = 0
         self.first_frame: int | None = None
         self.commits: deque[Plan] = deque(maxlen=16)
+        self.reasons: deque[tuple[int, Reason]] = deque(maxlen=self.commits.maxlen)
         """The newest ordinary ones."""
         self.planned = False
         """Whether an epoch has been committed in this run."""
@@ -294,13 +296,14 @@ class LiveRun:
                     for warning in filter(None, (recovery_warning(mesh, commit.plan), too_short)):
                         log.warning("%s", warning)
                 self.commits.append(padded(commit.plan, self.world.mesh))
+                self.reasons.append((commit.plan.epoch, commit.reason))
             frame = self.frame if seen_frame is None else min(seen_frame, self.frame)
             self._commit_frame = max(frame, self._commit_frame)
             plans = self.installation.plans_of(commit)
             if commit.run_id != self._run_id and (mesh.revisions or mesh.uncabled):
                 self.record.mesh_from(plans[-1].epoch, mesh)
             for plan in plans if commit.run_id == self._run_id else plans[-1:]:
-                self.record.commit(self._commit_frame, plan)
+                self.record.commit(self._commit_frame, plan, commit.reason)
             log.debug("frame %d: epoch %d is committed", self.frame, commit.plan.epoch)
 
     def _take_mesh(self) -> None:

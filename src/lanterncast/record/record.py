@@ -19,6 +19,7 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.lineage import founding, revised
 from lanterncast.model.mesh import Mesh, mesh_json
 from lanterncast.model.plan import Plan, plan_json
+from lanterncast.model.reason import Reason
 from lanterncast.model.scenario import MAX_CONTROLLERS, MAX_HEAD_ENDS, Cause
 from lanterncast.model.world import USABLE_LOSS, Action, World
 from lanterncast.record.history_cap import HistoryCap
@@ -327,7 +328,7 @@ class RecordWriter:
         """The operator has put a source first, or with None has undone that."""
         self._append("sources", {"frame": frame, "source": self._source, "chosen": chosen})
 
-    def commit(self, frame: int, plan: Plan) -> None:
+    def commit(self, frame: int, plan: Plan, reason: Reason = ()) -> None:
         """Call once for each plan written to the store, in the store's order.
 
         A second, different plan for one epoch is kept beside the first, for `audit` to find.
@@ -339,6 +340,8 @@ class RecordWriter:
         elif self._plans[plan.epoch] != hash(text):
             self._texts.append(f"{name}.again-in-frame-{frame}.json", text)
         fields: dict[str, Any] = {"epoch": plan.epoch, "frame": frame}
+        if reason and plan.epoch % 2:  # A rescue has none of its own.
+            fields["reason"] = reason
         if self._cap and plan.epoch % 2 and (drained := plan.drained) != self._drained:
             self._drained, fields["drained"] = drained, sorted(drained)
         self._append("commits", fields)

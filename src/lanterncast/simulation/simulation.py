@@ -282,7 +282,7 @@ class Simulation:
         for action in self.controllers.desk.inherited():
             self._carry_out(action)
         for plan in self.installation.plans_of(commit):
-            self.record.commit(self.frame, plan)
+            self.record.commit(self.frame, plan, commit.reason)
 
     def _act_on_relay(self, verb: Verb, index: int) -> None:
         node = self._relays[index]

@@ -1,6 +1,7 @@
 """What a deputy's ledger makes keepers and front ports do. No node is forked."""
 
 import asyncio
+import dataclasses
 import json
 from unittest.mock import Mock
 
@@ -171,3 +172,14 @@ async def test_w607_the_airs_front_port_goes_by_a_deputy_or_else_by_what_it_last
     for _ in range(2):
         await asyncio.wait_for(front.run_front(CLUSTER, MESH, kept), 60)
         assert "at-n" in doors.call_args.args[1]().homes
+
+
+@pytest.mark.parametrize("role", ["head-end", "controller:0"])
+@story
+async def test_t1020_a_removed_roof_stops_no_node_of_another_kind_with_its_number(foreman, role):
+    less = dataclasses.replace(MESH, retired=frozenset({0}), access_points=MESH.access_points[1:])
+    keeper, without_the_first = Keeper(CLUSTER, MESH, role, [0]), stored(less, 7)
+    assert ledger(foreman, without_the_first, 7).works.off == {0}
+    for epoch in (7, 8):
+        keeper._hear_ledger(ledger(foreman, without_the_first, epoch))
+        assert list(keeper._brood.processes) == [0]

@@ -125,3 +125,11 @@ def test_w724_apply_does_not_call_a_mesh_in_force_whose_new_roof_is_off(run, tmp
     with serving(run, SECRET) as url:
         assert main(["apply", str(file), "--url", url]) == 0
     assert "is stored, but e must yet start" in capsys.readouterr().out
+
+
+def test_w1008_a_guarantee_above_the_whole_stream_is_refused(run, capsys):
+    with serving(run, SECRET) as url:
+        assert main(["guarantee", "at-d", "3.7", "--url", url]) == 2 and "3.6 Mbps" in capsys.readouterr().err
+        assert not run.world.least_mbps
+        main(["guarantee", "at-a", "3.6", "--url", url])
+    assert list(run.world.least_mbps.values()) == [3.6]

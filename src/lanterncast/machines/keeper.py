@@ -119,6 +119,10 @@ class Keeper:
         """What a conductor would tell it of the mesh, beyond how its relays are `housed` already."""
         return ()
 
+    def switched_off(self, works: Works) -> frozenset[int]:
+        """Its nodes that must not run. The ledger numbers only relays, so no other role has any."""
+        return frozenset()
+
     def check_disk(self, disk: Disk) -> None:
         """Raises `OSError` or `Unavailable` if the nodes cannot start with such a disk yet."""
 
@@ -213,14 +217,14 @@ class Keeper:
 
     def _match(self, orders: StandingOrders, works: Works) -> None:
         """A roof that was removed may be a gateway, so it comes back only once its mesh is on the air."""
-        removed = set(self._removed)
+        removed, off = set(self._removed), self.switched_off(works)
         for message in self.news_in(orders, works, {housed.relay: housed for housed in self._housed()}):
             self._obey(message)
         if works.is_current:
-            self._kill(works.off.intersection(self._nodes))
+            self._kill(off)
         due = {*self._founders, *self.issued} - self._started - removed
         due |= removed if works.is_current and works.has_aired else set()
-        if due := due.intersection(self._nodes) - works.off - self._brood.processes.keys():
+        if due := due.intersection(self._nodes) - off - self._brood.processes.keys():
             self._restart(tuple(sorted(due)), time.time_ns() // 1_000_000)  # Its life need only be new.
 
     def _restart(self, nodes: tuple[int, ...], life: int) -> None:

@@ -148,6 +148,9 @@ class _RelayKeeper(Keeper):
             if (now := rehoused(mesh, before := housed.get(relay) or as_installed(mesh, relay))) != before:
                 yield now
 
+    def switched_off(self, works: Works) -> frozenset[int]:
+        return works.off.intersection(self._nodes)
+
     def check(self, welcome: Welcome) -> None:
         """A machine that serves on all its addresses can tell only by its name whether it is meant."""
         for told in welcome.groups[self._group : self._group + 1]:

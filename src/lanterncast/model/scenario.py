@@ -170,6 +170,8 @@ def parse_action(fields: dict[str, Any], mesh: Mesh, controllers: int, head_ends
     event = parse_event(fields | {"at": 0}, mesh, controllers, "action", head_ends)
     for name in sorted(fields.keys() - {"frame", "cause", "by_id", *Event.__struct_fields__}):
         raise UserError(f"action: {event.do} takes no {name!r}")
+    if (event.least_mbps or 0) > (top_mbps := mesh.layers[-1].mbps):
+        raise UserError(f"action: the whole stream is {top_mbps:g} Mbps, so no more can be guaranteed")
     is_cure = event.do in ("restart", "resume", "undrain") and not (
         fields.get("by_id") or event.misconfigured
     )

@@ -46,6 +46,22 @@ def test_the_etcd_on_path_comes_first_unless_it_is_too_old_or_known_to_fail(tmp_
 
 
 @pytest.mark.parametrize(
+    ("version", "error", "is_used"),
+    [
+        ("3.4.28", "invalid (non-empty) authority: 127.0.0.1:0", False),
+        ("3.7.1", "flag provided but not defined", False),
+        ("3.5.16", "write wal: no space left on device", True),
+    ],
+)
+def test_t1027_an_etcd_that_cannot_start_is_passed_over(tmp_path, version, error, is_used):
+    on_path = fake_etcd(tmp_path / "bin", version)
+    with on_path.open("a") as script:
+        script.write(f"""[ "$1" = --version ] && exit\necho '{{"error":"{error}"}}' >&2\nexit 1\n""")
+    cached = fake_etcd(tmp_path / "cache/lanterncast/etcd/bin", "3.4.16")
+    assert find_afresh() == (on_path if is_used else cached)
+
+
+@pytest.mark.parametrize(
     ("version", "doubt"),
     [
         ("3.6.1", "not been tested"),

@@ -8,6 +8,7 @@ import pytest
 from msgspec import structs
 
 from benchmarks.store_rig import PATIENCE_S, running_rig
+from lanterncast.controller.store import command
 from lanterncast.controller.store.binary import find_etcd
 from lanterncast.controller.store.peers import AskStatus, Peers
 from lanterncast.controller.store.statuses import Running, Status, Waiting
@@ -112,3 +113,8 @@ def test_f106_a_controller_whose_etcd_is_too_old_to_join_founds_the_store_with_t
         await assert_holds(rig, commit, 2, 0)
 
     run_of(count, tmp_path, story, binary=older)
+
+
+def test_t1027_the_trial_of_a_working_etcd_gets_its_answer(monkeypatch):
+    monkeypatch.setattr(command, "TRIAL_S", 3600)
+    assert command.fault_at_start(find_etcd().path) is None

@@ -13,8 +13,8 @@ import pytest
 
 from benchmarks.store_rig import Order, commit_of
 from lanterncast.controller.effects import Head, StoreRead, SwapStore
+from lanterncast.controller.store.command import CLIENT_SOCKET
 from lanterncast.controller.store.disk import Disk
-from lanterncast.controller.store.etcd import CLIENT_SOCKET
 from lanterncast.controller.store.files import packed_mark, read_mark
 from lanterncast.wire.store import Level
 from tests.store.stories import (

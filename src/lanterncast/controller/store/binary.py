@@ -12,6 +12,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+from lanterncast.controller.store.command import etcd_environment, fault_at_start
 from lanterncast.model.errors import UserError
 from lanterncast.net.processes import die_with_parent
 from lanterncast.system.cache import cache_folder, users_folder
@@ -20,6 +21,8 @@ from lanterncast.system.durable import sync
 OLDEST_VERSION, FIRST_UNTESTED_VERSION = (3, 4, 10), (3, 6)
 UNFIT_VERSIONS = ((3, 5, 0), (3, 5, 1), (3, 5, 2), (3, 6, 0))
 """By etcd's own reports, the first three can skip a committed write, and the last crashes on old data."""
+SURE_TO_START = (3, 4, 27)
+"""A later one is tried first: whether it takes its sockets' names depends on the gRPC it was built with."""
 FIT = "etcd 3.4.10 or later, other than 3.5.0 to 3.5.2 and 3.6.0"
 INSTALL_S = 600
 _CACHED = "etcd/bin/etcd"
@@ -71,7 +74,9 @@ def find_etcd() -> Binary:
 
 def _find(spare: Path | None = None) -> Path:
     on_path = shutil.which("etcd")
-    if on_path and _is_fit(version := _version(Path(on_path))):
+    version = _version(Path(on_path)) if on_path else ()
+    unfit = _why_unfit(Path(on_path).absolute(), version) if on_path else "No etcd on PATH"
+    if on_path and not unfit:
         if version >= FIRST_UNTESTED_VERSION:
             log.warning(
                 "%s is etcd %s, which has not been tested with lanterncast", on_path, _dotted(version)
@@ -89,12 +94,19 @@ def _find(spare: Path | None = None) -> Path:
             if spare and _is_fit(_version(spare)):
                 _put_in_place(spare, binary)
             else:
-                why = f"{on_path} is not {FIT}" if on_path else "No etcd on PATH"
-                print(f"{why}: installing one into {prefix}", file=sys.stderr, flush=True)
+                print(f"{unfit}: installing one into {prefix}", file=sys.stderr, flush=True)
                 _install(cache / "etcd.new", binary)
     except OSError as error:
         raise NoEtcd(f"cannot install etcd into {prefix}: {error.strerror}; put one on PATH") from error
     return binary
+
+
+def _why_unfit(binary: Path, version: tuple[int, ...]) -> str | None:
+    if not _is_fit(version):
+        return f"{binary} is not {FIT}"
+    if version > SURE_TO_START and (fault := fault_at_start(binary)):
+        return f"{binary} does not start ({fault})"
+    return None
 
 
 def _is_fit(version: tuple[int, ...]) -> bool:
@@ -113,14 +125,6 @@ def _version(binary: Path) -> tuple[int, ...]:
         return ()
     version = re.search(rb"etcd Version: (\d+)\.(\d+)\.(\d+)", run.stdout)
     return tuple(map(int, version.groups())) if version else ()
-
-
-def etcd_environment() -> dict[str, str]:
-    """None of the user's: etcd would obey ETCD_* and proxy variables."""
-    environment = {"GOMAXPROCS": "2"}
-    if os.uname().machine == "aarch64":
-        environment["ETCD_UNSUPPORTED_ARCH"] = "arm64"
-    return environment
 
 
 def _put_in_place(source: Path, binary: Path) -> None:
@@ -149,7 +153,7 @@ def _install(workshop: Path, binary: Path) -> None:
     except subprocess.TimeoutExpired:
         cause = f"no answer in {INSTALL_S} s"
     try:
-        if not _is_fit(_version(made)):
+        if _why_unfit(made, _version(made)):
             raise NoEtcd(f"cannot install etcd ({cause}); put {FIT} on PATH")
         _put_in_place(made, binary)
     finally:

@@ -13,29 +13,14 @@ from typing import Any
 import aiohttp
 import msgspec
 
-from lanterncast.controller.store.binary import etcd_environment
-from lanterncast.controller.store.disk import Disk
-from lanterncast.controller.store.keys import MAX_REQUEST_BYTES
-from lanterncast.net.processes import die_with_parent
-
-HEARTBEAT_MS = 40
-ELECTION_HEARTBEATS = 5
-CLIENT_SOCKET = "127.0.0.1:0"
-"""etcd wants the name of a Unix socket to look like a host and a port."""
-
-_FLAGS = (
-    "--pre-vote=true",
-    # The strict check refuses any change of members for 5 s after a peer has connected.
-    "--strict-reconfig-check=false",
-    "--enable-grpc-gateway=true",
-    f"--max-request-bytes={MAX_REQUEST_BYTES}",
-    "--snapshot-count=1000",
-    "--max-wals=2",
-    "--logger=zap",
-    "--log-level=error",
+from lanterncast.controller.store.command import (
+    CLIENT_SOCKET,
+    blames_the_disk,
+    etcd_arguments,
+    etcd_environment,
 )
-
-_DISK_ERRORS = ("no space left", "quota exceeded", "file too large", "read-only file", "input/output error")
+from lanterncast.controller.store.disk import Disk
+from lanterncast.net.processes import die_with_parent
 
 Json = dict[str, Any]
 """In etcd's answers 64-bit numbers are strings, bytes are base64, and zeros and empty lists are left out."""
@@ -43,14 +28,6 @@ Json = dict[str, Any]
 
 class EtcdError(Exception):
     """No answer, or an error for one. A write may still have happened."""
-
-
-def peer_socket(seat: int) -> str:
-    return f"127.0.0.1:{seat + 1}"
-
-
-def peer_url(seat: int) -> str:
-    return f"unix://{peer_socket(seat)}"
 
 
 class Etcd:
@@ -68,7 +45,7 @@ class Etcd:
 
     @property
     def lacked_room(self) -> bool:
-        return any(words in self._complaint for words in _DISK_ERRORS)
+        return blames_the_disk(self._complaint)
 
     @property
     def was_too_old(self) -> bool:
@@ -111,16 +88,7 @@ async def running_etcd(
     """Ends in SIGKILL, which etcd must be able to bear anyway. The disk must have made room."""
     process = await asyncio.create_subprocess_exec(
         binary,
-        f"--name=controller{seat}",
-        f"--data-dir={disk.scratch}",
-        f"--listen-client-urls=unix://{CLIENT_SOCKET}",
-        f"--advertise-client-urls=unix://{CLIENT_SOCKET}",
-        f"--listen-peer-urls={peer_url(seat)}",
-        f"--initial-advertise-peer-urls={peer_url(seat)}",
-        "--initial-cluster=" + ",".join(f"controller{other}={peer_url(other)}" for other in seats),
-        f"--heartbeat-interval={HEARTBEAT_MS}",
-        f"--election-timeout={round(ELECTION_HEARTBEATS * stretch) * HEARTBEAT_MS}",
-        *_FLAGS,
+        *etcd_arguments(disk.scratch, seat, seats, stretch),
         *flags,
         cwd=disk.sockets,
         env=etcd_environment(),

@@ -9,9 +9,10 @@ from typing import Any
 
 from lanterncast.controller.store.borrowing import borrow, lend
 from lanterncast.controller.store.client import Client
+from lanterncast.controller.store.command import peer_socket
 from lanterncast.controller.store.copying import Copying
 from lanterncast.controller.store.disk import Disk, Unwritable
-from lanterncast.controller.store.etcd import Etcd, EtcdError, peer_socket
+from lanterncast.controller.store.etcd import Etcd, EtcdError
 from lanterncast.controller.store.keys import REVISIONS_PER_GENERATION, Contents
 from lanterncast.controller.store.peers import Admission, AskEtcd, AskToKeep, AskToLeave, AskToRise, Peers
 from lanterncast.controller.store.roll import POLL_S

@@ -5,8 +5,8 @@ import contextlib
 import socket
 from collections.abc import Callable, Iterable, Iterator
 
+from lanterncast.controller.store.command import peer_socket
 from lanterncast.controller.store.disk import Disk, Unwritable
-from lanterncast.controller.store.etcd import peer_socket
 
 
 @contextlib.contextmanager

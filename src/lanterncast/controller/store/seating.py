@@ -8,7 +8,8 @@ changing one member at a time covers it, and the seat is empty for milliseconds,
 
 import time
 
-from lanterncast.controller.store.etcd import Etcd, peer_url
+from lanterncast.controller.store.command import peer_url
+from lanterncast.controller.store.etcd import Etcd
 
 
 class Seating:

@@ -9,6 +9,7 @@ import pytest
 from lanterncast.air import hub
 from lanterncast.air.seat import Seat
 from lanterncast.cluster.layout import on_machines
+from lanterncast.machines import watchdog
 from lanterncast.model.mesh import load_mesh
 from lanterncast.net.config import Settings
 
@@ -18,10 +19,10 @@ def signals_within(beats, ladder, monkeypatch, relays_on, is_deposed=False):
     seat = Seat(on_machines(load_mesh(ladder), Settings(), **places, first_port=9000), 0)
     if is_deposed:
         seat.deposed.set()
-    monkeypatch.setattr(hub, "os", system := Mock(getppid=lambda: 7))
+    monkeypatch.setattr(watchdog, "os", system := Mock(getppid=lambda: 7))
     monkeypatch.setattr(hub, "BEAT_S", 0)
     monkeypatch.setattr(hub, "is_busy", lambda _: False)
-    monkeypatch.setattr(hub, "state_of", lambda _: ("S" if system.kill.called else "T", 0), raising=False)
+    monkeypatch.setattr(watchdog, "state_of", lambda _: ("S" if system.kill.called else "T", 0))
 
     async def story():
         watching = asyncio.create_task(hub._watch_the_command(Mock(awaits_conductor=True), seat))
@@ -40,6 +41,6 @@ def test_t100_it_is_continued_if_no_deputy_could_go_on(ladder, monkeypatch, rela
 
 
 @pytest.mark.parametrize("is_deposed", [False, True])
-def test_t725_it_is_continued_in_time_if_no_deputy_does_go_on(ladder, monkeypatch, is_deposed):
+def test_t725_t1024_it_is_continued_in_time_whether_or_not_a_deputy_goes_on(ladder, monkeypatch, is_deposed):
     signals = signals_within(round(2.5 / hub.BEAT_S), ladder, monkeypatch, "roofs", is_deposed)
-    assert signals == [call(7, signal.SIGCONT)] * (not is_deposed)
+    assert signals == [call(7, signal.SIGCONT)]

@@ -19,6 +19,11 @@ async def hear_nothing(*_):
 launcher.running_show = hear_nothing
 import lanterncast.__main__
 """
+STAYS_STOPPED = """
+from lanterncast.air import hub
+hub._DEPUTY_BEATS = float("inf")
+"""
+"""The hub leaves its command alone, as it must when a debugger holds that or it hangs."""
 HEARS_THE_INTERRUPT_FIRST = """
 import asyncio
 from lanterncast.cluster.conductor import Conductor
@@ -39,7 +44,9 @@ def replaced(machine, process, name):
 
 def test_t100_t107_nodes_are_healed_and_run_on_while_only_the_airs_command_is_stopped(start, folder):  # noqa: F811
     machines = start("node", folder, *ROLES[1:], kind=Command)
-    air = start_air(start, folder, "head-end").until_ready()
+    air = start_air(
+        start, folder, "head-end", program=("-c", STAYS_STOPPED + "import lanterncast.__main__")
+    ).until_ready()
     assert (viewer := Viewer(folder, "b2")).watches(0.1)
     head_end, relay = air.named("head-end"), machines.named("relay a2")
 
@@ -93,7 +100,7 @@ def test_t100_a_machine_reboots_under_a_deputy_and_t221_what_hangs_there_is_repl
 
 def test_w222_a_stopped_command_that_is_ended_says_where_the_show_left_its_record(start, folder):  # noqa: F811
     machines = start("node", folder, *ROLES, kind=Command)
-    air = start_air(start, folder, program=("-c", HEARS_THE_INTERRUPT_FIRST)).until_ready()
+    air = start_air(start, folder, program=("-c", STAYS_STOPPED + HEARS_THE_INTERRUPT_FIRST)).until_ready()
     air.process.send_signal(signal.SIGSTOP)
     eventually(lambda: "keeps the air going" in machines.stderr, "a deputy")
     assert Viewer(folder, "b2").watches(2)

@@ -97,7 +97,10 @@ def test_a_frozen_airs_machine_ends_its_record_where_it_froze_and_joins_again(st
 def test_a_deputy_switches_on_radios_that_the_lost_conductor_had_silenced(start, folder):  # noqa: F811
     air, machines = start_all(start, folder)
     group = load_cluster(folder).relays["b2"].group
-    (keeper := machines[f"shard:{group} relays:{group}"].named(f"lc relays:{group}")).parent().suspend()
+    machine = machines[f"shard:{group} relays:{group}"]
+    keeper, watchdog = machine.named(f"lc relays:{group}"), machine.named("lc watchdog")
+    keeper.parent().suspend()
+    watchdog.suspend()  # or it would continue the launcher
     keeper.suspend()
     air.until_recorded("pause")
     air.let_frames_pass(150)

@@ -6,6 +6,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+import psutil
 import pytest
 
 KEEPER = """
@@ -24,6 +25,17 @@ def test_a_process_that_is_killed_or_stays_stopped_is_replaced():
             children.append(int(keeper.stdout.readline()))
         keeper.terminate()
     assert len(set(children)) == 3
+
+
+@pytest.mark.real_time
+def test_t1024_a_keeper_that_has_been_stopped_still_replaces_it():
+    with subprocess.Popen(["timeout", "60", sys.executable, "-c", KEEPER], stdout=subprocess.PIPE) as keeper:
+        child = psutil.Process(int(keeper.stdout.readline()))
+        child.parent().suspend()
+        child.kill()
+        successor = keeper.stdout.readline()
+        keeper.terminate()
+    assert successor and int(successor) != child.pid
 
 
 ROOF = """

@@ -17,7 +17,6 @@ import asyncio
 import logging
 import math
 import os
-import signal
 import socket
 import time
 import zlib
@@ -40,6 +39,7 @@ from lanterncast.air.shard_line import ShardLine
 from lanterncast.air.takeover import Handout, Takeover
 from lanterncast.air.waits import STEP_S, Waits
 from lanterncast.machines.stuck import is_busy
+from lanterncast.machines.watchdog import continue_command, is_command_stopped
 from lanterncast.model.districts import district_count
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
@@ -48,7 +48,7 @@ from lanterncast.net.braid import Braid
 from lanterncast.net.config import Cluster
 from lanterncast.net.connections import listen, serve
 from lanterncast.net.inquiries import INQUIRER
-from lanterncast.net.processes import first_of, state_of
+from lanterncast.net.processes import first_of
 from lanterncast.net.ticks import Tick
 from lanterncast.net.transport import Channel, packed
 from lanterncast.wire.cable import HEAD_END
@@ -72,18 +72,17 @@ async def run_hub(cluster: Cluster, mesh: Mesh, physics: air.Physics, term: int 
 
 
 async def _watch_the_command(hub: "Hub", seat: Seat) -> None:
-    """One that holds the air up and does no work has been stopped or hangs, and is as good as dead."""
+    """One that holds the air up and does no work has been stopped or hangs, and is as good as dead.
+
+    The hub is this command's watchdog. It gives a deputy time to take over first.
+    """
     idle_beats = 0
     while True:
         await asyncio.sleep(BEAT_S)
         idle_beats = idle_beats + 1 if hub.awaits_conductor and not is_busy(os.getppid()) else 0
         seat.is_vacant = idle_beats > LOST_BEATS
-        is_needed = seat.is_alone or (idle_beats > _DEPUTY_BEATS and not seat.deposed.is_set())
-        if seat.is_vacant and is_needed and state_of(os.getppid())[0] == "T":
-            os.kill(os.getppid(), signal.SIGCONT)
-            log.warning(
-                "the air's command was stopped, and the show cannot do without it, so it is continued"
-            )
+        if seat.is_vacant and (seat.is_alone or idle_beats > _DEPUTY_BEATS) and is_command_stopped():
+            continue_command()
 
 
 class Hub:

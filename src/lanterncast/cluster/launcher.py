@@ -27,6 +27,7 @@ from lanterncast.machines.restarts import LONGEST_WAIT_S
 from lanterncast.machines.roles import Role, run_keeper, run_relays
 from lanterncast.machines.servers import Server
 from lanterncast.machines.supervisor import Main, Supervisor
+from lanterncast.machines.watchdog import WATCHDOG, run_watchdog
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.net import names
@@ -178,6 +179,7 @@ def take_part(cluster: Cluster, mesh: Mesh, roles: Sequence[Role], state_dir: Pa
     ):
         supervisor.servers_for = _added_servers(cluster, mesh, roles, state_dir, held)
         supervisor.agreement = cluster.agreement(mesh)
+        supervisor.start(WATCHDOG, run_watchdog, pause_s=0)
         asyncio.run(_outlast(cluster, supervisor))
 
 

@@ -12,6 +12,7 @@ import msgspec
 import psutil
 
 from lanterncast.machines.restarts import BackOff
+from lanterncast.machines.watchdog import WATCHDOG, run_watchdog
 from lanterncast.model.errors import UserError
 from lanterncast.net.processes import (
     end_groups,
@@ -47,6 +48,7 @@ def keep(
     run_loop(
         first_of(
             until_stopped(),
+            _keep(f"lc {WATCHDOG}", lambda: run_loop(run_watchdog()), (), 0, is_spare=True),
             *(_keep(name, main, kept, retiring_s, name in spare) for name, main in mains.items()),
         )
     )

@@ -30,6 +30,11 @@ MACHINES = (
     "shard:0 relays:0",
     "shard:1 relays:1",
 )
+A_FAR_LATER_RELEASE = """
+from lanterncast.net import releases
+releases.own_release = lambda: releases.Release("9.0.0", 900, 901)
+import lanterncast.__main__
+"""
 
 
 @pytest.fixture
@@ -153,8 +158,10 @@ def test_a_cluster_folder_of_release_0_1_0_runs_unchanged(start, tmp_path):
 def test_every_picture_that_was_sent_is_on_record_though_the_head_ends_machine_hangs_and_dies(start, folder):
     air, machines = start_all(start, folder)
     keeper = machines["head-end"].named("head-end").parent()
+    watchdog = machines["head-end"].named("lc watchdog")
 
     (launcher := keeper.parent()).suspend()  # or it would continue the keeper
+    watchdog.suspend()  # or it would continue the launcher
     keeper.suspend()
     air.let_frames_pass(30)
     keeper.kill()
@@ -163,6 +170,31 @@ def test_every_picture_that_was_sent_is_on_record_though_the_head_ends_machine_h
     air.let_viewers_see(150)
 
     assert air.stop()["ok"]
+
+
+def test_t1024_a_stopped_command_is_continued_and_heals_its_machine(start, folder):
+    air, machines = start_all(start, folder)
+    machine = machines["shard:1 relays:1"]
+    server = machine.named("lc viewers:1.0")
+
+    psutil.Process(machine.process.pid).suspend()
+    server.kill()
+
+    eventually(lambda: "so it is continued" in machine.stderr, "the watchdog")
+    eventually(lambda: machine.named("lc viewers:1.0") != server, "another viewer server")
+    eventually(lambda: air.status().get("dark_access_points") == 0, "video")
+
+
+def test_t1026_a_machine_of_the_wrong_release_is_refused_by_name(start, folder):
+    air, machines = start_all(start, folder)
+    machines["controller:2"].close()
+    air.until_recorded("pause", controllers=[2])
+
+    newer = start("node", folder, "controller:2", kind=Command, program=("-c", A_FAR_LATER_RELEASE))
+
+    eventually(lambda: "refused, because it runs 9.0.0" in str(air.status()), "the page to say so")
+    eventually(lambda: "which cannot work with 9.0.0" in newer.stderr, "the machine to say so")
+    assert [event for event in air.events() if event["do"] in ("resume", "restart")] == []
 
 
 def test_malformed_messages_crash_nothing(start, folder):

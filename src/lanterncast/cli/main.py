@@ -18,6 +18,7 @@ from contextlib import suppress
 
 from lanterncast.cli.output import outlive_readers
 from lanterncast.model.errors import UserError
+from lanterncast.net.releases import own_release
 from lanterncast.system.interrupts import interrupted_by
 
 COMMANDS = {
@@ -103,12 +104,10 @@ def _memory_limit() -> str:
 
 
 def _parse(argv: list[str]) -> argparse.Namespace:
-    from importlib.metadata import version
-
     parser = argparse.ArgumentParser(
         prog="lanterncast", description="Live layered video across a rooftop radio mesh.", epilog=EXIT_CODES
     )
-    parser.add_argument("--version", action="version", version=f"lanterncast {version('lanterncast')}")
+    parser.add_argument("--version", action="version", version=f"lanterncast {own_release().version}")
     commands = parser.add_subparsers(dest="command", required=True, metavar="COMMAND")
     for name, summary in COMMANDS.items():
         command = commands.add_parser(name, help=summary, description=summary, epilog=EXIT_CODES)

@@ -18,6 +18,7 @@ from lanterncast.machines.keeper_messages import FromKeeper, Replace, Roster, We
 from lanterncast.machines.roles import Role
 from lanterncast.model.scenario import Cause
 from lanterncast.net.config import Cluster
+from lanterncast.net.releases import WrongRelease
 
 log = logging.getLogger(__name__)
 
@@ -52,7 +53,7 @@ class Attendance:
         self._absent_shards = {Role("shard", number) for number in range(len(cluster.groups))}
         self._failing: set[Role] = set()
         self._whys: dict[Role, str] = {}
-        """Why the conductor has hung up on a role."""
+        """Why the conductor has hung up on a role, or refused it."""
 
     @property
     def absent(self) -> list[Role]:
@@ -72,8 +73,17 @@ class Attendance:
         for role in (
             self.keepers.absent if welcome.term else self.absent
         ):  # The hub has yet to tell of shards.
-            self._run.faults.lose(role, "it has not come")
+            self._run.faults.lose(role, self._whys.get(role, "it has not come"))
         self.keepers.welcome(welcome)
+
+    def note_refusal(self, refusal: WrongRelease) -> None:
+        """A keeper of the wrong release stays absent, and that becomes the reason given for it."""
+        out_of_reach = self._run.faults.out_of_reach
+        for role in self.keepers.absent:
+            if str(role) == refusal.peer.partition(" ")[0]:
+                self._whys[role] = refusal.why
+                if role in out_of_reach:
+                    out_of_reach[role] = refusal.why
 
     def fail(self, reason: str) -> bool:
         """Ends a run that is still starting, and says if it did. One that counts carries on."""

@@ -104,7 +104,7 @@ class Conductor:
 
         page = AsyncExitStack()
         serve_page = await page.enter_async_context(operator_server(live, self._note_outage))
-        roles = serve(listen(cluster.conductor), cluster.secret, admit)
+        roles = serve(listen(cluster.conductor), cluster.secret, admit, live.attendance.note_refusal)
         await first_of(conduct(), roles, live.launchers.watch(), live.fronts.keep_told())
 
     async def _conduct(self) -> None:

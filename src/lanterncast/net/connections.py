@@ -2,10 +2,11 @@
 
 No caller is handed a connection until it is known to stay within the cluster. Over the network that is TLS
 with the cluster's certificate at both ends. On one machine it is a Unix socket whose name depends on the
-secret, and whose two ends the kernel shows to belong to the same user.
+secret, and whose two ends the kernel shows to belong to the same user. The two then compare releases.
 """
 
 import asyncio
+import functools
 import hmac
 import logging
 import os
@@ -20,6 +21,14 @@ from typing import Any
 from lanterncast.model.errors import Unavailable, UserError
 from lanterncast.net import names, tls
 from lanterncast.net.config import LOOPBACK, Address
+from lanterncast.net.releases import (
+    GREETING_BYTES,
+    WrongRelease,
+    check_release,
+    opens_a_greeting,
+    own_release,
+    release_in,
+)
 from lanterncast.system.hosts import is_loopback
 
 MAX_HANDSHAKES = 1024
@@ -33,6 +42,8 @@ FIRST_HANDSHAKE_S = 0.5
 HANDSHAKE_TRIPS = 3
 """It takes two round trips, which are allowed for besides."""
 REDIAL_S = 0.05
+REFUSED_S = 1
+"""From a refusal to the next try. The other end may have been set up again, or upgraded, by then."""
 DEAD_PEER_S = 2
 RESEND_AFTER_US = 20_000
 """Beyond the round trip, for a packet that has not been acknowledged."""
@@ -40,7 +51,6 @@ RESEND_AFTER_US = 20_000
 _TCP_RTO_MIN_US, _TCP_DELACK_MAX_US = 45, 46
 _DEBIAN_OWN_NAME = "127.0.1.1"
 _NAME_BYTES = 64
-_ADMITTED = b"\n"
 _PEER_CREDENTIALS = struct.Struct("iII")
 
 log = logging.getLogger(__name__)
@@ -120,7 +130,10 @@ async def accept(listener: socket.socket) -> socket.socket:
 
 
 async def serve(
-    listener: socket.socket, secret: str, on_peer: Callable[[str, socket.socket], Awaitable[None]]
+    listener: socket.socket,
+    secret: str,
+    on_peer: Callable[[str, socket.socket], Awaitable[None]],
+    on_wrong_release: Callable[[WrongRelease], None] = lambda refusal: None,
 ) -> None:
     """Runs `on_peer(name, connection)` for each peer that is admitted, near or far, until cancelled."""
     peers = asyncio.TaskGroup()
@@ -129,6 +142,10 @@ async def serve(
         try:
             async with asyncio.timeout(HANDSHAKE_S):
                 name, connection = await _admit(connection, secret)
+        except WrongRelease as refusal:
+            _warn_once(str(refusal))
+            on_wrong_release(refusal)
+            return
         except OSError as error:
             log.debug("refused a connection: %r", error)
             return
@@ -206,7 +223,10 @@ async def dial(address: Address, secret: str, name: str, *, near: bool = False) 
             if not warned:
                 log.warning("%s: %s does not hold this cluster's secret", name, address)
             warned = True
-            await asyncio.sleep(1)
+            await asyncio.sleep(REFUSED_S)
+        except WrongRelease as refusal:
+            _warn_once(str(refusal))
+            await asyncio.sleep(REFUSED_S)
         except OSError as error:
             silent = isinstance(error, TimeoutError)
             handshake_s = min(2 * handshake_s, HANDSHAKE_S) if silent else FIRST_HANDSHAKE_S
@@ -232,8 +252,10 @@ async def dial_once(
         # Giving up on a slow peer here could follow its admission, and it would take that for our death.
         async with asyncio.timeout(None if near else handshake_s + HANDSHAKE_TRIPS * round_trip_s):
             connection = await _secure(connection, secret, on_failure, server=False)
-            await loop.sock_sendall(connection, name.encode().ljust(_NAME_BYTES))
-            await _receive(connection, len(_ADMITTED))
+            await loop.sock_sendall(connection, _opening(name))
+            if opens_a_greeting(answer := await _receive(connection, 1)):
+                answer += await _receive(connection, GREETING_BYTES - 1)
+        check_release(str(address), release_in(answer))
         on_failure.pop_all()
     return connection
 
@@ -298,10 +320,13 @@ def dial_blocking(address: Address, secret: str, name: str, *, near: bool) -> so
                 secured = on_failure.enter_context(tls.context(secret, server=False).wrap_socket(far))
                 connection = tls.as_plain_socket(secured)
             connection.setblocking(True)
-            connection.sendall(name.encode().ljust(_NAME_BYTES))
-            if connection.recv(len(_ADMITTED)):
-                on_failure.pop_all()
-                return connection
+            connection.sendall(_opening(name))
+            answer = b""
+            while part := connection.recv(GREETING_BYTES - len(answer)):
+                if len(answer := answer + part) == GREETING_BYTES or not opens_a_greeting(answer):
+                    check_release(str(address), release_in(answer))
+                    on_failure.pop_all()
+                    return connection
         time.sleep(REDIAL_S)
 
 
@@ -311,10 +336,23 @@ async def _admit(connection: socket.socket, secret: str) -> tuple[str, socket.so
         if connection.family == socket.AF_UNIX:
             _check_user(connection)
         connection = await _secure(connection, secret, on_failure, server=True)
-        name = await _receive(connection, _NAME_BYTES)
-        await asyncio.get_running_loop().sock_sendall(connection, _ADMITTED)
+        greeting = padded = await _receive(connection, GREETING_BYTES)
+        if opens_a_greeting(greeting):  # An earlier release would take any answer for its admission.
+            padded = await _receive(connection, _NAME_BYTES)
+            await asyncio.get_running_loop().sock_sendall(connection, own_release().greeting)
+        name = padded.decode(errors="replace").rstrip()
+        check_release(name.partition("@")[0], release_in(greeting))
         on_failure.pop_all()
-    return name.decode(errors="replace").rstrip(), connection
+    return name, connection
+
+
+def _opening(name: str) -> bytes:
+    return own_release().greeting + name.encode().ljust(_NAME_BYTES)
+
+
+@functools.lru_cache(MAX_HANDSHAKES)
+def _warn_once(words: str) -> None:
+    log.warning("%s", words)
 
 
 def _near_name(place: Any, secret: str) -> str:

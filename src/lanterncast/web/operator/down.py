@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from lanterncast.model.mesh import Site
 from lanterncast.model.world import Action, State
+from lanterncast.net.releases import REFUSED
 from lanterncast.record.lines import LINE_WORDS
 from lanterncast.web.operator.monitor import Monitor
 from lanterncast.web.operator.sources import failed
@@ -55,8 +56,8 @@ def faults_of(monitor: Monitor) -> Iterator[Fault]:
     for seat, to in sorted(world.cut_cables, key=str):
         far = "head-end 1" if to is None else f"gateway {sites[to].id}"
         yield Fault("cable", f"head-end{f' {seat}' * paired} to {far}", "cut")
-    for role in run.out_of_reach:
-        yield Fault("role", role, "out of reach")
+    for role, why in run.out_of_reach.items():
+        yield Fault("role", role, why if why.startswith(REFUSED) else "out of reach")
     for relay in sorted(
         monitor.down_relays - _in_maintenance(monitor) - monitor.installing,
         key=lambda relay: (not sites[relay].gateway, relay),

@@ -59,7 +59,7 @@ class Log:
         self._before_their_events: dict[Fault, Failure] = {}
         """The line of each fault that has been seen in the world, until its event comes."""
         self._loss = dict(self._run.world.loss)
-        self._seen = self._run.world.reachable(), {*self._run.out_of_reach, *self._run.misconfigured}
+        self._seen = self._run.world.reachable(), {*self._run.out_of_reach.items(), *self._run.misconfigured}
         self._plan: Plan | None = None
         self._mesh = monitor.mesh
         self._weather: _Weather | None = None
@@ -83,7 +83,7 @@ class Log:
     def sample(self) -> None:
         """After the monitor's."""
         run = self._run
-        reachable, away = run.world.reachable(), {*run.out_of_reach, *run.misconfigured}
+        reachable, away = run.world.reachable(), {*run.out_of_reach.items(), *run.misconfigured}
         if reachable is not self._seen[0] or away != self._seen[1]:  # Every event makes a new `reachable`.
             self._seen = reachable, away
             self._follow_faults()

@@ -1,0 +1,69 @@
+"""Which releases of lanterncast can work together.
+
+Each end of a connection opens with a greeting: its release, and the range of protocol versions that it
+speaks. They go on only if the ranges overlap. So no node is admitted that would misread the others' messages.
+Releases up to 0.4.0 send no greeting, and count as speaking version 0.
+
+The greeting's layout must never change.
+"""
+
+import functools
+import struct
+from typing import NamedTuple
+
+OLDEST_PROTOCOL = NEWEST_PROTOCOL = 1
+"""Raise the newest with any change to a message, and the oldest once this release cannot do without that."""
+
+_MARK = b"\0lc"
+_GREETING = struct.Struct("!3sHH57s")
+"""It is as long as the name with which earlier releases opened, and begins as no name or answer of theirs."""
+GREETING_BYTES = _GREETING.size
+
+
+class Release(NamedTuple):
+    version: str
+    oldest_protocol: int
+    newest_protocol: int
+
+    @property
+    def greeting(self) -> bytes:
+        return _GREETING.pack(_MARK, self.oldest_protocol, self.newest_protocol, self.version.encode())
+
+
+BEFORE_GREETINGS = Release("0.4.0 or earlier", 0, 0)
+REFUSED = "refused, because"
+
+
+class WrongRelease(ConnectionError):
+    """The other end holds the cluster's secret, but the two cannot understand each other."""
+
+    def __init__(self, peer: str, theirs: Release) -> None:
+        self.peer = peer
+        self.why = f"{REFUSED} it runs {theirs.version}, which cannot work with {own_release().version}"
+        super().__init__(f"{peer} is {self.why}")
+
+
+@functools.cache
+def own_release() -> Release:
+    """Call it before forking, so that an upgrade on the disk does not rename the code that is running."""
+    from importlib.metadata import version
+
+    return Release(version("lanterncast"), OLDEST_PROTOCOL, NEWEST_PROTOCOL)
+
+
+def opens_a_greeting(first_bytes: bytes) -> bool:
+    return first_bytes[:1] == _MARK[:1]
+
+
+def release_in(greeting: bytes) -> Release:
+    if len(greeting) != GREETING_BYTES or not greeting.startswith(_MARK):
+        return BEFORE_GREETINGS
+    _, oldest, newest, version = _GREETING.unpack(greeting)
+    return Release(version.rstrip(b"\0").decode(errors="replace"), oldest, newest)
+
+
+def check_release(peer: str, theirs: Release) -> None:
+    """Raises `WrongRelease` unless this release and `theirs` speak some version in common."""
+    ours = own_release()
+    if max(ours.oldest_protocol, theirs.oldest_protocol) > min(ours.newest_protocol, theirs.newest_protocol):
+        raise WrongRelease(peer, theirs)

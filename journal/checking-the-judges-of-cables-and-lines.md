@@ -46,4 +46,4 @@ That looks like F19, since it cannot tell this from a split, but the cause was n
 - tests/outside/rescue.py takes every roof that ever was a gateway for one, so after recabling it can misjudge a rescue.
 - A test of F684 tolerates `guarantee-not-met` after a 6 s dip. The audit still reports it.
 
-Another model began to check these repairs. Its unfinished changes to the judges and tests are in journal/paths/stricter-judges-of-cables.patch, and are not applied.
+Another model [checked these repairs](checking-the-last-repairs-of-the-judges.md).

@@ -1,5 +1,7 @@
 """A planted breach of each clause is found, and its nearest innocent neighbour is not."""
 
+import json
+
 import pytest
 
 from lanterncast.audit import run_audit, tables
@@ -333,6 +335,23 @@ class TestBaseLayerInThreeSeconds:
         self.needs_a_new_plan(ring)
         ring.event(100, "kill", controllers=[0, 1])
         assert ring.play().audit().ok
+
+    def test_w930_but_not_if_the_majority_crashed(self, ring):
+        self.needs_a_new_plan(ring)
+        ring.event(100, "kill", controllers=[0, 1])
+        events = ring.play().write() / "events.jsonl"
+        events.write_text(json.dumps(json.loads(events.read_text()) | {"cause": "crash"}) + "\n")
+        assert run_audit(ring.directory).breach_counts == {"crash": 1, "outage": 1}
+
+    @pytest.mark.parametrize(("r1_sends", "ok"), [((), True), (((1,),), False)])
+    def test_w932_a_gateway_without_a_cable_needs_a_plan_that_feeds_it_by_radio(self, stage, r1_sends, ok):
+        stage.mesh = stage.mesh.with_gateways([0, 2, 4])
+        plan = revised(FIRST_PLAN, 1, r1={"slots": r1_sends}, r2={"parent": None})
+        stage.commits, stage.starts = [(0, plan)], {0: plan}
+        stage.event(1000, "kill", controllers=[0, 1])
+        stage.event(1000, "cut", cables=[[0, "r2"]])
+        stage.serve([2, 3], (1000, 0))
+        assert stage.play().audit().ok == ok
 
     @pytest.mark.parametrize(("disk", "ok"), [("kept", False), ("empty", True)])
     def test_the_wait_ends_with_a_majority_that_has_its_disks(self, ring, disk, ok):

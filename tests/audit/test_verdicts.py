@@ -147,6 +147,21 @@ class TestVideo:
         words = "The source was down from frame 600: viewers had a slate for 8 s and a held picture for 2 s."
         assert all(words in text for text in told(stage.write(), capsys))
 
+    @pytest.mark.parametrize(("shows", "words"), [(Shows.SLATE, "slate"), (Shows.HELD, "held picture")])
+    @pytest.mark.parametrize("bunch", [12, 28, 72])
+    def test_w1004_it_counts_in_full_if_pictures_leave_in_bunches(self, stage, shows, words, bunch):
+        self.show(stage.play(), shows, 0, 2000)
+        stage.pictures = [(row[0] // bunch * bunch, *row[1:]) for row in stage.pictures]
+        assert (
+            f"the source was down from frame 100: viewers had a {words} for 15 s" in stage.audit().caveats()
+        )
+
+    def test_w1004_but_not_while_no_head_end_works(self, stage):
+        stage.event(600, "pause", head_end=True)
+        stage.event(900, "resume", head_end=True)
+        self.show(stage.play(), Shows.SLATE, 400, 1200)
+        assert [(each.frame, each.slate_s) for each in stage.audit().source_outages] == [(400, 5)]
+
     def test_time_on_a_backup_source_is_said_beside_the_verdict(self, stage, capsys):
         changes = [{"frame": 50, "source": 2}, {"frame": 300, "source": 1}, {"frame": 500, "source": 3}]
         changes += [{"frame": 600, "source": 1}]

@@ -183,3 +183,10 @@ def _pairs(start, relay, interferes, length):
                 found.append(earlier)
             later += 1
     return np.array(found, np.int64)
+
+
+def first_aired(record: Record, since: int) -> int:
+    """The first frame in which video that was made from that frame on is on the air."""
+    sent, pictures = record.sent, record.pictures
+    seq = pictures["first_seq"][(pictures["layer"] == 1) & (pictures["frame"] >= since)].min(initial=NEVER)
+    return sent["frame"][(sent["layer"] == 1) & (sent["seq"] >= seq)].min(initial=NEVER)

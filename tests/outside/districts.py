@@ -72,7 +72,10 @@ def _far(record, world, frame, plans):
     for name, row in plans[0]["relays"].items():
         if row["parent"] is not None:
             tree[record.link_number[record.index[name], record.index[row["parent"]]]] = True
-    before, after = (record.flood(world.live[:, at], tree & world.usable[:, at]) for at in (frame - 1, frame))
+    before, after = (
+        record.flood(world.live[:, at], tree & world.usable[:, at], cabled=record.is_gateway[:, at])
+        for at in (frame - 1, frame)
+    )
     hit = (before & ~after) | world.struck[:, frame] & world.live[:, frame - 1]
     district = hit | (record.link_number[hit] >= 0).any(0)
     for plan in (plan for plan in plans[1:] if record.layers_sent(plan).max() > 1):  # A rescue is no repair.

@@ -4,10 +4,10 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from .airtime import running_epoch
+from .airtime import first_aired, running_epoch
 from .hearing import Hearing
 from .record import BACKDATED_S, NEVER, Breach, Record, World, stretches
-from .service import OUTAGE_S, Service, first_aired, head_end_is_new
+from .service import OUTAGE_S, Service, head_end_is_new
 from .takeover import changing_head_end
 
 FOLLOW_S = 1
@@ -45,10 +45,11 @@ def worth(record: Record, hearing: Hearing) -> tuple[np.ndarray, np.ndarray]:
 
 def check_ladders(record: Record, world: World, hearing: Hearing, service: Service) -> Iterator[Breach]:
     planned = planned_slots(record)
-    off_air = head_end_is_new(record, world)  # it runs no epoch yet, and nor may a successor
+    new = head_end_is_new(record, world, service.received)
+    off_air = new.copy()  # it runs no epoch yet, and nor may a successor
     for change in world.head_end_changes() if record.head_ends > 1 else ():
         off_air[change : first_aired(record, change)] = True
-    for born, _ in stretches(head_end_is_new(record, world)):
+    for born, _ in stretches(new):
         off_air[born : _learns_the_plan(record, world, born)] = True
     planned[:, off_air] = record.whole_slots[:, None]
     planned = planned[:, hearing.made.clip(0, record.frames - 1)]

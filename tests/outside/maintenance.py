@@ -57,20 +57,26 @@ def check_applied(record: Record, world: World) -> Iterator[Breach]:
         chances = [a for a, b in stretches(chance[start:]) if b - a >= limit]
         if (due := start + min(chances, default=record.frames) + limit) >= record.last:
             continue
-        wanted = [_contents(each["mesh"]) for each in applies if start <= each["frame"] <= due]
+        if any(line.get("taken_back") == start and line["frame"] <= due for line in record.refused):
+            continue
+        orders = [each for each in applies if start <= each["frame"] <= due]
+        wanted = [_contents(each["mesh"]) for each in orders]
         newest = max((epoch for epoch in record.meshes if epoch <= epochs[due]), default=None)
-        first = max((epoch for epoch in record.meshes if epoch <= epochs[start]), default=0)
-        since = (
-            record.meshes.get(e) or _at_launch(record)
-            for e in (0, *record.meshes)
-            if first <= e <= epochs[due]
+        has_come = any(  # and been followed
+            _contents(each["mesh"]) in _meshes_in(record, epochs[each["frame"]], epochs[due])
+            for each in orders[:-1]
         )
-        has_come = len(wanted) > 1 and _contents(event["mesh"]) in map(_contents, since)  # and been followed
         if not has_come and _contents(record.meshes.get(newest) or _at_launch(record)) not in wanted:
             yield Breach("apply in-force-in-3-s", f"that of frame {start} is not in meshes/")
         kept = [record.index[name] for name in set.intersection(*(set(roofs) for roofs, _, _ in wanted))]
         if chance is able and world.unstarted[kept, due].any():
             yield Breach("apply starts-its-roofs", f"that of frame {start} left one off")
+
+
+def _meshes_in(record, first_epoch, last_epoch):
+    first = max((epoch for epoch in record.meshes if epoch <= first_epoch), default=0)
+    epochs = (epoch for epoch in (0, *record.meshes) if first <= epoch <= last_epoch)
+    return [_contents(record.meshes.get(epoch) or _at_launch(record)) for epoch in epochs]
 
 
 def _at_launch(record):

@@ -46,9 +46,13 @@ def check_orders(
     if record.last + 1 - record.first != header["seconds"] * record.second:
         yield Breach("run plays-the-scenario", f"it counted frames {record.first} to {record.last}")
     shown, ordered = defaultdict(list), defaultdict(list)
+    undoing = {line["frame"] for line in record.refused if "taken_back" in line}
+    scripted = {(order["at"], order["do"]) for order in script}
     for event in (event for event in record.events if not event.get("cause")):
-        shown[event.get("at"), event["do"]].append(event)
-    for event in (event for event in record.refused if event["do"] == "apply"):
+        key = event.get("at"), event["do"]
+        if key in scripted or event["frame"] not in undoing or event["do"] not in ("apply", "guarantee"):
+            shown[key].append(event)  # The others restore what stood before an `apply` that was taken back.
+    for event in (line for line in record.refused if line["do"] == "apply" and "taken_back" not in line):
         shown[event["at"], "apply"].append(event)
     for event in (event for event in world.maintenance if event["do"] == "restart"):
         if world.unstarted[

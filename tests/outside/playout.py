@@ -2,8 +2,9 @@
 
 import numpy as np
 
-from .hearing import GAP_S, PICTURES_PER_S, Hearing
-from .record import NEVER, Record, World, widened
+from .airtime import first_aired
+from .hearing import GAP_S, PICTURES_PER_S, PULLING_S, Hearing
+from .record import NEVER, Record, World, stretches, widened
 
 EASING, ROUNDING_FRAMES, UNBROKEN_S = 10, 1, 1
 
@@ -42,13 +43,15 @@ def skipped(record: Record, world: World, hearing: Hearing, relay: int, shown: n
     and the same, where it had not even been dark for a second.
     """
     found, interval = np.zeros((2, record.frames), bool), -(-record.second // PICTURES_PER_S)
-    frames = np.flatnonzero(shown >= 0)
+    frames, away = np.flatnonzero(shown >= 0), ~world.reachable[relay] | world.struck[relay]
+    for killed in world.frames_of("kill", world.head_ends[0]) if record.head_ends == 1 else ():
+        away[killed : killed + 1] = True  # even if it is restarted in the same frame
     for place in np.flatnonzero(np.diff(shown[frames]) > 1):
         broke, back = frames[place] + 1, frames[place + 1]
         made = hearing.made[shown[broke - 1] + 1 : shown[back] + 1]
         old_lag = np.argmax(shown == shown[broke - 1]) - hearing.made[shown[broke - 1]]
         length = np.diff(made[made >= back - old_lag]).clip(max=interval).sum()
-        was_away = (~world.reachable[relay] | world.struck[relay])[max(0, broke - record.delay) : back].any()
+        was_away = away[max(0, broke - record.delay) : back].any()
         if made[-1] - interval > back - old_lag and not was_away:
             found[: 1 + (back - broke < record.second - interval), back : back + length] = True
     return found
@@ -58,6 +61,7 @@ def fed(record: Record, world: World, hearing: Hearing, relay: int) -> np.ndarra
     """By frame, whether base pictures keep coming in time, from one that began an unbroken second of them.
 
     It is no shorter a second for being cut off by the record's end, or by becoming unreachable.
+    A cable that may already have been pulled puts off no starvation.
     """
     second, edges = UNBROKEN_S * record.second, np.zeros(record.frames + 1, int)
     gone = ~world.reachable[relay]
@@ -74,4 +78,15 @@ def fed(record: Record, world: World, hearing: Hearing, relay: int) -> np.ndarra
         pairs = np.sort([done, np.where(prompt, np.append(done[1:], 0), done + 1)], axis=0)[:, counts]
         for edge, step in zip(pairs.clip(0, record.frames), (1, -1), strict=True):
             np.add.at(edges, edge, step)
-    return edges.cumsum()[:-1] > 0
+    found = edges.cumsum()[:-1] > 0
+    for _, dropped in stretches(record.is_gateway[relay]):
+        unsure = found[dropped : dropped + round(PULLING_S * record.second) + 2 + ROUNDING_FRAMES]
+        unsure[: np.flatnonzero(~unsure).max(initial=0)] = False
+    return found
+
+
+def first_shown(record: Record, received: np.ndarray, since: int) -> int:
+    """When video that was made from that frame on is first on the air, or surely served, as by a gateway."""
+    served = np.flatnonzero(received.any(0))
+    stale = since + (record.delay or record.second) + GAP_S * record.second
+    return min(first_aired(record, since), served[served >= stale].min(initial=NEVER))

@@ -222,7 +222,8 @@ class Record:
         live: np.ndarray,
         usable: np.ndarray,
         passes_on: np.ndarray | bool = True,
-        cabled: np.ndarray | bool = True,
+        *,
+        cabled: np.ndarray,
     ) -> np.ndarray:
         """The live relays that something from the live, cabled gateways reaches."""
         source, sink = np.concatenate([self.links[usable], self.links[usable][:, ::-1]]).T
@@ -328,7 +329,7 @@ class World:
         """The relays to which video could come in this frame."""
         passes_on = passes_on & ~self.drained[:, frame]
         return self._record.flood(
-            self.live[:, frame], self.usable[:, frame], passes_on, self.cabled[:, frame]
+            self.live[:, frame], self.usable[:, frame], passes_on, cabled=self.cabled[:, frame]
         )
 
     def _cabled(self):

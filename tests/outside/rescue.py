@@ -25,9 +25,9 @@ def base_only(record: Record) -> np.ndarray:
     return (running > 0) & ~np.isin(running, layered + drained) & could_do_better & bool(layered)
 
 
-def check_rescue(record: Record, world: World, dark: np.ndarray) -> Iterator[Breach]:
+def check_rescue(record: Record, world: World, dark: np.ndarray, received: np.ndarray) -> Iterator[Breach]:
     stripped, owed = base_only(record), dark & _reachable_as_committed(record, world)
-    new, running = head_end_is_new(record, world), running_epoch(record)
+    new, running = head_end_is_new(record, world, received), running_epoch(record)
     starts, stormy = stretches(stripped)[:, 0].tolist(), _mostly_behind_loss(record, world)
     for start in starts:
         frames = slice(max(0, start - CAUSE_S * record.second), start + 1)
@@ -73,8 +73,8 @@ def _reachable_as_committed(record, world):
         world.spans((np.flatnonzero(np.diff(running)) + 1).tolist()) if world.drained.any() else ()
     ):
         known = world.drained[:, start] & record.marked((running[start] - 1) | 1)
-        ways = world.live[:, start], world.usable[:, start], ~known, world.cabled[:, start]
-        reachable[:, start:end] |= record.flood(*ways)[:, None]
+        ways = world.live[:, start], world.usable[:, start], ~known
+        reachable[:, start:end] |= record.flood(*ways, cabled=world.cabled[:, start])[:, None]
     return reachable
 
 
@@ -84,8 +84,9 @@ def _is_a_disaster(record, world, dark, plan, frames):
     changed = np.diff(world.usable[:, frames]) | (np.diff(world.loss[:, frames]) > 0)
     links, sends = np.flatnonzero(changed.any(1)), record.layers_sent(plan) > 0
     reached = world.reachable[:, frames].any(1)
-    fed = record.flood(world.live[:, frames.stop - 1], world.usable[:, frames.stop - 1], sends)
-    depended_on = len(links) or sends[relays].any() or (world.reachable[:, frames.stop - 1] & ~fed).any()
+    last = frames.stop - 1
+    fed = record.flood(world.live[:, last], world.usable[:, last], sends, cabled=record.is_gateway[:, last])
+    depended_on = len(links) or sends[relays].any() or (world.reachable[:, last] & ~fed).any()
     lost = (dark | ~world.reachable)[:, frames].any(1) | _below(record, world, plan, frames)
     return len(relays) + len(links) > 1 and depended_on and (lost & reached).sum() >= MANY_RELAYS
 
@@ -96,7 +97,8 @@ def _below(record, world, plan, frames):
     for name, row in plan["relays"].items():
         if row["parent"] is not None:
             tree[record.link_number[record.index[name], record.index[row["parent"]]]] = True
-    return ~record.flood(~world.struck[:, frames].any(1), tree & world.usable[:, frames].all(1))
+    whole = ~world.struck[:, frames].any(1), tree & world.usable[:, frames].all(1)
+    return ~record.flood(*whole, cabled=record.is_gateway[:, frames].any(1))
 
 
 def _only_troubled_relay(record, world, owed, frames):
@@ -115,12 +117,12 @@ def _only_troubled_relay(record, world, owed, frames):
 
 def _held(record, world):
     """By frame: something fails, nobody could plan a way back, or most of the city is out of reach."""
-    held = world.troubled | ~world.live[record.gateway].any(0)
+    held = world.troubled | ~(world.live & record.is_gateway).any(0)
     held[0] = True  # a launch is as good a cause as a reboot
     for start, end in world.spans():
-        held[start:end] |= (
-            record.flood(world.live[:, start], world.usable[:, start]).sum() <= record.gateway.sum()
-        )
+        gateway = record.is_gateway[:, start]
+        reached = record.flood(world.live[:, start], world.usable[:, start], cabled=gateway)
+        held[start:end] |= reached.sum() <= gateway.sum()
     return held | _mostly_behind_loss(record, world)
 
 
@@ -128,8 +130,9 @@ def _mostly_behind_loss(record, world):
     """By frame, whether most of the relays that uncut links reach lie behind unusable ones."""
     mostly = np.zeros(record.frames, bool)
     for start, end in world.spans():
-        joined = record.flood(world.live[:, start], ~world.cut[:, start])
-        mostly[start:end] = (
-            2 * record.flood(world.live[:, start], world.usable[:, start]).sum() < joined.sum()
+        reached, joined = (
+            record.flood(world.live[:, start], links, cabled=record.is_gateway[:, start])
+            for links in (world.usable[:, start], ~world.cut[:, start])
         )
+        mostly[start:end] = 2 * reached.sum() < joined.sum()
     return mostly

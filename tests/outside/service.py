@@ -6,7 +6,7 @@ import numpy as np
 
 from .airtime import running_epoch
 from .hearing import PICTURES_PER_S, Hearing
-from .playout import fed, played, skipped
+from .playout import fed, first_shown, played, skipped
 from .record import NEVER, Breach, Record, World, longest, stretches, widened
 from .steadiness import even_minutes
 from .takeover import BACKDATED_S, standby_may_wait, successors_lost
@@ -219,10 +219,10 @@ class Service:
                 drained = record.marked((running[start] - 1) | 1)
                 fed = [world.reached(start, (record.layers_sent(plan) > 0) & ~drained) for plan in plans]
                 excused[:, start:end] = ~np.any(fed, 0)[:, None]
-        waits = head_end_is_new(record, world) & ~world.majority
+        waits = head_end_is_new(record, world, self.received) & ~world.majority
         if record.head_ends == 1 and record.has_rescues:
             waits &= ~self._gateways_remember()
-        excused |= waits | standby_may_wait(record, world)
+        excused |= waits | standby_may_wait(record, world, self.received)
         for first, second in successors_lost(record, world):
             for relay, row in enumerate(self.starved):
                 for start, _ in stretches(row):
@@ -245,8 +245,8 @@ class Service:
         return remember
 
 
-def head_end_is_new(record: Record, world: World) -> np.ndarray:
-    """By frame, whether every live head-end has been started, but no video has been on the air since.
+def head_end_is_new(record: Record, world: World, received: np.ndarray) -> np.ndarray:
+    """By frame, whether every live head-end has been started, but none of its video has shown since.
 
     Beside another live head-end, only video from a time with a majority counts: until then it may wait.
     """
@@ -255,12 +255,5 @@ def head_end_is_new(record: Record, world: World) -> np.ndarray:
         may_start = world.majority | ~np.delete(world.head_end_up, number, 0).any(0)
         for restart in [0, *world.frames_of("restart", node)]:
             since = restart + np.flatnonzero(may_start[restart:]).min(initial=NEVER)
-            new[number, restart : first_aired(record, since)] = True
+            new[number, restart : first_shown(record, received, since)] = True
     return new.any(0) & (new | ~world.head_end_up).all(0)
-
-
-def first_aired(record: Record, since: int) -> int:
-    """The first frame in which video that was made from that frame on is on the air."""
-    sent, pictures = record.sent, record.pictures
-    seq = pictures["first_seq"][(pictures["layer"] == 1) & (pictures["frame"] >= since)].min(initial=NEVER)
-    return sent["frame"][(sent["layer"] == 1) & (sent["seq"] >= seq)].min(initial=NEVER)

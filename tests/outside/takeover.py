@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from .playout import first_shown
 from .record import BACKDATED_S, Breach, Record, World, stretches, widened
 
 TAKEOVER_S, HAND_OVER_S = 1.5, 0.5
@@ -44,17 +45,18 @@ def takeover_figures(record: Record, world: World, dark: np.ndarray) -> dict:
     return {"takeovers": len(takeovers), "takeover_freeze_s": max(freezes_s)} if freezes_s else {}
 
 
-def standby_may_wait(record: Record, world: World) -> np.ndarray:
-    """By frame: there is no majority, the active head-end is lost, and so is a gateway or its cable."""
+def standby_may_wait(record: Record, world: World, received: np.ndarray) -> np.ndarray:
+    """By frame: there is no majority, the active head-end is lost, and so is a gateway or its cable.
+
+    The other is no standby once its video has shown.
+    """
     away = record.is_gateway & ~(world.live & world.cabled) & ~world.unstarted
     kept, lost = np.ones_like(away), np.zeros(record.frames, bool)
     for event in (event for event in world.faults if event["do"] == "apply"):
         kept[:, event["frame"] :] = np.isin(record.names, [r["id"] for r in event["mesh"]["relays"]])[:, None]
-    video = record.sent["frame"][record.sent["seq"] >= 0]
     for start, end in _losses_of_the_active(record, world):
         took_over = min((t["frame"] for t in record.takeovers if t["frame"] > start), default=end)
-        successors = video[video >= max(took_over, start + record.delay + record.second)]
-        lost[start : successors.min(initial=end)] = True
+        lost[start : min(end, first_shown(record, received, took_over))] = True
     return lost & ~world.majority & (away & kept).any(0)
 
 

@@ -28,9 +28,11 @@ def fan(tmp_path_factory):
     return Record(folder / "record")
 
 
-def clauses(fan, rescues, faults=(), dark=()):
+def clauses(fan, rescues, faults=(), dark=(), former_gateways=()):
     """`rescues` are spans of frames, and `dark` has names with a span."""
     record = copy.deepcopy(fan)
+    for relay in map(record.index.get, former_gateways):
+        record.is_gateway[relay, :50] = record.gateway[relay] = True
     record.events = [{"frame": frame, "do": verb, **fields} for frame, verb, fields in faults]
     record.sent["epoch"][:] = 1
     parents = {"gate": None, "trunk": "gate", "spare": "gate"}
@@ -44,7 +46,7 @@ def clauses(fan, rescues, faults=(), dark=()):
     unlit = ~world.live
     for names, start, end in dark:
         unlit[[record.index[name] for name in names], start:end] = True
-    return {breach.clause for breach in check_rescue(record, world, unlit)}
+    return {breach.clause for breach in check_rescue(record, world, unlit, ~unlit)}
 
 
 def killed(*relays, **others):
@@ -114,3 +116,12 @@ def test_one_relay_cannot_keep_calling_it(fan, second, allowed):
     faults = [(frame, "loss", {"rate": 0.2, "links": [["trunk", "leaf0"]]}) for frame in (390, 1390)]
     dark = [(["leaf0"], 400, 550), ([second], 1400, 1550)]
     assert clauses(fan, [(500, 600), (1500, 1600)], faults, dark) == (set() if allowed else {ONCE})
+
+
+def test_w932_a_former_gateway_does_not_hide_a_storm(fan):
+    storm = storm_until(1990)
+    assert not clauses(fan, [(500, 1900)], storm, [(["leaf0"], 480, 500)], former_gateways=["leaf1"])
+
+
+def test_w932_nor_do_former_gateways_excuse_a_rescue_that_stays(fan):
+    assert LIFTED in clauses(fan, [(500, 1900)], killed("trunk"), former_gateways=NAMES[2:])

@@ -28,7 +28,7 @@ def judge(record: Record, trial: Path | None = None) -> tuple[list[Breach], dict
         *hearing.breaches(),
         *service.breaches(),
         *check_ladders(record, world, hearing, service),
-        *check_rescue(record, world, service.starved),
+        *check_rescue(record, world, service.starved, service.received),
         *check_districts(record, world, service),
         *check_takeovers(record, world, service.dark),
         *check_drains(record, world, service),

@@ -78,6 +78,43 @@ def test_a_successor_that_has_been_on_the_air_is_no_standby(tmp_path, monkeypatc
     assert {"outage", "starvation"} <= city.report.breach_counts.keys() and clauses(tmp_path) >= LATE
 
 
+@pytest.mark.parametrize(("dead", "aired_s"), [([], 2), (["a"], 5)])
+def test_w930_nor_is_one_that_aired_briefly_or_fed_only_gateways(tmp_path, monkeypatch, dead, aired_s):
+    with running(TWO_GATES, tmp_path, head_ends=2, clean=False) as city:
+        city.do("kill", head_end=True, relays=dead)
+        city.wait(aired_s)
+        city.do("kill", relays=["h"], controllers=["all"])
+        monkeypatch.setattr(city.head_ends[1], "tick", lambda *_: [])
+        city.wait(7)
+    assert {"outage", "starvation"} <= city.report.breach_counts.keys() and clauses(tmp_path) >= LATE
+
+
+def test_w930_a_city_of_gateways_has_no_excuse_though_no_video_was_ever_on_the_air(tmp_path, monkeypatch):
+    with running(sketch("gh", gateways="gh"), tmp_path, head_ends=2, clean=False) as city:
+        city.wait(3)
+        city.do("kill", controllers=["all"])
+        for head_end in city.head_ends[0], city.head_ends[1]:
+            monkeypatch.setattr(head_end, "tick", lambda *_: [])
+        city.wait(7)
+    assert {"outage", "starvation"} <= city.report.breach_counts.keys() and clauses(tmp_path) >= LATE
+
+
+@pytest.mark.parametrize("head_ends", [1, 2])
+def test_w930_a_nodes_own_fault_excuses_no_wait(tmp_path, head_ends):
+    with running(TWO_GATES, tmp_path, head_ends=head_ends) as city:
+        city.do("kill", controllers=["all"], head_end=True, relays=["h"])
+        if head_ends == 1:
+            city.do("restart", head_end=True)
+        city.wait(5)
+        city.do("restart", controllers=["all"])
+        city.wait(5)
+    assert city.report.excused
+    kill, *others = map(json.loads, (log := tmp_path / "events.jsonl").read_text().splitlines())
+    for cause, verdict in ("outside", "kept"), ("crash", "broken"), ("stall", "broken"):
+        log.write_text("\n".join(map(json.dumps, [kill | {"cause": cause}, *others])) + "\n")
+        assert run_audit(tmp_path).verdicts[4] == verdict
+
+
 @open_bug("F19", strict=True)
 def test_f19_a_successor_carries_on_without_the_majority_and_a_gateway(tmp_path):
     with running(TWO_GATES, tmp_path, head_ends=2, clean=False) as city:

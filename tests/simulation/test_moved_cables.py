@@ -66,13 +66,10 @@ def test_t900_a_cable_that_has_just_been_pulled_is_proved_again(tmp_path):
     assert nobody_noticed(city, tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="W901")
 def test_w901_a_move_is_not_late_if_the_one_that_replaced_it_came_in_its_time(tmp_path):
     with running(DIAMOND, tmp_path, clean=False) as city:
         for roof in "abcda":
             cable(city, roof)
             city.wait(0.5)
         city.wait(3)
-    assert not city.report.longest_outage_s
-    if late := city.report.breach_counts or clauses(tmp_path):
-        pytest.fail(str(late))
+    assert not (city.report.longest_outage_s or city.report.breach_counts or clauses(tmp_path))

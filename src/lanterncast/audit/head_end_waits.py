@@ -1,4 +1,7 @@
-"""What promise 4 allows for when a head-end restarts, or one of two is lost."""
+"""What promise 4 allows for when a head-end restarts, or one of two is lost.
+
+It allows for nothing while a head-end, controller or gateway is down by its own fault.
+"""
 
 from collections import defaultdict
 from collections.abc import Iterator
@@ -17,6 +20,7 @@ from lanterncast.audit.spans import (
     intersect,
     lasting,
     subtract,
+    touches,
     union,
     value_at,
 )
@@ -36,15 +40,18 @@ class HeadEndWaits:
     def __init__(self, extent: Extent, history: History, service: Service, fresh: list[Span]) -> None:
         active, frames = takeovers(extent), history.mesh.radio.frames
         lost = sorted(_active_lost(history, active)) if history.head_ends > 1 else []
-        vacant = union(_until_replaced(span, active, fresh) for span in lost)
+        served, stale = _served(extent, service) if lost else [], _stale_frames(extent, history)
+        vacant = union(_until_replaced(span, active, fresh, served, stale) for span in lost)
+        crashed = history.by_own_fault()
         self._for_all = {
-            HEAD_END_WAITS: union(_after_restarts(extent, history, service, fresh)),
-            STANDBY_WAITS: intersect(vacant, _unvouched(history)) if lost else [],
+            HEAD_END_WAITS: subtract(union(_after_restarts(extent, history, service, fresh)), crashed),
+            STANDBY_WAITS: subtract(intersect(vacant, _unvouched(history)), crashed) if lost else [],
         }
         self._again = [
             (first - frames(LEAD_S), second)
             for (first, _), (second, _) in pairwise(lost)
             if second - first <= frames(AFTER_LOSS_S)
+            and not touches(crashed, (first, second + 1))
             and any(max(first, second - frames(AFTER_TAKEOVER_S)) <= frame <= second for frame, _ in active)
         ]
 
@@ -65,11 +72,30 @@ def _active_lost(history: History, active: Steps) -> Iterator[Span]:
         yield from (span for span in away if value_at(active, span[0]) == seat)
 
 
-def _until_replaced(lost: Span, active: Steps, fresh: list[Span]) -> Span:
-    """The other is no standby once it has taken over and its pictures have reached a relay."""
+def _until_replaced(lost: Span, active: Steps, fresh: list[Span], served: list[Span], stale: int) -> Span:
+    """The other is no standby once it has taken over and its pictures have reached a relay or a gateway."""
     start, end = lost
     took_over = next((frame for frame, _ in active if frame > start), FOREVER)
-    return start, min([end, *(max(a, took_over) for a, b in fresh if b > took_over)])
+    signs = (
+        max(a, since)
+        for spans, since in ((fresh, took_over), (served, took_over + stale))
+        for a, b in spans
+        if b > since
+    )
+    return start, min([end, *signs])
+
+
+def _served(extent: Extent, service: Service) -> list[Span]:
+    """When some relay is known to have served video."""
+    served: list[Span] = []
+    for steps in service:
+        served = union(served + at_least(steps, 1))
+    return subtract(served, extent.lacking("served"))
+
+
+def _stale_frames(extent: Extent, history: History) -> int:
+    """For so long after a head-end has stopped, relays may still serve its pictures."""
+    return history.mesh.radio.frames((extent.info.delay_s or LATE_S) + GAP_S)
 
 
 def _unvouched(history: History) -> list[Span]:
@@ -102,12 +128,8 @@ def _after_restarts(extent: Extent, history: History, service: Service, fresh: l
         for restart, action in history.faults:
             for seat in action.head_ends if action.do == "restart" and start - limit <= restart < end else ():
                 waits[seat].append((max(start, restart), end))
-    served: list[Span] = []
-    for steps in service if waits else ():
-        served = union(served + at_least(steps, 1))
-    served = subtract(served, extent.lacking("served"))
+    served, stale = _served(extent, service) if waits else [], _stale_frames(extent, history)
     changes = [frame for frame, action in history.faults if action.head_ends]
-    stale = history.mesh.radio.frames((extent.info.delay_s or LATE_S) + GAP_S)
     excuses: list[Span] = []
     for start, end, situation in lasting(history.situations) if waits else ():
         seats = situation.head_ends or waits

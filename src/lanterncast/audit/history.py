@@ -62,6 +62,13 @@ class Situation(NamedTuple):
         """The unusable links, and those of relays that are not live."""
         return self.amiss.links | mesh.links_at(self.amiss.relays)
 
+    def runs(self, action: Action, relays: set[int]) -> bool:
+        """Whether these relays work, and the controllers and head-ends that the action names."""
+        named = self.controllers.issuperset(action.controllers) and set(action.head_ends) <= set(
+            self.head_ends
+        )
+        return named and relays.isdisjoint(self.amiss.relays)
+
     def with_bursts_blocking(self) -> "Situation":
         """As if every link that loses in long bursts were blocked."""
         long = self.long_bursts
@@ -79,7 +86,7 @@ class Change(NamedTuple):
 
 class History:
     def __init__(self, extent: Extent, mesh: Mesh, findings: Findings) -> None:
-        _check_causes(extent.lines("events.jsonl"), findings)
+        self._crashes = _check_causes(extent.lines("events.jsonl"), findings)
         info, lines = extent.info, extent.lines("events.jsonl")
         self.mesh, self.usable_loss, self.head_ends = mesh, info.usable_loss, info.head_ends
         self.delay_frames = extent.delay_frames
@@ -99,6 +106,12 @@ class History:
         self.growth = Growth(extent, mesh, [(f, applied_mesh(e)) for f, e in events if e.do == "apply"])
         self.applied = applied = self.growth.applied
         """Each mesh that an `apply` ordered, with its frame."""
+        self.taken_back = {
+            frame_of(fields, place, "taken_back"): frame_of(fields, place)
+            for place, fields in extent.lines("events.jsonl")
+            if fields.get("do") == "apply" and fields.get("refused") and "taken_back" in fields
+        }
+        """By the frame of an `apply` that was refused only later, the frame of that refusal."""
         self.housing = Housing(mesh, info.access_points, applied)
         self._retired_links = [
             (0, frozenset[Link]()),
@@ -186,6 +199,20 @@ class History:
             only_relays = action.relays and not (action.controllers or action.head_ends)
             if only_relays and self.situation_at(frame).drained.issuperset(action.relays):
                 self.maintenance.update([number] if marked_in(frame).issuperset(action.relays) else [])
+
+    def by_own_fault(self) -> list[Span]:
+        """When a head-end, controller or gateway was down because it had crashed or hung."""
+        return union(
+            (
+                frame,
+                next((at for at, now in self.situations if at > frame and now.runs(action, roots)), FOREVER),
+            )
+            for frame, action in self.faults
+            if frame in self._crashes and action.do in ("kill", "pause")
+            if (roots := set(action.relays) & set(self.mesh.gateways))
+            or action.controllers
+            or action.head_ends
+        )
 
     def is_server_fault(self, frame: int, action: Action) -> bool:
         return frame in self._servers_lost and action in (
@@ -313,13 +340,13 @@ class History:
         return [union(found) for found in spans]
 
 
-def frame_of(fields: dict[str, Any], place: str) -> int:
+def frame_of(fields: dict[str, Any], place: str, key: str = "frame") -> int:
     try:
-        frame = msgspec.convert(fields.get("frame"), int, strict=False)
+        frame = msgspec.convert(fields.get(key), int, strict=False)
     except msgspec.ValidationError:
         frame = -1
     if not 0 <= frame < FOREVER:
-        raise UserError(f"{place}: 'frame' is missing, or not a frame number")
+        raise UserError(f"{place}: {key!r} is missing, or not a frame number")
     return frame
 
 
@@ -328,7 +355,9 @@ def _loss_of(world: World, ends: Link) -> LinkLoss:
     return LinkLoss._make(each.get(way, 0) for each in tables for way in (ends, ends[::-1]))
 
 
-def _check_causes(lines: Iterable[Line], findings: Findings) -> None:
+def _check_causes(lines: Iterable[Line], findings: Findings) -> set[int]:
+    """Returns the frames in which a node crashed or hung."""
+    frames = set()
     for place, fields in lines:
         if (cause := fields.get("cause")) in ("crash", "stall"):
             nodes = [f"relay {name}" for name in fields.get("relays") or ()]
@@ -337,6 +366,8 @@ def _check_causes(lines: Iterable[Line], findings: Findings) -> None:
             who = ", ".join(nodes[:3]) + (f" and {len(nodes) - 3} more" if len(nodes) > 3 else "")
             clause, verb = (Clause.CRASH, "crashed") if cause == "crash" else (Clause.HANG, "hung")
             findings.add(clause, frame_of(fields, place), None, f"{who or 'a process'} {verb}")
+            frames.add(frame_of(fields, place))
+    return frames
 
 
 def _events(

@@ -103,7 +103,10 @@ class Maintenance:
                     self._findings.add(Clause.ORDER_HARMS, start, relay, what)
 
     def check_applied(self, at_launch: int | None, running: Running, judged: Span) -> None:
-        """Its mesh or a later one is stored after 3 s with a majority, and runs after 3 s with air too."""
+        """Its mesh or a later one is stored after 3 s with a majority, and runs after 3 s with air too.
+
+        Or else its refusal is on record by then.
+        """
         growth, files, mesh = self._history.growth, self._history.growth.files, self._mesh
         later = frozenset(range(growth.at_launch.relays, len(mesh.relays)))
         first = dataclasses.replace(
@@ -121,14 +124,20 @@ class Maintenance:
             return load_mesh(files[epoch], recorded=True) if epoch in files else first
 
         def undone(number: int, due: int, must_run: bool) -> Iterator[tuple[int | None, str]]:
-            wanted = [each for frame, each in applied[number:] if frame <= due]
-            oldest, newest = (reached(frame, must_run) for frame in (applied[number][0], due))
-            in_force, earlier = mesh_from(newest), (mesh_from(e) for e in (0, *files) if oldest <= e < newest)
+            orders = [order for order in applied[number:] if order[0] <= due]
+            wanted, newest = [each for _, each in orders], reached(due, must_run)
+            in_force = mesh_from(newest)
             is_late = newest not in growth.lacking and all(
                 left := [differences(in_force, each) for each in wanted]
             )
-            # It may have come and gone, if the next has since kept an old path standing.
-            if is_late and (len(wanted) == 1 or all(differences(each, wanted[0]) for each in earlier)):
+            # Any but the last may have come and gone, if a later one has since kept an old path standing.
+            came = (
+                not differences(mesh_from(epoch), each)
+                for frame, each in orders[:-1]
+                for epoch in (0, *files)
+                if reached(frame, must_run) <= epoch < newest
+            )
+            if is_late and not any(came):
                 yield None, f"an apply had yet to {'; '.join(left[0])}"
             unstarted = self._history.situation_at(due).unstarted
             for relay in sorted(unstarted.difference(*(each.retired for each in wanted))) if must_run else ():
@@ -139,6 +148,8 @@ class Maintenance:
             was_to_be_refused = covers(self._storeless, start - 1) and covers(self._storeless, start)
             for must_run, able in ((False, self._with_majority), (True, self._able)):
                 owed = self._deadline(start, able)
+                if self._history.taken_back.get(start, FOREVER) <= owed:
+                    continue
                 due = owed if was_to_be_refused else self._surely_due(start, able)
                 if start < judged[0] or owed >= judged[1] or not any(undone(number, owed, must_run)):
                     continue

@@ -68,6 +68,8 @@ def check_outages(
     if not any(outages.values()):
         return [], 0
     by_relay = _plan_excuses(mesh, lasting(history.situations), running, commits)
+    if crashed := history.by_own_fault():
+        by_relay = [subtract(union(own), crashed) for own in by_relay]
     unknown = _unknown_plans(extent, running, commits)
     perhaps = intersect(without_majority(history), unknown) + extent.lacking("events.jsonl")
     blocked = _unknown_blocks(extent, history, running, commits)
@@ -149,9 +151,8 @@ def _plan_excuses(
                 plans = filter(None, map(commits.plan, (epoch, *rescue)))
                 ordinary = commits.plan(epoch - commits.is_rescue(epoch))
                 drained = ordinary.drained if ordinary else frozenset()
-                heard = [
-                    heard_layers(mesh, _without(plan, drained), situation.down_links(mesh)) for plan in plans
-                ]
+                down, unfed = situation.down_links(mesh), situation.unfed if situation.head_ends else ()
+                heard = [heard_layers(mesh, _without(plan, drained), down, unfed=unfed) for plan in plans]
                 for relay, own in enumerate(excuses):
                     if not any(layers[relay] for layers in heard):
                         own.append(span)

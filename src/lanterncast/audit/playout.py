@@ -14,7 +14,7 @@ import numpy as np
 from lanterncast.audit.claims import Claims
 from lanterncast.audit.history import History
 from lanterncast.audit.pictures import Footage
-from lanterncast.audit.spans import FOREVER, Span, touches
+from lanterncast.audit.spans import FOREVER, Span, touches, union
 from lanterncast.audit.tables import Ints, TableReader, pick
 from lanterncast.system.native import native_borrowing
 
@@ -49,6 +49,8 @@ class Playout:
         it."""
         self._footage, self._lives = footage, [sorted({0, *kills}) for kills in claims.kills]
         own = [[[0, FOREVER, -FOREVER, 0, delay]] for _ in self._lives]
+        # A head-end that is killed and restarted within one frame has cut everybody off too.
+        no_head_end = union((frame, frame + 1) for frame, now in history.situations if not now.head_ends)
         unborn = [lives[:0:-1] for lives in self._lives]
 
         def add(relay: int, start: int, left: int, picture: int, lag: int) -> None:
@@ -60,7 +62,9 @@ class Playout:
                 add(relay, unborn[relay].pop(), -FOREVER, 0, delay)
             if was_lit and frame + ROUNDING_FRAMES < due_frame(np.array(own[relay][-1]), left, delay):
                 self.skips.append((frame, relay, picture))
-            if broke < frame and not touches(history.unreachable[relay], (broke - delay, frame)):
+            if broke < frame and not any(
+                touches(away, (broke - delay, frame)) for away in (history.unreachable[relay], no_head_end)
+            ):
                 since, *_, lag = own[relay][-1]
                 self._note_skipped(relay, frame, min(delay, lag + (broke - since) // (EASING + 1)), left)
             if min(frame - left, own[relay][-1][LAG]) < delay:

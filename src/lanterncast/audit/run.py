@@ -375,7 +375,7 @@ class Audit:
             video_mbps=video.mbps(),
             new_pictures_per_s=video.per_s(Shows.NEW),
             repeats_per_s=video.per_s(Shows.REPEAT),
-            source_outages=video.source_outages(),
+            source_outages=video.source_outages(extent),
             backup_source_s=video.backup_source_s(extent),
             slow_lines=self._lines.slow(self.counted),
             unserved_ap_s=self._unserved_ap_s,

@@ -2,11 +2,13 @@
 
 A starvation begins with the last picture before a break, or before a wait of over `GAP_S`. It ends with the
 next that begins an unbroken second of them. A second that the relay had no chance to finish, because it
-became unreachable or the record ends, counts as unbroken.
+became unreachable or the record ends, counts as unbroken. No record says just when a dropped cable was
+pulled, so a starvation that begins while it may still have fed is dated from the epoch that dropped it.
 """
 
 from collections.abc import Iterator
 
+from lanterncast.audit.hearing import PULLING_S
 from lanterncast.audit.history import History
 from lanterncast.audit.pictures import Footage
 from lanterncast.audit.spans import FOREVER, Span, subtract, touches, union
@@ -42,7 +44,10 @@ def find_starvations(
                 yield meal.first_done, max(meal.last_done, meal.first_done + 1)
 
     found, ending = {}, [(start - second, end) for start, end in unknown]  # Its last pictures may yet come.
+    cabled, pulling = history.growth.cabled_spans(), history.mesh.radio.frames(PULLING_S)
     for relay, vacant in history.housing.vacant.items():
         unjudged = union(history.unreachable[relay] + vacant + unknown + unrecorded.may_feed(relay))
-        found[relay] = subtract([(0, FOREVER)], union([*fed(relay, union(unjudged + ending)), *unjudged]))
+        meals = union(fed(relay, union(unjudged + ending)))
+        unsure = ((a, b) for _, a in cabled.get(relay, ()) for _, b in meals if a < b <= a + pulling)
+        found[relay] = subtract([(0, FOREVER)], union(subtract(meals, union(unsure)) + unjudged))
     return found

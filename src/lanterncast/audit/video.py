@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterator
-from itertools import chain, groupby, pairwise
+from itertools import groupby
 
 import numpy as np
 
@@ -16,6 +16,8 @@ from lanterncast.record.shows import SOURCE_DOWN_S, Shows
 
 LEAST_S = 1.0
 """A mean needs a keyframe's whole period. Over less it says only which pictures fell in it."""
+LOOK_BACK_S = 3.0
+"""For the picture that is being shown as the count begins."""
 
 
 class Video:
@@ -28,7 +30,7 @@ class Video:
         self._live = subtract([counted], down)
         self._delay = history.delay_frames
         self._layers = len(history.mesh.layers)
-        self._shown = Counter(shows for _, shows in self._pictures())
+        self._shown = Counter(shows for _, shows in self._pictures(counted))
 
     def mbps(self) -> float | None:
         return self._mean_mbps([(*span, self._layers) for span in self._live])
@@ -44,19 +46,23 @@ class Video:
             return None
         return round(self._shown[shows] / seconds, 2)
 
-    def source_outages(self) -> list[SourceOutage]:
-        """Each run of pictures without the source that is longer than a feed's jitter."""
-        found, due = [], self._footage.interval_frames
-        pairs = pairwise(chain(self._pictures(), [(self._counted[1], -1)]))
-        shown = ((frame, min(until - frame, due), shows) for (frame, shows), (until, _) in pairs)
-        for down, run in groupby(shown, key=lambda picture: picture[2] >= Shows.HELD):
-            if down:
-                first, frames = next(run), [0, 0]
-                for _, length, shows in chain([first], run):
-                    frames[shows == Shows.SLATE] += length
-                held_s, slate_s = map(self._seconds, frames)
+    def source_outages(self, extent: Extent) -> list[SourceOutage]:
+        """Each run of pictures without the source that is longer than a feed's jitter.
+
+        A picture is shown until the next, however late a busy encoder makes that, while a head-end works.
+        """
+        found, known = [], subtract(self._live, extent.lacking("pictures"))
+        start, end = self._counted
+        pictures = self._pictures((start - round(LOOK_BACK_S / self._frame_s), end))
+        changes = (next(alike) for _, alike in groupby(pictures, key=lambda p: max(p[1], Shows.REPEAT)))
+        for down, run in groupby(lasting(changes), key=lambda shown: shown[2] >= Shows.HELD):
+            if down and (parts := [(*part, s) for a, b, s in run for part in intersect([(a, b)], known)]):
+                held_s, slate_s = (
+                    self._seconds(sum(b - a for a, b, shows in parts if shows == kind))
+                    for kind in (Shows.HELD, Shows.SLATE)
+                )
                 if held_s + slate_s > SOURCE_DOWN_S:
-                    found.append(SourceOutage(first[0], held_s, slate_s))
+                    found.append(SourceOutage(parts[0][0], held_s, slate_s))
         return found
 
     def backup_source_s(self, extent: Extent) -> float:
@@ -75,9 +81,9 @@ class Video:
         )
         return self._seconds(sum(end - start for start, end in intersect(spans, self._live)))
 
-    def _pictures(self) -> Iterator[tuple[int, int]]:
+    def _pictures(self, span: Span) -> Iterator[tuple[int, int]]:
         """The frame of each, and what it shows."""
-        for pictures in self._footage.parts(*self._counted):
+        for pictures in self._footage.parts(*span):
             yield from zip(pictures.frame.tolist(), pictures.shows.tolist(), strict=True)
 
     def _mean_mbps(self, parts: list[tuple[int, int, int]], delay: int = 0) -> float | None:

@@ -1,0 +1,57 @@
+"""How both judges treat an `apply` that takes a roof's cable away."""
+
+import json
+
+import pytest
+
+from lanterncast.audit import run_audit
+from tests.outside.verdict import judge_folder
+from tests.simulation.stories import sketch, unaudited
+from tests.simulation.test_maintenance import clauses, document
+from tests.simulation.test_recabling import cable, cabled
+
+STREET = sketch("gabcd", gateways="gd")
+
+
+def test_w931_a_starvation_that_begins_as_the_cable_is_pulled_counts_in_full(tmp_path):
+    with unaudited(STREET, tmp_path, delay_s=5) as city:
+        cable(city, "g")
+        while cabled(city) != "g":
+            city.step()
+        city.do("loss", rate=0.99, links=[["c", "d"]])
+        city.wait(3.1)
+        city.do("loss", rate=0)
+        city.wait(8)
+    log = tmp_path / "events.jsonl"
+    log.write_text(log.read_text().replace("0.99", "0.01"))  # So d counts as reachable.
+    assert 3 < run_audit(tmp_path).longest_starvation_s < 3.5
+    assert "4 starvation" in clauses(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("of_frame", "after_frames", "is_late"), [(0, 290, False), (0, 301, True), (1, 290, True)]
+)
+def test_an_apply_that_is_not_in_force_in_3_s_must_be_refused_by_then(
+    tmp_path, of_frame, after_frames, is_late
+):
+    with unaudited(STREET, tmp_path) as city:
+        frame = city.frame
+        city.wait(5)
+    order = {"frame": frame, "do": "apply", "mesh": document(STREET.with_gateways([0]))}
+    refusal = order | {"frame": frame + after_frames, "refused": "too slow", "taken_back": frame + of_frame}
+    (tmp_path / "events.jsonl").write_text(f"{json.dumps(order)}\n{json.dumps(refusal)}\n")
+    assert run_audit(tmp_path).breach_counts == ({"apply-not-in-force": 1} if is_late else {})
+    assert clauses(tmp_path) == ({"apply in-force-in-3-s"} if is_late else set())
+
+
+def test_w901_a_later_move_that_never_came_excuses_no_earlier_one(tmp_path):
+    with unaudited(STREET, tmp_path) as city:
+        frame = city.frame
+        city.wait(6)
+    orders = (
+        {"frame": frame + 50 * place, "do": "apply", "mesh": document(STREET.with_gateways([gateway]))}
+        for place, gateway in enumerate((0, 4, 0))
+    )
+    (tmp_path / "events.jsonl").write_text("".join(json.dumps(order) + "\n" for order in orders))
+    assert run_audit(tmp_path).breach_counts == {"apply-not-in-force": 3}
+    assert [breach.clause for breach in judge_folder(tmp_path)[0]].count("apply in-force-in-3-s") >= 3

@@ -55,5 +55,11 @@ def silence_video(record, start, end):
     keep_rows(sent, (sent["frame"] < start) | (sent["frame"] >= end) | (sent["seq"] < 0))
 
 
+def stop_the_stream(record, start, end):
+    """No video is on the air, and the gateway has none for its own viewers either."""
+    silence_video(record, start, end)
+    say_served(record, GATE, (start + record.delay, 0), (end + record.delay, record.top))
+
+
 def clauses_of(record, trial=None):
     return {breach.clause for breach in judge(record, trial)[0]}

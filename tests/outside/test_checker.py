@@ -14,6 +14,7 @@ from tests.outside.ring import (
     clauses_of,
     keep_rows,
     silence_video,
+    stop_the_stream,
 )
 from tests.outside.service import Service
 from tests.outside.verdict import judge
@@ -100,7 +101,7 @@ def test_a_restarted_head_end_may_wait_only_while_those_that_count_are_no_majori
         {"frame": 290, "do": "kill", "head_end": True},
         {"frame": 300, "do": "restart", "head_end": True},
     )
-    silence_video(record, 290, 700)
+    stop_the_stream(record, 290, 700)
     assert ("4 base-in-3-s" in clauses_of(record)) == owed
 
 

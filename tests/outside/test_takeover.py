@@ -7,7 +7,7 @@ import pytest
 
 from tests.outside.orders import check_orders
 from tests.outside.record import World
-from tests.outside.ring import GATE, B, befall, clauses_of, silence_video
+from tests.outside.ring import GATE, B, befall, clauses_of, silence_video, stop_the_stream
 from tests.outside.takeover import check_takeovers
 
 
@@ -47,8 +47,14 @@ NO_MAJORITY = {"frame": 100, "do": "kill", "controllers": [0, 1]}
 )
 def test_the_base_layer_is_owed_while_either_head_end_has_a_cable_to_a_gateway(record, events, owed):
     befall(record, *events)
-    silence_video(record, 290, 700)
+    stop_the_stream(record, 290, 700)
     assert ("4 base-in-3-s" in clauses_of(record)) == owed
+
+
+def test_w930_a_restarted_head_end_that_feeds_a_gateway_is_not_waiting(record):
+    befall(record, NO_MAJORITY, hit(150, "kill", 1), hit(200, "restart", 1), hit(290, "kill", 0))
+    silence_video(record, 290, 700)
+    assert "4 base-in-3-s" in clauses_of(record)
 
 
 @pytest.mark.parametrize("frames_more", [0, 1])

@@ -13,7 +13,7 @@ _HEADINGS = {
     "times.csv": "began_at,start_s,air_s,viewers_peak,dark_viewers_peak,viewers_mean,viewer_hours",
     "places-by-time.csv": "access_point,began_at,start_s,viewer_hours",
 }
-_ENCODING = "utf-8-sig"
+ENCODING = "utf-8-sig"
 """Without the mark, Excel takes a file for the local code page."""
 _MONTHS = "jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec"
 _TAKEN_FOR_A_VALUE = re.compile(
@@ -32,7 +32,7 @@ def check_folder(folder: Path) -> None:
     for name, headings in _HEADINGS.items():
         if (path := folder / name).exists():
             with path.open("rb") as file:
-                if file.read(len(opening := headings.encode(_ENCODING))) not in (b"", opening):
+                if file.read(len(opening := headings.encode(ENCODING))) not in (b"", opening):
                     raise UserError(f"{path} exists and is not a report's; choose another folder with --csv")
 
 
@@ -41,7 +41,7 @@ def write_sheets(night: Night[Run], folder: Path) -> list[Path]:
     qualities = ["hours_dark", *(f"hours_at_layer_{layer}" for layer in range(1, night.top + 1))]
     sheets = _places(night), _times(night), _places_by_time(night)
     for (name, headings), rows in zip(_HEADINGS.items(), sheets, strict=True):
-        with (folder / name).open("w", encoding=_ENCODING, newline="") as file:
+        with (folder / name).open("w", encoding=ENCODING, newline="") as file:
             sheet = csv.writer(file)
             sheet.writerow([*headings.split(","), *qualities])
             sheet.writerows(rows)
@@ -52,7 +52,7 @@ def _places(night: Night[Run]) -> Iterator[_Row]:
     for name, place in night.places.items():
         mbps = "" if place.mean_mbps is None else _number(place.mean_mbps)
         figures = place.peak, place.darkened, _number(place.dark_s), mbps
-        yield _as_text(name), _as_text(place.relay), *figures, *_hours(place.hours)
+        yield as_text(name), as_text(place.relay), *figures, *_hours(place.hours)
 
 
 def _times(night: Night[Run]) -> Iterator[_Row]:
@@ -65,7 +65,7 @@ def _times(night: Night[Run]) -> Iterator[_Row]:
 def _places_by_time(night: Night[Run]) -> Iterator[_Row]:
     whens = list(map(_when, night.periods))
     for name in night.places:
-        text = _as_text(name)
+        text = as_text(name)
         yield from ((text, *whens[at], *_hours(hours)) for at, hours in night.hours_at(name))
 
 
@@ -82,5 +82,5 @@ def _number(value: float) -> str:
     return f"{value:.8f}".rstrip("0").rstrip(".") if value > 0 else "0"
 
 
-def _as_text(name: str) -> str:
+def as_text(name: str) -> str:
     return _TAKEN_FOR_A_VALUE.sub("'", name)

@@ -11,6 +11,7 @@ from lanterncast.audit import examine
 from lanterncast.cli.main import main
 from lanterncast.record.blame import NOBODY
 from lanterncast.web.report import night
+from lanterncast.web.report.epochs import PLANNER, WINDFALL
 from lanterncast.web.report.losses import lossy_links, lost_layers
 from tests.audit.conftest import ring  # noqa: F401
 from tests.audit.stage import Stage
@@ -181,11 +182,40 @@ def test_a_lossy_link_is_named_and_charged_with_the_layers_that_it_cost():
     )
 
 
-@pytest.mark.parametrize(("rate_after", "charged"), [(0.1, 0), (0, NOBODY)])
-def test_a_thinner_ladder_is_charged_to_a_loss_only_while_that_stands(wide, rate_after, charged):  # noqa: F811
+LOSSY = {"kind": "more loss", "links": [["r4", "r5"]]}
+
+
+@pytest.mark.parametrize(
+    ("rate_after", "reason", "charged"),
+    [
+        (0.1, [LOSSY], 0),
+        (0, [LOSSY], NOBODY),
+        (0.1, [LOSSY, {"kind": "guarantee", "aps": ["ap2"], "mbps": 1.2}], 3),
+        (0.1, [{"kind": "guarantee", "aps": ["ap2"], "mbps": 0}], WINDFALL),
+        (0.1, [{"kind": "demand", "relays": ["r2"]}], PLANNER),
+        (0.1, None, NOBODY),
+        (0.1, "damaged", NOBODY),
+    ],
+)
+def test_w1007_a_thinner_ladder_is_charged_to_what_its_epoch_was_for(wide, rate_after, reason, charged):  # noqa: F811
     wide.event(100, "loss", rate=0.1, links=[["r4", "r5"]])
     wide.event(150, "loss", rate=rate_after, links=[["r0", "r1"] if rate_after else ["r4", "r5"]])
     wide.event(160, "loss", rate=0, links=[["r0", "r1"]])
+    wide.event(1280, "guarantee", ap="ap2", least_mbps=1.2)
     wide.commit(1290, THIN)
-    lost = lost_layers(examine(thin_from(wide.play(), 1300).write()))
+    commits = (record := thin_from(wide.play(), 1300).write()) / "commits.jsonl"
+    *earlier, last = map(json.loads, commits.read_text().splitlines())
+    commits.write_text(
+        "".join(json.dumps(c) + "\n" for c in (*earlier, last | ({"reason": reason} if reason else {})))
+    )
+    lost = lost_layers(examine(record))
     assert {failure: cost.mbit for failure, cost in lost.items()} == {charged: pytest.approx(4 * 3 * 0.4)}
+
+
+def test_w1009_changes_of_loss_push_no_failure_out_of_the_table():
+    stage = Stage(Path("record"))
+    for frame in range(300, 600):
+        stage.event(frame, "loss", rate=frame % 7 / 1000, links=[["r1", "r2"]])
+    stage.event(900, "kill", controllers=[2])
+    main(["report", str(record := stage.play().write())])
+    assert {"300 changes of loss on 1 link", "kill controller 2"} <= set(Page(record / "report.html").texts)

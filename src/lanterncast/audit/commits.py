@@ -2,11 +2,12 @@
 
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from functools import lru_cache
 from heapq import merge
 from typing import NamedTuple
 
-from msgspec import structs
+from msgspec import ValidationError, convert, structs
 
 from lanterncast.audit.extent import Extent
 from lanterncast.audit.growth import Growth
@@ -17,6 +18,7 @@ from lanterncast.audit.spans import FOREVER
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import LOST_EPOCHS, Ladder, Plan, Row, Turn, ladder_of, load_plan
+from lanterncast.model.reason import Reason
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import control_share
 
@@ -59,6 +61,7 @@ def path_up(plan: Plan, relay: int) -> list[int]:
 class Commits:
     def __init__(self, extent: Extent, mesh: Mesh, findings: Findings, growth: Growth) -> None:
         self._folder, self._mesh, self._findings = extent.directory / "epochs", mesh, findings
+        self._extent = extent
         self.plan = lru_cache(PLANS_KEPT)(self._load)
         """The plan of a committed epoch, or None if its file is missing or damaged."""
         self._in_order = RowShelf[tuple[int, int, int, int]](len(_Commit._fields))
@@ -110,6 +113,13 @@ class Commits:
         """The frame and epoch of each that is no rescue, sorted."""
         both = self._in_order, sorted(self._others.values(), key=lambda commit: (commit.frame, commit.epoch))
         return merge(*(((frame, epoch) for epoch, frame, rescue, _ in some if not rescue) for some in both))
+
+    def reasons(self) -> Iterator[tuple[int, Reason]]:
+        """What the leader made each epoch for. Nothing is judged by it, so a damaged one is left out."""
+        for _, fields in self._extent.lines("commits.jsonl"):
+            if "reason" in fields:
+                with suppress(ValidationError):
+                    yield int(fields["epoch"]), convert(fields["reason"], Reason)
 
     def changed(self, before: int, after: int, among: Iterable[int] | None = None) -> frozenset[int]:
         """The relays whose rows differ between two epochs."""

@@ -15,7 +15,7 @@ from lanterncast.audit.history import History
 from lanterncast.audit.housing import Stay
 from lanterncast.audit.outages import MAX_OUTAGE_S
 from lanterncast.audit.quality import Stretch
-from lanterncast.audit.report import Clause, Guarantee
+from lanterncast.audit.report import Clause, Guarantee, GuaranteeSpell
 from lanterncast.audit.room import Room
 from lanterncast.audit.shortfalls import NO_ROOM, Shortfalls
 from lanterncast.audit.spans import lasting, union
@@ -62,14 +62,22 @@ class Guarantees:
             point: [spell for spell in lasting(_least(stays, ordered[point], orders_last)) if spell[2]]
             for point, stays in enumerate(history.housing.stays)
         }
-        self._last_mbps = {point: some[-1][2] for point, some in spells.items() if some}
-        self._debts = {p: list(self._owed(spells[p], stretches_of(p))) for p in self._last_mbps}
+        self._spells = {point: some for point, some in spells.items() if some}
+        self._debts = {p: list(self._owed(spells[p], stretches_of(p))) for p in self._spells}
 
     def figures(self) -> Iterator[Guarantee]:
         for point, debts in self._debts.items():
-            owed, short = (sum(d.end - d.start for d in debts if d.unpaid >= only) for only in (False, True))
+            spells = []
+            for start, end, least in self._spells[point]:
+                own = [debt for debt in debts if start <= debt.start < end]
+                asked = max((debt.mbps for debt in own), default=0)
+                spells.append(GuaranteeSpell(start, least, asked, *self._owed_and_short_s(own)))
             name = self._mesh.access_points[point].id
-            yield Guarantee(name, self._last_mbps[point], self._seconds(owed), self._seconds(short))
+            yield Guarantee(name, spells[-1].least_mbps, *self._owed_and_short_s(debts), spells)
+
+    def _owed_and_short_s(self, debts: list[_Debt]) -> tuple[float, float]:
+        owed, short = (sum(d.end - d.start for d in debts if d.unpaid >= only) for only in (False, True))
+        return self._seconds(owed), self._seconds(short)
 
     def check(self, shortfalls: Shortfalls) -> None:
         patience = self._mesh.radio.frames(PATIENCE_S) + self._history.delay_frames

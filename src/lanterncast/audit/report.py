@@ -215,6 +215,21 @@ class Drain(Struct, frozen=True):
         )
 
 
+class GuaranteeSpell(Struct, frozen=True):
+    """A span in which an access point's guarantee stayed the same."""
+
+    frame: int
+    least_mbps: float
+    asked_mbps: float
+    """The most of that which it asked for. It is owed no more."""
+    owed_s: float
+    short_s: float
+
+    def __str__(self) -> str:
+        asked = f" but asked for at most {self.asked_mbps:g}" * (0 < self.asked_mbps < self.least_mbps)
+        return f"{self.least_mbps:g} Mbps{asked}, and had less for {self.short_s:g} s of {self.owed_s:g}"
+
+
 class Guarantee(Struct, frozen=True):
     ap: str
     least_mbps: float
@@ -222,10 +237,10 @@ class Guarantee(Struct, frozen=True):
     owed_s: float
     short_s: float
     """For which it was reachable and had a guarantee, and the part of that in which it got less."""
+    spells: list[GuaranteeSpell]
 
     def __str__(self) -> str:
-        short = f"had less for {self.short_s:g} s of {self.owed_s:g}"
-        return f"{self.ap} was guaranteed {self.least_mbps:g} Mbps, and {short}"
+        return f"{self.ap} was guaranteed {'; then '.join(map(str, self.spells))}"
 
 
 class Repair(Struct, frozen=True):

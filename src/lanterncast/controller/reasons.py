@@ -79,6 +79,8 @@ class Reasons:
         if job.kind != "repair":
             lifts = job.kind == "search" and done.floor_mbps > running.floor_mbps
             changes.append(Change("search", after=before.fell_in if lifts else None))
+        elif not changes and running.orders != job.orders:
+            changes.append(Change("receipt"))
         elif not changes:
             changes.append(Change("search" if done.rows else "lease"))
         fell_in = epoch if done.floor_mbps < running.floor_mbps else before.fell_in
@@ -175,6 +177,12 @@ def _guarantees_served(before: _Basis, now: _Basis, told: Set[str]) -> list[Chan
 
 
 def _demand(before: _Basis, now: _Basis) -> Iterator[Change]:
-    if before.mesh is now.mesh and len(points := np.flatnonzero(before.asks != now.asks)):
-        named = tuple(now.mesh.access_points[point].id for point in points[:MOST_NAMED].tolist())
-        yield Change("demand", aps=named, more=len(points) - len(named))
+    """By relay, since reports do not say which of its access points asks for what."""
+    if before.mesh is now.mesh and not np.array_equal(before.asks, now.asks):
+        homes, most = (
+            [point.relay for point in now.mesh.access_points],
+            np.zeros((2, len(now.mesh.relays)), np.uint8),
+        )
+        for row, basis in zip(most, (before, now), strict=True):
+            np.maximum.at(row, homes, basis.asks)
+        yield from _of_relays("demand", _names(now.mesh, np.flatnonzero(most[0] != most[1]).tolist()))

@@ -22,6 +22,7 @@ Kind = Literal[
     "demand",
     "leader",
     "lease",
+    "receipt",
     "search",
 ]
 

@@ -1,7 +1,8 @@
 """What loss and lost layers cost, short of darkness.
 
 An access point is *owed* what it had until a fall, for as long as it asks for that and gets less. Each fall
-is charged to one failure or order, or to `NOBODY`, so the parts add up to the whole.
+that a plan made is charged to what the leader made that plan for, and any other to the failure that broke its
+path, or to `NOBODY`. So the parts add up to the whole.
 """
 
 from bisect import bisect_right
@@ -17,11 +18,12 @@ import numpy as np
 from lanterncast.audit import Audit
 from lanterncast.audit.ladders import Worth
 from lanterncast.audit.quality import Stretch, rate_mbps
-from lanterncast.audit.repairs import REBUILD_S, blame_of
+from lanterncast.audit.repairs import blame_of
 from lanterncast.audit.spans import intersect, lasting, union, value_at
 from lanterncast.model.mesh import link
 from lanterncast.model.plan import ladder_of
-from lanterncast.record.blame import LEAD_S, NOBODY, WINDOW_S
+from lanterncast.record.blame import LEAD_S, NOBODY
+from lanterncast.web.report.epochs import Epochs
 from lanterncast.web.report.map import tree_order
 from lanterncast.web.report.page import counted
 
@@ -50,26 +52,27 @@ class _Fall(NamedTuple):
 
 
 def lost_layers(audit: Audit) -> dict[int, Lost]:
-    """By the failure's position in `History.faults`."""
+    """By the failure's position in `History.faults`, or else `NOBODY`, `PLANNER` or `WINDFALL`."""
     frame_s, lost = audit.mesh.radio.frame_ms / 1000, defaultdict[int, Lost](Lost)
     blame = blame_of(
         audit.history, audit.commits, audit.running, audit.service, audit.playout, [audit.counted]
     )
-    lead, thinned_by = audit.mesh.radio.frames(LEAD_S), cache(lambda frame: _thinned_by(audit, frame))
-    history = audit.history
-    reach = audit.mesh.radio.frames(WINDOW_S) + history.delay_frames
+    lead, epochs = audit.mesh.radio.frames(LEAD_S), Epochs(audit)
+    thinned_by = cache(epochs.thinned_by)
     for point in range(len(audit.mesh.access_points)):
         stretches, frames = audit.stretches_of(point), Counter[int]()
 
         def failure_at(at: int, point: int = point, stretches: list[Stretch] = stretches) -> int:
             before, now = stretches[at - 1], stretches[at]
             if now.gets >= min(before.gets, now.asks):
-                failure = thinned_by(now.start)
-            else:
-                back = (s.start for s in stretches[at : at + lead] if s.receives > now.receives)
-                relay = history.housing.relay_of(point, now.start)
-                failure = blame.for_loss(relay, now.gets + 1, now.start, next(back, now.start + lead + 1))
-            return history.last_order(now.start - reach, now.start) if failure == NOBODY else failure
+                layers = min(before.gets, now.asks)
+                return thinned_by(now.start, layers, now.worth.rates_mbps[layers])
+            relay = audit.history.housing.relay_of(point, now.start)
+            planned = epochs.planned_away(now.start, relay, now.gets + 1) if now.gets else NOBODY
+            if planned != NOBODY:
+                return planned
+            back = (s.start for s in stretches[at : at + lead] if s.receives > now.receives)
+            return blame.for_loss(relay, now.gets + 1, now.start, next(back, now.start + lead + 1))
 
         for stretch, owed in _owed(stretches, failure_at):
             for failure, mbps in owed.items():
@@ -100,21 +103,6 @@ def _owed(
                 if (had := worth.rates_mbps[layers]) > mbps:
                     owed[failure], mbps = owed[failure] + had - mbps, had
             yield now, owed
-
-
-def _thinned_by(audit: Audit, frame: int) -> int:
-    """The newest failure in the mesh for which plans may still be made, or else the newest standing loss."""
-    faults, loss_of = audit.history.faults, audit.history.loss_of
-    since, standing = frame - audit.mesh.radio.frames(REBUILD_S) - audit.history.delay_frames, NOBODY
-    for number in reversed(range(bisect_right(faults, frame, key=lambda fault: fault[0]))):
-        when, action = faults[number]
-        harms = action.rate or action.do in ("kill", "pause", "cut")
-        if when >= since and harms and (action.relays or action.links != ()):
-            return number
-        if standing == NOBODY and action.rate:
-            links = audit.mesh.links if action.links is None else action.links
-            standing = number if any(loss_of(ends, frame) == action.rate for ends in links) else NOBODY
-    return standing
 
 
 class LossyLink(NamedTuple):

@@ -9,6 +9,7 @@ from lanterncast.web.report.audience import audience_sections, when
 from lanterncast.web.report.night import Night, Run
 from lanterncast.web.report.page import Html, counted, duration, glossary, page, section, table, tag
 from lanterncast.web.report.record import record_page, subtitle_of, verdict_section
+from lanterncast.web.report.starts import Starts
 
 _LOST_LAYERS = (
     "The video that an access point had, and went on asking for, until it was back. Thinning counts, and"
@@ -21,7 +22,9 @@ class Chapter(Run):
 
     def __init__(self, name: str, audit: Audit) -> None:
         super().__init__(name, audit)
-        self.subtitle, self.details = subtitle_of(audit), record_page(audit)
+        starts = Starts(audit)
+        self.report = starts.report()
+        self.subtitle, self.details = subtitle_of(audit), record_page(audit, self.report, starts.spells)
 
 
 def gravest(night: Night[Chapter]) -> Chapter:

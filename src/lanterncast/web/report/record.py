@@ -1,7 +1,6 @@
 """The sections about one record: its verdicts, its figures and how the run went."""
 
-from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Set
 from itertools import pairwise
 from typing import Any
 
@@ -9,14 +8,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lanterncast.audit import Audit, Report
+from lanterncast.audit.darkness import Spell
 from lanterncast.audit.quality import rate_mbps
 from lanterncast.audit.report import PROMISES, as_sentence
-from lanterncast.audit.spans import Span, intersect, lasting, subtract, value_at
+from lanterncast.audit.spans import Span, intersect, lasting, subtract, union, value_at
 from lanterncast.model.left_out import leaves_out
 from lanterncast.model.world import Why
-from lanterncast.record.blame import NOBODY
 from lanterncast.web.report.charts import Chart
-from lanterncast.web.report.losses import LossyLink, Lost, lossy_links, lost_layers
+from lanterncast.web.report.events import events_section
+from lanterncast.web.report.losses import LossyLink, lossy_links, lost_layers
 from lanterncast.web.report.map import draw_map, tree_order
 from lanterncast.web.report.page import (
     BAD,
@@ -34,7 +34,6 @@ from lanterncast.web.report.page import (
 
 MAX_COLUMNS = 500
 MAX_RELAY_ROWS = 240
-MAX_TABLE_ROWS = 200
 WORST_SHOWN = 8
 ABSENT = -2
 WORST, MEAN, COMMIT = "#ffb547", "#7f9cff", "#4cd9a4"
@@ -59,6 +58,10 @@ def subtitle_of(audit: Audit) -> str:
     start, end = audit.counted
     seconds = (end - start) * audit.mesh.radio.frame_ms / 1000
     size = f"{len(audit.mesh.relays):,} relays and {len(audit.mesh.access_points):,} access points"
+    if audit.history.applied:  # The record's mesh has all that ever stood.
+        last = audit.history.applied[-1][1]
+        relays, points = len(last.relays) - len(last.retired), len(last.access_points)
+        size = f"{relays:,} relays and {points:,} access points at its end"
     return f"{duration(seconds)} of a run with {size}"
 
 
@@ -75,14 +78,14 @@ def verdict_section(report: Report) -> Html:
     )
 
 
-def record_page(audit: Audit) -> Html:
-    """All that follows the verdict."""
-    return Html("".join(_RecordPage(audit).sections()))
+def record_page(audit: Audit, report: Report, starts: Set[Spell]) -> Html:
+    """All that follows the verdict. In the `starts` new roofs waited for their first picture."""
+    return Html("".join(_RecordPage(audit, report, starts).sections()))
 
 
 class _RecordPage:
-    def __init__(self, audit: Audit) -> None:
-        self._audit, self._mesh, self._report = audit, audit.mesh, audit.report
+    def __init__(self, audit: Audit, report: Report, starts: Set[Spell]) -> None:
+        self._audit, self._mesh, self._report, self._starts = audit, audit.mesh, report, starts
         self._start, self._end = audit.counted
         self._columns = min(MAX_COLUMNS, self._end - self._start)
         self._top, self._housing = len(self._mesh.layers), audit.history.housing
@@ -114,7 +117,7 @@ class _RecordPage:
             yield section("Timelines", note, tag("div", *self._timelines(served), class_="scrolls"))
             lost = lost_layers(self._audit)
             if self._events or lost:
-                yield self._events_section(lost)
+                yield events_section(self._audit, lost)
             if links := lossy_links(self._audit):
                 yield self._links_section(links)
             yield self._places()
@@ -194,7 +197,7 @@ class _RecordPage:
     def _darkness(self) -> Iterator[Html]:
         reasons = list(Why)
         grid = np.full((len(self._mesh.relays), self._columns), len(reasons), np.int8)
-        for spell in self._audit.darkness.spells:
+        for spell in (spell for spell in self._audit.darkness.spells if spell not in self._starts):
             self._lower(grid[spell.relay], (spell.start, spell.end), reasons.index(spell.why))
         at_points = self._at_points(grid, absent=len(reasons))
         counts = {why: (at_points == at).sum(axis=0) for at, why in enumerate(reasons)}
@@ -243,53 +246,9 @@ class _RecordPage:
 
     def _served(self, relay: int) -> Iterator[tuple[Span, int]]:
         reachable = subtract([self._audit.counted], self._audit.history.unreachable[relay])
+        reachable = subtract(reachable, union((s.start, s.end) for s in self._starts if s.relay == relay))
         for start, end, layers in lasting([(0, 0), *self._audit.service[relay]]):
             yield from ((span, layers) for span in intersect([(start, end)], reachable))
-
-    def _events_section(self, lost: dict[int, Lost]) -> Html:
-        repairs, rows, faults = defaultdict(list), [], self._audit.history.faults
-        ordered_s = self._audit.darkness.seconds_by_order()
-        for failure in reversed(self._report.failures):  # two events of one frame can read the same
-            repairs[failure.frame, failure.failure].append(failure)
-        for number, ((frame, action), (at, mark, what)) in enumerate(zip(faults, self._events, strict=True)):
-            is_failure = bool(action.rate or repairs[frame, what])
-            dark, layers = "", lost[number].in_words() if number in lost else "none" * is_failure
-            cost: tuple[object, ...] = ("",) * 4
-            if repairs[frame, what]:
-                repair = repairs[frame, what].pop()
-                dark = repair.dark_words
-                cost = (
-                    f"{repair.outage_s:g} s" if repair.reachable_aps or repair.outage_s else "",
-                    self._report.floor_words(repair),
-                    repair.relays_changed,
-                    repair.bystanders,
-                )
-            if number in ordered_s:
-                dark = "; ".join(filter(None, (dark, f"{ordered_s[number]:,.10g} access-point seconds")))
-            rows.append((mark, f"{at:g} s", what, dark, layers, *cost))
-        note = "Each second of darkness is charged to one event, or to none, and so is each lost layer."
-        note += " The outage, the floor and the bystanders are about those that were still reachable."
-        note += (
-            f" These are the first {MAX_TABLE_ROWS} of {len(rows):,}." if len(rows) > MAX_TABLE_ROWS else ""
-        )
-        rows = rows[:MAX_TABLE_ROWS]
-        if (dark_s := ordered_s.get(NOBODY)) or NOBODY in lost:
-            dark = f"{dark_s:,.10g} access-point seconds" if dark_s else ""
-            layers = lost[NOBODY].in_words() if NOBODY in lost else ""
-            what = "no event" + ", such as the mesh's own lossy links" * bool(self._mesh.link_loss)
-            rows.append(("", "", what, dark, layers, *[""] * 4))
-        headings = (
-            "Mark",
-            "At",
-            "Event",
-            "Dark",
-            "Lost layers",
-            "Outage",
-            "Floor",
-            "Rows changed",
-            "Bystanders",
-        )
-        return section("Failures and repairs", note, table(headings, rows))
 
     def _links_section(self, links: list[LossyLink]) -> Html:
         sites = self._mesh.relays

@@ -35,6 +35,7 @@ class StagedRun:
         self.frame = self.first_frame = self.collisions = self.leader = self.active_head_end = 0
         self.real_time_factor, self.longest_still_s = 1.0, 0.0
         self.commits, self.running_epoch = [plan], plan.epoch
+        self.reasons = []
         self.out_of_reach, self.unasked, self.rescue, self.misconfigured = {}, {}, None, set()
         self.ending, self.store_waits = False, None
         self.watching, self.events = {}, deque()
@@ -76,8 +77,9 @@ class StagedRun:
     def do(self, verb, cause=None, **fields):
         self._apply(Event(0, verb, **fields), cause)
 
-    def commit(self, plan, epoch=None):
+    def commit(self, plan, epoch=None, reason=()):
         self.running_epoch = epoch or self.running_epoch + 1
+        self.reasons.append((self.running_epoch, reason))
         self.commits.append(msgspec.structs.replace(plan, epoch=self.running_epoch))
         self._serve()
 
@@ -109,7 +111,7 @@ class StagedRun:
 
 
 @contextlib.asynccontextmanager
-async def front_port(run, host, port, secret="", as_if_on=None):
+async def front_port(run, host, port, secret="", as_if_on=None, fault_buttons=True, **options):
     """The front port's process and the conductor's part, on one event loop. Yields the port."""
 
     async def dial_page():
@@ -118,12 +120,18 @@ async def front_port(run, host, port, secret="", as_if_on=None):
         return ours
 
     door = door_to(
-        run.world.mesh, lambda: Ways.of(run), dial_page, as_if_on or host, secret, Certificate("c" * 32)
+        run.world.mesh,
+        lambda: Ways.of(run),
+        dial_page,
+        as_if_on or host,
+        secret,
+        Certificate("c" * 32),
+        **options,
     )
     with listen(Address(host, port)) as listener:
         serving = asyncio.create_task(door.serve(listener))
         try:
-            async with operator_server(run) as serve_page:
+            async with operator_server(run, fault_buttons=fault_buttons) as serve_page:
                 yield listener.getsockname()[1]
         finally:
             serving.cancel()
@@ -131,10 +139,10 @@ async def front_port(run, host, port, secret="", as_if_on=None):
 
 
 @contextlib.contextmanager
-def serving(run, secret="", as_if_on=None):
+def serving(run, secret="", as_if_on=None, **options):
     """The front port on a thread of its own. Yields its address."""
     loop = asyncio.new_event_loop()
-    front = front_port(run, "127.0.0.1", 0, secret, as_if_on)
+    front = front_port(run, "127.0.0.1", 0, secret, as_if_on, **options)
     thread = threading.Thread(target=loop.run_forever)
     thread.start()
     try:

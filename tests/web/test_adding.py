@@ -37,7 +37,7 @@ def test_a_roof_and_a_link_are_placed_by_tapping_the_map_and_are_no_failure(page
     page.get_by_label("Name").fill("mill")
     click(page, "Add")
     expect(page.locator("#selected-name")).to_have_text("mill")
-    expect(page.locator("#pulse")).to_have_text("1 dark for maintenance")
+    expect(page.locator("#pulse")).to_have_text("1 starting on a new roof")
     mesh = run.world.mesh
     assert mesh.relays[9].x > mesh.relays[5].x and 5 in mesh.neighbours[9] and 4 not in mesh.neighbours[9]
 

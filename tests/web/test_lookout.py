@@ -141,7 +141,7 @@ def test_a_silent_head_end_is_down_only_once_the_gateways_lack_video(city):
 def test_a_relay_that_the_store_has_as_drained_is_off_for_maintenance_and_has_not_failed(city):
     orders = StandingOrders(1, drained=("lane",))
     plan = replace(BY_HILL, epoch=9, rows=(*BY_HILL.rows[:3], replace(BY_HILL.rows[3], drained=True)))
-    city.lookout.hear_commit(Mock(mesh_fingerprint=MESH.fingerprint, plan=plan, orders=orders))
+    city.lookout.hear_commit(Mock(mesh_fingerprint=MESH.fingerprint, plan=plan, orders=orders, reason=()))
     city.verdicts = replace(city.verdicts, dead=frozenset([3]))
     seen = city.after(1)
     assert [(each["relay"], each["is_off"]) for each in seen["drained"]] == [("lane", True)]
@@ -154,7 +154,7 @@ def test_the_page_follows_an_apply_whether_the_store_or_a_controller_tells_of_it
     tent = Alteration(MESH.digest, NOTHING, NOTHING, NOTHING, (AccessPoint("tent", HILL, 1),))
     orders = StandingOrders(1, alteration=tent)
     city.lookout.hear_commit(
-        Mock(mesh_fingerprint=MESH.fingerprint, plan=replace(BY_HILL, epoch=9), orders=orders)
+        Mock(mesh_fingerprint=MESH.fingerprint, plan=replace(BY_HILL, epoch=9), orders=orders, reason=())
     )
     seen = city.after(1)
     assert (seen["access_points"], seen["viewers"]) == (3, 42)

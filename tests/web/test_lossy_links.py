@@ -2,18 +2,22 @@
 
 from unittest.mock import Mock
 
+import pytest
+
 from lanterncast.controller.beliefs import Beliefs
 from lanterncast.controller.losses import LinkLosses
 from lanterncast.controller.survey import Surveyor
 from lanterncast.model.plan import Row
+from lanterncast.model.reason import Change
 from lanterncast.web.operator.believed import Believed
 from lanterncast.web.operator.metrics import metrics_text
 from lanterncast.web.operator.reasons import verdict
 from lanterncast.wire.cable import LinkState
-from tests.web.test_operator_monitor import MESH, log, look, monitor, plan, run, wait  # noqa: F401
+from tests.web.test_operator_monitor import BY_HILL, MESH, log, look, monitor, plan, run, told, wait  # noqa: F401
 
 REPAIRING = plan(Row(None, ((0,), (1, 2), (3, 4, 8))), Row(0, ((5,), (6, 7, 9))), Row(1), Row(0))
 """The gateway and hill each hold one slot for repairs."""
+BASE_ONLY = plan(Row(None, ((0,),)), Row(0, ((5,),)), Row(1), Row(0))
 
 
 def test_a_lossy_link_is_named_and_costed_everywhere(run, monitor, log):  # noqa: F811
@@ -43,14 +47,43 @@ def test_w82_a_layer_that_loss_has_taken_is_not_blamed_on_slots_or_a_keyframe(ru
         assert found.link == (0, 1)
 
 
-def test_a_link_that_the_plan_goes_round_still_has_the_rate_from_before(run, monitor, log):  # noqa: F811
-    wait(monitor, 8, log)
-    run.served = [3, 1, 1, 3]
-    wait(monitor, 1, log)
-    run.losses = {(2, 3): 0.2}
+def test_w1007_a_link_that_the_plan_goes_round_is_charged_with_what_that_plan_took(run, monitor, log):  # noqa: F811
+    run.losses = {(2, 3): 0.2, (0, 3): 0.3}
+    run.commit(BASE_ONLY, reason=(Change("more loss", links=(("far", "lane"),), loss=0.2),))
     wait(monitor, 20, log)
     seen = look(monitor, log)
-    assert (seen["lossy_links"][0]["lowest_mbps_before"], seen["lowest_mbps"]) == (1.2, 0.4)
+    costly, harmless = seen["lossy_links"]
+    assert (costly["lowest_mbps_before"], seen["lowest_mbps"]) == (1.2, 0.4)
+    assert (costly["costs"], harmless["costs"]) == ({"access_points": 2, "mbps": 1.6, "links": 1}, None)
+    assert verdict(monitor, 1).link == (2, 3)
+    run.commit(BY_HILL, reason=(Change("search"),))
+    wait(monitor, 1, log)
+    assert [each["costs"] for each in look(monitor, log)["lossy_links"]] == [None, None]
+
+
+@pytest.mark.parametrize(
+    ("order", "words"),
+    [
+        (Change("guarantee", aps=("near",), mbps=2), "the guarantee of 2 Mbps at near"),
+        (Change("drain", relays=("lane",)), "the drain of lane"),
+    ],
+)
+def test_w1007_an_orders_cost_is_not_blamed_on_a_lossy_link(run, monitor, log, order, words):  # noqa: F811
+    """The search that follows the order's own epoch takes the layer."""
+    run.losses = {(0, 1): 0.15}
+    run.commit(REPAIRING, reason=(LOSS := Change("more loss", links=(("gate", "hill"),), loss=0.15),))
+    run.commit(REPAIRING, 5, (LOSS, order))
+    run.commit(plan(REPAIRING.rows[0], Row(0, ((5, 9),)), Row(1), Row(0)), 7, (Change("search", after=5),))
+    wait(monitor, 1, log)
+    found = verdict(monitor, 1)
+    assert (found.reason, found.link) == (
+        f"The plan brings it 1 layer. It has lost 0.8 Mbps to {words}.",
+        None,
+    )
+    assert look(monitor, log)["lossy_links"][0]["costs"] is None
+    assert told(log)[-1] == (
+        f"Epoch 7, for {words}: 1 row changed: takes up to 0.8 Mbps from 1 of the access points"
+    )
 
 
 def test_the_operator_hears_of_a_sure_measurement_before_any_plan_does_and_never_of_chance():

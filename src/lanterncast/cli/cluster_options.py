@@ -54,6 +54,16 @@ def add_settings(parser: argparse.ArgumentParser, plan_seconds: float | None = N
         action="store_true",
         help="let relays trust their own clocks, and see them collide",
     )
+    parser.add_argument(
+        "--publish-map",
+        action="store_true",
+        help="show where the roofs stand to anybody who reaches the page, with no credential",
+    )
+    parser.add_argument(
+        "--fault-buttons",
+        action="store_true",
+        help="give the page buttons that kill nodes, cut links and set their loss (always on in `demo`)",
+    )
 
 
 def settings_from(args: argparse.Namespace, mesh: Mesh) -> Settings:
@@ -67,6 +77,8 @@ def settings_from(args: argparse.Namespace, mesh: Mesh) -> Settings:
         delay_s=args.delay,
         discipline=not args.no_clock_discipline,
         record=args.record,
+        publish_map=args.publish_map,
+        fault_buttons=args.fault_buttons,
     )
 
 

@@ -36,6 +36,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--out", type=Path, metavar="DIR", help="keep the record in this folder")
     options.add_front(parser)
     options.add_settings(parser)
+    parser.set_defaults(fault_buttons=True)
 
 
 def fitting_relays() -> int:

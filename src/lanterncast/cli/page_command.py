@@ -6,14 +6,24 @@ import json
 import logging
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from lanterncast.cli.arguments import between
 from lanterncast.field.cabled import CabledNodes
 from lanterncast.field.network import is_network
 from lanterncast.model.mesh import load_mesh
 from lanterncast.net import names
-from lanterncast.net.config import LOOPBACK, MESH_FILE, Address, load_cluster
+from lanterncast.net.config import (
+    LOOPBACK,
+    MESH_FILE,
+    PAGE_CREDENTIAL_FILE,
+    Address,
+    load_cluster,
+    page_credential_in,
+)
 from lanterncast.net.connections import listen
 from lanterncast.net.processes import first_of, until_stopped
+from lanterncast.system.hosts import is_loopback
 from lanterncast.web.operator.process import Page
 
 PORT = 8801
@@ -33,10 +43,13 @@ def run(args: argparse.Namespace) -> int:
     cluster = (
         load_cluster(args.folder).placed(mesh) if is_emulated else CabledNodes(args.folder, mesh).cluster
     )
+    cluster = replace(cluster, page_credential=page_credential_in(args.folder))
     names.learn(cluster.hosts)
     with listen(Address(args.host, args.port)) as listener:
         url = f"http://{Address(args.host, listener.getsockname()[1])}/"
         log.info("the operator's page is at %s, once a controller answers", url)
+        if not is_loopback(args.host):
+            log.info("its credential is in %s", args.folder / PAGE_CREDENTIAL_FILE)
         if args.json:
             print(json.dumps({"url": url}), flush=True)
         asyncio.run(

@@ -50,7 +50,7 @@ class Remote:
             self._credential = {"Authorization": f"Bearer {credential}"}
 
     def get(self, path: str) -> Any:
-        return self._ask("GET", path, None, {})
+        return self._ask("GET", path, None, self._credential)
 
     def act(self, event: dict[str, Any], path: str = "/actions") -> Any:
         return self._ask(

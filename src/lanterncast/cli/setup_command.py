@@ -143,7 +143,7 @@ def run(args: argparse.Namespace) -> int:
             print(f"  on {host}: {command}")
         print(f"To start them at boot, enable each machine's unit from {args.out / UNITS_FOLDER} instead.")
         print(f"The operator's page will be at http://{cluster.front}/")
-        print(f"Its actions need the credential in {args.out / PAGE_CREDENTIAL_FILE}.")
+        print(f"Its map and its actions need the credential in {args.out / PAGE_CREDENTIAL_FILE}.")
     return 0
 
 

@@ -103,7 +103,8 @@ class Conductor:
                 await self._conduct()
 
         page = AsyncExitStack()
-        serve_page = await page.enter_async_context(operator_server(live, self._note_outage))
+        server = operator_server(live, self._note_outage, fault_buttons=self._cluster.settings.fault_buttons)
+        serve_page = await page.enter_async_context(server)
         roles = serve(listen(cluster.conductor), cluster.secret, admit, live.attendance.note_refusal)
         await first_of(conduct(), roles, live.launchers.watch(), live.fronts.keep_told())
 

@@ -89,6 +89,10 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True):
     """Off only to show that undisciplined clocks collide."""
     record: str | None = None
     """The file in which each head-end keeps what it airs, on its own machine."""
+    publish_map: bool = False
+    """Anybody who reaches the operator's page may see where the roofs stand."""
+    fault_buttons: bool = False
+    """The operator's page has buttons that make faults."""
 
     @property
     def planned_with(self) -> str:
@@ -119,7 +123,7 @@ class Cluster(Struct, frozen=True, forbid_unknown_fields=True):
     relays: dict[str, RelayPlace] = {}
     """By id, so that a change to the mesh moves no other relay. It wins over `relay_groups`."""
     page_credential: str = ""
-    """For the operator's actions, and good for nothing else. Kept in a file of its own."""
+    """For the operator's page and actions, and good for nothing else. Kept in a file of its own."""
     standby: Address | None = None
     """Head-end 1, if there is one. It stands by at launch, and the two are equals from then on."""
     plan_key: bytes = b""
@@ -228,12 +232,12 @@ def save_cluster(cluster: Cluster, folder: Path) -> None:
 
 
 def page_credential_in(folder: Path) -> str:
-    """Made on first use. Where it cannot be kept there is none, and nobody can act from another machine."""
+    """Made on first use. Where it cannot be kept there is none, and the page is closed to other machines."""
     path = folder / PAGE_CREDENTIAL_FILE
     try:
         _keep_secret(path, new_secret())
     except OSError as error:
-        log.warning("cannot write %s (%s), so the page takes no actions that need it", path, error.strerror)
+        log.warning("cannot write %s (%s), so the page refuses all that needs it", path, error.strerror)
         return ""
     return _read_secret(path)
 

@@ -1,12 +1,13 @@
 """A printable sheet with a QR code for each access point's page."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from html import escape
 from urllib.parse import urlsplit
 
 import segno
 
 from lanterncast.model.errors import UserError
+from lanterncast.net.config import Address
 from lanterncast.relay.viewers.links import path_to
 
 POLICY = "default-src 'none'; img-src data:; style-src 'unsafe-inline'; form-action 'self'"
@@ -23,11 +24,35 @@ h2{margin:0;font-size:14pt}p{margin:0}figure p{font-size:9pt}
 """
 
 
-def sheet(address: str, served: Sequence[str], names: Sequence[str], only: str = "") -> Iterator[str]:
+def to_front(address: str, served: Sequence[str], names: Sequence[str], only: str = "") -> Iterator[str]:
     """The page, a code at a time. `address` is the front port as viewers reach it.
 
     Paper cannot be corrected, so there are codes only if its host and port are among those `served`.
     """
+    parts = urlsplit(address := _as_url(address))
+    works = _plain(parts.netloc) in map(_plain, served) and not parts.path
+    field = _address_field("The address that viewers use", address) + ("" if works else _refusal(served))
+    return _sheet(dict.fromkeys(names, address if works else ""), field, only)
+
+
+def to_roofs(address: str, roofs: Mapping[str, Address | None], only: str = "") -> Iterator[str]:
+    """The same without the emulator, where each code leads straight to its access point's roof.
+
+    `address` stands in for each roof whose own is not known, as when all have the same on their own networks.
+    """
+    address = address.strip() and _as_url(address)
+    field, unnamed = "", sum(place is None for place in roofs.values())
+    if unnamed:
+        label = "The address at which viewers reach their own roof, such as 192.168.1.1:8800"
+        advice = "Scan one code there before you print." if address else "Type it above for their codes."
+        field = _address_field(label, address) + (
+            f"<p><strong>network.json names no address that a phone could reach for {unnamed:,} of the "
+            f"access points.</strong> {advice}</p>"
+        )
+    return _sheet({name: f"http://{at}" if at else address for name, at in roofs.items()}, field, only)
+
+
+def _as_url(address: str) -> str:
     address = address.strip().rstrip("/")
     address = address if "://" in address else f"http://{address}"
     try:
@@ -36,20 +61,27 @@ def sheet(address: str, served: Sequence[str], names: Sequence[str], only: str =
         raise UserError(f"the address is not a URL: {error}") from error
     if parts.scheme not in ("http", "https") or not parts.hostname or len(address) > LONGEST_ADDRESS:
         raise UserError(f"the address must be an http or https URL of at most {LONGEST_ADDRESS} characters")
-    works = _plain(parts.netloc) in map(_plain, served) and not parts.path
-    chosen = [name for name in names if works and only.casefold() in name.casefold()]
+    return address
+
+
+def _address_field(label: str, address: str) -> str:
+    return f'<label>{label} <input name="address" value="{escape(address)}"></label>'
+
+
+def _sheet(addresses: Mapping[str, str], field: str, only: str) -> Iterator[str]:
+    """An access point with an empty address gets no code."""
+    chosen = [name for name, address in addresses.items() if address and only.casefold() in name.casefold()]
     yield (
         '<!doctype html><html lang="en"><meta charset="utf-8"><link rel="icon" href="data:,">'
         '<meta name="viewport" content="width=device-width, initial-scale=1">'
         f"<title>Links to hand out</title><style>{_STYLE}</style><form><h1>Links to hand out</h1>"
-        f"<p>Codes for {len(chosen):,} of {len(names):,} access points. Print, and cut along the lines.</p>"
-        f'<label>The address that viewers use <input name="address" value="{escape(address)}"></label>'
-        f"{'' if works else _refusal(served)}"
+        f"<p>Codes for {len(chosen):,} of {len(addresses):,} access points. "
+        f"Print, and cut along the lines.</p>{field}"
         f'<label>Only names that contain <input name="only" value="{escape(only)}"></label>'
         "<button>Make the codes</button></form>"
     )
     for name in chosen:
-        yield _card(name, address + path_to("view", name))
+        yield _card(name, addresses[name] + path_to("view", name))
 
 
 def _plain(place: str) -> str:

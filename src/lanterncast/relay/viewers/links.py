@@ -103,6 +103,14 @@ def relay_down() -> web.Response:
     return response
 
 
+def no_address() -> web.Response:
+    words = (
+        "<p>This access point's roof serves its viewers itself, and this page has not been told its address. "
+        "The operator can name it under <code>viewers</code> in <code>network.json</code>.</p>"
+    )
+    return _page(404, "Watch from the access point's own network", words)
+
+
 def _page(status: int, title: str, body: str) -> web.Response:
     """Any site may frame it, as it may the viewer's page."""
     text = (

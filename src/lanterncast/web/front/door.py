@@ -27,9 +27,9 @@ from lanterncast.web.front.lobby import Lobby
 from lanterncast.web.front.rations import Ration
 from lanterncast.web.front.snapshots import Snapshots
 from lanterncast.web.front.turnstile import Turnstile
-from lanterncast.web.operator.guard import MAX_ACTION_BYTES, add_headers
+from lanterncast.web.operator.guard import MAX_ACTION_BYTES, PROXY_HEADERS, add_headers, is_public
 
-OWN_RATIONS = ("/status", "/metrics", "/actions", "/source", "/page/state")
+OWN_RATIONS = ("/status", "/metrics", "/actions", "/source", "/restore", "/page/state")
 """Each is a kind of request. So is TLS, and all the rest are one more. Past its ration a request gets a
 snapshot if there is one, and otherwise 503."""
 MAX_OPEN = 2000
@@ -46,6 +46,7 @@ _STRANGERS_FAULTS = (HttpProcessingError, ConnectionError)
 _TLS_HELLO = b"\x16"
 _REQUEST = re.compile(r"([A-Z]+) (/[!-\"$->@-~]*)(?:\?([!-~]*))? HTTP/1\.[01]\r\n")
 _HOSTS = re.compile(rf"\r\n({'|'.join(HOST_HEADERS)}):([\t -~]*)(?=\r\n)", re.IGNORECASE)
+_PROXIED = re.compile(rf"\n({'|'.join(PROXY_HEADERS)})\s*:", re.IGNORECASE)
 
 _http_log = logging.getLogger(f"{__name__}.http")
 _http_log.addFilter(
@@ -147,7 +148,11 @@ class Door:
         kind = "tls" if head.startswith(_TLS_HELLO.decode()) else path if path in OWN_RATIONS else ""
         if self._rations[kind].take(time.monotonic()):
             return None
-        return (plain and host and self._snapshots and self._snapshots.recent(path, query)) or BUSY
+        # A snapshot does not pass the guard, so a private one goes only to those whom that would not ask.
+        may_read = is_public(path) or (self._on_loopback and not _PROXIED.search(head))
+        return (
+            plain and host and may_read and self._snapshots and self._snapshots.recent(path, query)
+        ) or BUSY
 
     async def _hand_over(
         self, peer: socket.socket, http: Callable[[], asyncio.Protocol], tls: ssl.SSLContext | None

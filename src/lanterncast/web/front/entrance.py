@@ -4,7 +4,7 @@ import asyncio
 import re
 import socket
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from urllib.parse import unquote
 
 import psutil
@@ -17,7 +17,7 @@ from lanterncast.model.mesh import Mesh
 from lanterncast.model.world import State
 from lanterncast.net.config import Address, Cluster
 from lanterncast.relay.hls.playlists import split_file
-from lanterncast.relay.viewers.links import Names, path_to, relay_down, wrong_link
+from lanterncast.relay.viewers.links import Names, no_address, path_to, relay_down, wrong_link
 from lanterncast.system.hosts import EVERY_HOST, host_name, is_loopback
 from lanterncast.system.proxies import asked_place, asked_scheme
 from lanterncast.web import link_sheet
@@ -35,7 +35,7 @@ _REDIRECT = (
     b"HTTP/1.1 307 Temporary Redirect\r\nLocation: %b\r\nCache-Control: no-store\r\n"
     b"Access-Control-Allow-Origin: *\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"
 )
-_RELAY_DOWN = as_bytes(relay_down())
+_RELAY_DOWN, _NO_ADDRESS = as_bytes(relay_down()), as_bytes(no_address())
 
 
 class Ways(Struct, frozen=True, array_like=True):
@@ -89,7 +89,11 @@ class Ways(Struct, frozen=True, array_like=True):
 
 
 class Entrance:
-    def __init__(self, mesh: Mesh, ways: Callable[[], Ways], host: str) -> None:
+    def __init__(
+        self, mesh: Mesh, ways: Callable[[], Ways], host: str, *, has_real_roofs: bool = False
+    ) -> None:
+        """Real roofs serve their viewers with no front port, at addresses that this one may not know."""
+        self._has_real_roofs = has_real_roofs
         self._installed, self._ways, self._host = _homes(mesh), ways, host
         self._named = self._installed, Names(self._installed)
         self._guess_at_s = 0.0
@@ -120,6 +124,8 @@ class Entrance:
         typed, file = split_file(link[1], link[2])
         if (name := self._names.find(unquote(typed))) is None:
             return None
+        if self._has_no_address(name):
+            return _NO_ADDRESS
         location = self._location(link[1], name, file, query, host)
         return _REDIRECT % location.encode() if location else _RELAY_DOWN
 
@@ -132,10 +138,15 @@ class Entrance:
         typed, file = split_file(door, request.rel_url.raw_path[1:].partition("/")[2])
         if (name := self._names.find(typed := unquote(typed))) is None:
             return wrong_link(typed, self._guess(typed))
+        if self._has_no_address(name):
+            return no_address()
         host = host_name(_reached_as(request))
         location = self._location(door, name, file, request.rel_url.raw_query_string, host)
         headers = {"Location": location or "", "Access-Control-Allow-Origin": "*"}
         return web.Response(status=307, headers=headers) if location else relay_down()
+
+    def _has_no_address(self, name: str) -> bool:
+        return self._has_real_roofs and self._homes[name] not in self._ways().addresses
 
     def _location(self, door: str, name: str, file: str, query: str, asked: str) -> str | None:
         relay = self._homes[name]
@@ -168,17 +179,23 @@ class Entrance:
         named = {place: host_name(place) for place in places}
         return [place for place, host in named.items() if not is_loopback(host) and host not in EVERY_HOST]
 
-    async def _sheet(self, request: web.Request) -> web.Response:
+    def _parts_of_sheet(self, request: web.Request) -> Iterator[str]:
+        typed, only = request.query.get("address", ""), request.query.get("only", "")
+        if self._has_real_roofs:
+            named = {r: Address(*at) for r, at in self._ways().addresses.items() if not is_loopback(at[0])}
+            return link_sheet.to_roofs(typed, {name: named.get(r) for name, r in self._homes.items()}, only)
         reached_as = _reached_as(request)
-        address = request.query.get("address") or f"{asked_scheme(request.headers)}://{reached_as}"
-        names, only = list(self._homes), request.query.get("only", "")
+        address = typed or f"{asked_scheme(request.headers)}://{reached_as}"
+        return link_sheet.to_front(address, self._served(request, reached_as), list(self._homes), only)
+
+    async def _sheet(self, request: web.Request) -> web.Response:
         if self._sheets >= MAX_SHEETS:
             return busy()
         parts = []
         self._sheets += 1
         try:
             async with self._drawing:
-                for part in link_sheet.sheet(address, self._served(request, reached_as), names, only):
+                for part in self._parts_of_sheet(request):
                     parts.append(part)
                     await asyncio.sleep(0)  # a city's codes take seconds
         except UserError as error:

@@ -43,13 +43,28 @@ def door_to(
     host: str,
     credential: str,
     certificate: Certificate | None = None,
+    *,
+    is_published: bool = False,
+    has_real_roofs: bool = False,
 ) -> Door:
-    """Beyond loopback, actions need `credential`."""
-    on_loopback = is_loopback(host)
+    """Beyond loopback, actions need `credential`, and so does the map unless it `is_published`."""
+    on_loopback, entrance = is_loopback(host), Entrance(mesh, ways, host, has_real_roofs=has_real_roofs)
     snapshots = dial_page and Snapshots(dial_page, HEADERS, len(mesh.access_points))
-    check = guard(on_loopback=on_loopback, credential=credential)
+    check = guard(
+        on_loopback=on_loopback, credential=credential, is_published=is_published, lost=entrance.lost
+    )
     tls = certificate.context if certificate else None
-    return Door(Entrance(mesh, ways, host), snapshots, check, tls, on_loopback=on_loopback)
+    return Door(entrance, snapshots, check, tls, on_loopback=on_loopback)
+
+
+def say_how_to_unlock(listener: socket.socket, host: str, certificate: Certificate) -> None:
+    if not is_loopback(host):
+        log.info(
+            "from another machine, open https://%s/; the certificate's SHA-256 is %s, curl's pin %s",
+            Address(host, listener.getsockname()[1]),
+            certificate.fingerprint,
+            certificate.pin,
+        )
 
 
 async def run_front(cluster: Cluster, mesh: Mesh, kept: Keepsake[bytes]) -> None:
@@ -57,14 +72,16 @@ async def run_front(cluster: Cluster, mesh: Mesh, kept: Keepsake[bytes]) -> None
     listener, line = listen(cluster.front), _Line(cluster, mesh, kept=kept)
     dial_page = partial(dial_once, cluster.conductor, cluster.secret, PAGE, near=True)
     host, certificate = cluster.front.host, Certificate(cluster.secret)
-    door = door_to(mesh, lambda: line.ways, dial_page, host, cluster.page_credential, certificate)
-    if not is_loopback(host):
-        log.info(
-            "to act from another machine, open https://%s/; the certificate's SHA-256 is %s, curl's pin %s",
-            Address(host, listener.getsockname()[1]),
-            certificate.fingerprint,
-            certificate.pin,
-        )
+    door = door_to(
+        mesh,
+        lambda: line.ways,
+        dial_page,
+        host,
+        cluster.page_credential,
+        certificate,
+        is_published=cluster.settings.publish_map,
+    )
+    say_how_to_unlock(listener, host, certificate)
     stopping = asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stopping.set)
 

@@ -21,7 +21,8 @@ groups:
         annotations:
           summary: The air plays no frames, so nobody has video.
       - alert: LanterncastAccessPointsDark
-        expr: lanterncast_access_points_dark > 0 and lanterncast_ready == 1
+        # Those that the mesh itself gives no path would keep it firing all night.
+        expr: lanterncast_access_points_dark - lanterncast_access_points_without_path > 0 and lanterncast_ready == 1
         for: 15s
         labels: {severity: critical}
         annotations:

@@ -15,7 +15,7 @@ from lanterncast.model.plan import Plan
 from lanterncast.model.world import Action, Why, World
 from lanterncast.record.blame import LEAD_S, NOBODY, Amiss, Blame
 from lanterncast.record.blame import WINDOW_S as WINDOW_S
-from lanterncast.web.operator.darkness import NO_SERVER, WHYS
+from lanterncast.web.operator.darkness import NO_SERVER, STARTING, WHYS
 from lanterncast.web.operator.monitor import Monitor
 from lanterncast.web.operator.moves import Moves
 
@@ -68,8 +68,8 @@ class Failure:
         self.dark_s: dict[int, float] = defaultdict(float)
         """By relay."""
         self.whys: set[int] = set()
-        self.lost_layer: set[int] = set()
-        """Access points."""
+        self.lost_layer: set[str] = set()
+        """Access points, by id, since an `apply` moves their positions."""
         self._monitor, self._mesh = monitor, monitor.mesh
 
     def cost(self) -> Cost:
@@ -87,7 +87,7 @@ class Failure:
             still_dark=sum(len(points_at[relay]) for relay in self.holds),
             why=[WHYS[why] for why in sorted(self.whys)],
             worst_hit=[self._mesh.access_points[point].id for point in worst],
-            lost_layers=len(self.lost_layer - dark.keys()),
+            lost_layers=len(self.lost_layer.difference(self._mesh.access_points[point].id for point in dark)),
         )
 
 
@@ -215,12 +215,8 @@ class Ledger:
 
     def _charge_darkness(self) -> None:
         monitor, darkness, before = self._monitor, self._monitor.darkness, self._holders
-        dark = dict(
-            zip(monitor.homes[darkness.now].tolist(), np.flatnonzero(darkness.now).tolist(), strict=True)
-        )
-        starting = (relay for relay in monitor.installing if relay in dark)
-        for relay in [r for r in starting if WHYS[darkness.why[dark[r]]] == Why.MAINTENANCE.value]:
-            del dark[relay]
+        points = np.flatnonzero(darkness.now & (darkness.why != WHYS.index(STARTING)))
+        dark = dict(zip(monitor.homes[points].tolist(), points.tolist(), strict=True))
         self._holders = {relay: failure for relay, failure in before.items() if relay in dark}
         for relay in before.keys() - dark.keys():
             spent_s = self._line(before[relay], relay).dark_s
@@ -256,4 +252,4 @@ class Ledger:
             relay, layer = int(monitor.homes[point]), int(self._used[point]) + 1
             since = min(monitor.run.served_since[relay], monitor.frame)
             if failure := self._open.get(self._blame.for_loss(relay, layer, since, monitor.frame + 1)):
-                failure.lost_layer.add(point)
+                failure.lost_layer.add(monitor.mesh.access_points[point].id)

@@ -11,7 +11,9 @@ from lanterncast.web.operator.moves import Moves
 
 NO_SERVER = "no viewer server"
 """An outage that is known to lie past the relay."""
-WHYS = (*(why.value for why in Why), NO_SERVER)
+STARTING = "starting"
+"""An `apply` has brought its roof, which is not yet owed a picture."""
+WHYS = (*(why.value for why in Why), NO_SERVER, STARTING)
 AIR_STOPPED = "air stopped"
 """One more reason, which takes no air time and so adds to no total."""
 
@@ -76,7 +78,7 @@ class Darkness:
             self._mesh_why = np.array(whys, dtype=np.intp)[self._homes]
         past_the_relay = np.isin(self._homes, list(unserved & world.reachable()))
         self.why = np.where(past_the_relay, WHYS.index(NO_SERVER), self._mesh_why)
-        self.why[np.isin(self._homes, list(installing))] = WHYS.index(Why.MAINTENANCE.value)
+        self.why[np.isin(self._homes, list(installing))] = WHYS.index(STARTING)
         was_dark, self.now = self.now, layers == 0
         began, ended = self.now & ~was_dark, was_dark & ~self.now
         since_s = np.where(since_s > 0, since_s, counted_s)

@@ -12,9 +12,12 @@ from lanterncast.model.alteration import differences
 from lanterncast.model.mesh import Link
 from lanterncast.model.plan import Plan, ladder_of, padded
 from lanterncast.model.scenario import ORDERS, Cause
+from lanterncast.model.world import World
+from lanterncast.web import causes
 from lanterncast.web.operator.costs import NO_KNOWN_CAUSE, WINDOW_S, Cost, Failure, Ledger
 from lanterncast.web.operator.down import Fault, ailments_of, faults_in, faults_of, in_words, sentence
 from lanterncast.web.operator.monitor import Monitor
+from lanterncast.web.operator.plan_costs import Taken
 from lanterncast.web.operator.reasons import thinning
 
 MAX_ENTRIES = 60
@@ -23,6 +26,7 @@ WEATHER_S = 60
 
 Tone = Literal["fault", "recovery", "control"]
 
+_NEWS = ("drain", "undrain", "guarantee", "apply", "failure", "recovery")
 _CAUSES: dict[Cause, str] = {"crash": "crashed", "stall": "stopped answering"}
 
 log = logging.getLogger(__name__)
@@ -48,6 +52,12 @@ class _Weather:
 
 def _worse_in_words(losses: dict[Link, float]) -> list[str]:
     return [f"up to {max(losses.values()):.1%} loss on {len(losses):,} of the links"] if losses else []
+
+
+def _eased_in_words(world: World) -> str:
+    if not world.loss:
+        return "loss ended"
+    return "loss is as in the mesh file" if world.way_loss == world.mesh.way_loss else "less loss"
 
 
 class Log:
@@ -121,15 +131,18 @@ class Log:
         new: list[Fault] = [fault for fault in self.down_since_s if fault not in before]
         still = {(fault.kind, fault.name) for fault in new}
         over = [f.remedied() for f in before if f not in self.down_since_s and (f.kind, f.name) not in still]
-        worse = {ends: rate for ends, rate in loss.items() if rate > self._loss.get(ends, 0)}
-        eased = ["less loss" if loss else "loss ended"] * (not worse and loss != self._loss)
+        # A link that is restored to the mesh file's loss may lose more than it did, which is no failure.
+        risen = {ends: rate for ends, rate in loss.items() if rate > self._loss.get(ends, 0)}
+        filed = dict(self._monitor.mesh.link_loss) if risen else {}
+        worse = {ends: rate for ends, rate in risen.items() if rate > filed.get(ends, 0)}
+        eased = [_eased_in_words(self._run.world)] if not worse and loss != self._loss else []
         self._loss = loss
         if failed := [fault for fault in new if fault.state != "too lossy"]:
             self._routine, stops_video = None, any(fault.stops_video for fault in failed)
             line = self._ledger.add(sentence(in_words(failed)), stops_video=stops_video)
             self._before_their_events |= dict.fromkeys(failed, line)
-        if (unusable := [fault for fault in new if fault.state == "too lossy"]) or worse:
-            self._follow_weather(unusable, worse)
+        if worse:
+            self._follow_weather([fault for fault in new if fault.state == "too lossy"], worse)
         if self._weather and self._weather.is_changeable(self._monitor.now_s):
             over, eased = [fault for fault in over if fault.state != "usable"], []
         if over or eased:
@@ -191,20 +204,33 @@ class Log:
         }
 
     def _follow_plan(self, plan: Plan) -> None:
-        """Epochs in a row share a line, unless the ladder changes after a while."""
+        """Routine epochs in a row share a line, unless the ladder changes after a while."""
         mesh, before = self._monitor.mesh, self._plan or plan
         ladder, news = ladder_of(mesh, plan), ["the first plan"] if before is plan else []
         self._plan = plan
+        taken = next((each for each in self._monitor.plan_costs.latest if each.epoch == plan.epoch), None)
+        purpose, cost = _purpose_and_cost(taken) if taken and not news else ("", "")
         is_stale = self._routine and self._monitor.now_s > self._routine[0].seconds + WINDOW_S
-        if news or not self._routine or (is_stale and ladder != ladder_of(mesh, before)):
+        if news or purpose or not self._routine or (is_stale and ladder != ladder_of(mesh, before)):
             self._routine = self._note("control", ""), before
         entry, since = self._routine
-        if news:
+        if news or purpose:
             self._routine = None
-        else:
+        if not news:
             changed = sum(old != new for old, new in zip(padded(since, mesh).rows, plan.rows, strict=True))
             news.append(f"{changed:,} {'row' if changed == 1 else 'rows'} changed")
         if ladder != (mesh.whole_ladder if since is plan else ladder_of(mesh, since)):
             news.append(thinning(mesh, ladder) or "every layer is whole")
         epochs = f"Epoch {plan.epoch}" if since is before else f"Epochs {since.epoch + 1} to {plan.epoch}"
-        entry.text = f"{epochs}: {'; '.join(news)}"
+        entry.text, entry.cost = f"{epochs}{purpose}: {'; '.join(news)}", cost
+
+
+def _purpose_and_cost(taken: Taken) -> tuple[str, str]:
+    """Both are empty for a routine epoch. The weather and the audience call for one every second or so."""
+    changes = [change for change in taken.reason if change.kind in _NEWS]
+    if taken.cause and taken.access_points and taken.cause.change.kind in (*_NEWS, "more loss"):
+        changes = [taken.cause.change, *(change for change in changes if change != taken.cause.change)]
+    if not changes:
+        return "", ""
+    cost = f"takes up to {taken.most_mbps:g} Mbps from {taken.access_points:,} of the access points"
+    return f", for {' and '.join(map(causes.in_words, changes))}", cost * bool(taken.access_points)

@@ -14,6 +14,7 @@ from lanterncast.controller.installation import install
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Link, Mesh, Way, link
 from lanterncast.model.plan import Plan, padded
+from lanterncast.model.reason import Reason
 from lanterncast.model.scenario import Cause, Event
 from lanterncast.model.score import heard_layers
 from lanterncast.model.world import Action, Cable, State, World
@@ -51,6 +52,7 @@ class Lookout:
         self.first_frame: int | None = None
         """From when this page counts, which may be long after the launch."""
         self.commits: deque[Plan] = deque(maxlen=16)
+        self.reasons: deque[tuple[int, Reason]] = deque(maxlen=self.commits.maxlen)
         self.served, self.served_since = [0] * len(mesh.relays), [0] * len(mesh.relays)
         self.watching: dict[int, Sequence[int]] = {}
         self.addresses = Ways.planned(cluster, mesh).addresses
@@ -119,10 +121,10 @@ class Lookout:
         return self.addresses.get(relay)
 
     def choose_source(self, source: int | None) -> None:
-        raise UserError("this page only looks; choose the source on the air's page")
+        raise UserError("this page only looks, so it cannot choose a source")
 
     async def perform(self, event: Event) -> Action:
-        raise UserError(f"this page only looks; `{event.do}` is for the air's page")
+        raise UserError(f"this page only looks, so it cannot carry out `{event.do}`")
 
     def hear(self, node: Node, bulletin: Bulletin, now_s: float) -> None:
         self._heard_s[node] = now_s
@@ -142,6 +144,7 @@ class Lookout:
             if mesh is not self._mesh:
                 self._take_mesh(mesh)
             self.commits.append(commit.plan)
+            self.reasons.append((commit.plan.epoch, commit.reason))
             world, drained = self.world, commit.orders.drained_in(self._mesh)
             world.least_mbps = commit.orders.least_mbps_in(self._mesh)
             if drained != world.drained:

@@ -11,7 +11,20 @@ from lanterncast.model.plan import Plan, ladder_of
 from lanterncast.model.score import tree_links
 from lanterncast.model.world import WEAK_LOSS
 from lanterncast.planner.price import price
-from lanterncast.web.operator.monitor import LOSSY, Monitor
+from lanterncast.web.operator.monitor import Monitor
+from lanterncast.web.operator.plan_costs import Rates
+
+LOSSY = 0.05
+
+
+class PlanCost(Struct, frozen=True):
+    """What the plans that were made for a link's loss still take, anywhere in the city."""
+
+    access_points: int
+    mbps: float
+    """The most that one of them lacks."""
+    links: int
+    """How many links those plans were made for."""
 
 
 class LossyLink(Struct, frozen=True):
@@ -29,14 +42,16 @@ class LossyLink(Struct, frozen=True):
     """What those access points get, on average."""
     asked_mbps: float | None
     lowest_mbps_before: float | None
-    """The city's lowest rate before it turned lossy, since a plan that goes round it may cost everybody."""
+    """The city's lowest rate before the plan that `costs`."""
+    costs: PlanCost | None
 
 
 def lossy(monitor: Monitor) -> dict[Link, float]:
     """One that is cut, or has a relay down, is told as that instead."""
     if not (found := {ends: loss for ends, loss in monitor.run.losses.items() if loss >= LOSSY}):
         return {}
-    failed = monitor.run.world.cut | monitor.mesh.links_at(monitor.down_relays)
+    mesh = monitor.mesh
+    failed = monitor.run.world.cut | mesh.retired_links | mesh.links_at(monitor.down_relays | mesh.retired)
     return {ends: loss for ends, loss in found.items() if ends not in failed}
 
 
@@ -73,7 +88,7 @@ def in_words(monitor: Monitor, losses: Mapping[Link, float]) -> str:
 def costed(
     monitor: Monitor, most: int | None = None, among: Container[Link] | None = None
 ) -> dict[Link, LossyLink]:
-    """The worst first: by what is lacking behind each, then by its slots, and then by its loss."""
+    """The worst first: by what its plans take, what is lacking behind it, its slots, and then its loss."""
     mesh, plan, losses = monitor.mesh, monitor.plan, lossy(monitor)
     losses = losses if among is None else {ends: loss for ends, loss in losses.items() if ends in among}
     if not losses:
@@ -81,10 +96,16 @@ def costed(
     behind = _behind(monitor, plan, losses) if plan else {}
     slots = {ends: count for (_, ends), count in repair_slots(mesh, plan, losses).items()} if plan else {}
     lacks = {ends: round((mbps - asked) * losses[ends], 3) for ends, (*_, mbps, asked) in behind.items()}
-    ranks = [(lacks.get(ends, 0), -slots.get(ends, 0), -loss, ends) for ends, loss in losses.items()]
+    planned = _plan_costs(monitor)
+    takes = {ends: cost.access_points * cost.mbps / cost.links for ends, (cost, _) in planned.items()}
+    ranks = [
+        (-takes.get(ends, 0), lacks.get(ends, 0), -slots.get(ends, 0), -loss, ends)
+        for ends, loss in losses.items()
+    ]
 
     def cost(ends: Link) -> LossyLink:
         points, viewers, mbps, asked_mbps = behind.get(ends, (0, 0, 0, 0))
+        costs, lowest_before = planned.get(ends, (None, None))
         return LossyLink(
             (mesh.relays[ends[0]].id, mesh.relays[ends[1]].id),
             round(losses[ends], 3),
@@ -95,10 +116,25 @@ def costed(
             round(viewers),
             round(mbps / points, 2) if points else None,
             round(asked_mbps / points, 2) if points else None,
-            monitor.lowest_before_loss.get(ends),
+            lowest_before,
+            costs,
         )
 
     return {ends: cost(ends) for *_, ends in nsmallest(most or len(ranks), ranks)}
+
+
+def _plan_costs(monitor: Monitor) -> dict[Link, tuple[PlanCost, float]]:
+    """For each link that the leader has named as a costly plan's reason, with the lowest rate before that."""
+    index, lacking = monitor.mesh.relay_index, dict[Link, Rates]()
+    found: dict[Link, tuple[PlanCost, float]] = {}
+    for debt, mbps in monitor.plan_costs.owed():
+        change = debt.cause.change
+        for ends in (link(index[a], index[b]) for a, b in change.links if mbps.any()):
+            lacking[ends] = total = lacking.get(ends, 0) + mbps
+            links = len(change.links) + change.more
+            cost = PlanCost(int((total > 0).sum()), round(float(total.max()), 2), links)
+            found[ends] = cost, debt.lowest_before_mbps
+    return found
 
 
 def _behind(monitor: Monitor, plan: Plan, links: Container[Link]) -> dict[Link, list[float]]:

@@ -112,8 +112,10 @@ def _cluster(monitor: Monitor) -> Iterator[Metric]:
     yield _metric("links_lossy", "Links that the controllers believe to lose 5% or more.", len(lossy))
     meaning = "Lossy links that lose at least twice what the mesh file says."
     yield _metric("links_worsened", meaning, len(lossy_links.worsened(monitor)))
-    worst = {f"{a}-{b}": lossy[a, b] for a, b in nlargest(MOST_LINKS, lossy, key=lossy.__getitem__)}
-    meaning = "The loss of the lossiest links, each named by its relays' positions in the mesh file."
+    listed = {relay: position for position, relay in enumerate(standing)}  # A removed roof leaves no gap.
+    lossiest = nlargest(MOST_LINKS, lossy, key=lossy.__getitem__)
+    worst = {f"{listed[a]}-{listed[b]}": lossy[a, b] for a, b in lossiest}
+    meaning = "The loss of the lossiest links, each named by its relays' positions in the mesh in force."
     yield _metric("link_loss_ratio", meaning, worst, "link")
     yield _metric("collisions_total", "Collisions that the air has counted.", run.collisions)
     broken = _numbered(promise.state == "broken" for promise in monitor.promises())
@@ -128,6 +130,8 @@ def _audience(monitor: Monitor) -> Iterator[Metric]:
     yield _metric(
         "access_points_dark", "Access points without video, reachable or not.", sum(counts.values())
     )
+    meaning = "Those of them that the mesh itself gives no usable path."
+    yield _metric("access_points_without_path", meaning, monitor.without_path)
     yield _metric("access_points_dark_by_reason", "Access points without video now.", counts, "reason")
     yield _metric("dark_seconds_total", "Time without video, summed over access points.", totals, "reason")
     longest_s = darkness.spell_s.max(initial=0) + monitor.still_s * monitor.air_has_stopped
@@ -151,6 +155,12 @@ def _audience(monitor: Monitor) -> Iterator[Metric]:
         yield _metric(f"{name}_bytes_per_second", meaning, rate)
     meaning = "The longest time so far for which a reachable access point was dark."
     yield _metric("longest_outage_seconds", meaning, monitor.longest_outage_s)
+    meaning = (
+        "Of the time in which reachable access points asked for more, the part with at most the base layer."
+    )
+    yield _metric("base_only_share", meaning, monitor.shares.base_only)
+    meaning = "The part of its reachable time for which an access point was dark, at the 99th percentile."
+    yield _metric("frozen_share_p99", meaning, monitor.shares.frozen_p99)
 
 
 def _metric(name: str, meaning: str, value: float | Mapping[Any, float] | None, label: str = "") -> Metric:

@@ -21,6 +21,7 @@ class _Look:
         self.frame, self.first_frame, self.ending = run.frame, run.first_frame, run.ending
         self.real_time_factor, self.longest_still_s = run.real_time_factor, run.longest_still_s
         self.commits, self.running_epoch, self.rescue = list(run.commits), run.running_epoch, run.rescue
+        self.reasons = list(run.reasons)
         self.leader, self.active_head_end, self.store_waits = run.leader, run.active_head_end, run.store_waits
         self.misconfigured, self.out_of_reach = set(run.misconfigured), dict(run.out_of_reach)
         self.unasked, self.collisions, self.restarts = dict(run.unasked), run.collisions, list(run.restarts)

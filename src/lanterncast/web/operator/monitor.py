@@ -6,8 +6,7 @@ Samples see less than the record does, so each promise says what was checked. `a
 import math
 import time
 from collections import deque
-from collections.abc import Mapping, Sequence, Set
-from statistics import median_high
+from collections.abc import Sequence, Set
 from typing import Literal
 
 import numpy as np
@@ -17,14 +16,16 @@ from numpy.typing import NDArray
 from lanterncast.audit.outages import LAUNCH_S, MAX_OUTAGE_S
 from lanterncast.audit.quality import WORST_WINDOW_S
 from lanterncast.audit.timing import MIN_REAL_TIME
-from lanterncast.model.mesh import Link, Mesh
+from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Ladder, Plan, ladder_of, whole_layers
 from lanterncast.model.score import rate_table
-from lanterncast.model.world import State, asks_of
-from lanterncast.web.operator.darkness import AIR_STOPPED, WHYS, DarkGroup, Darkness
+from lanterncast.model.world import USABLE_LOSS, State, Why, asks_of
+from lanterncast.web.operator.darkness import AIR_STOPPED, STARTING, WHYS, DarkGroup, Darkness
 from lanterncast.web.operator.moves import Moves
 from lanterncast.web.operator.outages import Outages, SureOutages, past_no_long_bursts
+from lanterncast.web.operator.plan_costs import PlanCosts
 from lanterncast.web.operator.run import Ailment, RunState, has_majority, unseated
+from lanterncast.web.operator.shares import Shares
 from lanterncast.web.operator.sources import failed
 
 POINT_S = 0.5
@@ -32,9 +33,6 @@ HISTORY_POINTS = 240
 MIN_COUNTED_S = 10
 RESTARTS_WINDOW_S = 600
 RESUMING_S = 0.5
-LOSSY = 0.05
-BEFORE_LOSS = slice(-14, -4)
-"""Of the chart's points when a loss is learnt, those that it had not yet touched."""
 STILL_S = 2
 """An air that has played no frame for so long has stopped, and leaves everyone dark."""
 
@@ -86,9 +84,9 @@ class Monitor:
         """Of the reachable access points now, or 0 if there is none."""
         self.lowest_access_point: int | None = None
         self.lowest_count = 0
-        self.lowest_before_loss: dict[Link, float | None] = {}
-        """For each lossy link, the usual `lowest_mbps` before it was."""
-        self._losses: Mapping[Link, float] | None = None
+        self.plan_costs, self.shares = PlanCosts(), Shares(len(self.homes))
+        self._pathless = _without_path(mesh)
+        """For each relay, whether the mesh gives it no usable path, and it has had none since."""
         self.uncounted = len(self.homes)
         """The access points that have been reachable too briefly to count in the worst-served rate."""
         self.worst_served_mbps: float | None = None
@@ -166,6 +164,12 @@ class Monitor:
         return int((~self.reachable[self.homes]).sum())
 
     @property
+    def without_path(self) -> int:
+        """The dark access points that never had a path. They are no news, and no fault of the night's."""
+        is_planned = np.isin(self.darkness.why, [WHYS.index(STARTING), WHYS.index(Why.MAINTENANCE.value)])
+        return int((self.darkness.now & self._pathless[self.homes] & ~is_planned).sum())
+
+    @property
     def majority(self) -> bool:
         return has_majority(self.run.world, self.ailments, self.run.store_waits)
 
@@ -235,8 +239,9 @@ class Monitor:
         self._reachable_s, self._megabits = move(self._reachable_s), move(self._megabits)
         self.lowest_access_point = self.worst_access_point = None
         self.darkness.take_homes(self.homes, move)
-        for outages in (self._outages, self._overdue, self.sure_outages):
-            outages.move(move)
+        self._pathless = _without_path(mesh)
+        for tally in (self._outages, self._overdue, self.sure_outages, self.plan_costs, self.shares):
+            tally.move(move)
 
     def sample(self, waited_s: float = 0) -> None:
         """`waited_s` is the wall time since the sample before."""
@@ -259,12 +264,12 @@ class Monitor:
             self.rescue = rescue
         self.reachable[:] = False
         self.reachable[list(world.reachable())] = True
+        self._pathless &= ~self.reachable
         self.served[:] = run.served
         self.served[[state is not State.LIVE for state in world.relays]] = 0
         self._doubt_the_resumed()
         self._follow_installing()
         self._follow_asks()
-        self._follow_losses()
         self._check_commits(run.commits)
         # A paused relay is dark from now on, whatever it last said and whenever it said it.
         since = np.maximum(run.served_since, self.frame if run.first_frame is None else run.first_frame)
@@ -345,15 +350,6 @@ class Monitor:
             if self.now_s < by_s and not self.served[relay] and relay not in self.mesh.retired
         }
 
-    def _follow_losses(self) -> None:
-        if (losses := self.run.losses) is not self._losses:
-            rates = [point.lowest_mbps for point in list(self.history)[BEFORE_LOSS]]
-            usual, known = median_high(rates) if rates else None, self.lowest_before_loss
-            self.lowest_before_loss = {
-                ends: known.get(ends, usual) for ends, loss in losses.items() if loss >= LOSSY
-            }
-            self._losses = losses
-
     def _follow_asks(self) -> None:
         scripted, watching = self.run.world.viewers, self.run.watching
         changed = {point for point, counts in scripted.items() if self._scripted.get(point) is not counts}
@@ -378,6 +374,8 @@ class Monitor:
             for site, row in zip(self.mesh.relays, plan.rows, strict=True):
                 if row.parent is not None and len(row.slots) > len(plan.rows[row.parent].slots):
                     self._layers_rose = f"at {site.id} in epoch {plan.epoch}"
+            reason = dict(self.run.reasons).get(plan.epoch, ())
+            self.plan_costs.follow(self.mesh, plan, reason, self.homes, self.asks)
             self._newest = plan
             self._plans_checked += 1
 
@@ -405,6 +403,7 @@ class Monitor:
     def _follow_rates(self) -> None:
         has, reachable = self.gets(), self.reachable[self.homes]
         rates = np.array(rate_table(self.mesh, self.ladder))[self.asks, has]
+        self.shares.sample(self.counted_s, reachable, self.asks, has, self.darkness.added_s)
         self._reachable_s += self.counted_s * reachable
         self._megabits += self.counted_s * reachable * rates
         averages = self._megabits / np.maximum(self._reachable_s, 1e-9)
@@ -426,3 +425,10 @@ class Monitor:
             before = self.history.pop()
             now.lowest_mbps, now.dark = min(now.lowest_mbps, before.lowest_mbps), max(now.dark, before.dark)
         self.history.append(now)
+
+
+def _without_path(mesh: Mesh) -> NDArray[np.bool_]:
+    unusable = mesh.retired_links.union(ends for ends, loss in mesh.link_loss if loss > USABLE_LOSS)
+    pathless = np.ones(len(mesh.relays), dtype=bool)
+    pathless[list(mesh.hops(unusable, mesh.retired))] = False
+    return pathless

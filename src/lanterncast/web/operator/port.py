@@ -26,7 +26,8 @@ from lanterncast.model.scenario import parse_action
 from lanterncast.model.score import reachable, received_layers
 from lanterncast.model.stranding import Hindrances
 from lanterncast.model.terms import TERMS
-from lanterncast.web.operator import lossy_links, metrics, orders
+from lanterncast.model.world import Action
+from lanterncast.web.operator import lossy_links, metrics, orders, restoring
 from lanterncast.web.operator.down import sentence
 from lanterncast.web.operator.guard import MAX_ACTION_BYTES
 from lanterncast.web.operator.log import Log
@@ -52,14 +53,14 @@ log = logging.getLogger(__name__)
 
 @contextlib.asynccontextmanager
 async def operator_server(
-    run: RunView, tell_outage_s: Callable[[float], None] = lambda _: None
+    run: RunView, tell_outage_s: Callable[[float], None] = lambda _: None, *, fault_buttons: bool = False
 ) -> AsyncIterator[Callable[[socket.socket], Awaitable[object]]]:
     """Serves `run` until the block ends. Yields what takes a connection, which must come from `Snapshots`.
 
     The air waits for the caller's event loop, so the page has a thread and a loop of its own.
     In the end it tells the longest outage that it is sure of.
     """
-    app, is_open = operator_app(Mirror(run)), True
+    app, is_open = operator_app(Mirror(run), fault_buttons=fault_buttons), True
     runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.5)
 
     async def take(connection: socket.socket) -> None:
@@ -79,8 +80,9 @@ async def operator_server(
             tell_outage_s(app[_FRONT].sure_outage_s)
 
 
-def operator_app(run: Mirror) -> web.Application:
-    front = _Front(run)
+def operator_app(run: Mirror, *, fault_buttons: bool) -> web.Application:
+    """`guard` says which of its routes are public. A new one is not."""
+    front = _Front(run, fault_buttons=fault_buttons)
     app = web.Application(middlewares=[front.catch_up], client_max_size=MAX_ACTION_BYTES)
     app[_FRONT] = front
     app.cleanup_ctx.append(front.sampling)
@@ -94,6 +96,7 @@ def operator_app(run: Mirror) -> web.Application:
             web.get("/mesh", front.mesh_file),
             web.get("/drain", front.cost_of_drain),
             web.post("/actions", front.act),
+            web.post("/restore", front.restore),
             web.post("/source", front.choose_source),
             web.get("/page/mesh", front.mesh_for_page),
             web.get("/page/plan", front.plan_for_page),
@@ -104,7 +107,8 @@ def operator_app(run: Mirror) -> web.Application:
 
 
 class _Front:
-    def __init__(self, run: Mirror) -> None:
+    def __init__(self, run: Mirror, *, fault_buttons: bool) -> None:
+        self._fault_buttons = fault_buttons and run.is_emulated
         self._run, self._mesh, self._edition = run, run.world.mesh, 0
         self._name = secrets.token_hex(8)  # A page left open since an earlier run on this port must reload.
         self._monitor = Monitor(run)
@@ -206,12 +210,25 @@ class _Front:
             raise web.HTTPBadRequest(text=f"{error}\n") from error
         return _json(action.named(self._mesh))
 
+    async def restore(self, request: web.Request) -> web.Response:
+        """One event that is refused holds up no other."""
+        if not self._run.is_emulated:
+            raise web.HTTPBadRequest(text="only the emulator can make or undo a fault\n")
+        outcomes: list[Action | BaseException] = []
+        for events_of in (restoring.stops, restoring.remedies):
+            doing = map(self._run.perform, events_of(self._run))
+            outcomes += await asyncio.gather(*doing, return_exceptions=True)
+            await self._run.refresh()
+        for error in (each for each in outcomes if isinstance(each, BaseException)):
+            raise web.HTTPBadRequest(text=f"{error}\n") if isinstance(error, UserError) else error
+        return _json([each.named(self._run.world.mesh) for each in outcomes if isinstance(each, Action)])
+
     async def choose_source(self, request: web.Request) -> web.Response:
         try:
             source = read_choice((await request.read()).decode(errors="replace"), self._run.source_state())
+            await self._run.choose_source(source)
         except UserError as error:
             raise web.HTTPBadRequest(text=f"{error}\n") from error
-        await self._run.choose_source(source)
         return _json({"source": None if source is None else source + 1})
 
     async def mesh_for_page(self, request: web.Request) -> web.Response:
@@ -229,8 +246,8 @@ class _Front:
                 "links": mesh.links,
                 "retired": mesh.retired,
                 "retired_links": [position for position, ends in enumerate(mesh.links) if ends in gone],
-                "link_loss": mesh.link_loss,
-                "lesser_loss": mesh.lesser_loss,
+                "backhaul": [each.ends for each in mesh.backhaul if mesh.retired.isdisjoint(each.ends)],
+                "fault_buttons": self._fault_buttons,
                 "terms": {word: TERMS[word] for word in _PAGE_TERMS},
                 "access_points": mesh.access_points,
                 "hops": [hops.get(relay) for relay in range(len(mesh.relays))],
@@ -278,13 +295,10 @@ class _Front:
             "plan_epoch": plan.epoch if plan else 0,
             "controllers": world.controllers,
             "isolated": world.isolated,
-            "isolated_head_ends": sorted(world.isolated_head_ends),
-            "cut_cables": len(world.cut_cables),
             "lives": {relay: monitor.life(relay) for relay in monitor.down_relays - self._mesh.retired},
             "cut": world.cut - world.removed_links(),
-            "lossy": world.way_loss != self._mesh.way_loss,
+            "has_faults": restoring.has_faults(self._run),
             "losses": [(*ends, round(loss, 2)) for ends, loss in lossy_links.lossy(monitor).items()],
-            "beyond_reach": self._run.beyond_reach,
             "served": monitor.served.tolist(),
             "unreachable": (~monitor.reachable).nonzero()[0].tolist(),
             "history": list(monitor.history),
@@ -294,7 +308,7 @@ class _Front:
             state["relay"] = {
                 "position": relay,
                 "believed_dead": relay in self._run.belief.dead,
-                "interferers": interferers(self._mesh, relay),
+                "interferers": [r for r in interferers(self._mesh, relay) if r not in self._mesh.retired],
                 "stranded_by_drain": orders.stranded_by(world, [relay]),
                 "free_slots": plan and free_slots(self._mesh, plan, relay),
             }

@@ -15,8 +15,9 @@ from lanterncast.model.mesh import Mesh
 from lanterncast.net.bulletins import EVERY_S, Bulletin, subscribe
 from lanterncast.net.config import MESH_FILE, Cluster
 from lanterncast.net.processes import first_of
+from lanterncast.web.front.certificate import Certificate
 from lanterncast.web.front.entrance import Ways
-from lanterncast.web.front.process import door_to
+from lanterncast.web.front.process import door_to, say_how_to_unlock
 from lanterncast.web.operator.ailments import Node
 from lanterncast.web.operator.canvass import Canvass
 from lanterncast.web.operator.lookout import SILENT_S, Lookout
@@ -39,7 +40,18 @@ class Page:
             while True:
                 await self._follow_a_run()
 
-        door = door_to(self._mesh, lambda: self._ways, self._dial, host, credential="")
+        cluster, certificate = self._cluster, Certificate(self._cluster.store_secret)  # No roof has that.
+        door = door_to(
+            self._mesh,
+            lambda: self._ways,
+            self._dial,
+            host,
+            cluster.page_credential,
+            certificate,
+            is_published=cluster.settings.publish_map,
+            has_real_roofs=not self._has_hub,
+        )
+        say_how_to_unlock(listener, host, certificate)
         await first_of(door.serve(listener), self._canvass.run(), follow_runs())
 
     async def _dial(self) -> socket.socket:

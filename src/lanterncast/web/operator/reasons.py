@@ -1,7 +1,7 @@
 """Why an access point gets what it gets, in a sentence or two."""
 
 from collections import defaultdict
-from itertools import pairwise, starmap
+from itertools import islice, pairwise, starmap
 
 from msgspec import Struct
 
@@ -9,10 +9,13 @@ from lanterncast.model.mesh import Link, Mesh, link
 from lanterncast.model.plan import Ladder, Plan, ladder_of
 from lanterncast.model.score import heard_layers
 from lanterncast.model.world import State, Why
+from lanterncast.web import causes
 from lanterncast.web.operator import lossy_links
-from lanterncast.web.operator.darkness import NO_SERVER, WHYS
+from lanterncast.web.operator.darkness import NO_SERVER, STARTING, WHYS
 from lanterncast.web.operator.down import SOURCE_WORDS
 from lanterncast.web.operator.monitor import Monitor
+
+MOST_CAUSES = 3
 
 
 class Verdict(Struct, frozen=True):
@@ -24,7 +27,7 @@ class Verdict(Struct, frozen=True):
     culprit: int | None
     """The relay to look at, if the reason names one."""
     link: Link | None = None
-    """The lossy link that it names, if any."""
+    """The link that it names, if any."""
 
 
 def interferers(mesh: Mesh, relay: int) -> list[int]:
@@ -55,19 +58,25 @@ def thinning(mesh: Mesh, ladder: Ladder, layers: int | None = None) -> str | Non
 def verdict(monitor: Monitor, access_point: int) -> Verdict:
     relay, asks = monitor.mesh.access_points[access_point].relay, int(monitor.asks[access_point])
     gets, darkness = min(asks, int(monitor.gets()[access_point])), monitor.darkness
-    reason, culprit = _reason(monitor, relay, asks, gets, WHYS[darkness.why[access_point]])
+    owed = monitor.plan_costs.owed_at(access_point) if gets else {}
+    reason, culprit = _reason(
+        monitor, relay, asks, gets, WHYS[darkness.why[access_point]], is_owed=bool(owed)
+    )
     if thinned := thinning(monitor.mesh, monitor.ladder, gets):
         reason += f" Of what it gets, {thinned}."
     is_short = (thinned or gets < asks) and monitor.reachable[relay] and relay not in monitor.run.unserved
-    losses = _lossy_on_path(monitor, relay) if is_short else {}
+    losses = _lossy_on_path(monitor, relay) if is_short and not owed else {}
+    worst = max(losses, key=losses.__getitem__, default=None)
     if losses:
         reason += f" On its path, {lossy_links.in_words(monitor, losses)}."
-    elif is_short and gets and (losses := _costing_slots(monitor)):
-        reason += f" Repairs take slots elsewhere, where {lossy_links.in_words(monitor, losses)}."
+    elif is_short and owed:
+        parts = (f"{mbps:g} Mbps to {causes.in_words(cause.change)}" for cause, mbps in owed.items())
+        reason += f" It has lost {', and '.join(islice(parts, MOST_CAUSES))}."
+        index, named = monitor.mesh.relay_index, (ends for cause in owed for ends in cause.change.links)
+        worst = next((link(index[a], index[b]) for a, b in named if a != b), None)
     if gets and monitor.source.state != "up":
         reason += f" The source is down: {SOURCE_WORDS[monitor.source.state]}."
     dark_s = round(float(darkness.spell_s[access_point]), 1)
-    worst = max(losses, key=losses.__getitem__, default=None)
     return Verdict(asks, gets, dark_s, int(monitor.viewers[access_point]), reason, culprit, worst)
 
 
@@ -83,17 +92,16 @@ def _lossy_on_path(monitor: Monitor, relay: int) -> dict[Link, float]:
     return {ends: lossy[ends] for ends in starmap(link, pairwise(path)) if ends in lossy}
 
 
-def _costing_slots(monitor: Monitor) -> dict[Link, float]:
-    lossy, plan = lossy_links.lossy(monitor), monitor.plan
-    held = lossy_links.repair_slots(monitor.mesh, plan, lossy) if plan else {}
-    return {ends: lossy[ends] for (_, ends), slots in held.items() if slots}
-
-
-def _reason(monitor: Monitor, relay: int, asks: int, gets: int, dark_for: str) -> tuple[str, int | None]:
+def _reason(
+    monitor: Monitor, relay: int, asks: int, gets: int, dark_for: str, *, is_owed: bool
+) -> tuple[str, int | None]:
+    """`is_owed`: the leader has said why its plan gives less than before, so nothing is made of the slots."""
     mesh, plan, world = monitor.mesh, monitor.plan, monitor.run.world
     name = mesh.relays[relay].id
     if monitor.air_has_stopped:
         return "The air has stopped, so nobody has video.", None
+    if dark_for == STARTING:
+        return f"Its roof, {name}, is new, and is starting.", relay
     if relay in monitor.down_relays:
         return (
             f"Its relay, {name}, is {monitor.life(relay)}{' for maintenance' * (relay in world.drained)}.",
@@ -118,7 +126,7 @@ def _reason(monitor: Monitor, relay: int, asks: int, gets: int, dark_for: str) -
             None,
         )
     if why is not Why.OUTAGE:
-        if relay in mesh.hops():
+        if relay in mesh.hops(mesh.retired_links, mesh.retired):
             return f"Failures have cut every usable path from {name} to a gateway.", None
         return f"No link in the mesh file leads from {name} to a gateway.", None
     if gets == asks:
@@ -153,6 +161,8 @@ def _reason(monitor: Monitor, relay: int, asks: int, gets: int, dark_for: str) -
             return f"The link from {ends}, on its path, has failed. {needs}", below
     if not mesh.relays[path[-1]].gateway:
         return f"The running plan has no path to {name}. {needs}", None
+    if is_owed:
+        return f"The plan brings it {_layers(heard)}.", None
     return _airtime_reason(monitor, plan, path[1:], layer=gets + 1)
 
 

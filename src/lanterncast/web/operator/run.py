@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from lanterncast.model.mesh import Link, Way
 from lanterncast.model.plan import Plan
+from lanterncast.model.reason import Reason
 from lanterncast.model.scenario import Cause, Event
 from lanterncast.model.world import Action, World
 from lanterncast.record.shows import SourceState
@@ -84,6 +85,10 @@ class RunState(Protocol):
     @property
     def commits(self) -> Sequence[Plan]:
         """The last few ordinary plans seen in the store, in the store's order."""
+
+    @property
+    def reasons(self) -> Sequence[tuple[int, Reason]]:
+        """Their epochs, each with what the leader made it for."""
 
     @property
     def rescue(self) -> Plan | None:

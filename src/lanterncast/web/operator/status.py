@@ -7,7 +7,7 @@ from msgspec import Struct
 from lanterncast.model.left_out import leaves_out
 from lanterncast.model.world import State, Why
 from lanterncast.web.operator import lossy_links, orders
-from lanterncast.web.operator.darkness import WHYS
+from lanterncast.web.operator.darkness import STARTING
 from lanterncast.web.operator.down import (
     MISCONFIGURED,
     SOURCE_WORDS,
@@ -33,9 +33,10 @@ class Health(Struct, frozen=True):
 
 
 def health(monitor: Monitor, log: Log) -> Health:
-    """The worst thing that is true. "Live" means that everyone has video and nothing is out of order."""
+    """The worst thing that is true. "Live" means that nothing is down, and all who have a path have video."""
     run, world, dark = monitor.run, monitor.run.world, monitor.darkness.count
-    dark -= (planned := int(monitor.darkness.counts()[WHYS.index(Why.MAINTENANCE.value)]))
+    planned, starting = (monitor.dark_now()[why] for why in (Why.MAINTENANCE.value, STARTING))
+    dark -= planned + starting + (pathless := monitor.without_path)
     if run.ending:
         return Health("ended", "The run has ended")
     if not monitor.follows:
@@ -53,10 +54,10 @@ def health(monitor: Monitor, log: Log) -> Health:
         (dark and world.unfed_gateways(), "A gateway gets no video"),
         (not world.reachable(), "No gateway is live"),
         (dark and any(a.unfed_gateway is not None for a in monitor.ailments), "A gateway gets no video"),
+        (source.state != "up", f"No source: {SOURCE_WORDS.get(source.state)}"),
         (dark, f"{dark:,} of {len(monitor.homes):,} dark"),
         (any(a.state == "full" for a in monitor.ailments), "A server for viewers is full"),
         (any(a.kind == "server" for a in monitor.ailments), "A server for viewers has stopped"),
-        (source.state != "up", f"No source: {SOURCE_WORDS.get(source.state)}"),
         (not monitor.majority, "No controller majority"),
         (run.store_waits, "The store waits"),
     )
@@ -69,17 +70,22 @@ def health(monitor: Monitor, log: Log) -> Health:
         (backup := backup_on_air(source), f"Backup source {backup} is on the air"),
         (is_lossy(source), "The source is losing picture and sound on its way here"),
         (slow := next((a.state for a in monitor.ailments if a.line), ""), f"A gateway's line is {slow}"),
-        (down, f"{down:,} down, nobody dark"),
+        (down, f"{down:,} down, nobody {'else ' * bool(pathless)}dark"),
         (not all(each.met for each in orders.guaranteed(monitor)), "A guarantee is not met"),
         (monitor.leader is None, "No controller leads"),
         (worse := lossy_links.worsened(monitor), sentence([lossy_links.in_words(monitor, worse)])),
         (source.repeats_per_s > MOST_REPEATS_PER_S, f"Only {source.new_per_s:.0f} new pictures a second"),
         (restarts > MOST_RESTARTS, f"Restarted {restarts} times in {RESTARTS_WINDOW_S // 60} min"),
         (planned, f"{planned:,} dark for maintenance"),
+        (starting, f"{starting:,} starting on a new roof"),
     )
     found = [Health("failing", text) for holds, text in failing if holds]
     found += [Health("degraded", text) for holds, text in degraded if holds]
-    return found[0] if found else Health("live", "Live")
+    return (
+        found[0]
+        if found
+        else Health("live", "Live" + f", but for {pathless:,} with no path" * bool(pathless))
+    )
 
 
 def _head_end(monitor: Monitor, seat: int) -> str:
@@ -96,11 +102,13 @@ def _head_end(monitor: Monitor, seat: int) -> str:
 
 
 def _believed(monitor: Monitor, most_named: int | None) -> dict[str, Any]:
-    belief, sites = monitor.belief, monitor.mesh.relays
+    """A roof or link that has been taken down is no longer missed."""
+    belief, mesh, sites = monitor.belief, monitor.mesh, monitor.mesh.relays
+    cut = belief.cut - mesh.retired_links - mesh.links_at(mesh.retired)
     return {
-        "dead": [sites[relay].id for relay in sorted(belief.dead)[:most_named]],
-        "dark": [sites[relay].id for relay in sorted(belief.dark)[:most_named]],
-        "cut": [(sites[a].id, sites[b].id) for a, b in sorted(belief.cut)[:most_named]],
+        "dead": [sites[relay].id for relay in sorted(belief.dead - mesh.retired)[:most_named]],
+        "dark": [sites[relay].id for relay in sorted(belief.dark - mesh.retired)[:most_named]],
+        "cut": [(sites[a].id, sites[b].id) for a, b in sorted(cut)[:most_named]],
     }
 
 
@@ -152,6 +160,7 @@ def status(monitor: Monitor, log: Log, most_named: int | None = None) -> dict[st
         "access_points": len(monitor.homes),
         "dark_access_points": sum(monitor.dark_now().values()),
         "unreachable_access_points": monitor.unreachable_count,
+        "access_points_without_path": monitor.without_path,
         "dark_ap_s": round(float(darkness.total_s.sum()), 1),
         "dark": monitor.dark_groups(most_named),
         "down": down,
@@ -174,6 +183,8 @@ def status(monitor: Monitor, log: Log, most_named: int | None = None) -> dict[st
         "worst_served_leaves_out": monitor.uncounted,
         "worst_served_note": leaves_out(monitor.uncounted, len(monitor.homes)),
         "longest_outage_s": round(monitor.longest_outage_s, 2),
+        "base_only_share": monitor.shares.base_only,
+        "frozen_share_p99": monitor.shares.frozen_p99,
         "promises": monitor.promises(),
         "failures": log.costs(),
     }

@@ -11,6 +11,7 @@ const REASONS = {
   "cut off": "cut off from every gateway",
   lossy: "every path is too lossy",
   maintenance: "for maintenance",
+  starting: "their roof is new, and starting",
   outage: "reachable, but no video",
   "no viewer server": "their relay has no viewer server",
   "air stopped": "the air has stopped",

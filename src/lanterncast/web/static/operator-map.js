@@ -110,6 +110,7 @@ export class CityMap {
     const view = String([camera.left, camera.top, camera.scale, canvas.width, canvas.height]);
     if (view === this.#backdrop.view) return brush.pen.drawImage(this.#backdrop.picture, 0, 0, brush.width, brush.height);
     brush.lines(this.mesh.standingLinks, "#7f9cff", 1, 0.09);
+    brush.lines(this.mesh.backhaul, INK, 1.5, 0.7, [9, 4, 1, 4]);
     if (canvas.width && canvas.height) this.#backdrop = { view, picture: copyOf(canvas) };
   }
 

@@ -6,56 +6,13 @@ import { showDrain } from "./operator-orders.js";
 import { clock, counted, layerColour } from "./operator-paint.js";
 import { byId, duration, list, make, mbps, write } from "./operator-text.js";
 
-const LINKS_AN_ACTION = 100;
-
 export function showMesh(mesh) {
   document.title = `${mesh.name} · lanterncast`;
   write("mesh-name", mesh.name);
   write("mesh-size", `${counted(mesh.standing.length, "relay")} · ${counted(mesh.access_points.length, "access point")}`);
+  byId("backhaul-key").hidden = !mesh.backhaul.length;
   list("terms", Object.entries(mesh.terms), ([word, meaning]) =>
     make("div", {}, make("dt", {}, word), make("dd", {}, meaning)));
-}
-
-/** The events that would leave each link with the loss that the mesh file gives it. */
-function usualLosses({ link_loss: both, lesser_loss: lesser, relays }) {
-  const events = [{ do: "loss", rate: 0 }];
-  for (const [losses, one_way] of [[both, false], [lesser, true]]) {
-    for (const [ends, rate] of [...losses].sort((a, b) => a[1] - b[1])) {
-      const last = events.at(-1);
-      const fits = last.rate === rate && last.one_way === one_way && last.links.length < LINKS_AN_ACTION;
-      if (!fits) events.push({ do: "loss", rate, one_way, links: [] });
-      events.at(-1).links.push(ends.map((relay) => relays[relay].id));
-    }
-  }
-  return events;
-}
-
-/** An action is refused whole if it names a node whose machine is away. */
-function nodesInReach(mesh, { beyond_reach: away, lives, controllers, head_ends }) {
-  if (!away) return { relays: ["all"], controllers: ["all"], head_end: true };
-  const near = (kind, numbers) => numbers.filter((number) => !away[kind].includes(number));
-  const nodes = {
-    relays: near("relays", Object.keys(lives).map(Number)).map((relay) => mesh.relays[relay].id),
-    controllers: near("controllers", [...controllers.keys()]),
-    head_ends: near("head_ends", [...head_ends.keys()]),
-  };
-  return Object.fromEntries(Object.entries(nodes).filter(([, named]) => named.length));
-}
-
-/** The events that would undo every fault. */
-function remedies(mesh, state) {
-  const lives = [...Object.values(state.lives), ...state.controllers, ...state.head_ends];
-  const everyNode = nodesInReach(mesh, state);
-  const silent = Object.keys(state.lives).filter((relay) => state.lives[relay] === "misconfigured");
-  return [
-    silent.length && { do: "kill", relays: silent.map((relay) => mesh.relays[relay].id) },
-    (silent.length || lives.includes("dead")) && { do: "restart", ...everyNode },
-    lives.includes("paused") && { do: "resume", ...everyNode },
-    state.cut.length && { do: "mend", links: ["all"] },
-    state.cut_cables && { do: "mend", cables: ["all"] },
-    (state.isolated.length || state.isolated_head_ends.length) && { do: "rejoin", controllers: ["all"], head_end: true },
-    ...(state.lossy ? usualLosses(mesh) : []),
-  ].filter(Boolean);
 }
 
 export function showVitals({ mesh, state, mayAct }, commands) {
@@ -78,8 +35,10 @@ export function showVitals({ mesh, state, mayAct }, commands) {
   byId("hand-over").onclick = () => commands.act({ do: "hand_over" });
   byId("kill-leader").disabled = !mayAct || !conditions.includes("leads");
   byId("kill-busiest").disabled = byId("selected-action").disabled = byId("set-loss").disabled = !mayAct;
-  byId("restore").disabled = !mayAct || !remedies(mesh, state).length;
-  byId("restore").onclick = () => commands.act(...remedies(mesh, state));
+  byId("kill-busiest").hidden = byId("kill-leader").hidden = byId("loss-form").hidden = !mesh.fault_buttons;
+  byId("restore").hidden = !state.emulated;
+  byId("restore").disabled = !mayAct || !state.has_faults;
+  byId("restore").onclick = () => commands.act({}, "/restore");
 }
 
 export function showWatched({ mesh, state, watched }, commands) {
@@ -126,10 +85,15 @@ export function showSelection(scene, commands) {
   for (const show of scene.selection.link ? [showLink, showLoss] : [showRelay, showDrain]) show(scene, commands);
 }
 
-function offer(label, event, commands) {
+/** A fault or its cure. Only the emulator has either. */
+function offer({ mesh, state }, label, what, event, commands) {
+  const isFault = ["kill", "cut"].includes(event.do);
   write("selected-action", label);
-  byId("selected-action").className = ["kill", "cut"].includes(event.do) ? "danger" : "";
-  byId("selected-action").onclick = () => commands.act(event);
+  Object.assign(byId("selected-action"), {
+    className: isFault ? "danger" : "",
+    hidden: isFault ? !mesh.fault_buttons : !state.emulated,
+    onclick: () => (isFault ? commands.inject(`${label} ${what}?`, event) : commands.act(event)),
+  });
 }
 
 function serving(state, relay) {
@@ -158,7 +122,7 @@ function showLink({ mesh, plan, state, selection: { link } }, commands) {
   write("selected-kind", "Link");
   write("selected-name", `${a.id} – ${b.id}`);
   write("selected-facts", `${Math.round(Math.hypot(a.x - b.x, a.y - b.y))} m. ${cut ? "Cut." : use}${doubt}`);
-  offer(cut ? "Mend" : "Cut", { do: cut ? "mend" : "cut", links: [[a.id, b.id]] }, commands);
+  offer({ mesh, state }, cut ? "Mend" : "Cut", `the link from ${a.id} to ${b.id}`, { do: cut ? "mend" : "cut", links: [[a.id, b.id]] }, commands);
 }
 
 function showRelay({ mesh, plan, state, selection: { relay }, watched }, commands) {
@@ -174,7 +138,7 @@ function showRelay({ mesh, plan, state, selection: { relay }, watched }, command
   write("selected-name", site.id);
   write("selected-facts", facts.join(" · "));
   const [label, verb] = { paused: ["Resume", "resume"], dead: ["Restart", "restart"] }[life] ?? ["Kill", "kill"];
-  offer(label, { do: verb, relays: [site.id], by_id: true }, commands);
+  offer({ mesh, state }, label, site.id, { do: verb, relays: [site.id], by_id: true }, commands);
 
   const points = mesh.pointsAt[relay].map((point) => [point, point === watched]);
   list("points", points, ([point, chosen]) =>

@@ -9,12 +9,12 @@ export function showSources({ state: { sources }, mayAct }, commands) {
   Object.assign(byId("source-automatic"), {
     hidden: !sources.some(({ chosen }) => chosen),
     disabled: !mayAct,
-    onclick: () => commands.act({ source: null }),
+    onclick: () => commands.act({ source: null }, "/source"),
   });
   list("source-list", sources, ({ name, state, on_air, chosen }, at) => {
     const works = ["up", "lossy", "back"].includes(state);
     const words = [on_air && "on the air", (state === "lossy" || !(on_air && works)) && STATES[state], chosen && "chosen by hand"];
-    const button = make("button", { onclick: () => commands.act({ source: at + 1 }) }, on_air ? "Hold" : "Switch");
+    const button = make("button", { onclick: () => commands.act({ source: at + 1 }, "/source") }, on_air ? "Hold" : "Switch");
     button.ariaLabel = `${on_air ? "Hold" : "Switch to"} source ${at + 1}`;
     return make("li", { className: works ? (on_air ? "on-air" : "") : "failed" },
       make("p", { title: name }, make("b", {}, `${at + 1}. ${name}`), make("span", {}, words.filter(Boolean).join(", "))),

@@ -1,5 +1,8 @@
 // Putting text on the page. Ids come from users' files, so they only ever go into text nodes.
 
+const TOAST_MS = 5000;
+let toastTimer;
+
 export const byId = (id) => document.getElementById(id);
 
 export function make(tag, properties, ...children) {
@@ -14,6 +17,12 @@ export function fill(element, text) {
 
 export function write(id, text) {
   fill(byId(id), text);
+}
+
+export function toast(text) {
+  Object.assign(byId("toast"), { textContent: text, hidden: false });
+  clearTimeout(toastTimer);
+  toastTimer = setTimeout(() => (byId("toast").hidden = true), TOAST_MS);
 }
 
 /** Rebuilds a list only when what it shows has changed, so that focus and clicks in it survive. */

@@ -6,74 +6,31 @@ import { showHealth, showPulse } from "./operator-health.js";
 import { showLossyLinks } from "./operator-loss.js";
 import { showGuarantee, showOrders } from "./operator-orders.js";
 import { showHint, showMesh, showSelection, showVitals, showWatched } from "./operator-panels.js";
+import { Locked, get, post, unlock } from "./operator-requests.js";
 import { showSources } from "./operator-sources.js";
-import { byId, write } from "./operator-text.js";
+import { byId, toast, write } from "./operator-text.js";
 
 const POLL_MS = 250;
 const LONGEST_POLL_MS = 1000;
-const TIMEOUT_MS = 8000;
-const TOAST_MS = 5000;
 const DOUBLE_CLICK_MS = 700;
 const ONE_COLUMN = "(max-width: 1050px)";
 const ENDED = { state: "ended", text: "The run has ended" };
+const LOCKED = { state: "starting", text: "Locked" };
 const LOST = { state: "failing", text: "Not connected" };
 
 const scene = { mesh: null, plan: null, state: null, selection: {}, watched: null, draft: null, mayAct: false };
-let map, credential, toastTimer, acting, lost, isChanging;
+let map, acting, lost, isLocked, isChanging;
 let wake = () => {};
-
-async function get(path) {
-  const response = await fetch(path, { signal: AbortSignal.timeout(TIMEOUT_MS) });
-  if (!response.ok) throw new Error(await response.text());
-  return response.json();
-}
-
-function toast(text) {
-  Object.assign(byId("toast"), { textContent: text, hidden: false });
-  clearTimeout(toastTimer);
-  toastTimer = setTimeout(() => (byId("toast").hidden = true), TOAST_MS);
-}
-
-function askForCredential() {
-  const dialog = byId("unlock");
-  dialog.returnValue = byId("credential").value = "";
-  dialog.showModal();
-  return new Promise((resolve) => {
-    dialog.onclose = () => resolve(dialog.returnValue && byId("credential").value.trim());
-  });
-}
-
-/** Sends scenario events, or a choice of source, in turn. One that cannot be carried out holds up no other.
- * Returns why the first was refused, or "" once it is done. */
-async function send(event, ...rest) {
-  const headers = { "Content-Type": "application/json" };
-  if (credential) headers.Authorization = `Bearer ${credential}`;
-  const signal = AbortSignal.timeout(TIMEOUT_MS);
-  const path = "source" in event ? "/source" : "/actions";
-  const response = await fetch(path, { method: "POST", headers, body: JSON.stringify(event), signal });
-  if ([401, 403].includes(response.status) && !isSecureContext) {
-    byId("secure-page").href = `https://${location.hostname}:${location.port || 80}/${location.hash}`;
-    byId("go-secure").showModal();
-  } else if (response.status === 401) {
-    if (credential) toast("That is not the page’s credential.");
-    credential = await askForCredential();
-    if (credential) return send(event, ...rest);
-  } else {
-    const refusal = response.ok ? "" : await response.text();
-    if (refusal && event.do !== "apply") toast(refusal);
-    if (rest.length && (response.ok || response.status === 400)) await send(...rest);
-    return refusal;
-  }
-}
 
 const positionOf = (items, name) => items.findIndex(({ id }) => id === name);
 
 const commands = {
   /** Every action's button is off until the answer has come and a double click is over. */
-  async act(...events) {
+  async act(event, path = "/actions") {
     acting = true;
     render();
-    const refusal = await send(...events).catch(() => toast("The cluster did not answer."));
+    const refusal = await post(path, event).catch(() => toast("The cluster did not answer."));
+    if (refusal && event.do !== "apply") toast(refusal);
     wake();
     setTimeout(() => {
       acting = false;
@@ -81,6 +38,9 @@ const commands = {
     }, DOUBLE_CLICK_MS);
     return refusal;
   },
+
+  /** Makes a fault, if the operator confirms it. */
+  inject: (question, event) => confirm(`${question} Viewers may lose their picture.`) && commands.act(event),
 
   sketch(draft) {
     const opens = draft && !scene.draft;
@@ -122,8 +82,9 @@ const commands = {
 
 function render() {
   const { state } = scene;
-  showPulse(state?.ended ? ENDED : lost || !state ? LOST : state.health);
-  const notice = lost ? "The run does not answer: it has ended, or cannot be reached. " : "";
+  showPulse(state?.ended ? ENDED : isLocked ? LOCKED : lost || !state ? LOST : state.health);
+  byId("locked").hidden = !isLocked;
+  const notice = lost && !isLocked ? "The run does not answer: it has ended, or cannot be reached. " : "";
   write("notice", state?.ended ? "The run has ended. This is how it stood; its report has the final figures."
     : notice + (lost && state ? "This is how it last stood." : ""));
   document.body.classList.toggle("stale", Boolean(lost || state?.ended));
@@ -145,7 +106,8 @@ function render() {
 function find(text) {
   const lower = text.toLowerCase();
   for (const fits of [(id) => id === text, (id) => id.toLowerCase() === lower, (id) => id.toLowerCase().includes(lower)]) {
-    const [relay, point] = [scene.mesh.relays, scene.mesh.access_points].map((all) => all.findIndex(({ id }) => fits(id)));
+    const relay = scene.mesh.standing.find((each) => fits(scene.mesh.relays[each].id)) ?? -1;
+    const point = scene.mesh.access_points.findIndex(({ id }) => fits(id));
     if (relay >= 0) commands.inspect({ relay });
     else if (point >= 0) commands.watch(point);
     if (relay >= 0 || point >= 0) return true;
@@ -208,8 +170,8 @@ function open(mesh) {
   });
   map.camera.fitBulk(mesh.relays[scene.selection.relay]);
 
-  byId("kill-leader").onclick = () => commands.act({ do: "kill", controllers: ["leader"] });
-  byId("kill-busiest").onclick = () => commands.act({ do: "kill", relays: ["busiest"] });
+  byId("kill-leader").onclick = () => commands.inject("Kill the leading controller?", { do: "kill", controllers: ["leader"] });
+  byId("kill-busiest").onclick = () => commands.inject("Kill the busiest relay?", { do: "kill", relays: ["busiest"] });
   byId("zoom-in").onclick = () => map.camera.zoom(1.6);
   byId("zoom-out").onclick = () => map.camera.zoom(1 / 1.6);
   byId("zoom-fit").onclick = () => map.camera.fit();
@@ -243,16 +205,22 @@ async function refresh() {
   Object.assign(scene, { plan, state });
 }
 
+byId("ask-to-unlock").onclick = () => unlock().then(() => wake());
+
 for (;;) {
   const woken = new Promise((resolve) => (wake = resolve));
   try {
     if (!document.hidden || !scene.state) await refresh();
-    lost = false;
+    lost = isLocked = false;
   } catch (error) {
-    console.warn(error);
-    lost = true;
+    [lost, isLocked] = [true, error instanceof Locked];
+    if (!isLocked) console.warn(error);
   }
   if (lost || scene.state) render();
+  if (isLocked) {
+    if (!(await unlock())) await woken;
+    continue;
+  }
   // A look costs both ends in proportion to the city, so one of over 1,000 relays gets fewer.
   const waitMs = Math.min(POLL_MS * Math.max(1, (scene.mesh?.relays.length ?? 0) / 1000), LONGEST_POLL_MS);
   await Promise.race([woken, new Promise((resolve) => setTimeout(resolve, waitMs))]);

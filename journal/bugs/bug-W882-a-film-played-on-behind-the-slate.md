@@ -12,4 +12,12 @@
 
 **Cost.** A film whose server keeps failing now alternates with the slate.
 
-**Open.** The tester's two cases on the web now pass, with a viewer who watches 10 s longer. A local file with a gap in both tracks still loses 4.9 s, since a file's place follows the clock.
+## Files, and gaps
+
+A local file with a gap in both tracks still lost 4.9 s. It cannot pause, since its place follows the clock so that any head-end finds it.
+
+**Fix.** A gap is part of the film and says nothing of its health, so no film is doubted for one, behind a slate or a moving backup. And behind a slate a file is not doubted at all, which covers a disk that hung.
+
+**Cost.** A film with many gaps or damaged stretches alternates with its backup.
+
+**Test.** tests/sources/test_film_gaps.py.

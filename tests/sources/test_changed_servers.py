@@ -73,7 +73,6 @@ def test_w882_a_film_that_is_back_waits_behind_the_slate(film, tmp_path):  # noq
             eventually(lambda: switcher.moment(next(ticks)) and switcher.lineup.on_air == 0, "its return")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="D881")
 def test_d881_each_place_in_live_hls_of_several_clips_has_its_own_number(film, tmp_path):  # noqa: F811
     ffmpeg("-i", film, "-t 2 -c copy", tmp_path / "clip.ts")
     clips = "#EXT-X-DISCONTINUITY\n".join(["#EXTINF:2,\nclip.ts\n"] * 6)

@@ -51,7 +51,7 @@ def test_t116_a_feed_whose_packets_give_no_picture_is_down(film, monkeypatch, sp
             seen.append((source.moment(len(seen)).shows, source.is_up))
         return data.read(end - data.tell()) if end else is_over.set() or b""
 
-    monkeypatch.setattr(Inlet, "connection", lambda _: av.open(Tape(read), "r", "flv"))
+    monkeypatch.setattr(Inlet, "connection", lambda *_: av.open(Tape(read), "r", "flv"))
     with closing(open_source("listen:tcp://127.0.0.1:1", SIZE)) as source:
         is_open.set()
         assert is_over.wait(100)

@@ -141,7 +141,7 @@ def test_e79_the_first_connection_has_the_longer_timeout_too(tmp_path, monkeypat
 @pytest.mark.parametrize(("options", "timeout_s"), [("", 12), ("-an", 3)])
 def test_e87_a_fetched_feed_may_hold_its_sound_for_the_next_slide(tmp_path, monkeypatch, options, timeout_s):
     monkeypatch.setattr(inlets, "_TIMEOUTS_S", (120, TIMEOUTS_S[1]))
-    ffmpeg(FILM.format(20), options, path := tmp_path / "v.flv")
+    ffmpeg(FILM.format(20), options, "-flvflags no_duration_filesize", path := tmp_path / "v.flv")
     with (
         site(tmp_path, lambda _: as_stream(path.read_bytes())) as address,
         inlets.Inlet(f"{address}/live").connection() as container,

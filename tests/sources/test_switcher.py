@@ -26,7 +26,7 @@ PATTERN = Pattern(SIZE)
 
 class Feed:
     has_sound = is_live = is_up = moves = True
-    sound, is_lossy = None, False
+    sound, is_lossy, is_in_a_gap = None, False, False
 
     def __init__(self):
         self._tick = 0

@@ -56,8 +56,7 @@ class FeedSource(Source):
     def place(self) -> int | None:
         """Of its next moment, in ticks, if it is a source that can wait."""
         with self._changed:
-            place_s = self._playing[0].place_s if self._playing else None
-        return None if place_s is None else round(place_s * PICTURES_PER_S)
+            return self._playing[0].place if self._playing else None
 
     @property
     def can_pause(self) -> bool:
@@ -68,9 +67,9 @@ class FeedSource(Source):
     def follow(self, place: int) -> None:
         """Goes toward where another head-end has it. Call before each moment."""
         with self._changed:
-            if (ours := self.place) is None or self._start:
+            if not self._playing or self._start or (behind := self._playing[0].ticks_to(place)) is None:
                 return
-            tracks, behind = self._playing[0], place - ours
+            tracks = self._playing[0]
             is_near = behind in (NEAR_FILM_TICKS if tracks.has_laps else NEAR_LIVE_HLS_TICKS)
             self._astray_ticks = 0 if is_near else self._astray_ticks + 1  # One may end a lap first.
             is_astray = tracks.has_laps and self._astray_ticks > PICTURES_PER_S / 2
@@ -94,8 +93,9 @@ class FeedSource(Source):
                 self._playing.popleft()
             came = self._playing[0].timeline.take() if self._playing else None
             self._silent_ticks += 1
+            self.is_in_a_gap = False
             if isinstance(came, Moment) and came.shows == Shows.HELD:
-                came, self.is_up = came.sound, False
+                came, self.is_up, self.is_in_a_gap = came.sound, False, self._playing[0].has_laps
             self.is_up = isinstance(came, Moment) or (self.is_up and self._silent_ticks <= DOWN_AFTER_TICKS)
             was_lossy, self.is_lossy = self.is_lossy, self._damage.is_recurring(time.monotonic())
             self._changed.notify()
@@ -119,8 +119,9 @@ class FeedSource(Source):
         notes, has_hung_up, may_be_still = Notes(name_of(self._video)), False, self._is_backup
         while not (self._closed or self._is_still):
             try:
-                with self._inlet.connection() as container:
+                with self._changed:
                     start, self._start = self._start or Start(), None
+                with self._inlet.connection(max(start.stamp_s, 0)) as container:
                     tracks = Tracks(
                         container,
                         self._size,

@@ -7,6 +7,7 @@ where they are.
 import errno
 import os
 import ssl
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import cast
 from urllib.parse import SplitResult, urlsplit
@@ -16,13 +17,17 @@ from av.container import InputContainer
 
 from lanterncast.sources.downloads import Downloads
 from lanterncast.sources.hls import Hls, NoPlaylistError
-from lanterncast.sources.timeline import HELD_S
-from lanterncast.sources.web_file import Patience, WebFile, size_of
+from lanterncast.sources.timeline import HELD_S, MAX_SKEW_S
+from lanterncast.sources.web_file import Patience, WebFile, is_finite
 
 _WHEELS_ROOTS = "/etc/pki/tls/cert.pem"
 _ROOTS = (_WHEELS_ROOTS, "/etc/ssl/certs/ca-certificates.crt", "/etc/ssl/cert.pem", "/etc/ssl/ca-bundle.pem")
 _PERHAPS_A_PLAYLIST = (errno.EIO, av.error.ErrorType.INVALIDDATA.value)
 """What FFmpeg says of one whose parts it cannot fetch."""
+_PERHAPS_AN_INDEX_OUT_OF_REACH = (av.ExitError, av.InvalidDataError)
+"""It has read through to one for too long, or has asked for a range in vain."""
+LONGEST_FILM_S = 24 * 3600
+"""Some formats have no way to state that they are endless, and state more than this."""
 LONG_FRAGMENT_S = 1
 """A live MP4 with longer ones is silent between them, so it is waited for as long as an opening."""
 
@@ -38,7 +43,19 @@ class _Timeout:
 
 
 def is_live_mp4(container: InputContainer) -> bool:
-    return "mp4" in container.format.name.split(",") and not size_of(container)
+    return "mp4" in container.format.name.split(",") and not is_finite(container)
+
+
+def is_on_the_web(url: str) -> bool:
+    return url.lower().startswith(("http://", "https://"))
+
+
+def _states_its_end(container: InputContainer) -> bool:
+    """FFmpeg gives a live MP4 the duration of the fragments that it has read, but counts no pictures there.
+    A live feed that is made from a film may state the film's duration, but is seldom joined at its start."""
+    is_counted = not is_live_mp4(container) or any(stream.frames for stream in container.streams)
+    is_at_its_start = (container.start_time or 0) / av.time_base < MAX_SKEW_S
+    return is_counted and is_at_its_start and 0 < (container.duration or 0) / av.time_base < LONGEST_FILM_S
 
 
 def _split(url: str) -> SplitResult:
@@ -63,30 +80,21 @@ class Fetcher:
         self._hls: Hls | None = None
         self._film: WebFile | None = None
 
-    def open(self) -> InputContainer:
-        place = _split(self._url)
-        path, on_the_web = place.path.lower(), place.scheme in ("http", "https")
+    def open(self, from_s: float = 0) -> InputContainer:
+        """The place bears only on HLS in which FFmpeg cannot seek."""
+        path, on_the_web = _split(self._url).path.lower(), is_on_the_web(self._url)
         if path.endswith(".mpd"):
             raise ValueError("DASH is not read; give the stream's HLS address")
-        if self._film and self._film.is_read:  # Its next lap should not wait for two answers.
-            return self._as_film()
+        if self._film and self._film.is_read and (film := self._as_film()):
+            return film  # Its next lap should not wait for two answers.
         if not self._hls and not (on_the_web and path.endswith(".m3u8")):
-            try:
-                container = self._with_ffmpeg()
-            except av.FFmpegError as error:
-                if not (on_the_web and error.errno in _PERHAPS_A_PLAYLIST):
-                    raise
-            else:
-                is_hls, size = container.format.name == "hls", size_of(container)
-                if not (on_the_web and (is_hls or size)):
-                    return container
-                container.close()
-                if not is_hls:
-                    return self._as_film()
+            container = self._unless_a_playlist() if on_the_web else self._with_ffmpeg()
+            if container:
+                return container
         is_a_guess = not (self._hls or path.endswith(".m3u8"))
         self._hls = self._hls or Hls(self._url, self._roots, self._timeout_s)
         try:
-            return self._hls.open(self._options)
+            return self._hls.open(self._options, from_s)
         except Exception as error:
             if is_a_guess or isinstance(error, NoPlaylistError):
                 self._hls = None
@@ -98,17 +106,47 @@ class Fetcher:
         if self._film:
             self._film.close()
 
-    def _as_film(self) -> InputContainer:
-        """What only names other addresses, as SDP does, is left to FFmpeg and its rules for those."""
-        downloads = Downloads(self._roots, self._timeout_s[1])
-        film = self._film = WebFile(self._url, downloads, self._patience)
+    def _unless_a_playlist(self) -> InputContainer | None:
+        """FFmpeg asks first, and keeps a live feed. A camera may take one client, so none is hung up on."""
         try:
-            film.connect()
-            return av.open(film, "r", container_options=self._options | {"protocol_whitelist": "none"})
-        except (av.FFmpegError, OSError):
-            film.close()
-            self._film = None
-            return self._with_ffmpeg()
+            container = self._with_ffmpeg()
+        except av.FFmpegError as error:
+            if isinstance(error, _PERHAPS_AN_INDEX_OUT_OF_REACH) and (film := self._as_film()):
+                return film
+            if error.errno in _PERHAPS_A_PLAYLIST:
+                return None
+            raise
+        if container.format.name == "hls":
+            container.close()
+            return None
+        if is_finite(container):
+            container.close()
+            return self._as_film() or self._with_ffmpeg()
+        if _states_its_end(container) and (film := self._as_film()):
+            container.close()
+            return film
+        return container
+
+    def _as_film(self) -> InputContainer | None:
+        """If its server states its length, or it states its own duration. What only names other addresses,
+        as SDP does, is left to FFmpeg and its rules for those."""
+        last, film = (
+            self._film,
+            WebFile(self._url, Downloads(self._roots, self._timeout_s[1]), self._patience),
+        )
+        self._film = None
+        with suppress(av.FFmpegError, OSError, ValueError):
+            film.open(last)
+            if film.size or not film.layout.is_fragmented:
+                container = av.open(
+                    film, "r", container_options=self._options | {"protocol_whitelist": "none"}
+                )
+                if film.size or _states_its_end(container):
+                    self._film = film
+                    return container
+                container.close()
+        film.close()
+        return None
 
     def _with_ffmpeg(self) -> InputContainer:
         options = self._options | {"tls_verify": "1"}

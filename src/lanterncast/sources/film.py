@@ -42,7 +42,7 @@ _Read = Moment | Sound | None
 
 
 class FileSource:
-    has_sound, is_live, is_lossy = True, False, False
+    has_sound, is_live, is_lossy, is_in_a_gap = True, False, False, False
 
     def __init__(
         self, path: str, size: Size, *, is_backup: bool = False, patience_s: float | None = None
@@ -88,7 +88,9 @@ class FileSource:
                 self._last, self._tick = self._ahead.popleft().result(), self._tick + 1
                 self.place = self._place_of(self._last) + 1
         last = self._last
-        self.is_up = isinstance(last, Moment) and last.shows != Shows.HELD and not self._hangs
+        is_read = isinstance(last, Moment) and not self._hangs
+        self.is_in_a_gap = isinstance(last, Moment) and is_read and last.shows == Shows.HELD
+        self.is_up = is_read and not self.is_in_a_gap
         if isinstance(last, Moment) and tick - self._tick < PICTURES_PER_S:
             return Moment(last.picture, None, Shows.HELD) if self._hangs else last
         return Moment(slate(self._size, tick), None if isinstance(last, Moment) else last, Shows.SLATE)

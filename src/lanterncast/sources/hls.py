@@ -6,6 +6,7 @@ it has played.
 Invariant: no segment of a live playlist is played twice, and one is in hand when the one before it ends.
 """
 
+import copy
 import io
 import math
 import threading
@@ -13,6 +14,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import partial
+from typing import Any
 from urllib.error import HTTPError
 
 import av
@@ -23,8 +25,9 @@ from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
 from lanterncast.sources import playlists
 from lanterncast.sources.downloads import Downloads, PiecesReader
+from lanterncast.sources.hls_places import Offsets, Segment, labelled
 from lanterncast.sources.hls_tracks import MISSING, Connection, Live, Track
-from lanterncast.sources.playlists import END, Role, edge_of, segment_s
+from lanterncast.sources.playlists import Role, edge_of, is_ended, segment_s
 from lanterncast.sources.reopening import Opener
 from lanterncast.sources.segments import is_media, made_whole
 
@@ -61,8 +64,11 @@ class Hls(Opener):
         self._options: dict[str, str] = {}
         self._first_texts: dict[str, str] = {}
         """What a second container is given for its playlist at first."""
+        self._offsets = Offsets()
+        self._only: Track | None = None
+        """A second container has a copy of this object, with offsets of its own, for that one track."""
 
-    def open(self, segment_options: dict[str, str]) -> InputContainer:
+    def open(self, segment_options: dict[str, str], from_s: float = 0) -> InputContainer:
         """FFmpeg gives up on all tracks if the first segments of one fail, so that one is left out."""
         options = {"http_persistent": "0", "http_multiple": "0"} | _ANY_NAME
         options["seg_format_options"] = ":".join(map("=".join, segment_options.items()))
@@ -70,7 +76,8 @@ class Hls(Opener):
         unplayable: dict[int, bool] = {}
         self._downloads.timeout_s = self._timeout_s[0]
         while True:
-            now = self._now = Connection(unplayable)
+            now = self._now = Connection(unplayable, from_s)
+            self._offsets = Offsets()
             try:
                 container = av.open(self._url, format="hls", container_options=options, io_open=self)
                 break
@@ -91,9 +98,9 @@ class Hls(Opener):
     def close(self) -> None:
         self._now.end("it is closed")
 
-    def seekable(self) -> bool:
-        """Whether a stamp names one place in it."""
-        return not any("#EXT-X-DISCONTINUITY" in track.text for track in self._now.tracks.values())
+    def into_s(self, stream: Stream) -> float | None:
+        """How far into that track `from_s` is. None if a stamp names one place, so that FFmpeg can seek."""
+        return self._track_of(stream).into_s
 
     def alone(self, stream: Stream) -> InputContainer:
         track = self._track_of(stream)
@@ -106,13 +113,21 @@ class Hls(Opener):
 
     def _track_of(self, stream: Stream) -> Track:
         now = self._now
-        return now.tracks[now.opened[stream.id + 1 if now.roles else 0]]
+        return self._only or now.tracks[now.opened[stream.id + 1 if now.roles else 0]]
 
     def _from_segment(self, track: Track, number: int, studied_us: int) -> InputContainer:
         track.first, track.asked = number, 0
         self._first_texts[track.url] = playlists.newest(track.text, max(edge_of(track.text) - number, 1))
         options = self._options | {"live_start_index": "0", "analyzeduration": str(studied_us)}
-        return av.open(track.url, format="hls", container_options=options, io_open=self)
+        second = copy.copy(self)
+        second._offsets, second._only = Offsets(), track
+        return av.open(track.url, format="hls", container_options=options, io_open=second)
+
+    def segment_at(self, stream: Stream, byte: int) -> Segment | None:
+        """Of the pictures of a live playlist."""
+        track = self._track_of(stream)
+        number = self._offsets.segment_at(track.place, byte)
+        return None if number is None else Segment(number, edge_of(track.text), segment_s(track.text))
 
     def _await(self, url: str, now: Connection) -> None:
         """FFmpeg takes no new track into a connection, so it is ended once the playlist could be joined."""
@@ -120,7 +135,7 @@ class Hls(Opener):
         while not now.over.wait(POLL_S):
             with suppress(OSError, ValueError, IndexError):
                 edges.add(edge_of(text := self._playlist(url)))
-                can_be_joined = not self._live if END in text else len(edges) > 1
+                can_be_joined = not self._live if is_ended(text) else len(edges) > 1
                 if can_be_joined and any(self._downloads.pieces(playlists.segments(text)[-1])):
                     now.end("a track that it lacked is back")
 
@@ -135,21 +150,13 @@ class Hls(Opener):
         if now.is_opening and not now.last_asked and (url in now.roles or not now.tracks):
             now.opened.append(url)
         if text := self._first_texts.pop(url, ""):
-            return io.BytesIO(text.encode())
+            return _given(text, now.tracks[url])
         if track := now.tracks.get(url):
             if track.live:
                 track.text = self._reloaded(url, track.live)
-            return io.BytesIO(track.text.encode())
+            return _given(track.text, track)
         if now.tracks and url not in now.roles:
-            name = now.last_asked = url.removeprefix(_ENCRYPTED)
-            pieces, owners = self._segment(url, options, now), now.owners(name)
-            for owner in owners:
-                owner.asked += 1
-                if owner.live:
-                    owner.ask(name, time.monotonic())
-            if any("#EXT-X-MAP" in track.text for track in owners):
-                pieces = made_whole(pieces)
-            return PiecesReader(now.counted(pieces, owners))
+            return PiecesReader(self._offsets.counted(url, partial(self._asked_for, options=options)))
         track = now.tracks[url] = Track(url, len(now.tracks), now.roles.get(url, Role()))
         try:
             if track.place not in now.unplayable:
@@ -159,16 +166,30 @@ class Hls(Opener):
         except (OSError, ValueError):
             if url not in now.roles:  # Otherwise FFmpeg plays another.
                 raise
-        return io.BytesIO(track.text.encode())
+        return _given(track.text, track)
+
+    def _asked_for(self, url: str, options: dict[str, str]) -> Iterator[bytes]:
+        now = self._now
+        name = now.last_asked = url.removeprefix(_ENCRYPTED)
+        pieces, owners = self._segment(url, options, now), now.owners(name)
+        for owner in owners:
+            owner.asked += 1
+            if owner.live:
+                owner.ask(name, time.monotonic())
+        if any(playlists.has(track.text, "MAP") for track in owners):
+            pieces = made_whole(pieces)
+        return now.counted(pieces, owners)
 
     def _join(self, track: Track, text: str) -> str:
         if roles := playlists.roles(text):
             self._now.roles = roles
             return text
         live = self._live.get(track.place)
-        if END in text and live:
+        if is_ended(text) and live:
             raise ValueError("it has ended")
-        if END in text:
+        if is_ended(text) and playlists.has_steps(text):
+            text, track.into_s = playlists.from_time(text, self._now.from_s)
+        if is_ended(text):
             return text
         if live is None or edge_of(text) < live.edge:  # Its encoder has begun again.
             first = playlists.number(text, "MEDIA-SEQUENCE")
@@ -178,7 +199,7 @@ class Hls(Opener):
         self._note(live, text)
         while live.edge < live.wanted:
             time.sleep(POLL_S)
-            if edge_of(text := self._latest(track.url, live)) < live.edge or END in text:
+            if edge_of(text := self._latest(track.url, live)) < live.edge or is_ended(text):
                 return self._join(track, text)
             self._note(live, text)
         track.live, live.joined_at, live.wanted = live, live.edge, live.edge + LATER_SEGMENTS
@@ -200,7 +221,7 @@ class Hls(Opener):
         if edge >= live.edge:
             live.grew_s, live.edge, live.text = now_s if edge > live.edge else live.grew_s, edge, text
         patience_s = PATIENT_SEGMENTS * segment_s(live.text)
-        if now_s - live.grew_s > patience_s and END not in live.text:
+        if now_s - live.grew_s > patience_s and not is_ended(live.text):
             raise TimeoutError("its playlist has stopped")
 
     def _first_playlist(self, url: str) -> str:
@@ -224,8 +245,8 @@ class Hls(Opener):
         if data is None:
             raise NoPlaylistError("it is neither a video nor an HLS playlist")
         text = data.decode(errors="replace")
-        text = playlists.made_absolute(text if END in text else playlists.newest(text, KEPT_SEGMENTS), place)
-        return playlists.without_gaps(text)
+        text = playlists.tidied(text if is_ended(text) else playlists.newest(text, KEPT_SEGMENTS))
+        return playlists.without_gaps(playlists.made_absolute(text, place))
 
     def _segment(self, url: str, options: dict[str, str], now: Connection) -> Iterator[bytes]:
         """Or a key. The options are those that FFmpeg would give its own protocols. One that cannot be had
@@ -272,6 +293,17 @@ class Hls(Opener):
         with suppress(OSError, ValueError):
             return bool(self._playlist(self._url))
         return False
+
+
+def segment_of(packet: "av.Packet[Any]") -> Segment | None:
+    if packet.stream and packet.pos is not None and isinstance(hls := packet.stream.container.io_open, Hls):
+        return hls.segment_at(packet.stream, packet.pos)
+    return None
+
+
+def _given(text: str, track: Track) -> io.BytesIO:
+    is_labelled = track.live and track.role.kind == "VIDEO"
+    return io.BytesIO((labelled(text, track.place) if is_labelled else text).encode())
 
 
 def _decrypted(pieces: Iterator[bytes], key: bytes, first_block: bytes) -> Iterator[bytes]:

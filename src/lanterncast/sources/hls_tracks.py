@@ -39,6 +39,8 @@ class Track:
     text: str = ""
     """As FFmpeg last had it. It is empty if the track is left out, and FFmpeg then keeps asking for it."""
     live: Live | None = None
+    into_s: float | None = None
+    """If it has ended and its stamps step: how far into its first segment the connection is to begin."""
     missed: int = 0
     """Segments in a row that could not be had."""
     first: int = 0
@@ -62,8 +64,7 @@ class Track:
         if not self.live or segment not in playlists.names(self.text):
             return 0
         text = self.text
-        following = len(playlists.segments(text[text.rindex(segment) :].partition("\n")[2]))
-        newer = following - (segment not in playlists.segments(text))
+        newer = playlists.segments_after(text, segment) - (segment not in playlists.segments(text))
         latest_s = self.live.grew_s + (2 - newer) * max(self._lengths_s().values(), default=0)
         return min(self.awaited_s.get(segment, math.inf), latest_s)
 
@@ -76,6 +77,8 @@ class Connection:
     unplayable: dict[int, bool]
     """The places of the tracks at which earlier tries at opening it have failed, and whether that was for
     missing segments. Only those can be seen to come back."""
+    from_s: float = 0
+    """Where to begin a film whose stamps step. FFmpeg would seek by those."""
     roles: dict[str, Role] = field(default_factory=dict)
     tracks: dict[str, Track] = field(default_factory=dict)
     """The first is the source's own address."""

@@ -75,7 +75,7 @@ class Inlet:
         self._fetcher = Fetcher(video, _FOLLOW_TRACKS, _TIMEOUTS_S, patience)
 
     @contextlib.contextmanager
-    def connection(self) -> Iterator[InputContainer]:
+    def connection(self, from_s: float = 0) -> Iterator[InputContainer]:
         with contextlib.ExitStack() as stack:
             if self._video.startswith(LISTEN):
                 self._door = self._door or _door(endpoint(self._video))
@@ -87,7 +87,7 @@ class Inlet:
                 container = _read(self._called)
             elif "://" in self._video:
                 stack.callback(self._fetcher.close)
-                container = self._fetcher.open()
+                container = self._fetcher.open(from_s)
             else:
                 container = _open_with_ffmpeg(self._video)
             with container:

@@ -1,12 +1,14 @@
-"""Fetched MP4, in which a fragment holds all its pictures and only then their sound.
+"""Fetched packets that wait here, where they are still small, and whether they may.
 
-FFmpeg cannot seek to the sound, so the pictures wait for it here, where they are still small. The next
-fragment is read meanwhile, since none of it can be played until nearly all of it has come.
+A fragment of MP4 holds all its pictures and only then their sound. FFmpeg cannot seek to the sound, so the
+pictures wait for it. The next fragment is read meanwhile, since none of it can be played until nearly all of
+it has come.
 """
 
 import math
 import queue
 import threading
+import time
 from collections import deque
 from collections.abc import Callable, Generator
 from contextlib import suppress
@@ -22,6 +24,49 @@ IN_STEP_S = 1.0
 LONGEST_FRAGMENT_S = 15
 """If more pictures wait, the sound has stopped, and none waits until it is back."""
 AHEAD_PACKETS = 1500
+FILM_PACE = 1.5
+"""No live sender keeps so far ahead of the clock."""
+HEADWAY_S, LONGEST_BURST_S = 2.0, 15.0
+"""A sender may fall so far behind that pace, unless it has gained more on it than a live one begins with."""
+
+
+class Headway:
+    """Whether a stream that states no length or duration outruns the clock. It is then a film, and what has
+    come of it is no lag. Only time spent waiting for the sender counts."""
+
+    def __init__(self) -> None:
+        self._gained_s, self._spare_s = 0.0, HEADWAY_S
+        """The second becomes infinite with the verdict: positive for a film, and negative for a live feed."""
+        self._asked_s = math.inf
+
+    @property
+    def may_wait(self) -> bool:
+        return self._spare_s > FILM_PACE * max(time.monotonic() - self._asked_s, 0)
+
+    def coming(self, read: Packets) -> Packets:
+        """It must be read ahead, or it would never be seen to wait."""
+        last_s: dict[bool, float] = {}
+        reach_s = dict.fromkeys((False, True), 0.0)
+        self._asked_s = time.monotonic()
+        for packet in read:
+            waited_s, self._asked_s = time.monotonic() - self._asked_s, math.inf
+            before_s, kind = max(reach_s.values()), is_sound(packet)
+            if packet.dts is not None:
+                step_s, last_s[kind] = _stamp_s(packet) - last_s.get(kind, math.inf), _stamp_s(packet)
+                reach_s[kind] += step_s if 0 < step_s <= LONGEST_FRAGMENT_S else 0
+            self._gain(max(reach_s.values()) - before_s - FILM_PACE * waited_s)
+            yield packet
+            self._asked_s = time.monotonic()
+        self._asked_s = math.inf
+
+    def _gain(self, gain_s: float) -> None:
+        if math.isfinite(self._spare_s):
+            self._gained_s += gain_s
+            self._spare_s = min(self._spare_s + gain_s, HEADWAY_S)
+            if self._spare_s < -HEADWAY_S:
+                self._spare_s = -math.inf
+            elif self._gained_s > LONGEST_BURST_S:
+                self._spare_s = math.inf
 
 
 class Backlog:

@@ -4,7 +4,6 @@ the lengths in its playlists, so it is given playlists that begin at the place."
 import os
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
-from itertools import accumulate
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -18,22 +17,22 @@ def rest_of(path: str, time_s: float) -> Iterator[tuple[str, float] | None]:
     for name in playlists.roles(master) or [path]:
         with suppress(OSError):
             texts[name] = _read(name)
-    if not any("#EXT-X-DISCONTINUITY" in text.split() for text in texts.values()):
+    if not any(map(playlists.has_steps, texts.values())):
         yield None
         return
     with TemporaryDirectory() as folder:
-        into_s = []
+        into_s, copies = [], {}
         for number, (name, text) in enumerate(texts.items()):
-            starts_s = list(accumulate(playlists.lengths_s(text), initial=0.0))[:-1]
-            later = sum(start_s > time_s for start_s in starts_s)
-            rest = playlists.newest(text, later + 1)
-            into_s += [time_s - start_s for start_s in starts_s[-len(playlists.segments(rest)) :][:1]]
+            rest, rest_into_s = playlists.from_time(text, time_s)
+            into_s += [rest_into_s] * bool(playlists.segments(rest))
             (copy := Path(folder, f"{number}.m3u8")).write_bytes(os.fsencode(rest))
-            master = rest if name == path else master.replace(name, str(copy))
+            copies[name] = str(copy)
+        master = rest if path in copies else playlists.renamed(master, lambda name: copies.get(name, name))
         (copy := Path(folder, "all.m3u8")).write_bytes(os.fsencode(master))
         yield str(copy), into_s[0]
 
 
 def _read(path: str) -> str:
     folder = Path(path).absolute().parent
-    return playlists.renamed(os.fsdecode(Path(path).read_bytes()), lambda name: str(folder / name))
+    text = playlists.tidied(os.fsdecode(Path(path).read_bytes()))
+    return playlists.renamed(text, lambda name: str(folder / name))

@@ -33,6 +33,8 @@ class Source(Protocol):
     """As of its last moment."""
     is_lossy: bool = False
     """It keeps arriving with holes."""
+    is_in_a_gap: bool = False
+    """It is a film that is down only because it has no picture at this place, so it has not failed."""
 
     def moment(self, tick: int) -> Moment: ...
 

@@ -13,7 +13,8 @@ import av
 from av.container import InputContainer, OutputContainer
 from av.stream import Stream
 
-from lanterncast.sources.web_file import WebFile, size_of, web_file_of
+from lanterncast.sources.recent_bytes import RecentBytes
+from lanterncast.sources.web_file import WebFile, is_finite, web_file_of
 
 KEPT_BYTES = 2**23
 
@@ -41,7 +42,7 @@ class Tape:
     """A stream of bytes as a file for FFmpeg to read. Its last few are kept, for another to read again."""
 
     def __init__(self, read: Callable[[int], bytes], head: bytes = b"") -> None:
-        self._read, self._head, self._kept = read, head, _Kept()
+        self._read, self._head, self._kept = read, head, RecentBytes()
         self._first = self._next = 0
         """The places in the stream of this file's first byte and its next."""
 
@@ -51,9 +52,9 @@ class Tape:
             data, self._head = self._head[:size], self._head[size:]
             return data
         if self._next == kept.end:
-            kept.add(self._read(size))
+            kept.add(self._read(size), KEPT_BYTES)
         self._next = max(self._next, kept.first)
-        data = bytes(kept.data[self._next - kept.first : self._next - kept.first + size])
+        data = kept.read(self._next, size)
         self._next += len(data)
         return data
 
@@ -64,17 +65,6 @@ class Tape:
         return other
 
 
-class _Kept:
-    def __init__(self) -> None:
-        self.data, self.first, self.end = bytearray(), 0, 0
-
-    def add(self, data: bytes) -> None:
-        del self.data[:-KEPT_BYTES]
-        self.data += data
-        self.end += len(data)
-        self.first = self.end - len(self.data)
-
-
 def again(container: InputContainer) -> InputContainer:
     """From its start, for a file or a URL."""
     return _open(container, film.copy() if (film := web_file_of(container)) else container.name, {})
@@ -82,7 +72,7 @@ def again(container: InputContainer) -> InputContainer:
 
 def can_go_back(container: InputContainer) -> bool:
     """Whether `onward` can begin at a byte that has been read."""
-    return container.format.name != "hls" and bool(container.file or size_of(container))
+    return container.format.name != "hls" and bool(container.file or is_finite(container))
 
 
 def alone(container: InputContainer, stream: Stream) -> InputContainer:

@@ -39,7 +39,8 @@ class _Input:
             self.is_slate = moment.shows == Shows.SLATE and not self.source.is_live
         if not self.source.is_up:
             self.standing = "down"
-            self.doubt_ticks = STEADY_TICKS if was_up or self.doubt_ticks else 0
+            has_failed = was_up and not self.source.is_in_a_gap
+            self.doubt_ticks = STEADY_TICKS if has_failed or self.doubt_ticks else 0
         elif self.freezing and self.freezing.frozen and not chosen:
             self.standing, self.doubt_ticks = "frozen", STEADY_TICKS
         else:
@@ -56,7 +57,10 @@ class _Input:
         )
 
     def pauses(self) -> bool:
-        """Whether it is a film that is back, and has passed this tick of its doubt without playing."""
+        """Behind a slate, whether it is a film that is back, and has passed this tick of its doubt without
+        playing. A file keeps to the clock and cannot pause, so it is doubted no longer."""
+        if isinstance(self.source, FileSource):
+            self.doubt_ticks = 0
         is_film = isinstance(self.source, FeedSource) and self.source.can_pause
         if pauses := is_film and self.standing == "back" and self.doubt_ticks > 1:
             self.doubt_ticks -= 1

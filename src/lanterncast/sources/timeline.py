@@ -98,7 +98,12 @@ class Timeline:
         return not self._manner.is_live and self.holds(PICTURES_PER_S)
 
     def holds(self, ticks: int) -> bool:
-        return self._is_known(self._next_tick() + ticks)
+        return self._is_known(self.next_tick + ticks)
+
+    @property
+    def newest_picture_s(self) -> float:
+        """When it is played."""
+        return self._video.last_s
 
     def next_stamp_s(self, first_s: float | None) -> float:
         """Counted on from that stamp of its first piece, or else as the pictures now state it."""
@@ -147,7 +152,7 @@ class Timeline:
         if was_dry and self._held_s() and not self.ended:  # The next slide may take a little longer.
             self._wait_ticks = _tick_of(MAX_STEP_BACK_S)
             return None
-        self._tick = self._next_tick()
+        self._tick = self.next_tick
         if self._manner.is_live:
             self._catch_up()
         tick, shows = self._tick, Shows.PACED
@@ -281,9 +286,10 @@ class Timeline:
         return max(self._audio.end_s, self._video.last_s if self._manner.is_live else self._video.end_s)
 
     def _now_s(self) -> float:
-        return self._next_tick() / PICTURES_PER_S
+        return self.next_tick / PICTURES_PER_S
 
-    def _next_tick(self) -> int:
+    @property
+    def next_tick(self) -> int:
         """It begins with the first picture, unless there is sound well before that."""
         if self._tick is not None or not self._first_s:
             return self._tick or 0
@@ -293,7 +299,7 @@ class Timeline:
     def _is_ready(self) -> bool:
         if not self._first_s:
             return False
-        tick, manner, video_s, audio_s = self._next_tick(), self._manner, self._video.end_s, self._audio.end_s
+        tick, manner, video_s, audio_s = self.next_tick, self._manner, self._video.end_s, self._audio.end_s
         if self.ended:  # An encoder pads sound to whole packets, and that is not worth a picture.
             end_s = audio_s if audio_s > video_s + 2 * SOUND_DRIFT_S else video_s
             return self._tick is None or tick < round(end_s * PICTURES_PER_S) or bool(self._pictures)

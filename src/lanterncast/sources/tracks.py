@@ -16,11 +16,12 @@ from av.video.stream import VideoStream
 from lanterncast.sources import reopening
 from lanterncast.sources.choosing import choose, is_sound, left_out, read_only
 from lanterncast.sources.decoding import Decoded, PictureDecoder, Resampler
-from lanterncast.sources.fetching import is_live_mp4
+from lanterncast.sources.fetching import is_live_mp4, is_on_the_web
 from lanterncast.sources.fitting import Deinterlacer, Fitter, alpha_of, stated_parity
-from lanterncast.sources.hls import Hls
+from lanterncast.sources.hls import Hls, segment_of
+from lanterncast.sources.hls_places import SegmentPlaces
 from lanterncast.sources.inlets import Packets, packets, seconds
-from lanterncast.sources.interleaving import Backlog, read_ahead, sound_first
+from lanterncast.sources.interleaving import Backlog, Headway, read_ahead, sound_first
 from lanterncast.sources.late_tracks import with_late_track
 from lanterncast.sources.media import Moment, Sound
 from lanterncast.sources.new_codecs import BARREN_PACKETS, with_new_codecs
@@ -29,7 +30,7 @@ from lanterncast.sources.seeking import Start, packets_from
 from lanterncast.sources.splices import SPLICE_S, in_step, may_be_spliced, with_overlaps
 from lanterncast.sources.strays import Strays
 from lanterncast.sources.timeline import CUSHION_S, MAX_SKEW_S, Manner, Timeline
-from lanterncast.sources.web_file import WebFile, size_of, web_file_of
+from lanterncast.sources.web_file import is_finite, web_file_of
 from lanterncast.sources.workload import within_means
 from lanterncast.stream.picture import PICTURES_PER_S
 from lanterncast.stream.sizes import Size
@@ -67,6 +68,20 @@ def moments(
                 yield moment
 
 
+def _beginning(
+    container: InputContainer, videos: list[VideoStream], start: Start
+) -> tuple[Start, float | None]:
+    """Where to begin, and the place that is counted on from there, unless the stamps are the places."""
+    if not isinstance(hls := container.io_open, Hls):
+        return start, max(start.stamp_s, (container.start_time or 0) / av.time_base)
+    if not videos or (into_s := hls.into_s(videos[0])) is None:
+        return start, None
+    if start.stamp_s <= 0:
+        return _FROM_ITS_START, 0
+    first_s = float((videos[0].start_time or 0) * (videos[0].time_base or 0))
+    return Start(first_s + into_s, is_near=True), start.stamp_s
+
+
 class Tracks:
     def __init__(
         self,
@@ -80,24 +95,27 @@ class Tracks:
     ) -> None:
         """A feed that has a known length, or comes in segments, is read at its own speed, like a file. What
         is left out or assumed is told to `note`. A live feed `may_hang_up` for a late track."""
-        self._container, self._size, self._start, self._note = container, size, start, note
+        self._container, self._size, self._note = container, size, note
         self._videos, self._audios = choice = choose(container)
         self.streams = choice.streams
         for each in left_out(container, choice):
             note(each)
         is_hls = container.format.name == "hls"
         self._is_feed, self._is_hls = is_feed, is_feed and is_hls
-        waits = self._is_hls or size_of(container) > 0
+        waits = self._is_hls or is_finite(container)
         self._is_live = is_feed and not waits
         self._may_hang_up = may_hang_up and self._is_live
         self.is_film = not (self._is_live or is_hls or (container.file and not web_file_of(container)))
         """It can be opened again, and read at another place."""
         self.has_laps = self.is_film or (self._is_hls and bool(container.duration))
         """It is a film, or HLS that had ended when it was opened."""
-        film = web_file_of(container) or container.io_open
-        self.can_seek = self.has_laps and isinstance(film, WebFile | Hls) and film.seekable()
-        self._first_s = max(start.stamp_s, (container.start_time or 0) / av.time_base)
+        self.can_seek = (
+            film.has_ranges if (film := web_file_of(container)) else self.has_laps and self._is_hls
+        )
+        self._start, self._first_s = _beginning(container, self._videos, start)
+        start = self._start
         self._pictures_put = 0
+        self._segments = SegmentPlaces(segment_of) if self._is_hls and not self.has_laps else None
         self._is_apart = is_hls and len({stream.id for stream in self.streams}) > 1
         is_mp4 = any(video.codec_context.codec_tag in MP4_TAGS for video in self._videos)
         self._in_fragments = is_feed and waits and is_mp4 and bool(self._audios)
@@ -123,6 +141,8 @@ class Tracks:
         self._stray_sounds = Strays[av.AudioFrame](self.is_film)
         self._sound_s: float | None = None
         self._by_arrival = self._is_live and container.format.flags & Flags.no_timestamps.value
+        may_be_a_film = self._is_live and not self._by_arrival and is_on_the_web(container.name)
+        self._headway = Headway() if may_be_a_film else None
         self._arrival_s, self._start_s = 0.0, start.stamp_s
         self._early = start.stamp_s > -math.inf
         """The sound has yet to reach the start."""
@@ -145,17 +165,25 @@ class Tracks:
     @property
     def is_full(self) -> bool:
         """Whether the reader of a feed should wait."""
-        if self._backlog:
-            return self._backlog.may_wait and self.timeline.has_enough
+        if self._is_live:
+            may_wait = any(each and each.may_wait for each in (self._backlog, self._headway))
+            return may_wait and self.timeline.has_enough
         return self.timeline.holds(FILM_AHEAD_TICKS) if self.has_laps else self.timeline.is_full
 
     @property
-    def place_s(self) -> float | None:
-        """Of the next tick, as any reader of a source that waits would count it."""
+    def place(self) -> int | None:
+        """Of the next tick, in ticks, as any reader of a source that waits would count it."""
         if self._is_live or not self.has_had_picture:
             return None
-        is_counted = self.is_film or (self.has_laps and not self.can_seek)
-        return self.timeline.next_stamp_s(self._first_s if is_counted else None)
+        if self._segments:
+            return self._segments.place(self.timeline.next_tick)
+        return round(self.timeline.next_stamp_s(self._first_s) * PICTURES_PER_S)
+
+    def ticks_to(self, place: int) -> int | None:
+        """How far another reader's place is ahead of its own, if it has one."""
+        if (ours := self.place) is None:
+            return None
+        return self._segments.ticks_to(place, self.timeline.next_tick) if self._segments else place - ours
 
     @property
     def is_still(self) -> bool:
@@ -178,6 +206,8 @@ class Tracks:
             is_in_segments = self._container.format.name == "hls"
             if self._container.format.name == "mpegts" or (self._is_hls and not self._container.duration):
                 read = with_new_codecs(read, lambda kind: self._barren.get(kind, 0), stack)
+            if self._segments:
+                read = self._segments.noting(read)
             if self._is_live:
                 read = within_means(read, self._leave_out, has_stamps=not self._by_arrival)
             yield from self._decode(with_overlaps(read) if is_in_segments else read, stack)
@@ -198,12 +228,14 @@ class Tracks:
         if not (self._videos and self._audios):
             later = stack.enter_context(ExitStack())  # It must outlast the thread that reads ahead.
             read = with_late_track(read, self._container, later, self._note, self._may_hang_up)
+        if self._headway:
+            read = self._headway.coming(read)
         if backlog := self._backlog:
             read = fetched(backlog.coming(read))
             return backlog.played(sound_first(read, lambda: backlog.fragment_s) if self._audios else read)
         if self._in_fragments:
             return sound_first(fetched(read))
-        return fetched(read) if self._is_hls else read  # Its requests wait for each other's answers.
+        return fetched(read) if self._is_hls or self._headway else read  # HLS's requests wait for each other.
 
     def _packets(self) -> Packets:
         return packets_from(self._container, self.streams, self._start, partial(packets, self._container))
@@ -301,6 +333,8 @@ class Tracks:
     def _put_picture(self, picture: Decoded, stamp_s: float | None, length_s: float) -> None:
         with self._lock:
             tick = self.timeline.place_picture(stamp_s, length_s, picture.is_overdue)
+            if self._segments and stamp_s is not None:
+                self._segments.see_picture(stamp_s, self.timeline.newest_picture_s)
         if tick is not None:
             self._fitter = self._fitter or Fitter(self._size, means_alpha=self._means_alpha(picture.frame))
             fitted = self._fitter.fit(picture.frame, picture.pixel_shape)

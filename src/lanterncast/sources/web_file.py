@@ -1,7 +1,8 @@
 """A film on the web, as a file that FFmpeg can read.
 
-Invariant: it gives the bytes of one film, each in its place, however often the connection breaks and whether
-or not the server takes ranges. If the film's length or beginning has changed meanwhile, it fails.
+Invariant: it gives the bytes of one film, each in its place, however often the connection breaks, and whether
+or not the server takes ranges or states a length. If the film's length or beginning has changed meanwhile, it
+fails. It uses no disk, and keeps in memory only its last bytes, and an index that no range can reach.
 """
 
 import copy
@@ -15,11 +16,15 @@ from urllib.error import HTTPError
 from av.container import InputContainer
 
 from lanterncast.sources.downloads import PIECE_BYTES, RETRY_S, Downloads
+from lanterncast.sources.mp4_boxes import Layout, layout_of
+from lanterncast.sources.recent_bytes import RecentBytes
 
 NEAR_BYTES = 2**18
 """So many are read through, to save a request, and twice as many are kept to go back to."""
 APART_BYTES, APART_AFTER_RETURNS = 2**24, 4
 """The same for a film whose tracks lie far apart, which shows in how often its reader goes back."""
+INDEX_BYTES = 2**26
+"""The most of an index that is kept. That of a film of ten hours is smaller."""
 
 Patience = Callable[[Exception, int], bool]
 """Whether to try again, after so many failures in a row."""
@@ -27,39 +32,41 @@ Patience = Callable[[Exception, int], bool]
 
 class WebFile:
     def __init__(self, url: str, downloads: Downloads, patience: Patience) -> None:
-        """Call `connect` first."""
+        """Call `open` first."""
         self.size, self.is_read = 0, False
-        """The second says that its last byte has been given."""
+        """The first is 0 until it is known. The second says that its last byte has been given."""
+        self.layout = Layout()
         self._url, self._downloads, self._patience = url, downloads, patience
         self._answer: HTTPResponse | None = None
-        self._at = self._answer_at = 0
-        self._head, self._kept, self._returns = b"", bytearray(), 0
-        self._has_ranges, self._has_failed = True, False
+        self._at = self._returns = 0
+        self._head, self._recent, self._index = b"", RecentBytes(), RecentBytes()
+        self.has_ranges = self._has_failed = False
 
     def copy(self, at: int = 0) -> "WebFile":
         other = copy.copy(self)
-        other._at, other._answer, other._has_failed, other._kept = at, None, False, bytearray()
+        other._at, other._answer, other._has_failed, other._recent = at, None, False, RecentBytes()
         return other
 
-    def connect(self) -> HTTPResponse:
-        self.close()
-        try:
-            answer = self._answer = self._downloads.ask(self._url, {"Range": f"bytes={self._at}-"})
-        except HTTPError as error:
-            _check_same(not self.size or error.code != HTTPStatus.REQUESTED_RANGE_NOT_SATISFIABLE)
-            raise
-        is_part = answer.status == HTTPStatus.PARTIAL_CONTENT
-        self._answer_at, self._kept = self._at * is_part, bytearray()
-        size = answer.getheader("Content-Range" if is_part else "Content-Length", "").rpartition("/")[2]
-        if not size.isdecimal():
-            raise OSError("its server no longer states its length")
-        if not self.size:
-            self.size, self._has_ranges = int(size), is_part or answer.getheader("Accept-Ranges") == "bytes"
-        _check_same(int(size) == self.size)
-        return answer
+    def open(self, last: "WebFile | None" = None) -> None:
+        """An index at the end that no range can reach is read through to, unless the `last` lap has it."""
+        answer = self._connect()
+        self.size = _stated_size(answer)
+        takes_ranges = _is_part(answer) or answer.getheader("Accept-Ranges") == "bytes"
+        self.has_ranges = takes_ranges and self.size > 0
+        self.layout = layout_of(self._read_at)
+        if self.layout.media_end and not self.has_ranges:
+            head = self._read_at(0, PIECE_BYTES)
+            if last and last._index.end and last._head.startswith(head) and self.size in (0, last.size):
+                self._index, self.size = last._index, last.size
+            else:
+                self._index = RecentBytes(self.seek(self.layout.media_end))
+                while data := self.read(PIECE_BYTES):
+                    self._index.add(data, INDEX_BYTES)
+        self.seek(0)
 
     def seekable(self) -> bool:
-        return self._has_ranges
+        """FFmpeg would otherwise go to the end of most formats, which costs a download without ranges."""
+        return self.has_ranges or self._index.end > 0
 
     def tell(self) -> int:
         return self._at
@@ -70,12 +77,14 @@ class WebFile:
 
     def read(self, size: int) -> bytes:
         """It fails only once, since PyAV keeps one error and prints any more."""
-        if self._has_failed or self._at >= self.size:
+        if self._has_failed or 0 < self.size <= self._at:
             return b""
         failures, self._has_failed = 0, True
         while True:
             try:
                 data, self._has_failed = self._read(size), False
+                self._at += len(data)
+                self.is_read |= 0 < self.size <= self._at
                 return data
             except (OSError, HTTPException) as error:
                 self.close()
@@ -90,35 +99,60 @@ class WebFile:
 
     @property
     def _near_bytes(self) -> int:
-        return APART_BYTES if self._returns >= APART_AFTER_RETURNS else NEAR_BYTES
+        """Without ranges, to go back further than is kept costs all that comes before."""
+        is_dear = self._returns >= APART_AFTER_RETURNS or not self.has_ranges
+        return APART_BYTES if is_dear else NEAR_BYTES
+
+    def _connect(self) -> HTTPResponse:
+        self.close()
+        try:
+            answer = self._answer = self._downloads.ask(self._url, {"Range": f"bytes={self._at}-"})
+        except HTTPError as error:
+            _check_same(not self._at or error.code != HTTPStatus.REQUESTED_RANGE_NOT_SATISFIABLE)
+            raise
+        self._recent = RecentBytes(self._at * _is_part(answer))
+        _check_same(not self.size or _stated_size(answer) in (0, self.size))
+        return answer
+
+    def _read_at(self, at: int, size: int) -> bytes:
+        data, self._at = b"", at
+        while len(data) < size and (more := self.read(size - len(data))):
+            data += more
+        return data
 
     def _read(self, size: int) -> bytes:
-        answer, ahead = self._answer, self._at - self._answer_at
-        if -len(self._kept) <= ahead < 0:
-            first = len(self._kept) + ahead
-            self._at += len(data := bytes(self._kept[first : first + size]))
+        if data := self._index.read(self._at, size) or self._recent.read(self._at, size):
             return data
-        if not answer or ahead < 0 or (ahead > self._near_bytes and self._has_ranges):
+        answer, ahead = self._answer, self._at - self._recent.end
+        if not answer or ahead < 0 or (ahead > self._near_bytes and self.has_ranges):
             self._returns += ahead < 0
-            answer = self.connect()
-        while self._answer_at < self._at:
-            self._take(answer, min(self._at - self._answer_at, PIECE_BYTES))
-        self._at += len(data := self._take(answer, size))
-        self.is_read |= self._at >= self.size
-        return data
+            answer = self._connect()
+        while self._recent.end <= self._at and self._take(answer):
+            pass
+        return self._recent.read(self._at, size)
 
-    def _take(self, answer: HTTPResponse, size: int) -> bytes:
-        """A camera may state a length too, but it never begins with the same bytes again."""
-        at = self._answer_at
-        if not (data := answer.read1(size)):
-            raise OSError("its server's answer broke off")
+    def _take(self, answer: HTTPResponse) -> bool:
+        """False at the end. A camera may state a length too, but never begins with the same bytes again."""
+        at = self._recent.end
+        if not (data := answer.read1(PIECE_BYTES)):
+            if self.size:
+                raise OSError("its server's answer broke off")
+            self.size = at
+            return False
         _check_same(data.startswith(self._head[at : at + len(data)]))
-        if at == len(self._head) < PIECE_BYTES:
-            self._head += data
-        self._answer_at += len(data)
-        self._kept += data
-        del self._kept[: -2 * self._near_bytes]
-        return data
+        if at <= len(self._head) < PIECE_BYTES:
+            self._head = self._head[:at] + data + self._head[at + len(data) :]
+        self._recent.add(data, 2 * self._near_bytes)
+        return True
+
+
+def _is_part(answer: HTTPResponse) -> bool:
+    return answer.status == HTTPStatus.PARTIAL_CONTENT
+
+
+def _stated_size(answer: HTTPResponse) -> int:
+    size = answer.getheader("Content-Range" if _is_part(answer) else "Content-Length", "").rpartition("/")[2]
+    return int(size) if size.isdecimal() else 0
 
 
 def _check_same(is_same: bool) -> None:
@@ -130,6 +164,6 @@ def web_file_of(container: InputContainer) -> WebFile | None:
     return file if isinstance(file := container.file and container.file.file, WebFile) else None
 
 
-def size_of(container: InputContainer) -> int:
-    """0 if it is not known."""
-    return file.size if (file := web_file_of(container)) else max(container.size or 0, 0)
+def is_finite(container: InputContainer) -> bool:
+    """Whether it is known to have an end, as a file has."""
+    return bool(web_file_of(container)) or (container.size or 0) > 0

@@ -15,7 +15,7 @@ import psutil
 import pytest
 
 from lanterncast.net.config import Address
-from lanterncast.relay.hls import channel, transcoder
+from lanterncast.relay.hls import channel, transcoder, window
 from lanterncast.sources.pattern import read_tick
 from tests.encoding.clips import TONE_HZ, free_port, loudest_hz
 from tests.viewers.chromium import browser, needs_chromium  # noqa: F401
@@ -30,7 +30,7 @@ WITHOUT_VP9 = "delete window.MediaSource; delete window.VideoDecoder"
 def roof(monkeypatch):
     """A busy machine must not be taken for a player that has left, or a transcoder that hangs."""
     monkeypatch.setattr(channel, "GONE_S", PATIENCE_S)
-    monkeypatch.setattr(channel, "LISTED_SEGMENTS", PATIENCE_S)
+    monkeypatch.setattr(window, "LISTED_SEGMENTS", PATIENCE_S)
     monkeypatch.setattr(transcoder, "STUCK_S", PATIENCE_S)
     roof = Rooftop(front=Address("127.0.0.1", free_port()))
     yield roof

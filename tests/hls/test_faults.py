@@ -79,11 +79,33 @@ def test_t101_l112_the_next_server_goes_on_with_the_same_playlist(vault, roof): 
 def test_t101_a_copy_that_a_kill_tore_is_passed_over_and_so_are_stale_ones(vault, monkeypatch):
     monkeypatch.setattr(window, "time", SimpleNamespace(monotonic=lambda: 100))
     first = Window(memory := Memory(vault, 80), 10)
-    for number in range(20):
-        first.add(Segment(number, 0, bytes([number]) * 99, 95, None), 24)
-    window.os.pwrite(memory.open(), b"torn", 20 % window.COPIES * window.COPY_BYTES + 30)
-    assert Window(memory, 10).segments == first.segments[-12:]
+    for number in range(50):
+        first.add(Segment(number, 0, bytes([number]) * 99, 46 + number, None))
+    window.os.pwrite(memory.open(), b"torn", 50 % window.COPIES * window.COPY_BYTES + 30)
+    assert Window(memory, 10).segments[-len(first.segments) :] == first.segments
+    assert 50 - window.COPIES not in [each.number for each in Window(memory, 10).segments]
     assert Window(memory, 4).segments == []
+
+
+@pytest.mark.parametrize("late_s", [0, 3, 10])
+def test_e1032_a_segment_outlasts_its_listing_by_its_own_length_and_the_playlists(vault, monkeypatch, late_s):
+    """Also when the transcoder makes up for lost time at once, and the server is replaced at each segment."""
+    monkeypatch.setattr(window, "time", SimpleNamespace(monotonic=lambda: now_s))
+    listed_s, memory, steady = {}, Memory(vault, 80), Window(None, 20)
+    for number in range(90):
+        now_s = 50 + late_s if 50 <= number < 50 + late_s else number
+        listed_s |= dict.fromkeys((each.number for each in steady.listed), now_s)
+        for each in (steady, Window(memory, 20)):
+            each.add(Segment(number, 0, b"x", now_s, None))
+        owed = {number for number, last_s in listed_s.items() if now_s <= last_s + 13}
+        for each in (steady, Window(memory, 20)):
+            assert owed <= {segment.number for segment in each.kept} and len(each.kept) <= window.COPIES
+    last = steady.listed
+    steady.retire()
+    for wait_s, kept in ((13, last), (2, [])):
+        now_s += wait_s
+        steady.expire()
+        assert (steady.listed, steady.kept[-12:]) == ([], kept)
 
 
 def test_t101_a_stopped_transcoder_is_not_waited_for(roof, monkeypatch):  # noqa: F811

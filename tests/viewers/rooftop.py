@@ -53,7 +53,10 @@ class Rooftop:
         self.port, self._secret = self._listener.getsockname()[1], secrets.token_hex()
         self._post = Post(Address("127.0.0.1", self.port), ACCESS_POINTS, self._front, self._note_full)
         self._loop = asyncio.new_event_loop()
-        serving = serve_viewers([self._post], [self._listener], self._layers, self._secret, self.vault)
+        self._is_over = asyncio.Event()
+        serving = serve_viewers(
+            [self._post], [self._listener], self._layers, self._secret, self.vault, self._is_over.wait
+        )
         self._serving = self._loop.create_task(serving)
         self._server = threading.Thread(target=self._serve)
         self._server.start()
@@ -62,6 +65,13 @@ class Rooftop:
     def stop(self):
         self.stop_relay()
         self._loop.call_soon_threadsafe(self._serving.cancel)
+        self._server.join()
+        self._listener.close()
+
+    def end_show(self):
+        """Returns once its server has gone."""
+        self.stop_relay()
+        self._loop.call_soon_threadsafe(self._is_over.set)
         self._server.join()
         self._listener.close()
 

@@ -49,7 +49,7 @@ def viewer_servers(
     servers = math.ceil(len(addresses) / RELAYS_PER_SERVER)
     for first in range(servers):
         share, vault = list(addresses)[first::servers], held.enter_context(closing(Vault()))
-        yield Server(partial(serve, share, vault), share, vault.ends)
+        yield Server(partial(serve, share, vault), share, vault.ends, vault.end_show)
 
 
 class AddedServers:

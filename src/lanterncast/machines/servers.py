@@ -35,8 +35,14 @@ class Server:
     """Made before the fork. The process calls it, and the launcher uses the rest."""
 
     def __init__(
-        self, main: ServerMain, relays: Sequence[int] = (), kept: Sequence[socket.socket] = ()
+        self,
+        main: ServerMain,
+        relays: Sequence[int] = (),
+        kept: Sequence[socket.socket] = (),
+        end_show: Callable[[], None] = lambda: None,
     ) -> None:
+        self.end_show = end_show
+        """Tells the process that the show is over, before it is asked to end."""
         self.kept = kept
         """The launcher's sockets that stay open in the process."""
         self._main, self._relays = main, tuple(relays)

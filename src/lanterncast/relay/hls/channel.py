@@ -28,8 +28,8 @@ from lanterncast.relay.viewers.links import ANY_SITE
 from lanterncast.relay.viewers.showing import Muxer
 from lanterncast.relay.viewers.vault import Memory
 
-FIRST_SEGMENTS, LISTED_SEGMENTS = 3, 12
-"""Players begin three from the end. Each is kept for as long again after it has left the list."""
+FIRST_SEGMENTS = 3
+"""Players begin three from the end."""
 GONE_S = 10
 """A player that has not asked for its playlist for so long has left."""
 STARTING_S = REQUEST_S - 1
@@ -60,6 +60,7 @@ class HlsChannel:
         self._has_enough, self._is_wanted = asyncio.Event(), asyncio.Event()
         self._seat: socket.socket | None = None
         self._transcoder: Transcoder | None = None
+        self._has_ended = False
 
     async def keep_tending(self) -> None:
         try:
@@ -75,13 +76,19 @@ class HlsChannel:
         if self._transcoder:
             self._transcoder.close()
 
+    def end(self) -> None:
+        """The show is over, so the playlist is given its end."""
+        self._stop()
+        self._has_ended = True
+        self._has_enough.set()
+
     def forget(self, access_points: Container[int]) -> None:
         """They have moved, and their new relay may need this one's place among the transcoders."""
         for player in [player for player in self._players if player[0] in access_points]:
             self._drop(player)
             if not self._players:
                 self._stop()
-                self._window.clear()
+                self._window.retire()
 
     def is_new(self, request: web.BaseRequest, access_point: int, file: str) -> bool:
         is_known = _player(request, access_point) in self._players
@@ -108,6 +115,8 @@ class HlsChannel:
             return web.Response(status=307, headers={hdrs.LOCATION: whole})
         if file not in (playlists.INDEX, playlists.LIVE):
             return await self._segment(request, connection, file)
+        if self._has_ended:
+            return self._live_playlist() if file == playlists.LIVE else pages.ended()
         if not (self._could_start() if request.method == hdrs.METH_HEAD else self._start()):
             full = f"This machine already makes HLS for as many relays as it can ({most_transcoders()})."
             return pages.plain(503, f"{full} Try again later, or watch in a browser that plays VP9.")
@@ -119,14 +128,18 @@ class HlsChannel:
         self._see(_player(request, access_point))
         with suppress(TimeoutError):
             await asyncio.wait_for(self._has_enough.wait(), STARTING_S)
-        if not (listed := self._window.segments[-LISTED_SEGMENTS:]):
-            return pages.plain(503, "This machine is too busy to make HLS. Try again.")
-        text = playlists.live(listed[0].number, [each.era for each in listed])
+        return self._live_playlist()
+
+    def _live_playlist(self) -> web.Response:
+        if not (listed := self._window.listed):
+            busy = "This machine is too busy to make HLS. Try again."
+            return pages.ended() if self._has_ended else pages.plain(503, busy)
+        text = playlists.live(listed[0].number, [each.era for each in listed], has_ended=self._has_ended)
         return pages.response(200, text.encode(), playlists.PLAYLIST_TYPE)
 
     async def _segment(self, request: web.BaseRequest, connection: Connection, file: str) -> web.Response:
         """It goes through the outlet, so that a slow player costs no copy of it."""
-        names = {f"{each.number}{playlists.SEGMENT_SUFFIX}": each.answer for each in self._window.segments}
+        names = {f"{each.number}{playlists.SEGMENT_SUFFIX}": each.answer for each in self._window.kept}
         if file not in names:
             return pages.plain(404, f"No such file. The stream is {playlists.INDEX}.")
         if request.method == hdrs.METH_HEAD:
@@ -180,7 +193,7 @@ class HlsChannel:
     def _keep(self, data: bytes) -> None:
         answer, player = _SEGMENT_HEAD % len(data) + data, next(reversed(self._players), None)
         segment = Segment(self._next_number, self._era, answer, time.monotonic(), player)
-        self._window.add(segment, 2 * LISTED_SEGMENTS)
+        self._window.add(segment)
         self._note(segment)
 
     def _note(self, newest: Segment) -> None:
@@ -201,12 +214,13 @@ class HlsChannel:
 
     def _tend(self) -> None:
         gone_s = self._loop.time() - GONE_S
+        self._window.expire()
         while self._players and next(iter(self._players.values())) < gone_s:
             self._drop(next(iter(self._players)))
         if self._asked_s < gone_s:
             self._stop()
-            self._window.clear()
-            if not self._players:
+            self._window.retire()
+            if not (self._players or self._window.kept):
                 self._is_wanted.clear()
         elif self._seat and not (self._transcoder and self._transcoder.works):
             self._replace_transcoder()

@@ -37,10 +37,10 @@ def index(size: Size, viewer: str) -> str:
     )
 
 
-def live(first_number: int, eras: Sequence[int]) -> str:
+def live(first_number: int, eras: Sequence[int], *, has_ended: bool = False) -> str:
     """Each era is one transcoder's, whose MPEG-TS counters and sound begin afresh."""
     text = f"#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:1\n#EXT-X-MEDIA-SEQUENCE:{first_number}\n"
     text += f"#EXT-X-DISCONTINUITY-SEQUENCE:{eras[0]}\n"
     for number, (before, era) in enumerate(pairwise([eras[0], *eras]), first_number):
         text += "#EXT-X-DISCONTINUITY\n" * (era != before) + f"#EXTINF:1.000,\n{number}{SEGMENT_SUFFIX}\n"
-    return text
+    return text + "#EXT-X-ENDLIST\n" * has_ended

@@ -1,7 +1,8 @@
 """The last segments of one relay's HLS.
 
-Invariant: those that are listed are also in memory that outlives the viewer server. So its successor answers
-at once, with a playlist that continues the last one. A copy that a kill has torn is passed over.
+Invariant: a segment that has left the playlist can still be had for its own length and the playlist's (RFC
+8216, 6.2.2). Segments are also in memory that outlives the viewer server. So its successor answers at once,
+with a playlist that continues the last one. A copy that a kill has torn is passed over.
 """
 
 import os
@@ -15,8 +16,11 @@ import msgspec
 
 from lanterncast.relay.viewers.vault import Memory
 
-COPIES, COPY_BYTES = 13, 1 << 22
-"""One more than are listed. Only what is written takes memory."""
+LISTED_SEGMENTS = 12
+KEPT_S = LISTED_SEGMENTS + 2
+"""After it has left the list. Each lasts a second, and one more is allowed for a request on its way."""
+COPIES, COPY_BYTES = 40, 1 << 22
+"""Enough for a transcoder that makes up for 10 s at once. Only what is written takes memory."""
 
 _HEAD = struct.Struct("II")
 """A copy's length and checksum."""
@@ -42,16 +46,34 @@ class Window:
         self._memory = memory
         left = self._left()
         self.segments = left if left and time.monotonic() - left[-1].made_s < stale_s else []
+        """Of the present playlist, with those that have lately left it."""
+        self._retired: list[tuple[float, Segment]] = []
+        """Those of playlists that have been given up, each after the time until which it is kept."""
 
-    def add(self, segment: Segment, most: int) -> None:
-        self.segments = [*self.segments, segment][-most:]
+    @property
+    def listed(self) -> list[Segment]:
+        return self.segments[-LISTED_SEGMENTS:]
+
+    @property
+    def kept(self) -> list[Segment]:
+        return [*(segment for _, segment in self._retired), *self.segments]
+
+    def add(self, segment: Segment) -> None:
+        self.segments.append(segment)
+        displacing = self.segments[LISTED_SEGMENTS:]
+        del self.segments[: sum(each.made_s < segment.made_s - KEPT_S for each in displacing)]
         if self._memory:
             data = msgspec.msgpack.encode(segment)
             with suppress(OSError):  # Then the next server begins afresh.
                 copy = _HEAD.pack(len(data), zlib.crc32(data)) + data
                 os.pwrite(self._memory.open(), copy, segment.number % COPIES * COPY_BYTES)
 
-    def clear(self) -> None:
+    def expire(self) -> None:
+        self._retired = [each for each in self._retired if each[0] > time.monotonic()]
+
+    def retire(self) -> None:
+        """The next segment begins another playlist."""
+        self._retired += [(time.monotonic() + KEPT_S, each) for each in self.segments]
         self.segments = []
         if self._memory and self._memory.exists:
             os.ftruncate(self._memory.open(), 0)

@@ -39,6 +39,10 @@ def plain(status: int, text: str) -> web.Response:
     return response(status, f"{text}\n".encode(), "text/plain")
 
 
+def ended() -> web.Response:
+    return plain(410, "The show has ended.")
+
+
 def response(status: int, body: bytes, content_type: str) -> web.Response:
     answer = web.Response(
         status=status, body=body, content_type=content_type, charset="utf-8", headers=_HEADERS

@@ -7,8 +7,9 @@ its own pictures, and never the air.
 import asyncio
 import errno
 import logging
+import signal
 import socket
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import closing
 from functools import partial
 from typing import NamedTuple
@@ -52,10 +53,27 @@ async def run_viewers(
     die_if_stuck()
     collect_in_short_pauses()
     try:
-        await serve_viewers(posts, listeners, layers, secret, vault)
+        await serve_viewers(posts, listeners, layers, secret, vault, partial(_until_the_end, vault))
     finally:
         for each in claims:
             each.close()
+
+
+async def _until_the_end(vault: Vault | None) -> None:
+    """Of the show. Any other SIGTERM kills it with no word to its viewers, since another may follow."""
+    if vault is None:
+        return await _never()
+    told = asyncio.Event()
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, told.set)
+    await told.wait()
+    if not vault.show_has_ended:
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)
+        signal.raise_signal(signal.SIGTERM)
+    return None
+
+
+async def _never() -> None:
+    await asyncio.Event().wait()
 
 
 async def serve_viewers(
@@ -64,8 +82,9 @@ async def serve_viewers(
     layers: Sequence[Layer],
     secret: str,
     vault: Vault | None = None,
+    until_the_end: Callable[[], Awaitable[object]] = _never,
 ) -> None:
-    """Until cancelled, which cuts every viewer off.
+    """Until viewers have been told of the show's end, or until cancelled, which only cuts them off.
 
     A post with no listener waits for its port. Its relay finds no server meanwhile, and reports that.
     """
@@ -92,10 +111,17 @@ async def serve_viewers(
         chores = server.keep_telling(), server.hls.keep_tending()
         await first_of(door.admit(listener, server.http, post.on_full), relay, *chores)
 
-    with door, closing(board):
+    async def serve_all() -> None:
         async with asyncio.TaskGroup() as tasks:
             for post, listener in zip(posts, listeners, strict=True):
                 tasks.create_task(serve(post, listener))
+
+    async def end_show() -> None:
+        await until_the_end()
+        await asyncio.gather(*(server.end_show() for server in servers.values()))
+
+    with door, closing(board):
+        await first_of(serve_all(), end_show())
 
 
 def _claim(address: Address) -> socket.socket:

@@ -6,6 +6,7 @@ restarted, so a crowd does not have to come back.
 
 import asyncio
 import logging
+import math
 import socket
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
@@ -18,6 +19,7 @@ from aiohttp import WSMsgType, hdrs, web
 
 from lanterncast.model.mesh import Layer, Mesh, Radio
 from lanterncast.net.config import Address
+from lanterncast.net.processes import first_of
 from lanterncast.net.transport import Channel
 from lanterncast.relay.hls.channel import HlsChannel
 from lanterncast.relay.hls.playlists import INDEX, split_file
@@ -57,6 +59,8 @@ STARTING_S = 8
 """How long a newcomer then waits for it. One who is turned away asks the front port again at once."""
 DISMISSALS_PER_S, LONGEST_DISMISSAL_S = 500, 3
 """Players come back through the front port, so a process lets its crowd go a few at a time."""
+FAREWELL_S, ASKING_AGAIN_S = 1, 3.5
+"""At the show's end, how long it waits for pages to hang up, and for those who hold no connection to ask."""
 MAX_MESSAGE_BYTES = 64
 SET_BACK_S = 1
 """Pictures that are due so much earlier than the last show that the network's clocks have been set back."""
@@ -105,6 +109,8 @@ class ViewerServer:
         self._pacer, self._crowd = Pacer(), crowd
         self._counting = self._writing = False
         self._latest: Picture | None = None
+        self._has_ended, self._polled_s = asyncio.Event(), -math.inf
+        """The second is when it last heard from an HLS player, or from one who waits for the relay."""
 
     async def follow(self, board: Switchboard, connection: socket.socket) -> None:
         """For one life of the relay."""
@@ -144,12 +150,26 @@ class ViewerServer:
             if listening := [viewer for viewer in self._connections if viewer.place.websocket]:
                 self._tell(listening)
 
+    async def end_show(self) -> None:
+        """Returns once those who watch have been told, or have had their time."""
+        began_s = self._loop.time()
+        self._has_ended.set()
+        self.hls.end()
+        self._tell(listening := [viewer for viewer in self._connections if viewer.place.websocket])
+        if listening:
+            await asyncio.wait([self._connections[viewer].lost for viewer in listening], timeout=FAREWELL_S)
+        if began_s - self._polled_s < STARTING_S + ASKING_AGAIN_S:
+            await asyncio.sleep(began_s + ASKING_AGAIN_S - self._loop.time())
+
     def _parting_s(self, viewer: Viewer) -> float:
         """A page comes straight back here, so it need not wait."""
         return 0 if viewer.place.websocket else min(self._crowd() / DISMISSALS_PER_S, LONGEST_DISMISSAL_S)
 
     def _is_abandoned(self) -> bool:
-        return not self._relay_is_here.is_set() and self._loop.time() - self._left_s > HOLD_S
+        return self._awaits_relay() and self._loop.time() - self._left_s > HOLD_S
+
+    def _awaits_relay(self) -> bool:
+        return not (self._relay_is_here.is_set() or self._has_ended.is_set())
 
     def _hear(self, news: News, pictures: list[Picture]) -> None:
         latest = self._latest if news.run_id == self._news.run_id else None
@@ -261,15 +281,18 @@ class ViewerServer:
                 await asyncio.wait_for(self._has_news.wait(), left_s)
 
     async def _comes_back(self, name: str) -> bool:
+        """Or the show ends meanwhile, which the viewer is then told."""
+        self._polled_s = self._loop.time()
         try:
-            await asyncio.wait_for(self._relay_is_here.wait(), STARTING_S)
+            await asyncio.wait_for(first_of(self._relay_is_here.wait(), self._has_ended.wait()), STARTING_S)
         except TimeoutError:
             return False
         return name in self._positions
 
     async def _hls(self, request: web.BaseRequest, name: str, file: str) -> web.Response:
         """Those who are playing go on through the relay's death. A new player would get only black."""
-        is_away = not self._relay_is_here.is_set() if file == INDEX else self._is_abandoned()
+        self._polled_s = self._loop.time()
+        is_away = self._awaits_relay() if file == INDEX else self._is_abandoned()
         waits = is_away and self.hls.is_new(request, self._positions[name], file)
         if waits and (request.method == hdrs.METH_HEAD or not await self._comes_back(name)):
             return relay_down()
@@ -341,7 +364,8 @@ class ViewerServer:
             refused = all(self._news.refused[access_point : access_point + 1])
             ask = "granted" if wants <= available else "refused" if refused else "waiting"
             fields = {"wants": wants, "available": available, "ceiling": ceiling, "ask": ask}
-            return message(TEXT, msgspec.json.encode(fields | {"mbps": rates, "sent_ms": sent_ms}))
+            ended = {"ended": True} if self._has_ended.is_set() else {}
+            return message(TEXT, msgspec.json.encode(fields | {"mbps": rates, "sent_ms": sent_ms} | ended))
 
         said: dict[tuple[int, int, int], bytes] = {}
         for viewer in viewers:

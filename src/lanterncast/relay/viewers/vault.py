@@ -8,6 +8,7 @@ Invariant: a port stays open no longer than the vault. A listener that could not
 """
 
 import ctypes
+import mmap
 import os
 import socket
 from contextlib import suppress
@@ -20,6 +21,15 @@ class Vault:
         self.ends = socket.socketpair(type=socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK)
         self.files: dict[int, int] = {}
         """The descriptors of the ports' files, in the server's process."""
+        self._has_ended = mmap.mmap(-1, 1)
+
+    @property
+    def show_has_ended(self) -> bool:
+        """Only this tells a server's last SIGTERM from one that a restart follows."""
+        return bool(self._has_ended[0])
+
+    def end_show(self) -> None:
+        self._has_ended[0] = True
 
     def keep(self, listener: socket.socket) -> None:
         with suppress(OSError):

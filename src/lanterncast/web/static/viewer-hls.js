@@ -2,9 +2,10 @@
 
 import { element, offerFullScreen, offerSound, write } from "./viewer-controls.js";
 import { followMove } from "./viewer-moves.js";
-import { NOT_REACHING } from "./viewer-words.js";
+import { ENDED, NOT_REACHING } from "./viewer-words.js";
 
 const HLS_RETRY_MS = 2000;
+const GONE = 410;
 const HLS_STUCK_MS = 15000; // longer than the relay takes to make its first segments
 
 export function playHls() {
@@ -16,7 +17,9 @@ export function playHls() {
   let retry = 0;
   let darkLooks = 0;
   let silenced = null;
-  const tell = (notice) => {
+  let hasEnded = false;
+  const tell = (trouble) => {
+    const notice = trouble && hasEnded ? ENDED : trouble;
     write("notice", notice);
     element("notice").hidden = !notice;
     write("quality", notice ? "No picture" : "H.264, some seconds behind");
@@ -46,6 +49,8 @@ export function playHls() {
     const answer = await fetch(address, { method: "HEAD", redirect: "manual" }).catch(() => null);
     const layers = answer && answer.headers.get("Lanterncast-Layers");
     if (!layers) followMove();
+    if (answer && (answer.ok || answer.status === GONE)) hasEnded = !answer.ok;
+    if (hasEnded && !element("notice").hidden) tell(ENDED);
     darkLooks = Number(layers) ? 0 : darkLooks + 1;
     setTimeout(keepLooking, HLS_RETRY_MS);
   }
@@ -53,6 +58,7 @@ export function playHls() {
     hidden: false,
     ontimeupdate: () => !video.paused && video.currentTime > 0 && (tell(darkLooks > 1 ? NOT_REACHING : ""), retryIn(HLS_STUCK_MS)),
     onwaiting: () => tell("Waiting for the picture…"),
+    onended: () => (tell("Reconnecting…"), retryIn(HLS_RETRY_MS)),
     onerror: () => (tell("Reconnecting…"), retryIn(HLS_RETRY_MS)),
   });
   element("choice").hidden = true;

@@ -1,7 +1,7 @@
 // What the page asks for, and what it says about it. Both come from one list of limits, so the reason is the true one.
 //
-// `view` has the relay's `ladder` and last `status`, the `layers` being shown, and `limits`: the most layers that
-// each of `chosen`, `saver`, `screen`, `device` and `link` allows.
+// `view` has the relay's `ladder` and last `status`, whether the show `hasEnded`, the `layers` being shown, and
+// `limits`: the most layers that each of `chosen`, `saver`, `screen`, `device` and `link` allows.
 
 export const mbpsAt = ({ ladder, status }, layers) => (status ? status.mbps[layers - 1] : ladder[layers - 1].mbps);
 
@@ -15,6 +15,7 @@ export function usefulLayers({ ladder, limits: { chosen, saver, screen, device }
 export const wantedLayers = (view) => Math.min(usefulLayers(view), view.limits.link);
 
 export const NOT_REACHING = "The stream is not reaching this access point.";
+export const ENDED = "The show has ended.";
 const TOO_SLOW = "Your connection is too slow even for the lowest quality.";
 
 function limit(view) {
@@ -42,6 +43,7 @@ export function reason(view) {
 }
 
 export function notice(view) {
+  if (view.hasEnded) return ENDED;
   if (!view.limits.device) return "This device could not decode the picture. It will try again.";
   if (!view.status) return view.ladder.length ? "Reconnecting…" : "Connecting…";
   if (view.blocked) return "Tap to play";

@@ -57,8 +57,10 @@ function hear({ data }) {
 }
 
 function hearWords(message) {
-  state.failures = 0;
   if (message.ladder) return greet(message);
+  view.hasEnded = Boolean(message.ended); // only a relay's word makes it so, and the next show undoes it
+  state.failures = view.hasEnded ? RETRY_MS.length : 0;
+  if (view.hasEnded) return reconnect();
   view.status = message;
   if (message.wants === state.asked && message.ceiling < state.asked) link.doubt(mbpsAt(view, message.ceiling));
   update();

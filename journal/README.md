@@ -9,6 +9,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Aiming shifts](aiming-shifts.md)
 - [Checking `served` against the air](audit.md)
 - [A backup source](backup-source.md)
+- [Films on the web, whatever their server does](films-on-the-web.md)
 - [Which failure a loss belongs to](blame.md)
 - [Proving that a floor is the best](bound.md)
 - [Bridging a switch](bridging-a-switch.md)

@@ -146,7 +146,7 @@ class Conductor:
         except BaseException:
             await self._stop(everywhere=live.first_frame is None and not (self._job.term or live.hub.deposed))
             raise
-        await self._stop(everywhere=not (self.suspended or self.needs_sequel))
+        await self._stop(everywhere=not (self.suspended or self.needs_sequel), has_ended=True)
 
     async def _until_deposed(self) -> None:
         while (frame := self._leave_if_deposed()) is None:
@@ -419,7 +419,7 @@ class Conductor:
                 said_slow = True
                 log.warning("the air has slowed to %.2f of real time, which leaves it as correct", factor)
 
-    async def _stop(self, *, everywhere: bool) -> None:
+    async def _stop(self, *, everywhere: bool, has_ended: bool = False) -> None:
         """The air stops first, so that the record does not show the nodes' ends as failures.
 
         If a broadcast has been broken off, the other machines are left to wait for the next.
@@ -436,7 +436,7 @@ class Conductor:
         self._leave_if_deposed()
         self._mark_breach()
         if everywhere:
-            live.launchers.send_all(Stop())
+            live.launchers.send_all(Stop(has_ended))
             with suppress(TimeoutError):
                 async with asyncio.timeout(STOP_S):
                     await live.keepers.until_all_left()

@@ -158,6 +158,9 @@ class Terms(_Message, frozen=True):
 class Stop(_Message, frozen=True):
     """Conductor to launcher: the run is over, so end every role."""
 
+    has_ended: bool = False
+    """The show has come to its end, and has not failed. Viewers are told so."""
+
 
 DISAGREEMENT = "this machine's mesh, or its groups of relays or head-ends, are not those that the air runs"
 

@@ -202,6 +202,9 @@ class Supervisor:
             return
         if isinstance(message, messages.Stop):
             self._over = True
+            for part in self._parts:
+                if message.has_ended and isinstance(part.main, servers.Server):
+                    part.main.end_show()
             _ask_to_end(self._role_pids())
             return
         for pid in self._role_pids():

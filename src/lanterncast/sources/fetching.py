@@ -53,9 +53,10 @@ def is_on_the_web(url: str) -> bool:
 def _states_its_end(container: InputContainer) -> bool:
     """FFmpeg gives a live MP4 the duration of the fragments that it has read, but counts no pictures there.
     A live feed that is made from a film may state the film's duration, but is seldom joined at its start."""
+    if not 0 < (container.duration or 0) / av.time_base < LONGEST_FILM_S:
+        return False
     is_counted = not is_live_mp4(container) or any(stream.frames for stream in container.streams)
-    is_at_its_start = (container.start_time or 0) / av.time_base < MAX_SKEW_S
-    return is_counted and is_at_its_start and 0 < (container.duration or 0) / av.time_base < LONGEST_FILM_S
+    return is_counted and (container.start_time or 0) / av.time_base < MAX_SKEW_S
 
 
 def _split(url: str) -> SplitResult:

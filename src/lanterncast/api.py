@@ -20,6 +20,7 @@ from lanterncast.model.mesh import Link, Mesh, link
 from lanterncast.model.mesh import load_mesh as load
 from lanterncast.model.plan import Conditions, Plan, Row, load_plan, plan_json
 from lanterncast.model.score import Score, reachable, unmet_guarantees, unusable_links
+from lanterncast.planner.backhaul.planning import changed, planned
 from lanterncast.planner.best_plan import best_plan
 from lanterncast.planner.bound import floor as bounding
 from lanterncast.planner.bound.floor import Bound
@@ -57,7 +58,7 @@ def plan(
             return best_plan(mesh, now, method=method, **options)
         if not callable(utility) or options.get("reserve"):
             raise UserError("a utility is a function of Mbps, and its plan holds no airtime in reserve")
-        return plan_for_utility(mesh, now, utility, method=method, **options)
+        return planned(plan_for_utility, mesh, now, utility=utility, method=method, **options)
     if utility is not None or options.keys() - {"whole_layers"}:
         raise UserError("a scheduler of your own takes no utility, and no option but whole_layers")
     return own_plan(method, mesh, now, **options)
@@ -73,7 +74,11 @@ def interferers(mesh: Mesh, relay: int) -> list[int]:
 def repair(mesh: Mesh, plan: Plan, conditions: Conditions, *, whole_layers: bool = False) -> Plan:
     """A plan that serves everyone over the links that are up, or `plan` itself if it does."""
     _check(mesh, conditions, {}, plan)
-    now = as_leaves(mesh, conditions or Conditions.of(mesh), plan)
+    return changed(_repaired, mesh, plan, conditions or Conditions.of(mesh), whole_layers=whole_layers)
+
+
+def _repaired(mesh: Mesh, plan: Plan, conditions: Conditions, *, whole_layers: bool) -> Plan:
+    now = as_leaves(mesh, conditions, plan)
     repaired = repairing.repair(mesh, plan, now, whole_layers=whole_layers)
     return silenced(mesh, honour(mesh, repaired, now, whole_layers=whole_layers), now.drained)
 
@@ -84,12 +89,16 @@ def improve(mesh: Mesh, plan: Plan, conditions: Conditions, *, steps: int, seed:
     checks.check_relays(mesh, options.get("spared", ()), "each spared relay")
     if options.get("earlier") is not None:
         checks.check_plan(mesh, options["earlier"])
-    now = as_leaves(mesh, conditions or Conditions.of(mesh), plan)
-    if (repaired := repair(mesh, plan, now, whole_layers=options.get("whole_layers", False))) is not plan:
-        return repaired
-    better = silenced(
-        mesh, improving.improve(mesh, plan, now, steps=steps, seed=seed, **options), now.drained
+    return changed(
+        _improved, mesh, plan, conditions or Conditions.of(mesh), steps=steps, seed=seed, **options
     )
+
+
+def _improved(mesh: Mesh, plan: Plan, conditions: Conditions, **options: Any) -> Plan:
+    now = as_leaves(mesh, conditions, plan)
+    if (repaired := _repaired(mesh, plan, now, whole_layers=options.get("whole_layers", False))) is not plan:
+        return repaired
+    better = silenced(mesh, improving.improve(mesh, plan, now, **options), now.drained)
     return plan if better == plan else better
 
 
@@ -124,6 +133,7 @@ def conditions(
     losses: Mapping[tuple[str, str], float] | None = None,
     drained: Iterable[str] = (),
     least_mbps: Mapping[str, float] | None = None,
+    cut_backhaul: Iterable[tuple[str, str]] = (),
 ) -> Conditions:
     """What has failed or is drained, and what differs from the mesh file. Each access point has 1 viewer."""
     checks.check_mesh(mesh)
@@ -160,6 +170,7 @@ def conditions(
         lesser_losses=tuple(lesser.items()),
         drained=frozenset(_position(mesh.relay_index, name, "relay") for name in drained),
         least_mbps=tuple(sorted(item for item in least.items() if item[1])),
+        down_backhaul=frozenset(_link(mesh, names, backhaul=True) for names in cut_backhaul),
     )
 
 
@@ -188,12 +199,12 @@ def _check(mesh: Mesh, conditions: Conditions | None, options: Mapping[str, Any]
     checks.check_whole(options.get("seed", 0), "seed", least=-(1 << 128), most=1 << 128)
 
 
-def _link(mesh: Mesh, names: tuple[str, str]) -> Link:
+def _link(mesh: Mesh, names: tuple[str, str], *, backhaul: bool = False) -> Link:
     if isinstance(names, str) or len(names) != 2:
         raise UserError(f"a link is a pair of relays' names, not {names!r}")
     a, b = (_position(mesh.relay_index, name, "relay") for name in names)
-    if b not in mesh.neighbours[a]:
-        raise UserError(f"no link joins {names[0]!r} and {names[1]!r}")
+    if b not in (mesh.backhaul_at.get(a, ()) if backhaul else mesh.neighbours[a]):
+        raise UserError(f"no {'backhaul ' * backhaul}link joins {names[0]!r} and {names[1]!r}")
     return link(a, b)
 
 

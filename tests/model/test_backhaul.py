@@ -3,10 +3,16 @@
 import json
 
 import pytest
+from msgspec.structs import replace
 
 from lanterncast.model.backhaul import Backhaul
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import mesh_json, parse_mesh
+from lanterncast.model.plan import Conditions, Plan, Row, load_plan, plan_json
+from lanterncast.model.rules import broken_rules
+from lanterncast.model.scenario import parse_action, parse_scenario
+from lanterncast.model.score import score
+from lanterncast.model.stand_ins import as_built, for_file, plan_to_run, standing_in, to_run
 
 DISH = {"ends": ["c", "b"], "mbps": 100}
 
@@ -78,3 +84,121 @@ def test_a_mesh_with_no_backhaul_is_known_as_it_was_in_release_0_4():
     mesh = mesh_with()
     assert (mesh.fingerprint, mesh.digest) == ("01534411a2102c56", "2f39baa4812ed2a1")
     assert b"backhaul" not in mesh_json(mesh)
+
+
+ALL = ((0,), (1, 2), (3, 4))
+ACROSS = Plan(
+    1,
+    4,
+    (
+        Row(None, ALL, ((0, 9),)),
+        Row(0, (), ((1, 9),), backhaul=((2, 3),)),
+        Row(1, ALL, ((0, 9),)),
+        Row(2, (), ((1, 9),)),
+    ),
+)
+
+
+def with_row(relay, **changes):
+    rows = list(ACROSS.rows)
+    rows[relay] = replace(rows[relay], **changes)
+    return replace(ACROSS, rows=tuple(rows))
+
+
+def test_a_plan_may_have_a_parent_across_backhaul(tmp_path):
+    mesh = mesh_with(DISH)
+    (tmp_path / "plan.json").write_bytes(plan_json(ACROSS, mesh))
+    rows = json.loads(plan_json(ACROSS, mesh))["relays"]
+    assert rows["b"]["backhaul"] == {"c": 3}
+    assert "backhaul" not in rows["a"]
+    assert load_plan(tmp_path / "plan.json", mesh) == ACROSS
+    assert broken_rules(mesh, ACROSS) == []
+    assert (score(mesh, ACROSS).floor_mbps, score(mesh, ACROSS).depth) == (2, 3)
+
+
+@pytest.mark.parametrize(
+    ("plan", "breach"),
+    [
+        (with_row(1, backhaul=((2, 2),)), "'c' sends 3 layers but receives 2"),
+        (with_row(1, backhaul=()), "'c' sends 3 layers but receives 0"),
+        (with_row(0, slots=ALL[:2]), "'b' sends 3 layers but receives 2"),
+        (with_row(1, backhaul=((2, 3), (3, 1))), "'b' has no backhaul link to 'd'"),
+        (with_row(1, backhaul=((2, 4),)), "'b' sends 4 layers to 'c', of 3"),
+        (with_row(1, drained=True), "'b' is drained, yet sends on backhaul"),
+        (with_row(3, turns=()), "'d' has no control turn"),
+    ],
+)
+def test_backhaul_has_rules_of_its_own(plan, breach):
+    for since in (None, ACROSS):
+        assert f"relay {breach}" in broken_rules(mesh_with(DISH), plan, since)
+
+
+def test_a_backhaul_link_carries_no_more_than_its_mbps():
+    mesh, thinned = mesh_with(DISH | {"mbps": 1.6}), replace(ACROSS, ladder=(1, 2, 1))
+    assert broken_rules(mesh, thinned) == []
+    for since in (None, thinned):
+        assert broken_rules(mesh, ACROSS, since) == [
+            "relay 'b' sends 2 Mbps to 'c', on a backhaul link of 1.6"
+        ]
+
+
+@pytest.mark.parametrize(
+    ("dish", "now", "reachable"),
+    [
+        ({"mbps": 0.8, "loss": 0.2}, {}, 1),
+        ({"mbps": 0.79}, {}, 0),
+        ({"loss_back": 0.21}, {}, 0),
+        ({}, {"backhaul_losses": (((1, 2), 0.3),)}, 0),
+        ({}, {"down_backhaul": frozenset({(1, 2)})}, 0),
+        ({}, {"dead_relays": frozenset({2})}, 0),
+        ({}, {"drained": frozenset({1})}, 0),
+    ],
+)
+def test_only_usable_backhaul_makes_an_access_point_reachable(dish, now, reachable):
+    mesh = mesh_with(DISH | dish)
+    assert score(mesh, ACROSS, replace(Conditions.of(mesh), **now)).access_points == reachable
+
+
+def with_stand_in():
+    file = document(DISH)
+    file["relays"][2] |= {"gateway": True, "stand_in": True}
+    return parse_mesh(json.dumps(file))
+
+
+def test_a_stand_in_is_a_gateway_in_the_file_and_not_as_built():
+    mesh = with_stand_in()
+    assert (mesh.gateways, as_built(mesh).gateways) == ((0, 2), (0,))
+    assert mesh_json(standing_in(as_built(mesh))) == mesh_json(mesh)
+    assert broken_rules(as_built(mesh), ACROSS) == broken_rules(mesh, for_file(mesh, ACROSS)) == []
+
+
+def test_a_run_is_given_no_backhaul_and_says_what_that_means(caplog):
+    assert to_run(with_stand_in(), "file").hops().keys() == {0, 1, 2, 3}
+    assert "Gateways stand in for them at 1 of the relays" in caplog.text
+    assert "dark" not in caplog.text
+    mesh = to_run(mesh_with(DISH), "file")
+    assert b"backhaul" not in mesh_json(mesh)
+    assert "Only backhaul reaches 1 of the access points, and those stay dark" in caplog.text
+    plan = plan_to_run(mesh, ACROSS, "plan")
+    assert broken_rules(mesh, plan) == []
+    assert [row.most_layers for row in plan.rows] == [3, 0, 0, 0]
+
+
+def scenario(*events):
+    lines = ({"seconds": 9}, *({"at": 1} | event for event in events))
+    return parse_scenario("\n".join(map(json.dumps, lines)), to_run(mesh_with(DISH), "file"))
+
+
+def test_what_a_scenario_does_to_backhaul_is_left_out_and_never_done_to_the_air(caplog):
+    (kept,) = scenario(
+        {"do": "loss", "rate": 0.5, "backhaul": [["b", "c"]]},
+        {"do": "cut", "backhaul": [["c", "b"]], "links": [["a", "b"]]},
+        {"do": "mend", "backhaul": ["all"]},
+    ).events
+    assert (kept.do, kept.links, kept.backhaul) == ("cut", (("a", "b"),), None)
+    assert "what 3 of the events do to it is left out" in caplog.text
+    with pytest.raises(UserError, match="no backhaul link from 'a' to 'b'"):
+        scenario({"do": "cut", "backhaul": [["a", "b"]]})
+    for named in ([], ["all"]):
+        with pytest.raises(UserError, match="does not cross backhaul"):
+            parse_action({"do": "loss", "rate": 0.5, "backhaul": named}, mesh_with(), 3, 1)

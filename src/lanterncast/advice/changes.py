@@ -1,4 +1,4 @@
-"""The four things that money can do to a mesh."""
+"""The five things that money can do to a mesh."""
 
 import math
 from collections.abc import Iterable
@@ -10,16 +10,24 @@ from msgspec import structs
 
 from lanterncast.controller.installation import install
 from lanterncast.model.alteration import alteration, altered
+from lanterncast.model.backhaul import Backhaul
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh, Site, link
+from lanterncast.model.stand_ins import air_alone
 
-Kind = Literal["mend", "link", "roof", "gateway"]
+Kind = Literal["mend", "link", "roof", "dish", "gateway"]
 KINDS: tuple[Kind, ...] = get_args(Kind)
 """The least work first."""
+DISH_MBPS = 100.0
+ONE_ROOF_M = 25
+"""Relays that stand closer are on one building. They take a cable, and no radio link."""
 
 
 class Change(NamedTuple):
-    """A link that is mended or new loses nothing. A new roof stands halfway, and is linked to both ends."""
+    """A link that is mended or new loses nothing. A new roof stands halfway, and is linked to both ends.
+
+    A dish is a new backhaul link.
+    """
 
     kind: Kind
     relays: tuple[int, ...]
@@ -29,23 +37,29 @@ class Change(NamedTuple):
 def changed(mesh: Mesh, changes: Iterable[Change]) -> Mesh:
     """Relays keep their positions in the file, and new ones follow them."""
     sites, links, losses = list(mesh.relays), list(mesh.links), dict(mesh.way_loss)
+    backhaul = list(mesh.backhaul)
     names = (name for number in count(1) if (name := f"new-roof-{number}") not in mesh.relay_index)
     for kind, relays in changes:
         a, b = relays[0], relays[-1]
         if kind == "gateway":
-            sites[a] = structs.replace(sites[a], gateway=True)
+            sites[a] = structs.replace(sites[a], gateway=True, stand_in=False)
         elif kind == "mend":
             losses[a, b] = losses[b, a] = 0
+        elif kind == "dish":
+            backhaul.append(Backhaul((a, b), DISH_MBPS))
         elif kind == "link":
             links.append(link(a, b))
         else:
             links += [(a, len(sites)), (b, len(sites))]
             sites.append(Site(next(names), (sites[a].x + sites[b].x) / 2, (sites[a].y + sites[b].y) / 2))
-    return replace(mesh, relays=tuple(sites), links=tuple(links)).with_way_loss(losses)
+    return replace(mesh, relays=tuple(sites), links=tuple(links), backhaul=tuple(backhaul)).with_way_loss(
+        losses
+    )
 
 
 def can_be_applied(mesh: Mesh, change: Change) -> bool:
     """Whether a cluster that was set up from the mesh has room for it among its turns and rescue slots."""
+    mesh = air_alone(mesh)
     try:
         if (new := altered(mesh, alteration(mesh, changed(mesh, [change])))).revisions:
             install(mesh).admit(new)
@@ -73,6 +87,12 @@ def in_words(mesh: Mesh, change: Change) -> str:
         return f"Cable {first} as a gateway"
     if change.kind == "mend":
         return f"Mend the link from {first} to {second}, which loses {dict(mesh.link_loss)[a, b]:.0%}"
+    if change.kind == "dish" and metres < ONE_ROOF_M:
+        return f"Join {first} and {second}, which stand together, by a cable as backhaul"
+    if change.kind == "dish":
+        return (
+            f"Add a dish link of {metres:,.0f} m from {first} to {second}, as {DISH_MBPS:g} Mbps of backhaul"
+        )
     if change.kind == "link":
         return f"Add a link of {metres:,.0f} m from {first} to {second}"
     return f"Add a relay on a roof halfway between {first} and {second}, {metres / 2:,.0f} m from each"

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 import numpy as np
 from scipy.spatial import KDTree
 
-from lanterncast.advice.changes import Change, Kind, length_m
+from lanterncast.advice.changes import ONE_ROOF_M, Change, Kind, length_m
 from lanterncast.advice.paths import Paths
 from lanterncast.model.mesh import Link, Mesh, link
 from lanterncast.model.plan import Conditions
@@ -17,6 +17,7 @@ from lanterncast.planner.graphs import Flags
 NEAREST = 4
 """The partners that are weighed for each relay's new link or roof."""
 RANGE_PERCENTILE = 90
+DISH_RANGE_M = 5000.0
 
 
 @dataclass(frozen=True)
@@ -29,6 +30,7 @@ class Market:
     budget: float = math.inf
     barred: frozenset[int] = frozenset()
     """The relays at which no work can be done."""
+    dish_range_m: float = DISH_RANGE_M
 
     def price(self, *changes: Change) -> float:
         return round(sum(self.prices[change.kind] for change in changes), 6)
@@ -38,11 +40,19 @@ class Market:
             change.kind in self.prices
             and self.price(change) <= self.budget
             and self.barred.isdisjoint(change.relays)
+            and self._can_be_built(change)
         )
 
     def gateways(self) -> list[Change]:
         roofs = (Change("gateway", (r,)) for r, site in enumerate(self.mesh.relays) if not site.gateway)
         return list(filter(self.sells, roofs))
+
+    def dish_to(self, relay: int) -> Change | None:
+        """From the nearest gateway that one can be had from."""
+        dishes = (Change("dish", link(relay, gateway)) for gateway in self.mesh.gateways)
+        return min(
+            filter(self.sells, dishes), key=lambda dish: length_m(self.mesh, dish.relays), default=None
+        )
 
     def offers(self, paths: Paths) -> list[Change]:
         """Those that join two parts that are apart, or would be once the weakest relay had died."""
@@ -62,15 +72,31 @@ class Market:
             Change("link" if length_m(self.mesh, pair) <= self.range_m else "roof", pair)
             for pair in sorted(pairs.difference(self.mesh.links))
         )
-        return [each for each in (*mends, *new, *self.gateways()) if self.sells(each) and joins(each)]
+        dishes = (Change("dish", pair) for pair in sorted(pairs))
+        return [
+            each for each in (*mends, *new, *dishes, *self.gateways()) if self.sells(each) and joins(each)
+        ]
+
+    def _can_be_built(self, change: Change) -> bool:
+        metres, (a, b) = length_m(self.mesh, change.relays), (change.relays[0], change.relays[-1])
+        match change.kind:
+            case "link":
+                return ONE_ROOF_M <= metres <= self.range_m
+            case "roof":
+                return ONE_ROOF_M <= metres / 2 <= self.range_m
+            case "dish":
+                return metres <= self.dish_range_m and b not in self.mesh.backhaul_at.get(a, ())
+        return True
 
     def _nearest(self, these: Flags, those: Flags) -> Iterator[Link]:
-        """Each of these with the nearest of those that a link or a roof could join it to."""
+        """Each of these with the nearest of those that a link, a roof or a dish could join it to."""
         places = np.array([(site.x, site.y) for site in self.mesh.relays])
         allowed = ~np.isin(np.arange(len(places)), list(self.barred))
         starts, targets = np.flatnonzero(these & allowed), np.flatnonzero(those & allowed)
         metres, found = KDTree(places[targets]).query(places[starts], NEAREST)
-        for row, column in np.argwhere(metres <= 2 * self.range_m).tolist():
+        for row, column in np.argwhere(
+            metres <= max(2 * self.range_m, self.dish_range_m * ("dish" in self.prices))
+        ).tolist():
             yield link(int(starts[row]), int(targets[found[row, column]]))
 
 

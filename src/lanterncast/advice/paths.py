@@ -15,7 +15,7 @@ from scipy.sparse.csgraph import connected_components, shortest_path
 from lanterncast.advice.changes import Change
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions
-from lanterncast.model.score import unusable_links
+from lanterncast.model.score import unusable_backhaul, unusable_links
 from lanterncast.planner.graphs import Floats, Ints
 from lanterncast.planner.what_if import cut_off_by_each
 
@@ -40,15 +40,16 @@ class Reach(NamedTuple):
 
 
 class Paths:
-    """The graph of usable links."""
+    """The graph of usable links, backhaul included."""
 
     def __init__(self, start: Ints, to: Ints, points: Ints) -> None:
         self._start, self._to, self.points, self.head_end = start, to, points, len(points) - 1
 
     @staticmethod
     def of(mesh: Mesh) -> "Paths":
-        unusable, size = unusable_links(Conditions.of(mesh)), len(mesh.relays)
-        edges = [*(pair for pair in mesh.links if pair not in unusable), *((g, size) for g in mesh.gateways)]
+        now, size = Conditions.of(mesh), len(mesh.relays)
+        edges = [*set(mesh.links) - unusable_links(now), *((g, size) for g in mesh.gateways)]
+        edges += {each.pair for each in mesh.backhaul} - unusable_backhaul(mesh, now)
         ends = np.array(edges + [edge[::-1] for edge in edges]).T
         graph = sparse.csr_array((np.ones(ends.shape[1]), tuple(ends)), shape=(size + 1, size + 1))
         points = np.array([*map(len, mesh.access_points_at), 0], np.int64)

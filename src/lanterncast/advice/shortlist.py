@@ -10,7 +10,7 @@ from lanterncast.advice.market import Market
 from lanterncast.advice.paths import Paths
 from lanterncast.model.mesh import link
 from lanterncast.model.plan import Plan, relays_below
-from lanterncast.model.score import tree_links
+from lanterncast.model.score import is_across, tree_links
 
 T = TypeVar("T")
 
@@ -65,11 +65,15 @@ def for_paths(market: Market, paths: Paths, count: int) -> list[Change]:
 def for_rate(market: Market, paths: Paths, plan: Plan, count: int) -> list[Change]:
     """Those that may leave more airtime, which only a plan can tell.
 
-    They are, in turn, gateways that shorten the ways most, and lossy links that the tree leans on most.
+    They are, in turn, gateways that shorten the ways most, dishes from a gateway to the same roofs, and lossy
+    links that the tree leans on most.
     """
     mesh, part, below = market.mesh, paths.parts(), relays_below(plan)
     gateways, covered = [], set[int]()
-    for offer in _by_shorter_ways(paths, [each for each in market.gateways() if not part[each.relays[0]]]):
+    roofs = (Change("gateway", (r,)) for r, site in enumerate(mesh.relays) if not (site.gateway or part[r]))
+    for offer in _by_shorter_ways(
+        paths, [o for o in roofs if market.sells(o) or market.dish_to(o.relays[0])]
+    ):
         if (relay := offer.relays[0]) not in covered:
             gateways.append(offer)
             covered.update(mesh.neighbours[relay])
@@ -77,10 +81,13 @@ def for_rate(market: Market, paths: Paths, plan: Plan, count: int) -> list[Chang
     burdens = {
         Change("mend", link(parent, child)): loss * (1 + below[child]) ** 0.5
         for parent, child in tree_links(mesh, plan)
-        if (loss := losses.get(link(parent, child))) and not part[child]
+        if (loss := losses.get(link(parent, child)))
+        and not (part[child] or is_across(mesh, plan, parent, child))
     }
     mends = sorted(filter(market.sells, burdens), key=lambda mend: -burdens[mend])
-    return list(islice(filter(None, chain.from_iterable(zip_longest(gateways, mends))), count))
+    dishes = filter(None, (market.dish_to(offer.relays[0]) for offer in gateways))
+    hopes = zip_longest(filter(market.sells, gateways), dishes, mends)
+    return list(islice(filter(None, chain.from_iterable(hopes)), count))
 
 
 def _by_shorter_ways(paths: Paths, gateways: list[Change]) -> list[Change]:

@@ -9,12 +9,13 @@ from pathlib import Path
 
 from lanterncast.advice.advice import Advice, Option, advise
 from lanterncast.advice.changes import KINDS, Kind, in_words
-from lanterncast.advice.market import Market, usual_range_m
+from lanterncast.advice.market import DISH_RANGE_M, Market, usual_range_m
 from lanterncast.cli.arguments import between
 from lanterncast.cli.progress import progress_bar
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import MAX_METRES, load_mesh, mesh_json
 from lanterncast.model.plan import plan_json
+from lanterncast.model.stand_ins import as_built, for_file, standing_in
 from lanterncast.web.report.advice import advice_lines, advice_page, what
 from lanterncast.web.report.page import check_replaceable
 
@@ -33,7 +34,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         default=[],
         type=_price,
         metavar="KIND=N",
-        help=f"what one of {', '.join(KINDS)} costs; only priced kinds are weighed (default: each costs 1)",
+        help=f"what one of {', '.join(KINDS)} costs; only priced kinds are weighed (default: each costs 1, "
+        "but a dish is weighed only for a mesh that has backhaul)",
     )
     add("--budget", type=between(float, 0, MOST_PRICE), metavar="N", help="also choose what to buy for this")
     add(
@@ -42,12 +44,19 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="M",
         help="the longest new link (default: what 9 in 10 of the usable links stay within)",
     )
+    add(
+        "--dish-range-m",
+        type=between(float, 0, MAX_METRES),
+        default=DISH_RANGE_M,
+        metavar="M",
+        help="the longest new backhaul link (default: %(default)g)",
+    )
     add("--not-at", action="append", default=[], metavar="RELAY", help="plan no work at this relay")
     add("--top", type=between(int, 1, MOST_OPTIONS), default=10, metavar="N", help="options (default: 10)")
 
 
 def run(args: argparse.Namespace) -> int:
-    mesh = load_mesh(args.mesh)
+    mesh = as_built(load_mesh(args.mesh))
     if len(prices := dict(args.price)) < len(args.price):
         raise UserError("--price names one kind twice")
     for name in args.not_at:
@@ -57,10 +66,11 @@ def run(args: argparse.Namespace) -> int:
     _check_folder(folder, args.mesh)
     market = Market(
         mesh,
-        prices or dict.fromkeys(KINDS, 1.0),
+        prices or {kind: 1.0 for kind in KINDS if kind != "dish" or mesh.backhaul},
         usual_range_m(mesh) if args.range_m is None else args.range_m,
         math.inf if args.budget is None else args.budget,
         frozenset(mesh.relay_index[name] for name in args.not_at),
+        args.dish_range_m,
     )
     with progress_bar() as bar:
         task = bar.add_task("planning changed meshes", total=None)
@@ -118,7 +128,7 @@ def _write(advice: Advice, folder: Path) -> dict[str, object]:
     def saved(name: str, option: Option) -> dict[str, object]:
         (mesh, plan, score), reach = option.trial, option.reach
         paths = {part: folder / f"{name}.{part}.json" for part in ("mesh", "plan")}
-        file = mesh_json(mesh, mesh.added_roofs)
+        file, plan = mesh_json(filed := standing_in(mesh), mesh.added_roofs), for_file(filed, plan)
         for path, content in (paths["mesh"], file), (paths["plan"], plan_json(plan, mesh)):
             with (folder / SUMS).open("ab") as sums:
                 sums.write(_sum_line(path, content))

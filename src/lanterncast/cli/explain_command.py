@@ -13,8 +13,17 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Plan
 from lanterncast.model.rules import broken_rules
+from lanterncast.model.score import score_figures
+from lanterncast.model.stand_ins import as_built
 from lanterncast.model.terms import TERMS
-from lanterncast.planner.what_if import Loss, Prospect, prospect, score_under_loss, worst_losses
+from lanterncast.planner.what_if import (
+    Loss,
+    Prospect,
+    on_real_network,
+    prospect,
+    score_under_loss,
+    worst_losses,
+)
 from lanterncast.record.meshes import load_mesh_and_plan
 from lanterncast.web.report.page import check_replaceable
 from lanterncast.web.report.plan import WORDS, answers, plan_figures, plan_page, warnings
@@ -56,7 +65,7 @@ def run(args: argparse.Namespace) -> int:
     if args.gateway and args.no_gateway:
         raise UserError("give --gateway or --no-gateway, not both")
     mesh, plan = load_mesh_and_plan(args.mesh, args.plan)
-    roofs = [_roof(mesh, name) for name in dict.fromkeys(args.gateway)]
+    roofs = [_roof(as_built(mesh), name) for name in dict.fromkeys(args.gateway)]
     out = args.out or Path(f"{args.plan.stem}.html")
     check_replaceable(out)
     if broken := broken_rules(mesh, plan):
@@ -65,6 +74,7 @@ def run(args: argparse.Namespace) -> int:
             print(msgspec.json.encode({"broken": broken[:RULES_SHOWN]}).decode())
         return 1
 
+    mesh, plan = on_real_network(mesh, plan)
     losses = worst_losses(mesh, plan, args.top, whole_layers=args.whole_layers)
     with progress_bar() as bar:
         prospects = [
@@ -83,7 +93,7 @@ def run(args: argparse.Namespace) -> int:
     if args.json:
         found = {
             "page": str(out),
-            "score": score_under_loss(mesh, plan),
+            "score": score_figures(mesh, score_under_loss(mesh, plan)),
             "warnings": warnings(mesh, plan),
             "losses": losses,
             "prospects": prospects,

@@ -11,7 +11,8 @@ from lanterncast.maps.exports import geojson
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Origin
 from lanterncast.model.rules import broken_rules
-from lanterncast.record.meshes import load_mesh_and_plan
+from lanterncast.planner.what_if import on_real_network
+from lanterncast.record.meshes import load_mesh_and_plan, numbering
 
 _FORMAT_OF_SUFFIX = {".geojson": "geojson", ".json": "geojson", ".xml": "emane"}
 
@@ -52,14 +53,23 @@ def run(args: argparse.Namespace) -> int:
     origin = Origin(*args.origin) if args.origin else mesh.origin
     notes = [] if origin else ["The mesh has no place on Earth, so it lies at 0, 0; --origin moves it."]
     if kind == "emane":
+        listing, places = numbering(args.mesh, args.plan, mesh)
         files = {
-            args.out: emane_schedule(mesh, plan, stretch=args.stretch, frequency_hz=args.mhz * 1_000_000),
-            args.out.parent / f"{args.out.stem}.events.eel": emane_events(mesh, origin or Origin(0, 0)),
+            args.out: emane_schedule(
+                mesh, plan, stretch=args.stretch, frequency_hz=args.mhz * 1_000_000, places=places
+            ),
+            args.out.parent / f"{args.out.stem}.events.eel": emane_events(
+                mesh, origin or Origin(0, 0), places
+            ),
             args.out.parent / f"{args.out.stem}.pcr.xml": emane_curve(),
         }
-        notes.insert(0, f"NEM ids 1 to {len(mesh.relays)} are the relays in the mesh file's order.")
+        notes.insert(0, f"A relay's NEM id is its position in {listing}, from 1.")
+        if mesh.backhaul:
+            notes.append(
+                f"The schedule is for the air, so join the backhaul links ({len(mesh.backhaul):,}) apart."
+            )
     else:
-        files = {args.out: geojson(mesh, plan, origin or Origin(0, 0))}
+        files = {args.out: geojson(*on_real_network(mesh, plan), origin or Origin(0, 0))}
     for path, content in files.items():
         write_output(path, content, [args.mesh, args.plan])
     names, note = list(map(str, files)), " ".join(notes)

@@ -10,6 +10,7 @@ from lanterncast.maps.scenarios import KINDS, generate_scenario
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import load_mesh, mesh_json
 from lanterncast.model.scenario import scenario_jsonl
+from lanterncast.model.stand_ins import air_alone
 
 _CITY_OPTIONS = ("relays", "shape", "gateways", "access_points", "hubs", "leaves", "lossy_share", "max_loss")
 
@@ -51,7 +52,7 @@ def run(args: argparse.Namespace) -> int:
                 f"a scenario is for a mesh file: lanterncast generate {args.what} MESH --out FILE"
             )
         seconds = 60 if args.seconds is None else args.seconds
-        scenario = generate_scenario(load_mesh(args.mesh), args.what, seconds, args.seed)
+        scenario = generate_scenario(air_alone(load_mesh(args.mesh)), args.what, seconds, args.seed)
         write_output(args.out, scenario_jsonl(scenario), [args.mesh])
         changes = sum(event.do == "viewers" for event in scenario.events)
         counts = {"viewer_events": changes, "fault_events": len(scenario.events) - changes}

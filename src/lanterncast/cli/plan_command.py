@@ -10,11 +10,18 @@ from msgspec import structs, to_builtins
 from lanterncast.cli import guarantee_costs
 from lanterncast.cli.arguments import add_planning
 from lanterncast.cli.progress import progress_bar
-from lanterncast.controller.recovery import longest_recovery_s
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh, load_mesh
 from lanterncast.model.plan import Conditions, Plan, plan_json
-from lanterncast.model.score import Score, control_share, left_out_words, mean_rate_mbps, reachable
+from lanterncast.model.score import (
+    Score,
+    control_share,
+    left_out_words,
+    mean_rate_mbps,
+    reachable,
+    score_figures,
+)
+from lanterncast.model.stand_ins import as_built, for_file
 from lanterncast.model.world import USABLE_LOSS
 from lanterncast.planner.best_plan import best_plan
 from lanterncast.planner.bound.floor import Bound, floor_bound
@@ -22,7 +29,7 @@ from lanterncast.planner.methods import METHODS
 from lanterncast.planner.own_scheduler import own_plan
 from lanterncast.planner.search.first_plan import PlannerBug, warm_up
 from lanterncast.planner.what_if import score_under_loss
-from lanterncast.web.report.plan import thinning, warnings
+from lanterncast.web.report.plan import assumptions, backhaul_words, recovery_s, thinning, warnings
 
 DEFAULT_SECONDS = 10
 BOUND_SHARE, MOST_BOUND_SECONDS = 0.25, 5
@@ -52,7 +59,7 @@ def run(args: argparse.Namespace) -> int:
     for option in ("seconds", "steps", "bound_seconds"):
         if (value := getattr(args, option)) is not None and not 0 <= value < math.inf:
             raise UserError(f"--{option.replace('_', '-')} must be a number, 0 or more")
-    mesh = load_mesh(args.mesh)
+    mesh = as_built(file := load_mesh(args.mesh))
     if args.out.is_dir() or not args.out.parent.is_dir():
         raise UserError(f"{args.out}: not a file in an existing folder")
     if args.out.exists() and args.out.samefile(args.mesh):
@@ -93,7 +100,7 @@ def run(args: argparse.Namespace) -> int:
         except PlannerBug as fault:
             bar.console.print(f"lanterncast: no plan written, because of a bug: {fault}", markup=False)
             return 1
-        args.out.write_bytes(plan_json(plan, mesh))
+        args.out.write_bytes(plan_json(for_file(file, plan), file))
         bar.remove_task(task)
         bar.add_task("looking for a bound on the rate", total=None)
         result = score_under_loss(mesh, plan)
@@ -115,8 +122,9 @@ def run(args: argparse.Namespace) -> int:
 
 def _lines(mesh: Mesh, plan: Plan, result: Score, bound: Bound) -> list[str]:
     verdict = "proven best" if bound.mbps <= result.floor_mbps else f"at most {bound.mbps:g}"
-    seconds = longest_recovery_s(mesh, plan)
-    recovery = f"worst recovery of the base layer: {seconds:g} s, if everything reboots"
+    verdict = "on assumed capacities" if assumptions(mesh) else verdict
+    seconds = recovery_s(mesh, plan)
+    recovery = [f"worst recovery of the base layer: {seconds:g} s, if everything reboots"] if seconds else []
     left_out = left_out_words(mesh, result)
     lines = [
         f"{result.floor_mbps:g} Mbps, {verdict}, which {left_out}: "
@@ -129,12 +137,14 @@ def _lines(mesh: Mesh, plan: Plan, result: Score, bound: Bound) -> list[str]:
         f"mean rate {mean_rate_mbps(mesh, result):g} Mbps",
         f"{result.senders} of {len(mesh.relays)} relays send; tree depth {result.depth}; "
         f"base wraps {result.base_wraps}",
+        *([f"backhaul: {backhaul_words(mesh, plan)}"] if mesh.backhaul else []),
         f"control: cycle of {plan.cycle_frames} frames, {control_share(mesh, plan):.1%} of the slots",
-        *(warnings(mesh, plan) or [recovery]),
+        *(warnings(mesh, plan) or recovery),
     ]
     reasons = (
         "left out, with no path to a gateway",
-        f"not counted, behind links that lose over {USABLE_LOSS:.0%}",
+        f"not counted, behind links that lose over {USABLE_LOSS:.0%}"
+        + " or are too thin" * bool(mesh.backhaul),
     )
     for why, (relays, points) in zip(reasons, _uncounted(mesh), strict=True):
         if relays:
@@ -151,7 +161,7 @@ def _uncounted(mesh: Mesh) -> list[tuple[int, int]]:
 
 def _figures(mesh: Mesh, plan: Plan, result: Score, bound: Bound) -> dict[str, object]:
     no_path, unusable = _uncounted(mesh)
-    return {name: value for name, value in structs.asdict(result).items() if name != "rank"} | {
+    return {name: value for name, value in score_figures(mesh, result).items() if name != "rank"} | {
         "access_points_left_out": len(mesh.access_points) - result.access_points,
         "cycle_frames": plan.cycle_frames,
         "control_share": control_share(mesh, plan),
@@ -160,9 +170,10 @@ def _figures(mesh: Mesh, plan: Plan, result: Score, bound: Bound) -> dict[str, o
         "relays_behind_unusable_links": unusable[0],
         "access_points_behind_unusable_links": unusable[1],
         "warnings": warnings(mesh, plan),
-        "worst_recovery_s": longest_recovery_s(mesh, plan),
+        "worst_recovery_s": recovery_s(mesh, plan),
         "floor_bound": bound.floor,
         "floor_mbps_bound": bound.mbps,
+        "capacities_assumed": bool(assumptions(mesh)),
         "bound_reason": bound.reason,
         "bottleneck": [mesh.relays[relay].id for relay in bound.relays],
         "missing_slots": bound.missing_slots,

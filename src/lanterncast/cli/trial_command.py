@@ -14,7 +14,8 @@ from lanterncast.controller.process import preload
 from lanterncast.field.setup import lateness_ns
 from lanterncast.field.warming import warm_up
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import Mesh, load_mesh, mesh_json
+from lanterncast.model.mesh import Mesh, mesh_json
+from lanterncast.model.stand_ins import load_mesh_to_run
 from lanterncast.net.config import MESH_FILE
 from lanterncast.relay.config import RelayConfig
 from lanterncast.system.scratch import scratch_folder
@@ -45,7 +46,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> int:
     check_machine()
-    mesh = load_mesh(args.mesh) if args.mesh else village()
+    mesh = load_mesh_to_run(args.mesh) if args.mesh else village()
     if not mesh.access_points or len(mesh.relays) > MOST_RELAYS:
         raise UserError(f"a trial needs an access point, and takes at most {MOST_RELAYS} relays")
     if args.out and (args.out.is_file() or any(args.out.glob("*"))):

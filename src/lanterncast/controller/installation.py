@@ -19,6 +19,7 @@ from lanterncast.model.alteration import with_revisions
 from lanterncast.model.lineage import Revisions, founding, installed_neighbours, revised, revisions_until
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Plan, Row, padded
+from lanterncast.model.stand_ins import refuse_backhaul
 from lanterncast.planner.rescue import rescue_plan
 from lanterncast.planner.room import extended, roomy_rescue, roomy_turns, with_lifelines
 from lanterncast.planner.turns import Turns
@@ -110,6 +111,7 @@ class Installation:
 
 def install(mesh: Mesh, turns: Turns | None = None) -> Installation:
     """`turns` are from a plan that may have been made elsewhere. Only the founders' count."""
+    refuse_backhaul(mesh)
     turns = turns and turns._replace(of_relay=turns.of_relay[: len(founding(mesh).relays)])
     return _install(founding(mesh), turns or roomy_turns(founding(mesh))).revised(mesh)
 

@@ -1,11 +1,12 @@
 """A plan for EMANE's TDMA radio model: its schedule, who hears whom, and a curve for the links' loss.
 
-A relay's NEM id is its position in the mesh file, from 1.
+A relay's NEM id is its position in the mesh file, from 1. Where that file lists relays which the mesh has
+since lost, `places` gives each relay's position there.
 """
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from itertools import groupby
 from typing import Any
 from xml.etree import ElementTree
@@ -33,7 +34,12 @@ def default_stretch(mesh: Mesh) -> int:
 
 
 def emane_schedule(
-    mesh: Mesh, plan: Plan, *, stretch: int | None = None, frequency_hz: int = 5_800_000_000
+    mesh: Mesh,
+    plan: Plan,
+    *,
+    stretch: int | None = None,
+    frequency_hz: int = 5_800_000_000,
+    places: Sequence[int] = (),
 ) -> bytes:
     """One control cycle as a multiframe.
 
@@ -41,6 +47,7 @@ def emane_schedule(
     longer, and the data rate as much lower. It leaves a node idle in any frame that does not name it.
     """
     radio, stretch = mesh.radio, stretch or default_stretch(mesh)
+    nems = _nems(mesh, places)
     slot_us = math.floor(stretch * radio.frame_ms * 1000 / radio.slots)
     overhead_us = math.ceil(stretch * radio.guard_us)
     if slot_us <= overhead_us:
@@ -55,7 +62,7 @@ def emane_schedule(
     multiframe = _add(root, "multiframe", defaults)
     for phase in range(plan.cycle_frames):
         senders: defaultdict[int, set[int]] = defaultdict(set)
-        for node, row in enumerate(plan.rows, start=1):
+        for node, row in zip(nems, plan.rows, strict=True):
             turns = [slot for turn_phase, slot in row.turns if turn_phase == phase]
             for slots in (*row.slots, turns):
                 for slot in slots:
@@ -63,23 +70,25 @@ def emane_schedule(
         frame = _add(multiframe, "frame", {"index": phase})
         for slot, nodes in sorted(senders.items()):
             _add(_add(frame, "slot", {"index": slot, "nodes": _ranges(nodes)}), "tx", {})
-        if silent := set(range(1, len(plan.rows) + 1)).difference(*senders.values()):
+        if silent := set(nems).difference(*senders.values()):
             every_slot = _ranges(range(radio.slots))
             _add(_add(frame, "slot", {"index": every_slot, "nodes": _ranges(silent)}), "rx", {})
     return _document(root)
 
 
-def emane_events(mesh: Mesh, origin: Origin) -> bytes:
+def emane_events(mesh: Mesh, origin: Origin, places: Sequence[int] = ()) -> bytes:
     """An emulation event log. Under the precomputed model, NEMs with no path loss do not hear each other."""
-    lines = []
+    lines, nems = [], _nems(mesh, places)
     for relay, (lon, lat) in enumerate(places_on_earth(mesh, origin)):
-        lines.append(f"0.0 nem:{relay + 1} location gps {lat:.7f},{lon:.7f},{HEIGHT_M}")
+        lines.append(f"0.0 nem:{nems[relay]} location gps {lat:.7f},{lon:.7f},{HEIGHT_M}")
         paths = []
         for other in mesh.neighbours[relay]:
             there_db, back_db = (_path_db(mesh.way_loss.get(way)) for way in ((relay, other), (other, relay)))
-            paths.append(f"nem:{other + 1},{there_db:.2f},{back_db:.2f}")
+            paths.append(f"nem:{nems[other]},{there_db:.2f},{back_db:.2f}")
         for start in range(0, len(paths), NEIGHBOURS_A_LINE):
-            lines.append(f"0.0 nem:{relay + 1} pathloss {' '.join(paths[start : start + NEIGHBOURS_A_LINE])}")
+            lines.append(
+                f"0.0 nem:{nems[relay]} pathloss {' '.join(paths[start : start + NEIGHBOURS_A_LINE])}"
+            )
     return "".join(f"{line}\n" for line in lines).encode()
 
 
@@ -90,6 +99,10 @@ def emane_curve() -> bytes:
     for sinr_db, percent in ((0.0, 0.0), (float(CURVE_DB), 100.0)):
         _add(curve, "entry", {"sinr": sinr_db, "por": percent})
     return _document(root)
+
+
+def _nems(mesh: Mesh, places: Sequence[int]) -> list[int]:
+    return [place + 1 for place in places or range(len(mesh.relays))]
 
 
 def _path_db(loss: float | None) -> float:

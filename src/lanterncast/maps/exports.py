@@ -11,6 +11,7 @@ from lanterncast.maps.roles import roles
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh, Origin
 from lanterncast.model.plan import Plan, ladder_of
+from lanterncast.model.score import is_across
 from lanterncast.planner.what_if import layers_under_loss
 
 
@@ -23,7 +24,7 @@ def places_on_earth(mesh: Mesh, origin: Origin) -> list[list[float]]:
 
 
 def geojson(mesh: Mesh, plan: Plan, origin: Origin) -> bytes:
-    """A point for each relay and a line for each link. A link in the tree runs from parent to child."""
+    """A point for each relay and a line for each link or backhaul link, from the parent if there is one."""
     places, received = places_on_earth(mesh, origin), layers_under_loss(mesh, plan)
     ladder, losses = ladder_of(mesh, plan), mesh.way_loss
     rates_mbps = mesh.rates_mbps(ladder)
@@ -32,6 +33,7 @@ def geojson(mesh: Mesh, plan: Plan, origin: Origin) -> bytes:
         properties = {
             "id": site.id,
             "gateway": site.gateway,
+            **({"stand_in": True} if site.stand_in else {}),
             "role": role,
             "parent": None if row.parent is None else mesh.relays[row.parent].id,
             "receives": received[relay],
@@ -44,7 +46,7 @@ def geojson(mesh: Mesh, plan: Plan, origin: Origin) -> bytes:
         features.append(_feature({"type": "Point", "coordinates": places[relay]}, properties))
     for a, b in mesh.links:
         source, target = (b, a) if plan.rows[a].parent == b else (a, b)
-        in_tree = plan.rows[target].parent == source
+        in_tree = plan.rows[target].parent == source and not is_across(mesh, plan, source, target)
         properties = {
             "source": mesh.relays[source].id,
             "target": mesh.relays[target].id,
@@ -52,6 +54,20 @@ def geojson(mesh: Mesh, plan: Plan, origin: Origin) -> bytes:
             "layers": received[target] if in_tree else 0,
             "loss": losses.get((source, target), 0),
             "loss_back": losses.get((target, source), 0),
+        }
+        features.append(_feature(_line(places[source], places[target]), properties))
+    for each in mesh.backhaul:
+        source, target = each.ends[::-1] if plan.rows[each.ends[0]].parent == each.ends[1] else each.ends
+        properties = {
+            "source": mesh.relays[source].id,
+            "target": mesh.relays[target].id,
+            "in_tree": plan.rows[target].parent == source and is_across(mesh, plan, source, target),
+            "layers": plan.rows[source].layers_to(target),
+            "loss": each.loss_from(source),
+            "loss_back": each.loss_from(target),
+            "backhaul": True,
+            "mbps": each.mbps,
+            "delay_ms": each.delay_ms,
         }
         features.append(_feature(_line(places[source], places[target]), properties))
     collection = {"type": "FeatureCollection", "name": mesh.name, "epoch": plan.epoch, "ladder": ladder}

@@ -10,9 +10,11 @@ Role = Literal["gateway", "sender", "standby", "listener", "unplanned"]
 
 def roles(mesh: Mesh, plan: Plan) -> list[Role]:
     """A standby sends only in case of failure: all that hangs from it is standbys that pass the same on."""
-    spare = [bool(row.slots) for row in plan.rows]
-    for row in plan.rows:
-        ends_here = row.parent is not None and len(row.slots) < len(plan.rows[row.parent].slots)
+    spare = [bool(row.most_layers) for row in plan.rows]
+    for relay, row in enumerate(plan.rows):
+        ends_here = row.parent is not None and (
+            len(row.slots) < len(plan.rows[row.parent].slots) or plan.rows[row.parent].layers_to(relay) > 0
+        )
         above = row.parent if ends_here else None
         while above is not None and spare[above]:
             spare[above] = False
@@ -22,7 +24,7 @@ def roles(mesh: Mesh, plan: Plan) -> list[Role]:
         row = plan.rows[relay]
         if mesh.relays[relay].gateway:
             return "gateway"
-        if row.slots:
+        if row.most_layers:
             return "standby" if spare[relay] else "sender"
         return "unplanned" if row.parent is None else "listener"
 

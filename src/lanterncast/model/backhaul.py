@@ -27,6 +27,10 @@ class Backhaul(Struct, frozen=True, omit_defaults=True):
         """Its ends, the lower first. Sets of backhaul links hold these."""
         return min(self.ends), max(self.ends)
 
+    @property
+    def worse_loss(self) -> float:
+        return max(self.loss, self.loss_back)
+
     def loss_from(self, sender: int) -> float:
         return self.loss if sender == self.ends[0] else self.loss_back
 

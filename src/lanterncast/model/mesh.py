@@ -146,6 +146,10 @@ class Mesh:
     """If its file was taken from an altered mesh, the installed one's digest. So it never has that digest."""
     backhaul: tuple[Backhaul, ...] = ()
     """At most one between any two relays, which may have a link as well."""
+    idle_backhaul: tuple[Backhaul, ...] = ()
+    """What `stand_ins.air_alone` has left out. A scenario may still name it."""
+    slow_links: tuple[tuple[Link, float], ...] = ()
+    """Those that a map rated below the channel, with their Mbps. Plans take no account of that."""
 
     @property
     def standing_links(self) -> list[Link]:
@@ -273,6 +277,10 @@ class Mesh:
         marked = (whole, self.follows) if self.follows else whole
         return hashlib.sha256(msgspec.msgpack.encode(marked)).hexdigest()[:16]
 
+    def joins(self, a: int, b: int) -> bool:
+        """Whether a link of either kind does."""
+        return a in self.neighbours[b] or a in self.backhaul_at.get(b, ())
+
     def links_at(self, relays: Iterable[int]) -> frozenset[Link]:
         """Those that go down with these relays."""
         return frozenset(link(relay, other) for relay in relays for other in self.neighbours[relay])
@@ -341,6 +349,7 @@ class _MeshFile(Struct, kw_only=True, omit_defaults=True):
     relays: Annotated[list[Site], Meta(min_length=1, max_length=MAX_RELAYS)]
     links: list[tuple[str, str]]
     link_loss: list[_LossEntry] = []
+    slow_links: list[tuple[str, str, Mbps]] = []
     backhaul: list[BackhaulEntry] = []
     access_points: list[_AccessPointEntry]
     added_roofs: AddedRoofs = ()
@@ -364,6 +373,7 @@ def parse_mesh(text: str, where: Path | str = "mesh", *, recorded: bool = False)
     listed: dict[Link, Way] = {}
     for way in ((index[a], index[b]) for a, b in file.links):
         listed.setdefault(link(*way), way)
+    rated = ((link(index.get(a, -1), index.get(b, -1)), mbps) for a, b, mbps in file.slow_links)
     return Mesh(
         name=file.name or Path(where).stem,
         radio=file.radio,
@@ -376,6 +386,7 @@ def parse_mesh(text: str, where: Path | str = "mesh", *, recorded: bool = False)
         origin=file.origin,
         added_roofs=file.added_roofs,
         follows=file.follows,
+        slow_links=tuple((ends, mbps) for ends, mbps in rated if ends in listed),
         backhaul=read_backhaul(file.backhaul, index),
         listed_backward=frozenset(ends for ends, way in listed.items() if way != ends),
     ).with_way_loss(losses)
@@ -396,6 +407,7 @@ def mesh_json(mesh: Mesh, added_roofs: AddedRoofs = ()) -> bytes:
         relays=[site for relay, site in enumerate(mesh.relays) if relay not in mesh.retired],
         links=[(ids[a], ids[b]) for a, b in map(mesh.as_listed, mesh.standing_links)],
         link_loss=losses,
+        slow_links=[(ids[a], ids[b], mbps) for (a, b), mbps in mesh.slow_links if (a, b) in standing],
         backhaul=backhaul_entries(
             (each for each in mesh.backhaul if mesh.retired.isdisjoint(each.ends)), ids
         ),

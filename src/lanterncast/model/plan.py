@@ -33,6 +33,17 @@ class Row(Struct, frozen=True, array_like=True, gc=False):
     turns: tuple[Turn, ...] = ()
     drained: bool = False
     """It has no stream slots, and leaves those of the rescue unused."""
+    backhaul: tuple[tuple[int, int], ...] = ()
+    """The far end of each backhaul link on which it sends, in order, with the layers that it sends there."""
+
+    def layers_to(self, far_end: int) -> int:
+        """On a backhaul link."""
+        return next((layers for other, layers in self.backhaul if other == far_end), 0)
+
+    @property
+    def most_layers(self) -> int:
+        """That it sends, in slots or on backhaul."""
+        return max([len(self.slots), *(layers for _, layers in self.backhaul)])
 
 
 class Plan(Struct, frozen=True):
@@ -67,6 +78,10 @@ class Conditions(Struct, frozen=True):
     """Each access point that has a guarantee, with it."""
     margin: float = 0
     """Slots are priced as if every usable link lost so much more."""
+    down_backhaul: frozenset[Link] = frozenset()
+    """The backhaul links that are cut. Those of dead relays are down without being listed."""
+    backhaul_losses: tuple[tuple[Way, float], ...] = ()
+    """Each direction of a backhaul link whose loss is not the mesh file's."""
 
     @staticmethod
     def of(mesh: Mesh) -> "Conditions":
@@ -144,6 +159,7 @@ class _RowEntry(Struct):
     slots: Slots = ()
     turns: tuple[Turn, ...] = ()
     drained: bool | UnsetType = UNSET
+    backhaul: dict[str, int] | UnsetType = UNSET
 
 
 class _PlanFile(Struct, kw_only=True):
@@ -159,11 +175,13 @@ def load_plan(path: Path | str, mesh: Mesh) -> Plan:
     index = mesh.relay_index
     rows = [Row()] * len(mesh.relays)
     for name, entry in file.relays.items():
-        for named in (name, entry.parent):
+        sent = entry.backhaul or {}
+        for named in (name, entry.parent, *sent):
             if named is not None and named not in index:
                 raise UserError(f"{path}: relay {named!r} is not in mesh {mesh.name!r}")
         parent = None if entry.parent is None else index[entry.parent]
-        rows[index[name]] = Row(parent, entry.slots, entry.turns, entry.drained is True)
+        backhaul = tuple(sorted((index[far_end], layers) for far_end, layers in sent.items()))
+        rows[index[name]] = Row(parent, entry.slots, entry.turns, entry.drained is True, backhaul)
     return Plan(file.epoch, file.cycle_frames, tuple(rows), file.ladder or None)
 
 
@@ -171,7 +189,11 @@ def plan_json(plan: Plan, mesh: Mesh) -> bytes:
     ids = [site.id for site in mesh.relays]
     relays = {
         name: _RowEntry(
-            None if row.parent is None else ids[row.parent], row.slots, row.turns, row.drained or UNSET
+            None if row.parent is None else ids[row.parent],
+            row.slots,
+            row.turns,
+            row.drained or UNSET,
+            {ids[far_end]: layers for far_end, layers in row.backhaul} or UNSET,
         )
         for name, row in zip(ids[: len(plan.rows)], plan.rows, strict=True)
     }

@@ -6,7 +6,13 @@ import numpy as np
 
 from lanterncast.model.mesh import Mesh, link
 from lanterncast.model.plan import MAX_CYCLE_FRAMES, Conditions, Ladder, Plan, Row, ladder_of
-from lanterncast.model.score import reachable, received_layers, unusable_links
+from lanterncast.model.score import (
+    layers_passed,
+    reachable,
+    received_layers,
+    unusable_backhaul,
+    unusable_links,
+)
 
 
 def broken_rules(mesh: Mesh, plan: Plan, since: Plan | None = None) -> list[str]:
@@ -29,16 +35,19 @@ def broken_rules(mesh: Mesh, plan: Plan, since: Plan | None = None) -> list[str]
     for relay in doubtful:
         site, row = mesh.relays[relay], plan.rows[relay]
         faults = list(_slot_faults(mesh, row, ladder, plan.cycle_frames))
-        if relay in joined and not row.turns:
+        faults += _backhaul_faults(mesh, relay, row, ladder)
+        if relay in joined and mesh.neighbours[relay] and not row.turns:
             faults.append("has no control turn")
         if row.parent is not None and site.gateway:
             faults.append("is a gateway, yet has a parent")
-        elif row.parent is not None and row.parent not in mesh.neighbours[relay]:
+        elif row.parent is not None and not mesh.joins(row.parent, relay):
             faults.append("has no link to its parent")
         if row.drained and row.slots:
             faults.append("is drained, yet has stream slots")
-        if len(row.slots) > received[relay]:
-            faults.append(f"sends {len(row.slots)} layers but receives {received[relay]}")
+        if row.drained and row.backhaul:
+            faults.append("is drained, yet sends on backhaul")
+        if row.most_layers > received[relay]:
+            faults.append(f"sends {row.most_layers} layers but receives {received[relay]}")
         broken += [f"relay {site.id!r} {fault}" for fault in faults]
     pairs = ((mesh.relays[a].id, mesh.relays[b].id) for a, b in clashes(mesh, plan, changed))
     return broken + [f"relays {a!r} and {b!r} interfere and share a slot" for a, b in pairs]
@@ -46,7 +55,7 @@ def broken_rules(mesh: Mesh, plan: Plan, since: Plan | None = None) -> list[str]
 
 def left_dark(mesh: Mesh, plan: Plan, conditions: Conditions) -> list[str]:
     """One line for each relay with a reachable access point that the tree brings no base layer."""
-    received = received_layers(mesh, plan, unusable_links(conditions))
+    received = received_layers(mesh, plan, unusable_links(conditions), unusable_backhaul(mesh, conditions))
     return [
         f"relay {mesh.relays[relay].id!r} is reachable, but gets no base layer"
         for relay in reachable(mesh, conditions)
@@ -65,6 +74,7 @@ def _changed(mesh: Mesh, plan: Plan, since: Plan | None) -> tuple[Sequence[int],
     doubtful = changed | {relay for relay in every if rows[relay].parent in changed}
     for layer, size in ((layer, new) for layer, (old, new) in sizes if new > old):
         doubtful.update(r for r in every for slots in rows[r].slots[layer : layer + 1] if len(slots) < size)
+        doubtful.update(mesh.backhaul_at)
     return sorted(changed), sorted(doubtful)
 
 
@@ -75,12 +85,25 @@ def _received(mesh: Mesh, plan: Plan, relays: Sequence[int]) -> dict[int, int]:
         path = []
         while relay not in received:
             received[relay], parent = 0, plan.rows[relay].parent
-            if parent is not None and parent in mesh.neighbours[relay]:
+            if parent is not None and mesh.joins(parent, relay):
                 path.append((parent, relay))
                 relay = parent
         for parent, child in reversed(path):
-            received[child] = min(received[parent], len(plan.rows[parent].slots))
+            received[child] = min(received[parent], layers_passed(mesh, plan, parent, child))
     return received
+
+
+def _backhaul_faults(mesh: Mesh, relay: int, row: Row, ladder: Ladder) -> Iterator[str]:
+    if len(dict(row.backhaul)) < len(row.backhaul):
+        yield "lists a backhaul link twice"
+    for far_end, layers in row.backhaul:
+        name = repr(mesh.relays[far_end].id) if 0 <= far_end < len(mesh.relays) else f"relay {far_end}"
+        if (carrier := mesh.backhaul_at.get(relay, {}).get(far_end)) is None:
+            yield f"has no backhaul link to {name}"
+        elif not 0 <= layers <= len(mesh.layers):
+            yield f"sends {layers} layers to {name}, of {len(mesh.layers)}"
+        elif (mbps := mesh.rates_mbps(ladder)[layers]) > carrier.mbps:
+            yield f"sends {mbps:g} Mbps to {name}, on a backhaul link of {carrier.mbps:g}"
 
 
 def _slot_faults(mesh: Mesh, row: Row, ladder: Ladder, cycle_frames: int) -> Iterator[str]:

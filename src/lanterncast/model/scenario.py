@@ -1,6 +1,7 @@
 """A scenario: how long a run lasts, and what happens to it. One JSON object a line."""
 
 import difflib
+import logging
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -12,6 +13,9 @@ from msgspec import Meta, Struct
 from lanterncast.model.errors import UserError
 from lanterncast.model.files import decode_json, read_text
 from lanterncast.model.mesh import Mbps, Mesh, link, parse_mesh
+from lanterncast.model.stand_ins import NOT_CARRIED, air_alone, to_run
+
+log = logging.getLogger(__name__)
 
 MAX_CONTROLLERS = 9
 MAX_HEAD_ENDS = 2
@@ -36,11 +40,11 @@ FIELDS: dict[Verb, tuple[str, ...]] = {
     "pause": _NODES,
     "resume": _NODES,
     "restart": (*_NODES, "disk", "misconfigured"),
-    "cut": ("links", "cables"),
-    "mend": ("links", "cables"),
+    "cut": ("links", "cables", "backhaul"),
+    "mend": ("links", "cables", "backhaul"),
     "isolate": _NODES[1:],
     "rejoin": _NODES[1:],
-    "loss": ("rate", "burst_ms", "links", "one_way"),
+    "loss": ("rate", "burst_ms", "links", "one_way", "backhaul"),
     "hand_over": (),
     "drain": ("relays", "may_strand"),
     "undrain": ("relays",),
@@ -80,6 +84,8 @@ class Event(Struct, frozen=True, omit_defaults=True):
     """The whole document."""
     may_strand: tuple[str, ...] | None = None
     """If given, the order is refused if it would leave any other access point with no path."""
+    backhaul: tuple[tuple[str, str] | str, ...] | None = None
+    """Backhaul links, named as `links` are. A `loss` that names only these leaves the air as it is."""
 
 
 class Scenario(Struct, frozen=True):
@@ -112,13 +118,27 @@ def parse_scenario(
     meshes = [mesh]
     for place, fields in lines:
         event = _parse_for_any(fields, meshes, header, place)
-        meshes += [applied_mesh(event, place)] if event.do == "apply" else []
+        meshes += [to_run(_mesh_of(event, place), place)] if event.do == "apply" else []
         if events and event.at < events[-1].at:
             raise UserError(
                 f"{place}: at {event.at:g} comes after {events[-1].at:g}; put events in time order"
             )
         events.append(event)
-    return msgspec.structs.replace(header, events=tuple(e for e in events if e.at <= header.seconds))
+    return msgspec.structs.replace(
+        header, events=_on_air([e for e in events if e.at <= header.seconds], where)
+    )
+
+
+def _on_air(events: list[Event], where: Path | str) -> tuple[Event, ...]:
+    """Without what they do to backhaul links, which no run has."""
+    if count := sum(event.backhaul is not None for event in events):
+        log.warning(
+            "warning: %s: %s, so what %d of the events do to it is left out.", where, NOT_CARRIED, count
+        )
+    kept = (event for event in events if event.backhaul is None or event.links or event.cables)
+    return tuple(
+        event if event.backhaul is None else msgspec.structs.replace(event, backhaul=None) for event in kept
+    )
 
 
 def _parse_for_any(fields: dict[str, Any], meshes: list[Mesh], header: Scenario, place: str) -> Event:
@@ -130,6 +150,10 @@ def _parse_for_any(fields: dict[str, Any], meshes: list[Mesh], header: Scenario,
 
 
 def applied_mesh(event: Event, where: str = "apply") -> Mesh:
+    return air_alone(_mesh_of(event, where))
+
+
+def _mesh_of(event: Event, where: str) -> Mesh:
     return parse_mesh(msgspec.json.encode(event.mesh).decode(), where)
 
 
@@ -167,6 +191,8 @@ def parse_event(
 
 def parse_action(fields: dict[str, Any], mesh: Mesh, controllers: int, head_ends: int) -> Event:
     """An event for now. A file may have added fields, but here one could only be a wish that goes unmet."""
+    if fields.get("backhaul") or ("backhaul" in fields and not fields.keys() & {"links", "cables"}):
+        raise UserError(f"action: {NOT_CARRIED}, so the run has no backhaul link to act on")
     event = parse_event(fields | {"at": 0}, mesh, controllers, "action", head_ends)
     for name in sorted(fields.keys() - {"frame", "cause", "by_id", *Event.__struct_fields__}):
         raise UserError(f"action: {event.do} takes no {name!r}")
@@ -237,6 +263,13 @@ def unknown_names(event: Event, mesh: Mesh, controllers: int) -> Iterator[str]:
                 yield f"link {ends!r} is not a pair of relays, 'busiest' or 'all'"
         elif not all(end in index for end in ends) or not _linked(mesh, *ends):
             yield f"mesh {mesh.name!r} has no link from {ends[0]!r} to {ends[1]!r}"
+    built = {each.pair for each in (*mesh.backhaul, *mesh.idle_backhaul)} if event.backhaul else set()
+    for ends in event.backhaul or ():
+        if isinstance(ends, str):
+            if ends != "all":
+                yield f"backhaul link {ends!r} is not a pair of relays or 'all'"
+        elif not all(end in index for end in ends) or link(index[ends[0]], index[ends[1]]) not in built:
+            yield f"mesh {mesh.name!r} has no backhaul link from {ends[0]!r} to {ends[1]!r}"
 
 
 def _unknown_head_ends(event: Event, mesh: Mesh, head_ends: int) -> Iterator[str]:

@@ -3,12 +3,16 @@
 from collections import Counter
 from collections.abc import Container, Iterable, Iterator
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
+from lanterncast.model.backhaul import Backhaul
 from lanterncast.model.left_out import leaves_out
 from lanterncast.model.mesh import Link, Mesh, link
 from lanterncast.model.plan import FORWARD_SLOTS, Conditions, Ladder, Plan, Row, ladder_of, whole_layers
-from lanterncast.model.world import USABLE_LOSS
+from lanterncast.model.stranding import USABLE_LOSS
+
+USABLE_BASES = 2
+"""A backhaul link is usable only if it carries so many times the base layer."""
 
 Shortfall = tuple[tuple[float, int], ...]
 """Each rate below the top, negated, with how many have it, lowest rate first. Smaller is fairer."""
@@ -41,9 +45,43 @@ def unusable_links(conditions: Conditions) -> frozenset[Link]:
     return conditions.down_links | {pair for pair, loss in conditions.losses if loss > USABLE_LOSS}
 
 
+def down_backhaul(mesh: Mesh, conditions: Conditions) -> frozenset[Link]:
+    """The backhaul links that are cut, or have an end that is dead."""
+    dead = conditions.dead_relays
+    return conditions.down_backhaul.union(
+        each.pair for each in mesh.backhaul if not dead.isdisjoint(each.ends)
+    )
+
+
+def backhaul_under(mesh: Mesh, conditions: Conditions) -> tuple[Backhaul, ...]:
+    """The mesh's backhaul links, with the losses that they have now."""
+    if not (now := dict(conditions.backhaul_losses)):
+        return mesh.backhaul
+    return tuple(
+        structs.replace(
+            each, loss=now.get(each.ends, each.loss), loss_back=now.get(each.ends[::-1], each.loss_back)
+        )
+        for each in mesh.backhaul
+    )
+
+
+def is_usable(mesh: Mesh, backhaul: Backhaul) -> bool:
+    return backhaul.worse_loss <= USABLE_LOSS and backhaul.mbps >= USABLE_BASES * mesh.layers[0].mbps
+
+
+def unusable_backhaul(mesh: Mesh, conditions: Conditions) -> frozenset[Link]:
+    poor = (each.pair for each in backhaul_under(mesh, conditions) if not is_usable(mesh, each))
+    return down_backhaul(mesh, conditions).union(poor)
+
+
 def reachable(mesh: Mesh, conditions: Conditions) -> dict[int, int]:
     """The relays that usable links join to a live gateway, with their hops."""
-    return mesh.hops(unusable_links(conditions), conditions.dead_relays, drained=conditions.drained)
+    return mesh.hops(
+        unusable_links(conditions),
+        conditions.dead_relays,
+        drained=conditions.drained,
+        down_backhaul=unusable_backhaul(mesh, conditions),
+    )
 
 
 def served_layers(mesh: Mesh, plan: Plan, conditions: Conditions) -> list[int]:
@@ -51,9 +89,10 @@ def served_layers(mesh: Mesh, plan: Plan, conditions: Conditions) -> list[int]:
 
     A link that is not usable carries the base layer at most.
     """
-    clear = faint = received_layers(mesh, plan, conditions.down_links)
-    if (unusable := unusable_links(conditions)) != conditions.down_links:
-        clear = received_layers(mesh, plan, unusable)
+    down = conditions.down_links, down_backhaul(mesh, conditions)
+    clear = faint = received_layers(mesh, plan, *down)
+    if (unusable := (unusable_links(conditions), unusable_backhaul(mesh, conditions))) != down:
+        clear = received_layers(mesh, plan, *unusable)
     joined = reachable(mesh, conditions)
     return [(clear[relay] or min(1, faint[relay])) * (relay in joined) for relay in range(len(clear))]
 
@@ -101,7 +140,7 @@ def score(mesh: Mesh, plan: Plan, conditions: Conditions | None = None) -> Score
 
     short = lacking(points, whole)
     wraps, depth = [0] * len(plan.rows), [0] * len(plan.rows)
-    for parent, child in tree_links(mesh, plan, conditions.down_links):
+    for parent, child in tree_links(mesh, plan, conditions.down_links, down_backhaul(mesh, conditions)):
         wraps[child] = wraps[parent] + _wraps(plan.rows[parent], plan.rows[child])
         depth[child] = depth[parent] + 1
     return Score(
@@ -159,7 +198,17 @@ def mean_rate_mbps(mesh: Mesh, scored: Score) -> float:
     """On the scale of `floor_mbps`, and so never below it. `mean_mbps` is what is really sent."""
     top = mesh.layers[-1].mbps
     lacking = sum((top + negated) * count for negated, count in scored.rank[0])
-    return round(top - lacking / scored.access_points, 3) if scored.access_points else 0.0
+    return (
+        max(scored.floor_mbps, round(top - lacking / scored.access_points, 3))
+        if scored.access_points
+        else 0.0
+    )
+
+
+def score_figures(mesh: Mesh, scored: Score) -> dict[str, object]:
+    """As commands print them, where the mean beside the lowest rate must be on the same scale."""
+    means = {"mean_mbps": mean_rate_mbps(mesh, scored), "mean_sent_mbps": scored.mean_mbps}
+    return structs.asdict(scored) | means
 
 
 def left_out_words(mesh: Mesh, scored: Score) -> str:
@@ -167,31 +216,65 @@ def left_out_words(mesh: Mesh, scored: Score) -> str:
     return leaves_out(len(mesh.access_points) - scored.access_points, len(mesh.access_points))
 
 
-def tree_links(mesh: Mesh, plan: Plan, down_links: Container[Link] = ()) -> Iterator[tuple[int, int]]:
+def tree_links(
+    mesh: Mesh, plan: Plan, down_links: Container[Link] = (), down_backhaul: Container[Link] = ()
+) -> Iterator[tuple[int, int]]:
     """Each (parent, child) that leads back to a gateway over links that are up, parents first."""
     children: list[list[int]] = [[] for _ in plan.rows]
     for relay, row in enumerate(plan.rows):
-        if row.parent in mesh.neighbours[relay] and not mesh.relays[relay].gateway:
-            assert row.parent is not None
-            children[row.parent].append(relay)
+        if (parent := row.parent) is not None and not mesh.relays[relay].gateway:
+            on_air = parent in mesh.neighbours[relay] and link(parent, relay) not in down_links
+            if on_air or (
+                parent in mesh.backhaul_at.get(relay, ()) and link(parent, relay) not in down_backhaul
+            ):
+                children[parent].append(relay)
     reached = list(mesh.gateways)
     for parent in reached:
         for child in children[parent]:
-            if link(parent, child) not in down_links:
-                reached.append(child)
-                yield parent, child
+            reached.append(child)
+            yield parent, child
 
 
-def received_layers(mesh: Mesh, plan: Plan, down_links: Container[Link] = ()) -> list[int]:
+def layers_passed(
+    mesh: Mesh,
+    plan: Plan,
+    parent: int,
+    child: int,
+    down_links: Container[Link] = (),
+    down_backhaul: Container[Link] = (),
+) -> int:
+    """Between two relays that some link which is up joins: in slots or on backhaul, whichever brings more."""
+    row = plan.rows[parent]
+    if parent not in mesh.backhaul_at.get(child, ()):
+        return len(row.slots)
+    on_air = parent in mesh.neighbours[child] and link(parent, child) not in down_links
+    return max(len(row.slots) * on_air, row.layers_to(child) * (link(parent, child) not in down_backhaul))
+
+
+def is_across(mesh: Mesh, plan: Plan, parent: int, child: int) -> bool:
+    """Whether a child is fed by backhaul. Where the air brings as much, it is taken to be fed by that."""
+    row = plan.rows[parent]
+    return parent not in mesh.neighbours[child] or row.layers_to(child) > len(row.slots)
+
+
+def received_layers(
+    mesh: Mesh, plan: Plan, down_links: Container[Link] = (), down_backhaul: Container[Link] = ()
+) -> list[int]:
     """For each relay, the layers that reach it down the tree. A link that is down ends its branch."""
     received = [len(mesh.layers) if site.gateway else 0 for site in mesh.relays]
-    for parent, child in tree_links(mesh, plan, down_links):
-        received[child] = min(received[parent], len(plan.rows[parent].slots))
+    for parent, child in tree_links(mesh, plan, down_links, down_backhaul):
+        passed = layers_passed(mesh, plan, parent, child, down_links, down_backhaul)
+        received[child] = min(received[parent], passed)
     return received
 
 
 def heard_layers(
-    mesh: Mesh, plan: Plan, down_links: Container[Link] = (), most: int = 0, unfed: Container[int] = ()
+    mesh: Mesh,
+    plan: Plan,
+    down_links: Container[Link] = (),
+    most: int = 0,
+    unfed: Container[int] = (),
+    down_backhaul: Container[Link] = (),
 ) -> list[int]:
     """For each relay, the layers that reach it from any neighbour, as in a running mesh before a repair."""
     top = most or len(mesh.layers)
@@ -204,6 +287,10 @@ def heard_layers(
                     if not heard[other] and link(sender, other) not in down_links:
                         heard[other] = layers
                         reached.append(other)
+            for other, sent in plan.rows[sender].backhaul:
+                if sent >= layers and not heard[other] and link(sender, other) not in down_backhaul:
+                    heard[other] = layers
+                    reached.append(other)
     return heard
 
 

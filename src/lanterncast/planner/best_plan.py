@@ -14,6 +14,7 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions, Plan
 from lanterncast.model.score import guarantee_rank, score
+from lanterncast.planner.backhaul.planning import planned
 from lanterncast.planner.drains import as_leaves, silenced
 from lanterncast.planner.local.draft import Draft
 from lanterncast.planner.local.judge import Judge
@@ -24,9 +25,14 @@ from lanterncast.planner.search.first_plan import Progress, find_plan, vetted, w
 from lanterncast.planner.time_reach import MISFIT, guard_shares, guard_warning
 
 
-def best_plan(
+def best_plan(mesh: Mesh, conditions: Conditions | None = None, **options: Any) -> Plan:
+    """Takes `find_plan`'s arguments. It also raises UserError if the guard is too short for the mesh."""
+    return planned(_best_plan, mesh, conditions or Conditions.of(mesh), **options)
+
+
+def _best_plan(
     mesh: Mesh,
-    conditions: Conditions | None = None,
+    conditions: Conditions,
     *,
     seconds: float | None = None,
     reserve: bool = True,
@@ -35,9 +41,8 @@ def best_plan(
     progress: Progress | None = None,
     **options: Any,
 ) -> Plan:
-    """Takes `find_plan`'s arguments. It also raises UserError if the guard is too short for the mesh."""
     warm_up()
-    now, began = as_leaves(mesh, conditions or Conditions.of(mesh)), time.monotonic()
+    now, began = as_leaves(mesh, conditions), time.monotonic()
     options |= {"mesh": mesh, "conditions": now, "whole_layers": whole_layers}
 
     def merit(plan: Plan) -> tuple[bool, float]:

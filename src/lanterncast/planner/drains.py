@@ -41,11 +41,15 @@ def as_leaves(mesh: Mesh, conditions: Conditions, plan: Plan | None = None) -> C
 
 def silenced(mesh: Mesh, plan: Plan, drained: Set[int]) -> Plan:
     """With just these relays marked, and no slots for them or below them. It is `plan` if that is so."""
-    if plan.drained == drained and not any(plan.rows[relay].slots for relay in drained):
+    if plan.drained == drained and not any(plan.rows[relay].most_layers for relay in drained):
         return plan
     rows = list(plan.rows)
     for relay in plan.drained | drained:
         row = rows[relay]
-        rows[relay] = Row(row.parent, () if relay in drained else row.slots, row.turns, relay in drained)
+        rows[relay] = (
+            Row(row.parent, (), row.turns, True) if relay in drained else replace(row, drained=False)
+        )
     fed = zip(rows, received_layers(mesh, replace(plan, rows=tuple(rows))), strict=True)
-    return replace(plan, rows=tuple(row if layers else replace(row, slots=()) for row, layers in fed))
+    return replace(
+        plan, rows=tuple(row if layers else replace(row, slots=(), backhaul=()) for row, layers in fed)
+    )

@@ -13,6 +13,7 @@ from scipy.sparse.csgraph import dijkstra
 
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions, Plan
+from lanterncast.planner.backhaul.ports import timekeepers
 from lanterncast.planner.graphs import Floats
 from lanterncast.planner.local.table import links_of, without
 
@@ -26,11 +27,12 @@ MISFIT = 1.3
 def guard_shares(mesh: Mesh, plan: Plan, conditions: Conditions) -> Floats:
     """For each sender, its hops as a share of those that the time can cross. 0 for other relays."""
     slots = np.array([sum(map(len, row.slots)) for row in plan.rows])
-    start, to, gateways = without(links_of(mesh), conditions.down_links)
+    start, to, _ = without(links_of(mesh), conditions.down_links)
     noise = np.repeat(np.where(slots > 0, 1 / (1 + READINGS_PER_SLOT * slots), np.inf), np.diff(start))
     graph = sparse.csr_array((noise, to, start), shape=(len(slots),) * 2)
     summed = (
-        dijkstra(graph, indices=gateways, min_only=True) / (mesh.radio.guard_us / ONE_READING_GUARD_US) ** 2
+        dijkstra(graph, indices=timekeepers(mesh), min_only=True)
+        / (mesh.radio.guard_us / ONE_READING_GUARD_US) ** 2
     )
     return np.where((slots > 0) & (summed < np.inf), summed, 0)
 

@@ -36,9 +36,9 @@ def assign_turns(mesh: Mesh, *, cycle_frames: int = 1) -> Turns:
     """
     frame, clash = mesh.radio.slots, Graph.of(mesh.interference)
     need = np.zeros(len(mesh.relays), np.int64)
-    need[list(mesh.hops())] = 1
+    need[[relay for relay in mesh.hops() if mesh.neighbours[relay] or relay not in mesh.backhaul_at]] = 1
     colour = _colour(clash, need, frame * MAX_CYCLE_FRAMES)
-    colours = int(colour.max()) + 1
+    colours = int(colour.max(initial=0)) + 1
     allowed = max(1, min(frame * CONTROL_PERCENT // 100, -(-colours // cycle_frames)))
     slots = max(allowed, -(-colours // MAX_CYCLE_FRAMES))
     if slots > frame:
@@ -55,6 +55,8 @@ def assign_turns(mesh: Mesh, *, cycle_frames: int = 1) -> Turns:
 
 def _colour(clash: Graph, need: Ints, most: int) -> Ints:
     """Opens colours a batch at a time, and packs hard once few relays are left. Any left get `most`."""
+    if not need.any():
+        return need - 1
     held, dice = np.zeros((len(need), 0), bool), new_dice(0)
     lacking = need
     while lacking.any() and held.shape[1] < most:

@@ -1,13 +1,22 @@
 """Questions about a plan that need no cluster: whose loss would hurt most, and what a gateway would gain."""
 
-from dataclasses import replace
-
 import numpy as np
 from msgspec import Struct, structs
 
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions, Plan, ladder_of
-from lanterncast.model.score import Score, heard_layers, score, served_layers, unusable_links
+from lanterncast.model.score import (
+    Score,
+    heard_layers,
+    score,
+    served_layers,
+    unusable_backhaul,
+    unusable_links,
+)
+from lanterncast.model.stand_ins import as_built
+from lanterncast.planner.backhaul.dependence import losses_by_each, usable_paths
+from lanterncast.planner.backhaul.planning import changed
+from lanterncast.planner.backhaul.view import View
 from lanterncast.planner.best_plan import best_plan
 from lanterncast.planner.drains import silenced
 from lanterncast.planner.graphs import Flags, Ints
@@ -64,7 +73,24 @@ def as_carried(mesh: Mesh, plan: Plan, conditions: Conditions | None = None) -> 
 
 def slots_needed(mesh: Mesh, plan: Plan, conditions: Conditions) -> Ints:
     """By relay and layer: the ladder's slots, and those that make good the listeners' losses."""
+    if mesh.backhaul:
+        view = View.of(mesh, plan, conditions)
+        ported = view.ported_plan(plan)
+        return slots_needed(view.mesh, ported, view.conditions(ported))[: len(mesh.relays)]
     return Draft(mesh, plan, conditions).air.need[:, 1:]
+
+
+def on_real_network(mesh: Mesh, plan: Plan) -> tuple[Mesh, Plan]:
+    """With each stand-in fed by its backhaul, and sending no more than that brings."""
+    if (built := as_built(mesh)) is mesh:
+        return mesh, plan
+    rows = list(plan.rows)
+    for relay in set(mesh.gateways).difference(built.gateways):
+        offers = [(plan.rows[far].layers_to(relay), far) for far in built.backhaul_at[relay]]
+        rows[relay] = structs.replace(rows[relay], parent=max(offers)[1])
+    hung = structs.replace(plan, rows=tuple(rows))
+    view = View.of(built, hung, conditions_of(built, plan))
+    return built, view.real_plan(view.ported_plan(hung))
 
 
 def score_under_loss(mesh: Mesh, plan: Plan) -> Score:
@@ -78,16 +104,13 @@ def layers_under_loss(mesh: Mesh, plan: Plan) -> list[int]:
 
 def worst_losses(mesh: Mesh, plan: Plan, count: int, *, whole_layers: bool = False) -> list[Loss]:
     """Up to half by the access points that would lose the base layer, and the rest by the video lost."""
-    heard = heard_layers(mesh, plan, unusable_links(Conditions.of(mesh)))
-    level = np.array([len(row.slots) for row in plan.rows])
+    now = Conditions.of(mesh)
+    heard = heard_layers(mesh, plan, unusable_links(now), down_backhaul=unusable_backhaul(mesh, now))
     gets = np.zeros((len(mesh.layers) + 1, len(mesh.relays)), np.int64)
     for point in mesh.access_points:
         gets[min(point.asks, heard[point.relay]), point.relay] += 1
-    layers = range(1, len(gets))
-    losing = np.array([_depending(mesh, level >= layer, gets[layer:].sum(axis=0)) for layer in layers])
+    losing, hurt = (losses_by_each if mesh.backhaul else _losses_on_air)(mesh, plan, gets)
     lost_mbps = np.diff(mesh.rates_mbps(ladder_of(mesh, plan))) @ losing
-    # Whoever loses any layer loses the top one that it had, so this counts each access point once.
-    hurt = np.sum([_depending(mesh, level >= layer, gets[layer]) for layer in layers], axis=0)
     no_base, no_path = losing[0], _depending(mesh, _undrained(mesh, plan.drained), gets[1:].sum(axis=0))
     by_base = np.lexsort((-lost_mbps, -no_base))[: min(-(-count // 2), np.count_nonzero(no_base))]
     by_video = np.argsort(-lost_mbps, kind="stable")[: np.count_nonzero(hurt)]
@@ -95,7 +118,7 @@ def worst_losses(mesh: Mesh, plan: Plan, count: int, *, whole_layers: bool = Fal
     for relay in list(dict.fromkeys(by_base.tolist() + by_video.tolist()))[:count]:
         down, dead = mesh.links_at([relay]), frozenset({relay})
         conditions = structs.replace(conditions_of(mesh, plan), down_links=down, dead_relays=dead)
-        repaired = repair(mesh, plan, conditions, whole_layers=whole_layers)
+        repaired = changed(repair, mesh, plan, conditions, whole_layers=whole_layers)
         after = score(mesh, repaired, conditions)
         losses.append(
             Loss(
@@ -112,6 +135,14 @@ def worst_losses(mesh: Mesh, plan: Plan, count: int, *, whole_layers: bool = Fal
     return losses
 
 
+def _losses_on_air(mesh: Mesh, plan: Plan, gets: Ints) -> tuple[Ints, Ints]:
+    """As `losses_by_each`, in linear time, for a mesh with no backhaul."""
+    level, layers = np.array([len(row.slots) for row in plan.rows]), range(1, len(gets))
+    losing = np.array([_depending(mesh, level >= layer, gets[layer:].sum(axis=0)) for layer in layers])
+    # Whoever loses any layer loses the top one that it had, so this counts each access point once.
+    return losing, np.sum([_depending(mesh, level >= layer, gets[layer]) for layer in layers], axis=0)
+
+
 def prospect(
     mesh: Mesh,
     roof: int | None,
@@ -123,10 +154,7 @@ def prospect(
     drained: frozenset[int] = frozenset(),
 ) -> Prospect:
     """Plans afresh with `roof` cabled as a gateway. With None it gives the fair thing to compare that to."""
-    if roof is not None:
-        sites = list(mesh.relays)
-        sites[roof] = structs.replace(sites[roof], gateway=True)
-        mesh = replace(mesh, relays=tuple(sites))
+    mesh = mesh if roof is None else mesh.with_gateways([*mesh.gateways, roof])
     now = structs.replace(Conditions.of(mesh), drained=drained)
     plan = best_plan(mesh, now, seconds=seconds, seed=seed, reserve=reserve, whole_layers=whole_layers)
     served = score_under_loss(mesh, silenced(mesh, plan, drained))
@@ -159,5 +187,7 @@ def _undrained(mesh: Mesh, drained: frozenset[int]) -> Flags:
 
 def _depending(mesh: Mesh, sends: Flags, worth: Ints) -> Ints:
     """For each relay, the worth of the others that a flood through these senders reaches only through it."""
-    usable = without(links_of(mesh), unusable_links(Conditions.of(mesh)))
+    usable = (
+        usable_paths(mesh) if mesh.backhaul else without(links_of(mesh), unusable_links(Conditions.of(mesh)))
+    )
     return dependants(usable, sends, np.zeros_like(sends), worth)

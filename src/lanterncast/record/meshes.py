@@ -39,9 +39,30 @@ def load_mesh_and_plan(mesh_path: Path, plan_path: Path) -> tuple[Mesh, Plan]:
         meshes = {0: _at_launch(folder.parent, ever)} | {n: load_mesh(path) for n, path in files.items()}
         if any(_is_same(mesh, each) for each in (ever, *meshes.values())):
             plan = load_plan(plan_path, ever)
-            mesh = meshes[max((n for n in meshes if n <= plan.epoch), default=0)]
-            return mesh, _within(mesh, ever, plan)
+            then = meshes[max((n for n in meshes if n <= plan.epoch), default=0)]
+            return _with_backhaul_of(mesh, then), _within(then, ever, plan)
     return mesh, load_plan(plan_path, mesh)
+
+
+def numbering(mesh_path: Path, plan_path: Path, mesh: Mesh) -> tuple[Path, list[int]]:
+    """A file that lists every relay of `mesh`, which came from `load_mesh_and_plan`, and their places in it.
+
+    It is the file that was named, unless that is from before some of them were added.
+    """
+    index = load_mesh(mesh_path).relay_index
+    if not mesh.relay_index.keys() <= index.keys():
+        index = load_mesh(mesh_path := plan_path.resolve().parent.parent / "mesh.json").relay_index
+    return mesh_path, [index[site.id] for site in mesh.relays]
+
+
+def _with_backhaul_of(named: Mesh, mesh: Mesh) -> Mesh:
+    """A record's meshes have none, but the file from which it was run may."""
+    place = [mesh.relay_index.get(site.id, -1) for site in named.relays]
+    moved = (
+        structs.replace(each, ends=(place[each.ends[0]], place[each.ends[1]])) for each in named.backhaul
+    )
+    kept = tuple(each for each in moved if -1 not in each.ends)
+    return dataclasses.replace(mesh, backhaul=kept) if kept else mesh
 
 
 def _is_same(mesh: Mesh, other: Mesh) -> bool:

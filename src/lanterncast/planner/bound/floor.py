@@ -16,6 +16,8 @@ from msgspec import Struct
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions, Ladder, rungs
 from lanterncast.model.score import reachable
+from lanterncast.planner.backhaul.capacity import layers_within
+from lanterncast.planner.bound.backhaul import narrowest, relieved
 from lanterncast.planner.bound.crowds import Load, heavy_crowds, turn_slots
 from lanterncast.planner.demand import asking
 from lanterncast.planner.graphs import Ints
@@ -66,7 +68,11 @@ def floor_bound(
     bound = Bound(
         top, f"{top_mbps:g} Mbps was not ruled out" if higher else "there is no higher rate", mbps=top_mbps
     )
-    city = _City(mesh, conditions or Conditions.of(mesh))
+    now = conditions or Conditions.of(mesh)
+    if higher and (narrow := _by_backhaul(mesh, now, thin=not whole_layers)):
+        bound, higher = narrow, [rung for rung in higher if mesh.rates_mbps(rung[0])[rung[1]] <= narrow.mbps]
+    if not (city := _City(mesh, now)).has_air:
+        return bound
     # There may be thousands of rungs, so halving finds the lowest that the quickest proof rules out.
     easy = bisect_left(higher, True, key=lambda rung: city.forced(*rung).slots > mesh.radio.slots)
     for ladder, layers in reversed(higher[: easy + 1]):
@@ -74,14 +80,30 @@ def floor_bound(
         load = next((load for load in loads if load.slots > mesh.radio.slots), None)
         if load is None:
             break
-        bound = _explained(mesh, ladder, layers, load, thin=not whole_layers)
+        crowded = _explained(mesh, ladder, layers, load, thin=not whole_layers)
+        bound = crowded if crowded.mbps <= bound.mbps else bound
     return bound
+
+
+def _by_backhaul(mesh: Mesh, conditions: Conditions, *, thin: bool) -> Bound | None:
+    if not (found := narrowest(mesh, conditions)):
+        return None
+    (backhaul, point), rates = found, mesh.rates_mbps(mesh.whole_ladder)
+    (a, b), floor = backhaul.ends, layers_within(rates, backhaul.mbps)
+    reason = (
+        f"the widest path to {mesh.access_points[point].id} crosses the backhaul link from "
+        f"{mesh.relays[a].id} to {mesh.relays[b].id}, whose {backhaul.mbps:g} Mbps must also carry headers, "
+        "repairs and control"
+    )
+    return Bound(floor, reason, backhaul.pair, mbps=backhaul.mbps if thin else rates[floor])
 
 
 class _City:
     def __init__(self, mesh: Mesh, conditions: Conditions) -> None:
-        self._mesh, self._links = mesh, without(links_of(mesh), conditions.down_links)
+        self._mesh = relieved(mesh, conditions)
+        self._links = without(links_of(self._mesh), conditions.down_links)
         self._live = flood(self._links, np.ones(len(mesh.relays), np.int64), 1) > 0
+        self.has_air = bool(self._live.any())
         counted = np.isin(np.arange(len(mesh.relays)), list(reachable(mesh, conditions)))
         self._asking = asking(mesh, conditions) * counted
         self._places = np.array([(site.x, site.y) for site in mesh.relays])

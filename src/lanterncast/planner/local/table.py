@@ -8,6 +8,7 @@ import numpy as np
 
 from lanterncast.model.mesh import Link, Mesh
 from lanterncast.model.plan import Row
+from lanterncast.planner.backhaul.ports import throttles
 from lanterncast.planner.graphs import Ints
 from lanterncast.planner.local.airtime import TURN, Airtime, write
 from lanterncast.planner.local.reach import Links
@@ -82,6 +83,7 @@ def _differences(old: tuple[Row, ...], new: tuple[Row, ...]) -> list[int]:
 
 
 def _turns_only(mesh: Mesh, rows: tuple[Row, ...]) -> Table:
+    assert not mesh.backhaul, "it must come through planner.backhaul.planning"
     size, slots = len(rows), mesh.radio.slots
     start, to = mesh.interference.indptr.astype(np.int64), mesh.interference.indices.astype(np.int64)
     turns = np.array([(relay, slot) for relay, row in enumerate(rows) for _, slot in row.turns], np.int64)
@@ -89,6 +91,8 @@ def _turns_only(mesh: Mesh, rows: tuple[Row, ...]) -> Table:
     for slot in np.unique(turns[:, 1]):
         own = np.isin(np.arange(size), turns[turns[:, 1] == slot, 0])
         blocked[own | mesh.interference @ own, slot] = TURN
+    for throttle, most in throttles(mesh).items():
+        blocked[throttle, most:] = TURN
     free, nothing = (blocked == 0).sum(axis=1), np.zeros(size, np.int64)
     layer, by_layer = np.zeros((size, slots), np.uint8), np.zeros((size, len(mesh.layers) + 1), np.int64)
     air = Airtime(start, to, layer, blocked, free, nothing, by_layer, by_layer, np.zeros(size, np.bool_))

@@ -9,6 +9,7 @@ from dataclasses import replace
 
 import numpy as np
 
+from lanterncast.planner.backhaul.ports import ports, throttles
 from lanterncast.planner.graphs import Dice, Ints
 from lanterncast.planner.local.tree import levels_for
 from lanterncast.planner.search.limits import NO_LIMIT
@@ -33,20 +34,26 @@ def shortest_path_tree(problem: Problem) -> Ints:
 
 
 def greedy_backbone(problem: Problem) -> Ints:
-    """Grows from the gateways, always adding the sender that reaches the most new relays."""
+    """Grows from the gateways, always adding the sender that reaches the most new relays.
+
+    Backhaul is taken first, or last if it is too thin for the whole stream.
+    """
     links, reached = problem.links, problem.gateway.copy()
     parent = np.full(len(reached), -1)
-    queue = [(-len(links.around(relay)), relay) for relay in np.flatnonzero(reached).tolist()]
+    fixed = dict.fromkeys(ports(problem.mesh), len(reached)) | dict.fromkeys(throttles(problem.mesh), 0)
+    queue = [
+        (-fixed.get(relay, len(links.around(relay))), relay) for relay in np.flatnonzero(reached).tolist()
+    ]
     heapq.heapify(queue)
     while queue:
         promised, sender = heapq.heappop(queue)
         fresh = links.around(sender)[~reached[links.around(sender)]]
-        if 0 < len(fresh) < -promised:
+        if 0 < len(fresh) < -promised and sender not in fixed:
             heapq.heappush(queue, (-len(fresh), sender))
             continue
         reached[fresh], parent[fresh] = True, sender
         for relay in fresh.tolist():
-            heapq.heappush(queue, (-len(links.around(relay)), relay))
+            heapq.heappush(queue, (-fixed.get(relay, len(links.around(relay))), relay))
     return parent
 
 

@@ -14,6 +14,7 @@ import numpy as np
 from scipy import sparse
 
 from lanterncast.model.plan import FORWARD_SLOTS, Plan, Row, Slots
+from lanterncast.planner.backhaul.ports import throttles
 from lanterncast.planner.graphs import Ints
 from lanterncast.planner.search.routes import FRAMES_PER_LOSS
 from lanterncast.planner.search.schedule import Schedule
@@ -65,7 +66,8 @@ def even_numbering(schedule: Schedule) -> Ints:
     Slots with control turns stay where they are.
     """
     frame = schedule.held.shape[1]
-    movable = np.flatnonzero(~schedule.problem.barred.any(axis=0))
+    barred = np.delete(schedule.problem.barred, list(throttles(schedule.problem.mesh)), axis=0)
+    movable = np.flatnonzero(~barred.any(axis=0))
     # The golden ratio scatters any run of slots: a good start, and all that a very long frame gets.
     place = np.empty_like(movable)
     place[np.argsort(np.arange(len(movable)) * GOLDEN % 1, kind="stable")] = movable
@@ -100,6 +102,7 @@ def _earliest_tree(
     """Dijkstra's search over the senders, by the slot in which each can pass on a base packet, and loss."""
     frame = len(numbering)
     slots = {sender: sorted(numbering[own].tolist()) for sender, own in held.items()}
+    slots |= {node: held[node].tolist() for node in throttles(schedule.problem.mesh) if node in held}
     fed: dict[int, list[int]] = {sender: [] for sender in held}
     for sender in held:
         for feeder in feeders[sender]:

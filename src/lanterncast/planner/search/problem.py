@@ -15,6 +15,7 @@ from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions, Ladder
 from lanterncast.model.score import Shortfall
 from lanterncast.planner import demand
+from lanterncast.planner.backhaul.ports import throttles
 from lanterncast.planner.graphs import NO_FAILURE, Flags, Floats, Graph, Ints, count_hops
 from lanterncast.planner.local.reach import flood
 from lanterncast.planner.price import price
@@ -46,6 +47,7 @@ class Problem:
 
     @staticmethod
     def of(mesh: Mesh, conditions: Conditions, turns: Turns, *, base_for_all: bool = True) -> "Problem":
+        assert not mesh.backhaul, "it must come through planner.backhaul.planning"
         size, routes = len(mesh.relays), Routes.of(mesh, conditions)
         gateway = np.array([site.gateway for site in mesh.relays])
         joined = count_hops(routes.links, gateway, np.ones(size, np.int64), 1, NO_FAILURE) >= 0
@@ -54,6 +56,8 @@ class Problem:
             own[relay, [slot for _, slot in held]] = True
         barred, used = own.copy(), np.flatnonzero(own.any(axis=0))
         barred[:, used] |= mesh.interference @ own[:, used]
+        for throttle, slots in throttles(mesh).items():
+            barred[throttle, slots:] = True
         asking, viewers = (
             np.ascontiguousarray((demand.asking(mesh, conditions, weights) * joined).T)
             for weights in (None, conditions.viewers)

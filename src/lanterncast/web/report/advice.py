@@ -4,10 +4,11 @@ import math
 from collections.abc import Iterator
 
 from lanterncast.advice.advice import RATE_WEIGHT, Advice, Option
-from lanterncast.advice.changes import KINDS, in_words
+from lanterncast.advice.changes import KINDS, ONE_ROOF_M, in_words
 from lanterncast.advice.paths import FAILURE_WEIGHT, Paths
 from lanterncast.advice.shopping import MOST_CHANGES
 from lanterncast.model.score import left_out_words
+from lanterncast.model.stand_ins import NOT_CARRIED, left_out_of_runs
 from lanterncast.planner.what_if import layers_under_loss
 from lanterncast.web.report.map import draw_map, draw_works
 from lanterncast.web.report.page import (
@@ -22,6 +23,7 @@ from lanterncast.web.report.page import (
     tag,
     tiles,
 )
+from lanterncast.web.report.plan import assumptions
 
 WORK, JOINED, SAFER, AS_BEFORE = "#ffb547", "#4cd9a4", "#7f9cff", "#c3cbdf"
 CARDS = "display:grid;grid-template-columns:repeat(auto-fill,minmax(min(300px,100%),1fr));gap:28px 24px"
@@ -167,6 +169,11 @@ def _assumptions(advice: Advice) -> Iterator[str]:
         f"New and mended links lose nothing. New ones span at most {market.range_m:,g} m, and the mesh file "
         "does not say which roofs can see each other, so survey them first."
     )
+    yield f"Relays within {ONE_ROOF_M} m of each other need a cable, so no link between them is weighed."
+    if "dish" in market.prices:
+        yield f"Dishes span at most {market.dish_range_m:,g} m, and need a survey too."
+        yield from [f"{NOT_CARRIED}, so a run gains nothing by one."] * (not market.mesh.backhaul)
+    yield from filter(None, (*assumptions(market.mesh), left_out_of_runs(market.mesh)))
 
 
 def _number(value: float) -> str:

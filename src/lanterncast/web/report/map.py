@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from lanterncast.model.mesh import Link, Mesh
 from lanterncast.model.plan import Plan, children_of
-from lanterncast.model.score import tree_links
+from lanterncast.model.score import is_across, layers_passed, tree_links
 from lanterncast.web.report.charts import WIDTH, round_step
 from lanterncast.web.report.page import Html, layer_colour, tag
 
@@ -66,6 +66,7 @@ def draw_works(
     shown = np.flatnonzero(seen).tolist()
     links = [(a, b) for a, b in mesh.links if seen[a] or seen[b]]
     parts = [_lines(at, links if len(links) <= MAX_LINKS_DRAWN else (), stroke="#2b3657", stroke_width=0.8)]
+    parts += _backhaul(at, [each.pair for each in mesh.backhaul], stroke="#2b3657", stroke_width=0.8)
     width = min(7, max(2, 60 / math.sqrt(len(shown))))
     for colour in sorted(set(colours), key=lambda each: any(colours[relay] == each for relay in helped)):
         dots = [(relay, relay) for relay in shown if colours[relay] == colour]
@@ -100,14 +101,19 @@ def _draw(
     parts = [
         _lines(
             points,
-            mesh.links if len(mesh.links) <= MAX_LINKS_DRAWN else (),
+            mesh.standing_links if len(mesh.links) <= MAX_LINKS_DRAWN else (),
             stroke="#1d263f",
             stroke_width=0.8,
-        )
+        ),
+        *_backhaul(points, [each.pair for each in mesh.backhaul], stroke="#2b3657", stroke_width=0.8),
     ]
     if plan is not None:
         branches: dict[tuple[int, bool], list[Link]] = {}
-        for parent, child in tree_links(mesh, plan):
+        across: dict[int, list[Link]] = {}
+        for parent, child in tree_links(mesh, plan, mesh.retired_links | mesh.links_at(mesh.retired)):
+            if is_across(mesh, plan, parent, child):
+                across.setdefault(layers_passed(mesh, plan, parent, child), []).append((parent, child))
+                continue
             sends = len(plan.rows[child].slots)
             branches.setdefault((sends or len(plan.rows[parent].slots), sends > 0), []).append(
                 (parent, child)
@@ -123,12 +129,16 @@ def _draw(
                     opacity=0.4 + trunk / 2,
                 )
             )
+        for carried, links in sorted(across.items()):
+            parts += _backhaul(points, links, stroke=layer_colour(carried, top), stroke_width=radius * 0.4)
     for relay, (x, y) in enumerate(points):
+        if relay in mesh.retired:
+            continue
         hint, fill = tag("title", hints[relay]), layer_colour(layers[relay], top)
-        sends = plan is None or bool(plan.rows[relay].slots)
+        sends = plan is None or bool(plan.rows[relay].most_layers)
         parts.append(tag("circle", hint, cx=x, cy=y, r=radius if sends else radius * 0.7, fill=fill))
     parts += [
-        *(_diamond(points[relay], hints[relay]) for relay in mesh.gateways),
+        *(_diamond(points[relay], hints[relay]) for relay in mesh.gateways if relay not in mesh.retired),
         *_rings([(points[relay][0], points[relay][1], text) for relay, text in labels.items()], WIDTH, INK),
         *_scale_bar(scale, WIDTH, height),
     ]
@@ -139,6 +149,11 @@ def _draw(
 def _lines(points: Sequence[Sequence[float]], links: Iterable[Link], **style: object) -> Html:
     moves = ("M{} {}L{} {}".format(*points[a], *points[b]) for a, b in links)
     return tag("path", d="".join(moves), fill="none", stroke_linecap="round", **style)
+
+
+def _backhaul(points: Sequence[Sequence[float]], links: Sequence[Link], **style: object) -> list[Html]:
+    drawn = 0 < len(links) <= MAX_LINKS_DRAWN
+    return [_lines(points, links, stroke_dasharray="5 5", **style)] if drawn else []
 
 
 def _diamond(point: Sequence[float], hint: str) -> Html:

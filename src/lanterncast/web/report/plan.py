@@ -9,7 +9,15 @@ from lanterncast.controller.recovery import delay_warning, longest_recovery_s, r
 from lanterncast.model.left_out import leaves_out
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Ladder, Plan
-from lanterncast.model.score import control_share, left_out_words, mean_rate_mbps, reachable
+from lanterncast.model.score import (
+    control_share,
+    is_across,
+    left_out_words,
+    mean_rate_mbps,
+    reachable,
+    tree_links,
+)
+from lanterncast.model.stand_ins import air_alone, left_out_of_runs
 from lanterncast.planner.time_reach import guard_warning
 from lanterncast.planner.what_if import (
     Loss,
@@ -61,13 +69,53 @@ def thinning(mesh: Mesh, ladder: Ladder) -> str:
 
 def warnings(mesh: Mesh, plan: Plan) -> list[str]:
     """What every form of `plan` and `explain` must say beside its figures."""
-    found = guard_warning(mesh, plan), recovery_warning(mesh, plan) or delay_warning(mesh, plan, DELAY_S)
+    air, found = air_alone(mesh), [guard_warning(mesh, plan)]
+    if any(row.turns for row in plan.rows):
+        found.append(recovery_warning(air, plan) or delay_warning(air, plan, DELAY_S))
+    found += [*assumptions(mesh), left_out_of_runs(mesh), _lost_backhaul(mesh)]
     return list(dict.fromkeys(filter(None, found)))
+
+
+def assumptions(mesh: Mesh) -> list[str]:
+    """The capacities that every figure takes on trust."""
+    found = []
+    if guessed := sum(each.assumed for each in mesh.backhaul):
+        found.append(
+            f"The mbps of {counted(guessed, 'backhaul link')} was assumed at import. Put the real figures in "
+            'the mesh file, and remove their "assumed".'
+        )
+    if mesh.slow_links:
+        (a, b), mbps = min(mesh.slow_links, key=lambda rated: rated[1])
+        found.append(
+            f"The map rated {counted(len(mesh.slow_links), 'link')} below the channel, down to {mbps:g} Mbps "
+            f"from {mesh.relays[a].id} to {mesh.relays[b].id}. Plans take every link to keep up with the "
+            "channel, so the real rate may be lower."
+        )
+    return found
+
+
+def recovery_s(mesh: Mesh, plan: Plan) -> float | None:
+    """Of a run, which has only the air. None if no relay is on that."""
+    return longest_recovery_s(air_alone(mesh), plan) if any(row.turns for row in plan.rows) else None
+
+
+def backhaul_words(mesh: Mesh, plan: Plan) -> str:
+    used = sum(is_across(mesh, plan, *way) for way in tree_links(mesh, plan))
+    return f"the tree takes {used:,} of {counted(len(mesh.backhaul), 'link')}"
+
+
+def _lost_backhaul(mesh: Mesh) -> str | None:
+    if not (stand_ins := sum(site.stand_in and site.gateway for site in mesh.relays)):
+        return None
+    return (
+        f"This mesh lacks the backhaul that {counted(stand_ins, 'gateway')} only stand in for, as a run's "
+        "does. For the weaknesses of the real network, name the mesh file that has it."
+    )
 
 
 def plan_figures(mesh: Mesh, plan: Plan) -> list[tuple[str, str]]:
     scored = score_under_loss(mesh, plan)
-    standbys = sum(len(row.slots) == 1 for row in plan.rows)
+    standbys, seconds = sum(len(row.slots) == 1 for row in plan.rows), recovery_s(mesh, plan)
     no_path, left_out = len(mesh.access_points) - scored.access_points, left_out_words(mesh, scored)
     return [
         ("Lowest rate", f"{scored.floor_mbps:g} Mbps, which {left_out}"),
@@ -81,9 +129,10 @@ def plan_figures(mesh: Mesh, plan: Plan) -> list[tuple[str, str]]:
             f"{scored.access_points:,}" + (f", and {no_path:,} with no usable path" if no_path else ""),
         ),
         ("Relays that send", f"{scored.senders:,}, {standbys:,} of them base only"),
+        *([("Backhaul", backhaul_words(mesh, plan))] if mesh.backhaul else []),
         ("Depth", counted(scored.depth, "hop")),
         ("Base layer's delay", f"{counted(scored.base_wraps, 'frame')} on the worst path"),
-        ("Longest outage", f"about {longest_recovery_s(mesh, plan):g} s, if everything reboots"),
+        *([("Longest outage", f"about {seconds:g} s, if everything reboots")] if seconds else []),
         ("Control turns", f"{control_share(mesh, plan):.1%} of slots, in a {plan.cycle_frames}-frame cycle"),
     ]
 
@@ -135,7 +184,7 @@ def answers(mesh: Mesh, plan: Plan, losses: list[Loss], prospects: list[Prospect
 def plan_page(mesh: Mesh, plan: Plan, losses: list[Loss], prospects: list[Prospect]) -> str:
     joined, received = reachable(mesh, conditions_of(mesh, plan)), layers_under_loss(mesh, plan)
     hints = [
-        f"{site.id}: layers in {layers}, out {len(row.slots)}; {counted(len(points), 'access point')}"
+        f"{site.id}: layers in {layers}, out {row.most_layers}; {counted(len(points), 'access point')}"
         for site, layers, row, points in zip(
             mesh.relays, received, plan.rows, mesh.access_points_at, strict=True
         )
@@ -149,7 +198,9 @@ def plan_page(mesh: Mesh, plan: Plan, losses: list[Loss], prospects: list[Prospe
         section(
             "The tree",
             "Relays by the layers that they receive, and links by the layers that they pass on. Diamonds are"
-            " gateways; rings mark the relays named below.",
+            " gateways; rings mark the relays named below."
+            + " Dashed lines are backhaul."
+            * bool(mesh.backhaul),
             draw_map(mesh, plan, [k if r in joined else -1 for r, k in enumerate(received)], hints, labels),
             layers_legend(len(mesh.layers), "nothing", "no usable path"),
         ),

@@ -1,0 +1,1 @@
+"""Planning with backhaul: it is shown to the searches as senders that interfere with nobody."""

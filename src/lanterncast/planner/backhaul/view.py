@@ -1,0 +1,188 @@
+"""Carries conditions and plans from a mesh with backhaul to its `ports`, and plans back.
+
+Invariant: a plan that comes back keeps the rules, whatever the searches have done with ports and taps. Only
+its slots are taken on trust. What each backhaul link carries is worked out afresh from those.
+"""
+
+import heapq
+from collections.abc import Iterable, Iterator
+from functools import cached_property
+from itertools import accumulate, pairwise
+
+from msgspec.structs import replace
+
+from lanterncast.model.mesh import Link, Mesh, Way, link
+from lanterncast.model.plan import Conditions, Plan, Row, ladder_of
+from lanterncast.model.score import (
+    backhaul_under,
+    down_backhaul,
+    is_across,
+    is_usable,
+    received_layers,
+    unusable_backhaul,
+    unusable_links,
+)
+from lanterncast.model.stranding import USABLE_LOSS
+from lanterncast.planner.backhaul.capacity import layers_within, video_mbps
+from lanterncast.planner.backhaul.ports import ported
+from lanterncast.planner.drains import as_leaves
+from lanterncast.planner.turns import Turns
+
+BARELY_UNUSABLE = USABLE_LOSS + 0.01
+"""The loss that stands for being too thin, so that such a link is taken only where no other leads."""
+CLEAR, WEAK, UNPAID, DOWN = range(4)
+"""The worst link on a way from a gateway. An unpaid one is on the air, and no search has chosen it."""
+
+
+class View:
+    def __init__(self, real: Mesh, conditions: Conditions, taps: Iterable[Way] = ()) -> None:
+        self.real, self._now = real, conditions
+        self._backhaul = {each.pair: each for each in backhaul_under(real, conditions)}
+        self._down = down_backhaul(real, conditions)
+        drained = conditions.drained.intersection(real.backhaul_at)
+        self.taps = frozenset(tap for tap in taps if drained.isdisjoint(tap))
+        self.mesh = ported(real, tuple(self._backhaul.values()), drained, self.taps)
+
+    @staticmethod
+    def of(real: Mesh, plan: Plan, conditions: Conditions) -> "View":
+        """With a tap for each relay that this plan feeds by air."""
+        fed = ((plan.rows[relay].parent, relay) for relay in real.backhaul_at)
+        taps = ((p, r) for p, r in fed if p is not None and not is_across(real, plan, p, r))
+        return View(real, conditions, taps)
+
+    def conditions(self, plan: Plan | None = None, closed: Iterable[Way] = ()) -> Conditions:
+        """The `closed` taps are down. A `plan` for the ports says which links its drained relays keep."""
+        mesh, now, port = self.mesh, self._now, self.mesh.port
+        dead = now.dead_relays.union(port[relay] for relay in now.dead_relays if relay in port)
+        down = {*now.down_links, *self.real.retired_links, *mesh.links_at(dead)}
+        down.update((feeder, port[relay]) for feeder, relay in closed)
+        losses, lesser = dict(now.losses), dict(now.lesser_losses)
+        for feeder, relay in self.taps:
+            pair, tap = link(feeder, relay), (feeder, port[relay])
+            down.update([tap] * (pair in down))
+            if pair in losses:
+                losses[tap] = losses[pair]
+                lesser |= {tap: lesser[feeder, relay]} if (feeder, relay) in lesser else {}
+        for pair, each in self._backhaul.items():
+            if pair in self._down or each.mbps < mesh.layers[0].mbps:
+                down.update(mesh.links_for(pair))
+            elif not is_usable(mesh, each):
+                losses |= dict.fromkeys(mesh.links_for(pair), max(each.worse_loss, BARELY_UNUSABLE))
+        seen = replace(
+            now,
+            down_links=frozenset(down),
+            losses=tuple(sorted(losses.items())),
+            lesser_losses=tuple(lesser.items()),
+            dead_relays=dead,
+            down_backhaul=frozenset(),
+            backhaul_losses=(),
+        )
+        return as_leaves(mesh, seen, plan)
+
+    def turns(self, real: Turns) -> Turns:
+        """Whatever is off the air takes the frame's last slot, where it disturbs nobody."""
+        spare, on_air = ((0, self.real.radio.slots - 1),), self.mesh.on_air.tolist()
+        return real._replace(of_relay=tuple(real.of_relay[r] if on else spare for r, on in enumerate(on_air)))
+
+    def ported_plan(self, plan: Plan) -> Plan:
+        """Each port sends all that its relay receives. A throttle outside the tree sends the base layer."""
+        real, mesh, port = self.real, self.mesh, self.mesh.port
+        received, turns = received_layers(real, plan), self.turns(Turns.of(plan)).of_relay
+        ends = [0, *accumulate(ladder_of(real, plan))]
+        rows = [*plan.rows, *[Row()] * (len(mesh.relays) - len(plan.rows))]
+
+        def send(node: int, parent: int | None, layers: int) -> None:
+            room = min(mesh.most_slots.get(node, ends[-1]), real.radio.slots - 1)
+            slots = tuple(tuple(range(*cut)) for cut in pairwise(ends[: layers + 1]) if cut[1] <= room)
+            rows[node] = Row(parent, slots, turns[node], rows[node].drained)
+
+        for pair, middle in mesh.throttle.items():
+            nearer = max(pair, key=received.__getitem__)
+            send(middle, port[nearer], min(1, received[nearer]))
+        for relay, own in port.items():
+            parent = above = plan.rows[relay].parent
+            if parent is not None and is_across(real, plan, parent, relay):
+                above = mesh.throttle.get(link(parent, relay), port[parent])
+                if above != port[parent]:
+                    send(above, port[parent], received[relay])
+                parent = above if own == relay else own
+            elif own != relay and (parent, relay) not in self.taps:
+                above = None if parent is None else relay
+            rows[relay] = replace(rows[relay], parent=parent, backhaul=())
+            if not mesh.on_air[own]:
+                send(own, above, received[relay])
+        return replace(plan, rows=tuple(rows))
+
+    def reversed_taps(self, found: Plan) -> set[Way]:
+        """Those from whose ports a plan would feed the feeders, which no radio can do."""
+        return {(feeder, r) for feeder, r in self.taps if found.rows[feeder].parent == self.mesh.port[r]}
+
+    def real_plan(self, found: Plan, most: int = 0) -> Plan:
+        """A backhaul link of the tree carries all that it can, up to `most` layers. Others carry the base.
+
+        So a failure that backhaul can bridge needs no new plan for the base layer.
+        """
+        real, rates = self.real, self.real.rates_mbps(ladder_of(self.real, found))
+        room = {
+            (near, far): layers_within(rates, video_mbps(real, each, each.loss_from(near)))
+            for each in self._backhaul.values()
+            for near, far in (each.ends, each.ends[::-1])
+        }
+        tree, rows = self._widest_tree(found, room, most or len(real.layers)), []
+        for relay, row in enumerate(found.rows[: len(real.relays)]):
+            parent, layers, _ = tree.get(relay, (None, 0, False))
+            sent = []
+            for far in sorted(real.backhaul_at.get(relay, ())):
+                above, gets, across = tree.get(far, (None, 0, False))
+                if above == relay and across:
+                    sent.append((far, gets))
+                elif layers and room[relay, far] and above is not None and relay not in self._now.drained:
+                    sent.append((far, 1))
+            slots, turns = (row.slots[:layers], row.turns) if self.mesh.on_air[relay] else ((), ())
+            rows.append(Row(parent, slots, turns, row.drained, tuple(sent)))
+        return replace(found, rows=tuple(rows))
+
+    def _widest_tree(
+        self, found: Plan, room: dict[Way, int], top: int
+    ) -> dict[int, tuple[int | None, int, bool]]:
+        """For each relay that anything reaches: its parent, its layers, and whether they come by backhaul.
+
+        It takes the best grade of way, then the most layers, and among equals what the search has chosen.
+        """
+        real, rows, port = self.real, found.rows, self.mesh.port
+
+        def onward(sender: int) -> Iterator[tuple[int, int, int, bool]]:
+            for relay in real.neighbours[sender] if rows[sender].slots else ():
+                is_chosen = sender in (rows[relay].parent, rows[port.get(relay, relay)].parent)
+                grade = max(self._air_grades.get(link(sender, relay), CLEAR), UNPAID * (not is_chosen))
+                yield relay, grade + (grade == DOWN and not is_chosen), len(rows[sender].slots), False
+            for relay in real.backhaul_at.get(sender, ()):
+                yield relay, self._backhaul_grades.get(link(sender, relay), CLEAR), room[sender, relay], True
+
+        tree: dict[int, tuple[int | None, int, bool]] = {}
+        queue = [(DOWN * (g in self._now.dead_relays), -top, False, -1, False, g, -1) for g in real.gateways]
+        tree |= dict.fromkeys(real.gateways, (None, top, False))
+        heapq.heapify(queue)
+        while queue:
+            grade, negated, _, hops, by_backhaul, relay, parent = heapq.heappop(queue)
+            if parent >= 0 and relay in tree:
+                continue
+            tree.setdefault(relay, (parent, -negated, by_backhaul))
+            for child, own_grade, layers, across in () if relay in self._now.drained else onward(relay):
+                if layers and child not in tree:
+                    is_new = across and not self._has_chosen(found, relay, child)
+                    way = max(grade, own_grade), max(negated, -layers), is_new, hops + 1
+                    heapq.heappush(queue, (*way, across, child, relay))
+        return tree
+
+    def _has_chosen(self, found: Plan, parent: int, child: int) -> bool:
+        port = self.mesh.port
+        return found.rows[port[child]].parent == self.mesh.throttle.get(link(parent, child), port[parent])
+
+    @cached_property
+    def _air_grades(self) -> dict[Link, int]:
+        return dict.fromkeys(unusable_links(self._now), WEAK) | dict.fromkeys(self._now.down_links, DOWN)
+
+    @cached_property
+    def _backhaul_grades(self) -> dict[Link, int]:
+        return dict.fromkeys(unusable_backhaul(self.real, self._now), WEAK) | dict.fromkeys(self._down, DOWN)

@@ -1,17 +1,26 @@
 PYTHON ?= python3
 BIN := .venv/bin
-PYTEST := $(BIN)/pytest -q --dist worksteal --durations 5
+PYTEST := $(BIN)/pytest -q --dist worksteal --durations 5 -n auto
+ON_ALL_CORES := $(PYTEST) --maxprocesses 32
+ON_OWN_CORES := $(PYTEST) --maxprocesses 16 --own-cores 4
+ONE_CLUSTER := tests/cluster/test_scenarios.py::test_the_head_end_and_controllers_come_back_from_every_fault
 
-.PHONY: demo test lint lock
+.PHONY: demo test quick warm lint lock
 
 demo: .venv/installed
 	$(BIN)/lanterncast demo
 
-# Tests that only need CPU come first, and fill the caches. Those that need real time then get four cores each.
-# `-n auto` counts the cores of the machine, and not those that a container or taskset allows.
-test: .venv/tools
-	$(PYTEST) -m 'not real_time' -n $$(nproc) --maxprocesses 24; failed=$$?; \
-	$(PYTEST) -m real_time -n $$((($$(nproc) + 3) / 4)) --maxprocesses 8 && exit $$failed
+# The tests that only need CPU have every core. Those that need real time come afterwards, on cores of their own.
+test: warm
+	$(ON_ALL_CORES) -m 'not real_time'; failed=$$?; \
+	$(ON_OWN_CORES) -m real_time && exit $$failed
+
+quick: warm
+	$(ON_ALL_CORES) -m 'not real_time and not long'
+	$(BIN)/pytest -q $(ONE_CLUSTER)
+
+warm: .venv/tools
+	$(BIN)/python -m tests.harness.warm_up
 
 lint: .venv/tools
 	$(BIN)/ruff check .

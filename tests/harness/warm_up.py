@@ -1,0 +1,16 @@
+"""Fills the caches before the tests start. Otherwise every worker compiles the same code at the same time."""
+
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+from lanterncast.controller.store.binary import find_etcd
+from tests.cluster.rig import write_ladder, write_scenario
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as scratch:
+        mesh, scenario = write_ladder(Path(scratch)), write_scenario(Path(scratch), 3)
+        command = "-m", "lanterncast", "simulate", mesh, "--scenario", scenario, "--out", f"{scratch}/record"
+        subprocess.run([sys.executable, *command], stdout=subprocess.DEVNULL, check=True)
+    find_etcd()

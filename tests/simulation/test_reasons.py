@@ -3,8 +3,14 @@
 import json
 
 import msgspec
+from msgspec.structs import replace
 
-from lanterncast.model.plan import Plan
+from lanterncast import api
+from lanterncast.controller.effects import PlanDone, PlanJob
+from lanterncast.controller.reasons import Reasons
+from lanterncast.model.plan import Conditions, Plan
+from lanterncast.model.reason import Change
+from lanterncast.model.standing_orders import StandingOrders
 from lanterncast.wire.cable import Commit
 from tests.simulation.stories import running, sketch
 
@@ -23,6 +29,7 @@ def test_each_epoch_says_what_had_changed_and_a_new_leader_goes_on_saying_so(tmp
             ("drain", {"relays": ["a"]}),
             ("kill", {"controllers": ["leader"]}),
             ("guarantee", {"ap": "at-d", "least_mbps": 1.2}),
+            ("guarantee", {"ap": "at-d", "least_mbps": 0}),
             ("undrain", {"relays": ["a"]}),
             ("cut", {"links": [["g", "b"]]}),
             ("mend", {"links": [["g", "b"]]}),
@@ -39,6 +46,7 @@ def test_each_epoch_says_what_had_changed_and_a_new_leader_goes_on_saying_so(tmp
         {"kind": "drain", "relays": ["a"]},
         {"kind": "guarantee", "aps": ["at-d"], "mbps": 1.2},
         {"kind": "leader"},
+        {"kind": "guarantee", "aps": ["at-d"], "mbps": 0},
         {"kind": "undrain", "relays": ["a"]},
         {"kind": "failure", "links": [["g", "b"]]},
         {"kind": "recovery", "links": [["g", "b"]]},
@@ -50,3 +58,16 @@ def test_a_commit_that_was_stored_without_a_reason_opens():
     stored = msgspec.to_builtins(Commit(Plan(3, 1, ()), "mesh", 5, 5))
     del stored["reason"]
     assert msgspec.msgpack.decode(msgspec.msgpack.encode(stored), type=Commit).reason == ()
+
+
+def test_a_roof_that_is_off_for_maintenance_is_named_only_if_nothing_else_has_changed():
+    plan, orders, off = api.plan(DIAMOND, steps=1), StandingOrders(1, ("a",)), DIAMOND.links_at([1])
+    commit = Commit(plan, DIAMOND.fingerprint, 5, 5, orders=orders)
+
+    def first_change(down_links):
+        conditions = replace(Conditions.of(DIAMOND), down_links=down_links, drained=frozenset([1]))
+        done = PlanDone(PlanJob("repair", plan, conditions, 0, orders=orders), plan, 5, (3,) * 5, 6, False)
+        return Reasons().of(DIAMOND, 3, done, commit, conditions.asks)[0]
+
+    assert first_change(off) == Change("failure", relays=("a",))
+    assert first_change(off | {(2, 3)}) == Change("failure", links=(("c", "d"),))

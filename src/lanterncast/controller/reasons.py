@@ -61,28 +61,26 @@ class Reasons:
         if running is None:
             self._bases = {epoch: now._replace(reason=(Change("launch"),))}
             return (Change("launch"),)
-        before, down = self._bases.get(running.plan.epoch, now), job.conditions.down_links
-        added = mesh.links[len(running.orders.mesh_in(mesh).links) :]  # They are down until they are heard.
+        before = self._bases.get(running.plan.epoch, now)
+        # A drained relay passes nothing on, so no plan is for its links unless it is for nothing else.
+        idle = mesh.links_at(running.orders.drained_in(mesh) & job.conditions.drained)
         changes = [
             *_orders(mesh, running.orders, job.orders),
-            *_of_links(mesh, "failure", down.difference(running.down_links, added), down),
-            *_of_links(mesh, "recovery", running.down_links - down, running.down_links),
+            *_links(mesh, running, job.conditions.down_links, idle),
             *_losses(mesh, before.conditions, job.conditions),
             *_of_relays("darkness", _names(mesh, job.dark)),
             *[Change("rescue")] * job.ends_rescue,
         ]
         changes += _guarantees_served(before, now, {ap for change in changes for ap in change.aps})
         changes += _demand(before, now)
-        changes += [Change("leader")] * (
-            before.reason != running.reason and running.plan.epoch != self._repeated
-        )
         if job.kind != "repair":
             lifts = job.kind == "search" and done.floor_mbps > running.floor_mbps
             changes.append(Change("search", after=before.fell_in if lifts else None))
-        elif not changes and running.orders != job.orders:
-            changes.append(Change("receipt"))
         elif not changes:
-            changes.append(Change("search" if done.rows else "lease"))
+            plain: Kind = "receipt" if running.orders != job.orders else "search" if done.rows else "lease"
+            changes = [*_links(mesh, running, job.conditions.down_links)] or [Change(plain)]
+        if before.reason != running.reason and running.plan.epoch != self._repeated:
+            changes.append(Change("leader"))
         fell_in = epoch if done.floor_mbps < running.floor_mbps else before.fell_in
         self._bases = {
             running.plan.epoch: before,
@@ -121,6 +119,14 @@ def _orders(mesh: Mesh, before: StandingOrders, now: StandingOrders) -> Iterator
         yield Change("guarantee", aps=(mesh.access_points[point].id,), mbps=new.get(point, 0))
     if (before.alteration, before.goal) != (now.alteration, now.goal):
         yield Change("apply")
+
+
+def _links(
+    mesh: Mesh, running: Commit, down: Set[Link], passed_over: Set[Link] = frozenset()
+) -> Iterator[Change]:
+    added = mesh.links[len(running.orders.mesh_in(mesh).links) :]  # They are down until they are heard.
+    yield from _of_links(mesh, "failure", down - running.down_links.union(added, passed_over), down)
+    yield from _of_links(mesh, "recovery", running.down_links - down - passed_over, running.down_links)
 
 
 def _of_links(mesh: Mesh, kind: Kind, links: Set[Link], down: Set[Link]) -> Iterator[Change]:

@@ -3,11 +3,13 @@
 A reason may list several changes. What the epoch takes from anybody is charged to one of them, its *cause*:
 an order before a failure, and either before a change of loss or demand. A search that lifts the lowest rate
 finishes the work of the epoch in which that rate fell. An epoch that only undoes something has no cause,
-since what it takes back was a windfall.
+since it mostly takes back what was gained meanwhile.
 """
 
-from collections.abc import Hashable, Iterator
+from collections.abc import Hashable
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from lanterncast.model.reason import Change, Kind, Reason
 
@@ -45,8 +47,10 @@ class Causes:
         undoes = False
         for change in reason:
             if kind := self._undone_by(change):
-                self._undone_in |= dict.fromkeys(_subjects(kind, change), epoch)
+                self._undone_in |= {(kind, n): epoch for n in (*change.relays, *change.links, *change.aps)}
                 undoes = True
+            elif change.kind == "failure" and (relays := burdens.get("failure")):  # Its links follow them.
+                burdens["failure"] = replace(relays, links=change.links, more=relays.more + change.more)
             else:
                 burdens.setdefault(change.kind, change)
 
@@ -66,8 +70,10 @@ class Causes:
         return cause
 
     def stands(self, cause: Cause) -> bool:
-        """False once all that it names has been undone."""
-        undone = [self._undone_in.get(s, 0) > cause.epoch for s in _subjects(cause.change.kind, cause.change)]
+        """False once all that it names has been undone. A link is back if either end is said to be."""
+        change = cause.change
+        names = [*((name,) for name in change.relays + change.aps), *((ends, *ends) for ends in change.links)]
+        undone = [any(self._undone_in.get((change.kind, n), 0) > cause.epoch for n in each) for each in names]
         return not (undone and all(undone))
 
     def _undone_by(self, change: Change) -> Kind | None:
@@ -75,10 +81,6 @@ class Causes:
             return _UNDOES.get(change.kind)
         before, self._guarantees[change.aps] = self._guarantees.get(change.aps, 0), change.mbps or 0
         return "guarantee" if not change.mbps or change.mbps < before else None
-
-
-def _subjects(kind: Kind, change: Change) -> Iterator[Hashable]:
-    return ((kind, each) for each in (*change.relays, *change.links, *change.aps))
 
 
 def in_words(change: Change) -> str:

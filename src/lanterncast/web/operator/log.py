@@ -227,9 +227,9 @@ class Log:
 
 def _purpose_and_cost(taken: Taken) -> tuple[str, str]:
     """Both are empty for a routine epoch. The weather and the audience call for one every second or so."""
-    changes = [change for change in taken.reason if change.kind in _NEWS]
-    if taken.cause and taken.access_points and taken.cause.change.kind in (*_NEWS, "more loss"):
-        changes = [taken.cause.change, *(change for change in changes if change != taken.cause.change)]
+    changes = [change for change in taken.reason if change.kind in _NEWS and not change.links]
+    if taken.access_points and taken.cause and (cause := taken.cause.change).kind in (*_NEWS, "more loss"):
+        changes = [cause, *(change for change in changes if change.kind != cause.kind)]
     if not changes:
         return "", ""
     cost = f"takes up to {taken.most_mbps:g} Mbps from {taken.access_points:,} of the access points"

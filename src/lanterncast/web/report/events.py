@@ -56,7 +56,7 @@ def events_section(audit: Audit, lost: dict[int, Lost]) -> Html:
     note += f" These are the {MAX_ROWS} of {len(every):,} that cost most." * (len(every) > MAX_ROWS)
     if WINDFALL in lost:
         gainers = counted(lost[WINDFALL].access_points, "access point")
-        note += f" {gainers} had more only while an order or a fault lasted, and its end is charged nothing."
+        note += f" Plans made for the end of an order or a fault took from {gainers}, which is not charged."
     return section("Failures and repairs", note, table(_HEADINGS, rows))
 
 

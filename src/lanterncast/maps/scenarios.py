@@ -67,10 +67,7 @@ KINDS = tuple(_SCRIPTS)
 def generate_scenario(mesh: Mesh, kind: str = "festival", seconds: float = 60, seed: int = 0) -> Scenario:
     if kind not in KINDS:
         raise UserError(f"no scenario {kind!r}; there are {', '.join(KINDS)}")
-    if not 0 <= seed < 2**63:
-        raise UserError(f"a scenario's seed is 0 to {2**63 - 1}, not {seed}")
-    if not 0 < seconds <= MAX_SECONDS:
-        raise UserError(f"a scenario lasts more than 0 and at most {MAX_SECONDS} seconds, not {seconds:g}")
+    check_seed_and_length(seed, seconds)
     rounds = max(1, int(seconds // ROUND_S))
     round_s = seconds / rounds
     expected = len(mesh.access_points) * (1 + seconds / SECONDS_BETWEEN_CHANGES + rounds * BURST_SHARE)
@@ -87,6 +84,13 @@ def generate_scenario(mesh: Mesh, kind: str = "festival", seconds: float = 60, s
     last_s = _in_time(max(0, seconds - mesh.radio.frame_ms / 1000))  # Later would round to past the end.
     events = [event if event.at <= last_s else replace(event, at=last_s) for event in events]
     return Scenario(seconds, seed, controllers=5 if kind == "storm" else 3, events=tuple(events))
+
+
+def check_seed_and_length(seed: int, seconds: float) -> None:
+    if not 0 <= seed < 2**63:
+        raise UserError(f"a scenario's seed is 0 to {2**63 - 1}, not {seed}")
+    if not 0 < seconds <= MAX_SECONDS:
+        raise UserError(f"a scenario lasts more than 0 and at most {MAX_SECONDS} seconds, not {seconds:g}")
 
 
 def _viewers(mesh: Mesh, random: Generator, seconds: float, rounds: int) -> Iterator[Event]:

@@ -1,0 +1,1 @@
+"""Whole nights, each a city and its scenario, drawn from one seed."""

@@ -17,12 +17,16 @@ def first_fit(mesh, conditions, blank):
     senders = sorted(set(parent.values()), key=hops.get)
     taken = [{slot for _, slot in row.turns} for row in blank.rows]
     slots = [[] for _ in mesh.relays]
-    for below, layer in enumerate(mesh.layers):
+    losses, worst = dict(conditions.losses), dict.fromkeys(senders, 0)
+    for child, relay in parent.items():
+        worst[relay] = max(worst[relay], losses.get(tuple(sorted((relay, child))), 0))
+    needs = {relay: api.slots_needed(mesh, loss) for relay, loss in worst.items()}
+    for below in range(len(mesh.layers)):
         for relay in senders:
             receives = len(slots[parent[relay]]) if relay in parent else len(mesh.layers)
             busy = taken[relay].union(*(taken[other] for other in api.interferers(mesh, relay)))
-            free = [slot for slot in range(mesh.radio.slots) if slot not in busy][: layer.slots]
-            if len(slots[relay]) == below < receives and len(free) == layer.slots:
+            free = [slot for slot in range(mesh.radio.slots) if slot not in busy][: needs[relay][below]]
+            if len(slots[relay]) == below < receives and len(free) == needs[relay][below]:
                 slots[relay].append(free)
                 taken[relay].update(free)
     rows = [api.Row(parent.get(relay), slots[relay], row.turns) for relay, row in enumerate(blank.rows)]

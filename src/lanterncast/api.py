@@ -1,4 +1,4 @@
-"""The planner for researchers: load, plan, repair and score, with relays named as in the mesh file.
+"""For researchers: generate, plan, repair, score and simulate, with relays named as in the mesh file.
 
 >>> mesh = load("benchmarks/cities/old-town.json")
 >>> first = plan(mesh, steps=50, seed=1)
@@ -8,18 +8,29 @@ True
 """
 
 import math
+import operator
 import re
 from collections.abc import Iterable, Mapping
+from contextlib import nullcontext
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 
+import numpy as np
+from msgspec import structs
+
+from lanterncast.audit.report import Report
+from lanterncast.maps.generate import generate_city
+from lanterncast.maps.nights.nights import Night, generate_night
+from lanterncast.maps.scenarios import generate_scenario
 from lanterncast.model import checks, rules
 from lanterncast.model import score as scoring
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import Link, Mesh, link
+from lanterncast.model.mesh import Link, Mesh, link, mesh_json
 from lanterncast.model.mesh import load_mesh as load
 from lanterncast.model.plan import Conditions, Plan, Row, load_plan, plan_json
-from lanterncast.model.score import Score, reachable, unmet_guarantees, unusable_links
+from lanterncast.model.scenario import Event, Scenario, load_scenario, parse_scenario, scenario_jsonl
+from lanterncast.model.score import Score, reachable, unusable_links
+from lanterncast.model.world import WEAK_LOSS
 from lanterncast.planner.backhaul.planning import changed, planned
 from lanterncast.planner.best_plan import best_plan
 from lanterncast.planner.bound import floor as bounding
@@ -28,14 +39,20 @@ from lanterncast.planner.drains import as_leaves, silenced
 from lanterncast.planner.local import improve as improving
 from lanterncast.planner.local import repair as repairing
 from lanterncast.planner.local.honour import honour
-from lanterncast.planner.methods import OWN_METHOD
+from lanterncast.planner.methods import METHODS, OWN_METHOD
 from lanterncast.planner.own_scheduler import BrokenRule, Scheduler, own_plan
+from lanterncast.planner.price import price
 from lanterncast.planner.utility import Utility, plan_for_utility
+from lanterncast.planner.what_if import as_carried, conditions_of
+from lanterncast.stream.picture import DELAY_S, LEAST_DELAY_S, MOST_DELAY_S
 
 __all__ = [
-    "Bound", "BrokenRule", "Conditions", "Mesh", "Plan", "Row", "Score", "UserError",
-    "broken_rules", "conditions", "floor_bound", "improve", "interferers", "load", "load_plan", "plan",
-    "reachable", "repair", "save_plan", "score", "unmet_guarantees", "unusable_links",
+    "Bound", "BrokenRule", "Conditions", "Event", "Mesh", "Night", "Plan", "Report", "Row", "Scenario",
+    "Score", "UserError",
+    "broken_rules", "conditions", "floor_bound", "generate_city", "generate_night", "generate_scenario",
+    "improve", "interferers", "load", "load_plan", "load_scenario", "plan", "reachable", "repair",
+    "save_mesh", "save_plan", "save_scenario", "score", "simulate", "slots_needed", "unmet_guarantees",
+    "unusable_links",
 ]  # fmt: skip
 
 
@@ -71,6 +88,14 @@ def interferers(mesh: Mesh, relay: int) -> list[int]:
     return list(mesh.interference.indices[start:end].tolist())
 
 
+def slots_needed(mesh: Mesh, loss: float, ladder: Iterable[int] | None = None) -> list[int]:
+    """By layer, the slots with which a sender makes good this loss on the way to its worst child."""
+    checks.check_mesh(mesh)
+    checks.check_number(loss, "the loss", most=WEAK_LOSS)
+    held = price(np.cumsum(list(ladder or mesh.whole_ladder)), np.array(loss))
+    return list(np.diff(held, prepend=0).tolist())
+
+
 def repair(mesh: Mesh, plan: Plan, conditions: Conditions, *, whole_layers: bool = False) -> Plan:
     """A plan that serves everyone over the links that are up, or `plan` itself if it does."""
     _check(mesh, conditions, {}, plan)
@@ -103,9 +128,58 @@ def _improved(mesh: Mesh, plan: Plan, conditions: Conditions, **options: Any) ->
 
 
 def score(mesh: Mesh, plan: Plan, conditions: Conditions | None = None) -> Score:
-    """What a valid plan gives the reachable access points. With none of those, its rates are 0."""
-    _check(mesh, conditions, {}, plan)
-    return scoring.score(mesh, plan, conditions)
+    """What a valid plan gives the reachable access points. With none of those, its rates are 0.
+
+    As in `lanterncast plan`, a layer stops at a sender that lacks the slots to make good its children's loss.
+    """
+    return scoring.score(mesh, *_as_carried(mesh, plan, conditions))
+
+
+def unmet_guarantees(mesh: Mesh, plan: Plan, conditions: Conditions | None = None) -> dict[int, float]:
+    """The reachable access points that get less than they are guaranteed, each with the Mbps that it gets."""
+    return scoring.unmet_guarantees(mesh, *_as_carried(mesh, plan, conditions))
+
+
+def simulate(
+    mesh: Mesh,
+    scenario: Scenario,
+    out: Path | str | None = None,
+    *,
+    method: str | Scheduler = "search",
+    seed: int | None = None,
+    plan: Plan | None = None,
+    keep_plan: bool = False,
+    steps: int | None = None,
+    reserve: bool = True,
+    whole_layers: bool = False,
+    delay_s: float = DELAY_S,
+) -> Report:
+    """Does what `lanterncast simulate` does, on one core. The record is kept only if `out` names a folder."""
+    # A controller imports this module with a user's scheduler, and has no use for the simulator.
+    from lanterncast.audit.run import examine, save_report
+    from lanterncast.controller.jobs import PlannerOptions
+    from lanterncast.simulation.recorded import check_first_plan, recorded
+    from lanterncast.simulation.simulation import Options
+    from lanterncast.system.scratch import scratch_folder
+
+    _check(mesh, None, {"steps": steps}, *[plan] if plan is not None else [])
+    if not (callable(method) or method in METHODS or re.fullmatch(OWN_METHOD, str(method))):
+        raise UserError(f"the method {method!r:.60} is none of {', '.join(METHODS)}, nor a scheduler")
+    checks.check_number(delay_s, "delay_s", most=MOST_DELAY_S)
+    if delay_s < LEAST_DELAY_S:
+        raise UserError(f"delay_s must be at least {LEAST_DELAY_S}")
+    scenario = parse_scenario(_scenario_text(scenario, seed).decode(), mesh)
+    # These options never leave the process, so they can hold a function in place of its name.
+    planner = PlannerOptions(
+        method=cast(str, method), reserve=reserve, whole_layers=whole_layers, first_steps=steps
+    )
+    options = Options(planner=planner, first_plan=plan, keep_plan=keep_plan, delay_s=float(delay_s))
+    check_first_plan(mesh, options, "the plan")
+    with scratch_folder() if out is None else nullcontext(Path(out)) as directory:
+        with recorded(mesh, scenario, directory, options) as city:
+            city.play()
+        save_report(directory, report := examine(directory).report)
+    return report
 
 
 def floor_bound(mesh: Mesh, conditions: Conditions | None = None, **options: Any) -> Bound:
@@ -180,10 +254,40 @@ def save_plan(path: Path | str, mesh: Mesh, plan: Plan) -> None:
     if len(plan.rows) != len(mesh.relays):
         raise UserError(f"the plan has {len(plan.rows)} rows for {len(mesh.relays)} relays")
     checks.check_relays(mesh, {row.parent or 0 for row in plan.rows}, "each parent")
+    _save(path, plan_json(plan, mesh))
+
+
+def save_mesh(path: Path | str, mesh: Mesh) -> None:
+    checks.check_mesh(mesh)
+    _save(path, mesh_json(mesh))
+
+
+def save_scenario(path: Path | str, scenario: Scenario) -> None:
+    _save(path, _scenario_text(scenario))
+
+
+def _save(path: Path | str, content: bytes) -> None:
     try:
-        Path(path).write_bytes(plan_json(plan, mesh))
+        Path(path).write_bytes(content)
     except OSError as error:
         raise UserError(f"{path}: {error.strerror}") from error
+
+
+def _scenario_text(scenario: Scenario, seed: int | None = None) -> bytes:
+    if not isinstance(scenario, Scenario):
+        raise UserError(f"a scenario is needed, not {scenario!r:.60}; load_scenario() reads a scenario file")
+    try:
+        return scenario_jsonl(
+            scenario if seed is None else structs.replace(scenario, seed=operator.index(seed))
+        )
+    except TypeError as error:
+        raise UserError(f"the scenario or its seed has a part of the wrong type: {error}") from error
+
+
+def _as_carried(mesh: Mesh, plan: Plan, conditions: Conditions | None) -> tuple[Plan, Conditions]:
+    _check(mesh, conditions, {}, plan)
+    now = conditions or conditions_of(mesh, plan)
+    return as_carried(mesh, plan, now), now
 
 
 def _check(mesh: Mesh, conditions: Conditions | None, options: Mapping[str, Any], *plans: Plan) -> None:

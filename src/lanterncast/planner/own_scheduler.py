@@ -43,8 +43,8 @@ def own_plan(
     turns: Turns | None = None,
 ) -> Plan:
     """Its plan for these conditions, which is `running` itself if that is the same."""
-    name = method if isinstance(method, str) else getattr(method, "__name__", repr(method))
-    scheduler = _load(method) if isinstance(method, str) else method
+    name = name_of(method)
+    scheduler = load_scheduler(method) if isinstance(method, str) else method
     turns = Turns.of(running) if running else turns or roomy_turns(mesh)
     blank = Plan(
         running.epoch if running else 1, turns.cycle_frames, tuple(Row(turns=t) for t in turns.of_relay)
@@ -67,8 +67,12 @@ def own_plan(
     return running if running and plan == running else plan
 
 
+def name_of(method: str | Scheduler) -> str:
+    return method if isinstance(method, str) else getattr(method, "__name__", repr(method))
+
+
 @cache
-def _load(method: str) -> Scheduler:
+def load_scheduler(method: str) -> Scheduler:
     source, _, function = method.rpartition(":")
     with _users_code(method):
         if source.endswith(".py"):

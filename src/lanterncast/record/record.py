@@ -76,6 +76,8 @@ class RunInfo(Struct, omit_defaults=True):
     """If the show was running already, the first frame that this record can answer for."""
     left_at: Annotated[int, Meta(ge=0, le=FOREVER)] = FOREVER
     """If the show went on without the air's machine, the first frame that this record cannot."""
+    method: str | None = None
+    """What made the plans: a built-in method, a user's scheduler, or "kept plan" if none was replaced."""
 
 
 def check_unused(directory: Path) -> None:

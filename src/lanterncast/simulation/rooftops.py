@@ -32,9 +32,15 @@ def cores_worth_using(mesh: Mesh, cores: int) -> int:
 
 class Rooftops:
     def __init__(
-        self, mesh: Mesh, scenario: Scenario, record: RecordWriter, delay_s: float, cores: int
+        self,
+        mesh: Mesh,
+        scenario: Scenario,
+        record: RecordWriter,
+        delay_s: float,
+        cores: int,
+        compiled: bool = False,
     ) -> None:
-        def crew_of(owned: list[int], kind: type[Relay] = Relay) -> Crew:
+        def crew_of(owned: list[int], kind: type[Relay]) -> Crew:
             seed, offset_ms, drift_ppm = scenario.seed, scenario.offset_ms, scenario.drift_ppm
             air = Air(mesh, seed=seed, offset_ms=offset_ms, drift_ppm=drift_ppm, delay_s=delay_s, owned=owned)
             return Crew(air, self._beside_cables(mesh), kind)
@@ -51,9 +57,9 @@ class Rooftops:
         shares = [[r for r, home in enumerate(self._homes) if home == n] for n in range(max(self._homes) + 1)]
         self._districts = [districts_with(mesh, share) for share in shares]
         self._crews: list[Crew | CrewProcess]
-        self._kind = Relay
         if len(shares) == 1:
-            self._crews = [crew_of(shares[0])]
+            self._kind = relay_class(len(mesh.relays)) if compiled else Relay
+            self._crews = [crew_of(shares[0], self._kind)]
         else:
             with compiling(len(mesh.relays)):
                 warm_up(mesh)

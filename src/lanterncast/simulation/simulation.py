@@ -20,6 +20,7 @@ from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Plan
 from lanterncast.model.scenario import Event, Scenario, Verb, parse_event
 from lanterncast.model.world import Action, World
+from lanterncast.planner.own_scheduler import name_of
 from lanterncast.planner.turns import Turns
 from lanterncast.record.record import LINGER_S, RecordWriter
 from lanterncast.relay.config import RelayConfig
@@ -52,6 +53,8 @@ class Options(Struct, frozen=True, kw_only=True):
     """False leaves the relays' clocks uncorrected, to show the collisions that follow."""
     cores: int = 1
     """Over 1, relays other than gateways live in processes of their own. The record is the same."""
+    compiled: bool = False
+    """On one core too, use the compiled relay if it has been made. Tests cannot look inside or patch it."""
 
 
 class _RelayNode(Process):
@@ -73,6 +76,7 @@ class Simulation:
         """When a second epoch began to run."""
         self._options = options or Options()
         record.info.delay_s, given = self._options.delay_s, self._options.first_plan
+        record.info.method = "kept plan" if self._options.keep_plan else name_of(self._options.planner.method)
         self.installation = install(mesh, Turns.of(given) if given else None)
         if self._options.keep_plan:
             self.installation = replace(self.installation, rescue=None, rescue_lease_frames=0)
@@ -83,7 +87,9 @@ class Simulation:
         """The rescue epochs that have run."""
         self._chance = random.Random(scenario.seed)
         self._agenda = Agenda(mesh.radio)
-        self._roofs = Rooftops(mesh, scenario, record, self._options.delay_s, self._options.cores)
+        self._roofs = Rooftops(
+            mesh, scenario, record, self._options.delay_s, self._options.cores, self._options.compiled
+        )
         self.misconfigured = self._roofs.misconfigured
         self._starts: list[int] = []
         """The ticks at which restarting relays will be up."""

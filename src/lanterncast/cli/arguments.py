@@ -34,15 +34,19 @@ def add_delay(parser: argparse.ArgumentParser) -> None:
 def add_planning(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--method",
-        type=_method,
+        type=method_named,
         default="search",
         help=f"how to plan: {', '.join(METHODS)}, or your own MODULE:FUNCTION (default: search)",
     )
+    add_restraints(parser)
+
+
+def add_restraints(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--no-reserve", action="store_true", help="hold back no airtime for failures")
     parser.add_argument("--whole-layers", action="store_true", help="thin no layer")
 
 
-def _method(text: str) -> str:
+def method_named(text: str) -> str:
     """A module that is a file here is named by its path, so that any process of a run can find it."""
     if text in METHODS:
         return text

@@ -30,6 +30,7 @@ COMMANDS = {
     "apply": "add or remove access points, links, roofs and gateways in a running cluster",
     "guarantee": "serve one access point of a running cluster a rate before all others",
     "simulate": "play a scenario on a virtual clock, so that it repeats exactly",
+    "compare": "simulate methods on many meshes and seeds, and say how sure each difference is",
     "swarm": "simulate and audit random cities under random faults",
     "audit": "check a record against the four promises",
     "report": "turn the records of a night into a page: the audience, and how each run went",

@@ -31,7 +31,7 @@ def usable_cores() -> int:
     return cores
 
 
-def _free_memory() -> int:
+def free_memory() -> int:
     """Cached files count as free, since they make way."""
     free: int = psutil.virtual_memory().available
     for group in _control_groups("memory"):
@@ -64,12 +64,12 @@ def passing_ports() -> range:
 
 
 def relays_in_memory() -> int:
-    return _free_memory() // BYTES_PER_RELAY
+    return free_memory() // BYTES_PER_RELAY
 
 
 def check_memory(relays: int) -> None:
     """Refuses a run that would only end with the system killing processes at random."""
-    available = _free_memory()
+    available = free_memory()
     if (needed := relays * BYTES_PER_RELAY) > available:
         raise UserError(
             f"{relays} relays need {needed / 1e9:.1f} GB of memory, and {available / 1e9:.1f} GB is free;"

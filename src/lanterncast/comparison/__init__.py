@@ -1,0 +1,1 @@
+"""`lanterncast compare`: many simulated runs, and what can be said of their differences."""

@@ -129,6 +129,7 @@ class Conductor:
                 was_writable=is_inside_another(self._place.out),
             )
         )
+        record.info.method = self._cluster.settings.method
         if is_inside_another(self._place.out):
             record.mark(numbered_mark(self._place.out))
         if self._job.open_ended:

@@ -9,8 +9,7 @@ from msgspec import structs
 
 from lanterncast.comparison.estimates import CONFIDENCE, FIGURES, Difference, Estimate, Figure, Panel, Series
 from lanterncast.comparison.results import FAILED, Comparison
-from lanterncast.web.report.sheets import _ENCODING as ENCODING
-from lanterncast.web.report.sheets import _as_text as as_text
+from lanterncast.web.report.sheets import ENCODING, as_text
 
 READING = (
     f"Each figure is a mean ± its {CONFIDENCE:.0%} confidence interval over the seeds. A difference is "

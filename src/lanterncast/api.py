@@ -30,6 +30,7 @@ from lanterncast.model.mesh import load_mesh as load
 from lanterncast.model.plan import Conditions, Plan, Row, load_plan, plan_json
 from lanterncast.model.scenario import Event, Scenario, load_scenario, parse_scenario, scenario_jsonl
 from lanterncast.model.score import Score, reachable, unusable_links
+from lanterncast.model.stand_ins import plan_to_run, to_run
 from lanterncast.model.world import WEAK_LOSS
 from lanterncast.planner.backhaul.planning import changed, planned
 from lanterncast.planner.best_plan import best_plan
@@ -168,6 +169,8 @@ def simulate(
     checks.check_number(delay_s, "delay_s", most=MOST_DELAY_S)
     if delay_s < LEAST_DELAY_S:
         raise UserError(f"delay_s must be at least {LEAST_DELAY_S}")
+    mesh = to_run(mesh, f"mesh {mesh.name!r}")
+    plan = plan and plan_to_run(mesh, plan, "the plan")
     scenario = parse_scenario(_scenario_text(scenario, seed).decode(), mesh)
     # These options never leave the process, so they can hold a function in place of its name.
     planner = PlannerOptions(

@@ -90,3 +90,24 @@ costs half as much memory again: 0.6 to 0.9 GB for that city.
 
 **Resaving** 16 samples, a mesh and a scenario among them, found no crash. A NUL after an id renamed the site, which is mended.
 With no gateway marked, the order of the records still decides between two equally central sites. `NaN` in JSON is refused at its place.
+
+## Fourth round: daemons' dumps, and backhaul
+
+**The problem.** Files from olsrd, olsrd2, batman-adv and UISP gave wrong meshes with exit 0, and dropping fibre made `explain` name a weakness that
+the map lacks. The formats were learnt from the sources of olsrd, OONF, LibreMesh and netdiff, and from NYC Mesh's types for UISP. The tests' files are
+made up, and no dump from a running router was tried. Only the chosen options were built.
+
+| question | options | chosen, and why |
+|---|---|---|
+| olsrd's `links` and `topology` | Join them; ask; read `topology` | `topology`. `links` join interfaces, and `mid` leaves out the answering router's own, so joining them can make that router twice. |
+| One router, several names | Aliases in each reader; one step after all files | One step. `mid`, `secondary`, `local_addresses` and `dualstack_id` are the same fact, and it may come in a later file. An address that two routers claim names neither. |
+| IPv4 and IPv6 | Merge by `dualstack_id`; keep IPv4 | Merge where that pairs a whole graph, keep IPv4 where the degrees agree, and otherwise ask. Merging alone would join the two copies at the answering router and hide the doubling. |
+| A doubtful scale | Print a guess; stop | Stop. Both wrong guesses had been printed. |
+| No stated capacity | Refuse; a figure for each type; one figure | 100 Mbps, marked `assumed`. NYC Mesh states none for its 72 links. Any likely figure is far above the stream's 6 Mbps, so a table by type would change no plan. |
+| Two cables between two sites | Their sum; the faster | The faster. Two rows are as often one link listed from both ends. |
+| A radio link's capacity | Turn it into loss; drop slow links; name them | Name them. The model has one rate on the air, and a slow link is not a lossy one. |
+| `--over-ip` | Now; when video crosses backhaul | Later. Today every roof would be its own stand-in, and every plan would promise 6 Mbps. |
+
+**Wrong guesses.** We took a row whose cells are usual headings for the start of a second table, but `Site A,Site B` is a link. It now takes the
+table's own end headings, a position's, or a gap before it. We also took all of a list's `localIP` values for one router, which is wrong for several
+routers' answers put in one list.

@@ -51,6 +51,7 @@ def test_only_an_rf_link_is_radio(imported, kind):
     )
     assert mesh.way_loss == {(0, 2): 0.2, (2, 0): 0.1}
     assert (links(mesh), noted(notes, "Cable, VPN")) == ({"oak-Ash"}, ["oak to elm"])
+    assert [each.pair for each in mesh.backhaul] == [(0, 1)]
 
 
 @pytest.mark.parametrize(

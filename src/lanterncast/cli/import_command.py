@@ -12,7 +12,10 @@ import msgspec
 from lanterncast.cli.arguments import between
 from lanterncast.cli.map_options import in_words, mesh_counts, write_output
 from lanterncast.maps.importing import ImportOptions, Note, import_mesh
+from lanterncast.maps.importing.backhaul import USUAL_MBPS
 from lanterncast.maps.importing.headings import FIELDS, IGNORED, MERCATOR
+from lanterncast.maps.importing.scales import INVERSE_TQ
+from lanterncast.maps.importing.units import MBPS_IN
 from lanterncast.model.mesh import DEFAULT_LAYERS, mesh_json
 from lanterncast.system.garbage import collect_rarely
 
@@ -54,6 +57,18 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     )
     add("--radio", action="append", default=[], metavar="TYPE", help="a link type that is the mesh's radio")
     add(
+        "--backhaul-mbps",
+        type=between(float, 0.001, 1_000_000),
+        metavar="MBPS",
+        help=f"of a fibre, dish or tunnel whose file gives no capacity (default: {USUAL_MBPS:g})",
+    )
+    add("--capacity-unit", type=str.lower, choices=tuple(MBPS_IN), help="where a file does not say")
+    add(
+        "--no-stand-ins",
+        action="store_true",
+        help="make no gateway in a part that only backhaul feeds; a run then gives it no video",
+    )
+    add(
         "--column",
         action="append",
         default=[],
@@ -90,6 +105,18 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="drop links that carry less than this share of packets (default: %(default)s)",
     )
     add(
+        "--scale",
+        type=_scale,
+        default="",
+        metavar="N",
+        help=f"a perfect link's quality or cost, such as 100 or 1024, or {INVERSE_TQ} (default: as it seems)",
+    )
+    add(
+        "--ip",
+        choices=("4", "6", "both"),
+        help="the description to read, where routers are listed by IPv4 and again by IPv6",
+    )
+    add(
         "--one-way",
         choices=("drop", "keep"),
         help="links with a reading for one direction only (default: drop them if most links have both)",
@@ -121,6 +148,10 @@ def _pointer(form: str, names: tuple[str, ...], text: str) -> tuple[str, str]:
     return name, place
 
 
+def _scale(text: str) -> str:
+    return text.lower() if text.lower() in ("", INVERSE_TQ) else str(between(float, 1, 1_000_000)(text))
+
+
 def _status(text: str) -> tuple[str, bool]:
     word, equals, means = text.rpartition("=")
     if not equals or means not in ("up", "down"):
@@ -150,6 +181,11 @@ def run(args: argparse.Namespace) -> int:
         infer_gateways=not args.no_inferred_gateways,
         one_way=args.one_way,
         long_ids=args.long_ids,
+        scale=args.scale,
+        ip_version=args.ip,
+        capacity_unit=args.capacity_unit or "",
+        backhaul_mbps=args.backhaul_mbps,
+        stand_ins=not args.no_stand_ins,
     )
     collect_rarely()
     mesh, notes = import_mesh(files, options)
@@ -157,11 +193,14 @@ def run(args: argparse.Namespace) -> int:
     counts, hops = mesh_counts(mesh), mesh.hops()
     served = [point for point in mesh.access_points if point.relay in hops]
     farthest = max(served, key=lambda point: hops[point.relay], default=None)
+    stand_ins = [site.id for site in mesh.relays if site.stand_in]
     if args.json:
         result = {
             "out": str(args.out),
             **counts,
             "lossy_links": len(mesh.link_loss),
+            "backhaul_links": len(mesh.backhaul),
+            "stand_ins": stand_ins,
             "relays_joined": len(hops),
             "origin": mesh.origin,
             "farthest_access_point": farthest and farthest.id,
@@ -174,6 +213,15 @@ def run(args: argparse.Namespace) -> int:
             print(title, *lines, sep="\n", end="\n\n")
     around = f", around latitude {mesh.origin.lat}, longitude {mesh.origin.lon}" if mesh.origin else ""
     print(f"Wrote {args.out}: {in_words(counts)}{around}.")
+    if mesh.backhaul:
+        assumed = sum(each.assumed for each in mesh.backhaul)
+        print(f"Backhaul links: {len(mesh.backhaul):,}, with an assumed capacity for {assumed:,}.")
+    if stand_ins:
+        print(
+            f"No video crosses backhaul yet, so {len(stand_ins):,} of the gateways stand in for it:", end=" "
+        )
+        print(", ".join(stand_ins[: None if args.verbose else HEADINGS_SHOWN]), end="")
+        print("." if args.verbose or len(stand_ins) <= HEADINGS_SHOWN else ", ... (-v lists all)")
     if losses := [loss for _, loss in mesh.link_loss]:
         typical = f"{statistics.median(losses):.1%} at the median, and {max(losses):.1%} at worst"
         print(f"The files give a loss for {len(losses):,} of the links: {typical}.")

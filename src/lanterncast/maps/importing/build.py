@@ -10,11 +10,14 @@ from scipy.spatial import KDTree
 
 from lanterncast.maps.generate import MAX_ACCESS_POINTS, RANGE_M
 from lanterncast.maps.importing.amid import note_links_too_long, place_among_neighbours
+from lanterncast.maps.importing.backhaul import Capacities, backhaul_of, note_radio_capacities
 from lanterncast.maps.importing.headings import plain
 from lanterncast.maps.importing.joining import LongIds, settle_ids
 from lanterncast.maps.importing.linking import Links, OneWay
 from lanterncast.maps.importing.placing import place, sketch
 from lanterncast.maps.importing.reading import read_files
+from lanterncast.maps.importing.routers import IpVersion
+from lanterncast.maps.importing.stand_ins import with_stand_ins
 from lanterncast.maps.importing.survey import MAX_LINKS, Note, Position, Roof, Survey
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import DEFAULT_LAYERS, MAX_RELAYS, AccessPoint, Link, Mesh, Radio, Site
@@ -48,6 +51,14 @@ class ImportOptions(Struct, frozen=True, kw_only=True):
     """Whether it holds sites or links, and the path of a list in a JSON file."""
     one_way: OneWay | None = None
     long_ids: LongIds | None = None
+    scale: str = ""
+    """A perfect link's quality or cost, or `255/tq`."""
+    ip_version: IpVersion | None = None
+    capacity_unit: str = ""
+    """Of capacities that name none."""
+    backhaul_mbps: float | None = None
+    """Of a backhaul link that states no capacity."""
+    stand_ins: bool = True
 
 
 def import_mesh(paths: Sequence[Path], options: ImportOptions | None = None) -> tuple[Mesh, list[Note]]:
@@ -61,15 +72,16 @@ def import_mesh(paths: Sequence[Path], options: ImportOptions | None = None) -> 
         records={plain(path): holds for holds, path in options.records},
         units=options.units,
         by_range=bool(options.range_m),
+        scale=options.scale,
     )
     for name, heading in options.columns:
         survey.unheeded[plain(heading)] = f"--column: no file has a heading like {heading!r}, for {name}"
     for holds, path in options.records:
         survey.unheeded[plain(path)] = f"--records: no file has a list at {path!r}, for {holds}"
-    read_files(survey, paths)
+    read_files(survey, paths, options.ip_version)
     names, roofs = settle_ids(survey, options.long_ids), survey.roofs
     found = Links(survey, names, options.min_quality, options.one_way)
-    wired = found.wired
+    wired = set(found.cables)
     working = _working(survey, {end for pair in (*found.radio, *wired) for end in pair}, options)
     if not working:
         raise UserError(f"{paths[0]}: every site is offline or planned; --keep-offline keeps them")
@@ -105,6 +117,8 @@ def import_mesh(paths: Sequence[Path], options: ImportOptions | None = None) -> 
     index = {site: relay for relay, site in enumerate(kept)}
     links = [(a, b) for a, b in sorted(radio) if a in index]
     ways = (way for pair in links for way in (pair, pair[::-1]) if way in found.losses)
+    capacities = Capacities(options.capacity_unit, options.backhaul_mbps)
+    note_radio_capacities(survey, found, links, capacities)
     mesh = Mesh(
         name=options.name or paths[0].name.lstrip(".").partition(".")[0],
         radio=Radio(interference_m=interference_m),
@@ -113,7 +127,10 @@ def import_mesh(paths: Sequence[Path], options: ImportOptions | None = None) -> 
         links=tuple((index[a], index[b]) for a, b in links),
         access_points=_access_points(survey, kept, options),
         origin=origin,
+        backhaul=tuple(backhaul_of(survey, found, index, capacities)),
     ).with_way_loss({(index[a], index[b]): found.losses[a, b] for a, b in ways})
+    if options.stand_ins:
+        mesh = with_stand_ins(survey, mesh)
     return mesh, list(survey.notes.values())
 
 
@@ -150,7 +167,7 @@ def _no_radio_link(survey: Survey, path: Path) -> UserError:
     reasons = "; ".join(
         f"{note.text}: {len(note.items):,}, such as {note.items[0]!r}"
         for note in survey.notes.values()
-        if note.kind == "dropped" and note.text.startswith(("Links", "Lines", "Cable"))
+        if note.kind == "dropped" and note.text.startswith(("Links", "Lines"))
     )
     return UserError(
         f"{path}: no radio link is left, though --range-m would link sites by distance. {reasons}"
@@ -241,7 +258,8 @@ def _feed(
 ) -> list[int]:
     """Marks the gateways that the files imply, and returns the sites to keep.
 
-    A mesh has no cables between relays, so a part that a cable feeds gets a gateway where the cable lands.
+    Backhaul feeds a part as radio does. But if it comes from a site that is dropped, such as a server with no
+    position, the roof where it lands is a gateway.
     """
     roofs, cables = survey.roofs, _neighbours(len(survey.roofs), wired)
     part_of = {site: number for number, part in enumerate(parts) for site in part}
@@ -256,12 +274,13 @@ def _feed(
     def follow_cables(newest: set[int]) -> None:
         while newest:
             fed.update(newest)
-            ends = {end for number in newest for site in parts[number] for end in cables[site]}
-            best_last = sorted(ends, key=lambda site: (len(neighbours[site]), -site))
-            landings = {part_of[site]: site for site in best_last if part_of[site] not in fed}
-            for site in sorted(landings.values()):
-                make_gateway(site, "Gateways, one in each part that only such a link feeds, where it lands")
-            newest = set(landings)
+            ways = [(site, end) for number in newest for site in parts[number] for end in cables[site]]
+            ways = [(site, end) for site, end in ways if part_of[end] not in fed]
+            outside = {end for site, end in ways if site not in places}
+            best_last = sorted(outside, key=lambda site: (len(neighbours[site]), -site))
+            for site in sorted({part_of[site]: site for site in best_last}.values()):
+                make_gateway(site, "Gateways, where a cable or tunnel lands from a site that is dropped")
+            newest = {part_of[end] for _, end in ways}
 
     follow_cables({part_of[site] for site in part_of if roofs[site].gateway})
     if not fed.intersection(placed):

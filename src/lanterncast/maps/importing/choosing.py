@@ -4,13 +4,13 @@ from itertools import product
 
 from lanterncast.maps.importing.columns import texts_under, told
 from lanterncast.maps.importing.fields import text_of
-from lanterncast.maps.importing.headings import FOREIGN, IGNORED, PLACES, meaning_of, plain
-from lanterncast.maps.importing.records import LINK_KEYS, SITE_KEYS, TOP, Records, list_of, names_links
+from lanterncast.maps.importing.headings import FOREIGN, IGNORED, PLACES, meaning_of, plain, words_in
+from lanterncast.maps.importing.records import LINK_KEYS, SITE_KEYS, Records, is_bare, list_of, names_links
 from lanterncast.maps.importing.survey import Listing, Survey
+from lanterncast.maps.importing.words import filed_under, is_radio_type
 from lanterncast.model.errors import UserError
 
-_BARE_KEYS = (TOP, "data", "results", "result", "items", "objects")
-"""Those under which services put whatever they were asked for."""
+_ENDS = ("source", "target", "ends")
 
 
 def headings_for(survey: Survey, listing: Listing, *names: str) -> list[str]:
@@ -56,15 +56,25 @@ def choose(survey: Survey, found: list[Records]) -> tuple[list[Records], list[Re
 
 
 def _links(survey: Survey, free: list[Records]) -> list[Records]:
-    """A list inside each site's record is not one of these, but that site's neighbours."""
+    """A list inside each site's record is not one of these, but that site's neighbours.
+
+    A usual name wins only over lists that reach no further site. Those of cables are read beside it.
+    """
     placed = [each for each in free if each.key in SITE_KEYS or has_positions(survey, each)]
     free = [each for each in free if not any(each.is_in(other) for other in placed)]
     ended = [each for each in free if has_ends(survey, each) and (each.key not in SITE_KEYS)]
     named = [each for each in free if names_links(each.name) and each.holder]
     usual = [each for key in LINK_KEYS for each in ended or named if each.key == key]
-    if usual:
-        return _only([each for each in usual if each.key == usual[0].key], "links")
-    return _only([each for each in ended if names_links(each.name)] or ended or named, "links")
+    if not usual:
+        return _only([each for each in ended if names_links(each.name)] or ended or named, "links")
+    best = _only([each for each in usual if each.key == usual[0].key], "links")[0]
+    titles = {each: " ".join(words_in(each.name)) for each in ended if not (each is best or each.is_in(best))}
+    titles = {each: title for each, title in titles.items() if "online" not in filed_under(title)}
+    backhaul = [each for each, title in titles.items() if is_radio_type(title) is False]
+    others = [each for each in titles if each not in backhaul]
+    reached = names_in(survey, best, *_ENDS) if others else set()
+    rivals = [each for each in others if each in usual or not names_in(survey, each, *_ENDS) <= reached]
+    return _only([best, *rivals], "links") + backhaul
 
 
 def _sites(survey: Survey, free: list[Records], links: list[Records]) -> list[Records]:
@@ -76,11 +86,11 @@ def _sites(survey: Survey, free: list[Records], links: list[Records]) -> list[Re
         and not any(each.is_in(other) for other in links)
     ]
     usual = [each for key in SITE_KEYS for each in free if each.key == key]
-    bare = [each for each in free if each.key in _BARE_KEYS and has_positions(survey, each)]
+    bare = [each for each in free if is_bare(each.key) and has_positions(survey, each)]
     usual = [each for each in usual if each.holder] + bare + [each for each in usual if not each.holder]
     placed = [each for each in free if has_positions(survey, each)]
     best_first = list(dict.fromkeys([*(each for each in usual if each.holder), *placed, *usual, *free]))
-    ends = {end for each in links if free[1:] for end in names_in(survey, each, "source", "target", "ends")}
+    ends = {end for each in links if free[1:] for end in names_in(survey, each, *_ENDS)}
     chosen: list[Records] = []
     for each in best_first if ends else ():
         if ends & (names := names_in(survey, each, "id", "name")) and (not chosen or each in placed):

@@ -9,12 +9,14 @@ from collections.abc import Callable, Iterator, Mapping
 
 from lanterncast.maps.importing.fields import degrees, lat_first, text_of
 from lanterncast.maps.importing.headings import (
+    AMOUNTS,
     BY_VALUES,
     FIELDS,
     FOREIGN,
     GUESSED,
     IGNORED,
     MAX_DEPTH,
+    NAMES,
     PLACES,
     SHARES,
     TOLD,
@@ -26,12 +28,14 @@ from lanterncast.maps.importing.headings import (
     meaning_of,
     plain,
     says_percent,
+    says_tq,
     unit_in,
     vocabulary,
     words_in,
 )
 from lanterncast.maps.importing.names import is_address
 from lanterncast.maps.importing.survey import Fields, Holds, Listing, Row, Survey
+from lanterncast.maps.importing.units import amount, unit_named
 from lanterncast.maps.importing.words import (
     ABSENT,
     DOWN,
@@ -44,12 +48,12 @@ from lanterncast.maps.importing.words import (
     cable_in,
     in_service,
     is_absent,
+    is_state,
     words_of,
 )
 
 _BLANK = vocabulary("null none nan n/a na #n/a nil - \N{EM DASH} \N{EN DASH} ? \\n")
-_NAMES = ("id", "name", "source", "target")
-_OF_LINKS = frozenset({"source", "target", "ends", "wired", "wireless", "etx", "time", *SHARES})
+_OF_LINKS = frozenset({"source", "target", "ends", "wired", "wireless", "etx", "time", *SHARES, *AMOUNTS})
 _OF_BOTH = frozenset({"type", "status", "online", "offline"})
 _READ = {"links": _OF_LINKS | _OF_BOTH, "sites": frozenset(FIELDS) - _OF_LINKS}
 _FLAGS = ("gateway", "online", "offline", "wired", "wireless")
@@ -263,6 +267,11 @@ def _fits(listing: Listing, heading: str, meaning: Meaning) -> bool:
             says_down = _SAYS_DOWN if name == "online" else YES
             is_filled = len(texts) == len(listing.rows)
             return words <= YES | NO | UP | DOWN and not (is_filled and words <= says_down)
+        case name if name in AMOUNTS:
+            unit = unit_named(heading, name)
+            return any(amount(text + unit * text[-1].isdigit(), name) for text in set(texts))
+        case "source" | "target":
+            return not all(map(is_state, words))
         case name if name in _FLAGS:
             return words <= YES | NO
         case "coordinates":
@@ -297,8 +306,10 @@ def _by_values(listing: Listing, heading: str, holds: Holds) -> Meaning | None:
     is_prose = is_remark(heading, titles=False) and any(":" in word or is_absent(word) for word in words)
     if holds == "sites" and are_roles and not (is_prose or is_personal(heading)):
         return Meaning("role", BY_VALUES)
-    if holds == "links" and words & WIRED and words & RADIO and words <= WIRED | RADIO:
-        return Meaning("type", BY_VALUES)
+    if holds == "links" and words & WIRED and words & RADIO:
+        is_text = is_remark(heading, titles=True) and not words <= WIRED | RADIO
+        if not is_text and 2 * len(words & (WIRED | RADIO)) >= len(words):
+            return Meaning("type", BY_VALUES)
     if words & _OUT_OF_SERVICE and words & UP and words <= UP | DOWN:
         return Meaning("status", BY_VALUES)
     return None
@@ -311,6 +322,8 @@ def _reader(heading: str, name: str) -> Reader:
     lon_first = key.startswith(("lon", "lng")) or bool(re.search("l(on|ng).*lat", key))
     is_geojson = words[-1:] == ["coordinates"] and not re.search("lat.*l(on|ng)", key)
     unit = unit_in(heading) if name in ("x", "y") else "%" * (name in SHARES and says_percent(heading))
+    unit = unit_named(heading, name) if name in AMOUNTS else unit
+    is_tq = name in SHARES and says_tq(heading)
     cable = min(WIRED.intersection(words), default="wired")
 
     def read(value: object) -> Iterator[tuple[str, str]]:
@@ -325,7 +338,7 @@ def _reader(heading: str, name: str) -> Reader:
                 yield name, "; ".join(pair)
         elif not (text := text_of(value)):
             return
-        elif name in _NAMES:
+        elif name in NAMES:
             yield name, text[:-2] if text.endswith(".0") and text[:-2].isdecimal() else text
         elif (word := text.lower()) in _BLANK or (name == "gateway" and _is_next_hop(text)):
             return
@@ -337,6 +350,8 @@ def _reader(heading: str, name: str) -> Reader:
             yield from zip(("lat", "lon"), map(str, position), strict=True)
         else:
             yield name, text + unit if text[-1] in "0123456789)-" else text
+            if is_tq:
+                yield "tq", "yes"
 
     return read
 
@@ -348,6 +363,8 @@ def _fields(row: Row, worst_first: list[Step], read: dict[str, str], holds: Hold
         for name, text in reader(row[heading]):
             if name in ("id", "name"):
                 aliases.append(text)
+            elif name in ("source", "target") and name in fields:
+                fields[f"{name}s"] = f"{fields[name]}\n{fields.get(f'{name}s', '')}"
             if name in ("id", "name", "online", "cable") or _rules_out(name, text, holds):
                 read.setdefault(heading, meant)
             if name == "cable":

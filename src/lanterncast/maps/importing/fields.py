@@ -4,25 +4,27 @@ import re
 import unicodedata
 
 from lanterncast.maps.earth import from_mercator
-from lanterncast.maps.importing.headings import MERCATOR, METRES_IN, SHARES
+from lanterncast.maps.importing.headings import AMOUNTS, MERCATOR, METRES_IN, SHARES
 from lanterncast.maps.importing.survey import UNREADABLE, Fields, Position, Roof, Span, Survey
+from lanterncast.maps.importing.units import gigahertz
 from lanterncast.maps.importing.words import (
     DOWN,
     GATEWAY,
     NO,
-    RADIO,
     UP,
     YES,
     cable_in,
     is_absent,
+    is_radio_type,
     mentions_absence,
     said_of_site,
     says_gateway,
-    words_of,
 )
 from lanterncast.model.errors import UserError
 
 _LARGEST = 1e9
+_LEAST_DISH_GHZ = 10
+"""No Wi-Fi channel is so high."""
 _DECIMAL = re.compile(r"-?[0-9]{1,8}(\.[0-9]+)?")
 _NUMBER, _MARK = r"(\d+(?:\.\d+)?)", "[ °o:'\"\N{PRIME}\N{RIGHT SINGLE QUOTATION MARK}”]"
 _LATITUDE = re.compile(r"^[NS] ?\d|\d\W{0,3}[NS]$")
@@ -125,19 +127,32 @@ def span_of(
     """`wired_types` are the format's own words for a link that is not radio."""
     ends = (fields["source"], fields["target"]) if fields.keys() >= {"source", "target"} else None
     kind, status = fields.get("type", "").lower(), fields.get("status", "")
-    words = words_of(kind, status)
     if cable_in(status) and not cable_in(kind):
         kind = status.lower()
-    wired = bool(cable_in(kind)) or kind in wired_types
+    ghz = gigahertz(fields["frequency"]) if "frequency" in fields else 0
+    if ghz >= _LEAST_DISH_GHZ and not is_absent(kind) and is_radio_type(kind) is not False:
+        band = f"{ghz:.0f}ghz"
+        if {kind, band}.isdisjoint(survey.radio_types):
+            survey.note(
+                "assumed", f"Links at {ghz:.0f} GHz are off the channel (--radio {band})", named(ends, where)
+            )
+            kind, wired_types = band, (band,)
+    wired = is_radio_type(kind) is False or kind in wired_types
     if kind in survey.wired_types | survey.radio_types:
         wired = kind in survey.wired_types
-    elif kind and not wired and not words & (RADIO | UP | DOWN):
+    elif kind and not wired and not is_radio_type(kind):
         text = f"Links of type {fields['type']!r} are radio (if not: --wired TYPE)"
         survey.note("assumed", text, named(ends, where))
     online = flag(fields, "online", where, default=True) and not is_absent(kind)
     measures = {name: fields[name] for name in (*SHARES, "etx") if name in fields}
     span = Span(where, ends, line, wired, online, measures=measures, status=status, kind=kind)
     span.title, span.time = fields.get("remarks", ""), fields.get("time", "")
+    span.rates = {name: fields[name] for name in AMOUNTS if name in fields}
+    span.is_tq = "tq" in fields
+    if "sources" in fields and "targets" in fields:
+        span.other_ends = tuple(
+            zip(fields["sources"].split("\n"), fields["targets"].split("\n"), strict=False)
+        )
     return span
 
 

@@ -1,24 +1,31 @@
 """JSON lists of sites and of links, with what NetJSON, D3 and Terragraph mean by some of their fields."""
 
+import re
+
 from lanterncast.maps.importing.choosing import has_positions, headings_for, names_in
 from lanterncast.maps.importing.columns import Meanings, read_listing, texts_under
 from lanterncast.maps.importing.fields import roof_of, span_of, text_of
-from lanterncast.maps.importing.headings import OF_FORMAT, Meaning, words_in
+from lanterncast.maps.importing.headings import OF_FORMAT, Meaning, plain, words_in
 from lanterncast.maps.importing.meshviewer import is_meshviewer, read_meshviewer
-from lanterncast.maps.importing.quality import BABEL_UNIT, OLSR_UNIT, settle_qualities
+from lanterncast.maps.importing.quality import is_infinite, settle_qualities
 from lanterncast.maps.importing.records import Records, list_of, names_links
+from lanterncast.maps.importing.routers import is_default_route
+from lanterncast.maps.importing.scales import BABEL_UNIT, OLSR_UNIT
 from lanterncast.maps.importing.status import settle_statuses
 from lanterncast.maps.importing.survey import Fields, Roof, Span, Survey
-from lanterncast.maps.importing.words import filed_under
+from lanterncast.maps.importing.words import cable_in, filed_under, is_radio_type
 from lanterncast.model.errors import UserError
 
 _OLSR_ROUTERS, _OLSR_NETWORKS = ("local", "node"), ("lan", "attached")
 """The types that olsrd2 gives its nodes and links. Its graph also holds the networks behind each router."""
+_COSTS = ("cost", "linkcost", "costtext")
 _PLACE_WORDS = frozenset({"site", "location", "place", "tower", "roof", "building"})
 
 
-def read_graph(survey: Survey, sites: list[Records], links: list[Records], places: list[Records]) -> None:
-    """`places` are the document's other lists with positions."""
+def read_graph(
+    survey: Survey, sites: list[Records], links: list[Records], places: list[Records], protocol: str = ""
+) -> None:
+    """`places` are the document's other lists with positions. `protocol` is for one that names none."""
     if links and not sites and not names_links(links[0].name):
         sites = _unmixed(survey, links[0])
     if any(heading.startswith("nodeinfo.") for nodes in sites for heading in nodes.headings):
@@ -27,13 +34,33 @@ def read_graph(survey: Survey, sites: list[Records], links: list[Records], place
         read_meshviewer(survey, sites[0], edges)
         return
     header = next((each.holder for each in (*links, *sites)), {})
-    protocol, metric = (text_of(header.get(key)).lower() for key in ("protocol", "metric"))
+    protocol, metric = (
+        _family(text_of(header.get("protocol")) or protocol),
+        plain(text_of(header.get("metric"))),
+    )
     networks = set[str]()
     roofs = [roof for nodes in sites for roof in _roofs(survey, nodes, places, protocol, networks)]
     spans = [span for edges in links for span in _spans(survey, edges, protocol, metric, networks)]
     _name_by_position(survey, roofs, spans)
-    settle_qualities(survey, spans, etx_unit={"babel": BABEL_UNIT, "olsr": OLSR_UNIT}.get(protocol))
+    settle_qualities(survey, spans, usual_unit={"babel": BABEL_UNIT, "olsr": OLSR_UNIT}.get(protocol))
     survey.add(*roofs, *spans)
+
+
+def _family(protocol: str) -> str:
+    """One name for each routing protocol, however its daemon, its versions and its tools spell it."""
+    name = plain(protocol)
+    if name.startswith(("olsr", "oonf")):
+        return "olsr2" if re.match(r"olsrd?v?2|oonf", name) else "olsr"
+    return next((family for family in ("babel", "batman") if name.startswith(family)), protocol.lower())
+
+
+def _cost_means(protocol: str, metric: str) -> str | None:
+    """The field that a link's `cost` is. A daemon that names no metric uses its default."""
+    if metric in ("", "none", "null", "unknown", "default"):
+        metric = {"olsr": "etx", "batman": "tq"}.get(protocol, "")
+    if protocol == "babel" or metric.startswith(("etx", "expectedtransmissioncount")):
+        return "etx"
+    return "quality" if "tq" in metric or metric in ("transmitquality", "batmaniv") else None
 
 
 def _unmixed(survey: Survey, mixed: Records) -> list[Records]:
@@ -71,6 +98,9 @@ def _roofs(
         if addresses := list_of(row.get("local_addresses")):
             roofs[-1].aliases += tuple(map(text_of, addresses))
             nodes.read["local_addresses"] = "name"
+        if protocol and roofs[-1].id:
+            others = map(text_of, (row.get("dualstack_id"), *addresses))
+            survey.routers.append((roofs[-1].id, *filter(None, others)))
     return roofs
 
 
@@ -117,18 +147,29 @@ def _precedence(roof: Roof) -> tuple[bool, bool]:
 
 
 def _spans(survey: Survey, edges: Records, protocol: str, metric: str, networks: set[str]) -> list[Span]:
-    counts_tries = metric.startswith("etx") or protocol == "babel" or (protocol == "olsr" and not metric)
-    cost_is = "etx" if counts_tries else "quality" if metric == "tq" else None
-    listed = read_listing(survey, edges, "links", {"cost": Meaning(cost_is, OF_FORMAT)} if cost_is else {})
-    filed, spans = filed_under(" ".join(words_in(edges.name))), []
+    cost_is = _cost_means(protocol, metric)
+    costs = [heading for heading in edges.headings if plain(heading) in _COSTS]
+    meanings = {h: Meaning(cost_is, OF_FORMAT - (h != "cost_text")) for h in costs} if cost_is else {}
+    if protocol == "olsr2" and not cost_is:
+        meanings["cost_text"] = Meaning("capacity", OF_FORMAT)
+    listed = read_listing(survey, edges, "links", meanings)
+    title, spans = " ".join(words_in(edges.name)), []
+    filed = filed_under(title) | ({"tq": "yes"} if cost_is == "quality" else {})
+    if "type" not in filed and (is_radio_type(title) is False or cable_in(protocol)):
+        filed["type"] = cable_in(protocol) or "backhaul"  # NetJSON also describes WireGuard and the like.
     for fields, row, where in zip(listed, edges.rows, edges.wheres, strict=True):
-        if networks & {fields.get("source"), fields.get("target")}:
+        if ranges := networks & (ends := {fields.get("source", ""), fields.get("target", "")}):
+            survey.uplinks += ends - ranges if any(map(is_default_route, ranges)) else ()
             continue
+        if any(is_infinite(text_of(row.get(heading))) for heading in costs):
+            fields["etx"] = "infinite"
         if protocol.startswith("olsr") and fields.get("type") in _OLSR_ROUTERS:
             del fields["type"]  # Which router reported the link, not what carries it.
         spans.append(span_of(survey, filed | fields, where))
         if text_of(row.get("cost")) and not spans[-1].measures:
-            survey.note("assumed", "Links whose cost is not an ETX or a TQ are good", where)
+            survey.note(
+                "assumed", "Links whose cost is not an ETX or a TQ are good (--column etx=cost)", where
+            )
     return spans
 
 

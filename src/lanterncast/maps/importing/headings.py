@@ -9,6 +9,8 @@ import unicodedata
 from functools import lru_cache
 from typing import NamedTuple
 
+from lanterncast.maps.importing.units import unit_named
+
 IGNORED = "ignore"
 """The field to which a user maps a heading that should not be read."""
 MAX_DEPTH = 8
@@ -96,14 +98,25 @@ _HINTS = {
     " linksto neighbour neighbor peer parent upstream",
 }
 """Words that mean a field only if its values agree."""
-FIELDS = tuple(SPELLINGS | _HINTS)
+_AMOUNTS = {
+    "capacity": "capacity bandwidth bw speed bitrate datarate rate throughput bandbreite downlinkcapacity"
+    " downlink download downloadspeed downspeed txcapacity txrate txbitrate",
+    "capacity_back": "capacityback uplinkcapacity upload uploadspeed upspeed rxcapacity rxrate rxbitrate",
+    "delay": "delay latency latenz",
+    "rtt": "rtt roundtrip roundtriptime ping",
+    "frequency": "frequency freq band frequenz",
+}
+"""Those that have a unit, and that the values must likewise bear out."""
+AMOUNTS = tuple(_AMOUNTS)
+FIELDS = tuple(SPELLINGS | _HINTS | _AMOUNTS)
+NAMES = ("id", "name", "source", "target")
 SHARES = ("quality", "quality_back", "loss", "loss_back")
 PLACES = ({"lat", "lon"}, {"x", "y"}, {"wkt"}, {"coordinates"})
 POSITION = frozenset().union(*PLACES)
 
-_USUAL, _HINTED = (
+_USUAL, _HINTED, _MEASURED = (
     {word: Meaning(name, rank) for name, words in table.items() for rank, word in enumerate(words.split())}
-    for table in (SPELLINGS, _HINTS)
+    for table in (SPELLINGS, _HINTS, _AMOUNTS)
 )
 _NOUNS = vocabulary(
     "node site relay device router host station roof rooftop tower mast pole building endpoint"
@@ -114,6 +127,12 @@ _BAGS = _FILLERS | vocabulary(
     " identification overview config stats statistics metrics custom"
 )
 """The names of objects that only gather a record's own fields."""
+_NO_NAMES = _BAGS - _NOUNS - {"identification"}
+"""A heading that ends in one of these tells of a site, as `from.device.status` does, and does not name it."""
+_QUALIFIERS = vocabulary(
+    "in max maximum nominal rated stated measured estimated avg average mean one way oneway port backhaul"
+    " value"
+)
 _REMARKS = vocabulary("description desc comment comments note notes remark remarks beschreibung bemerkung")
 _PEOPLE = vocabulary(
     "owner host contact admin administrator user member operator manager maintainer installer tenant resident"
@@ -166,7 +185,13 @@ def meaning_of(heading: str) -> Meaning | None:
         return share  # Its brackets may hold its direction.
     if usual := _look_up(plain(_without_remarks(heading)), _USUAL):
         return usual
+    if measured := _measured(heading):
+        return Meaning(measured.field, GUESSED + measured.rank + len(words))
     if guess := _guess(words, _FILLERS) or _guess_from_path(heading):
+        if guess.field in NAMES and words[-1] in _NO_NAMES:
+            return None
+        if guess.field in ("source", "target") and "site" not in words:
+            words.append("")  # A site is a better end than one of its devices.
         return Meaning(guess.field, GUESSED + guess.rank % GUESSED + len(words))
     last = _guess(words[-1:], _FILLERS) or _guess(words_in(heading.rpartition(".")[2]), _FILLERS)
     if last and last.field in POSITION | {"neighbours"} and _SIDES.isdisjoint(words):
@@ -206,6 +231,11 @@ def is_remark(heading: str, *, titles: bool) -> bool:
     return is_own and (key in _REMARKS or (titles and key in ("name", "title", "label", "linkname")))
 
 
+def gathers_fields(key: str) -> bool:
+    """Whether an object under this key is part of a record, as `data` and `location` are."""
+    return _BAGS.issuperset(words := words_in(key)) or any(map(_is_position, words))
+
+
 def is_own_address(heading: str) -> bool:
     """Whether it may hold a site's IP or MAC addresses, and not those of its gateway or its neighbours."""
     words = set(words_in(heading.lower() if heading.isalnum() and heading.startswith("IP") else heading))
@@ -220,8 +250,26 @@ def is_olsr_quality(heading: str) -> bool:
     )
 
 
+def says_tq(heading: str) -> bool:
+    return "tq" in words_in(heading)
+
+
 def says_percent(heading: str) -> bool:
     return "%" in heading or plain(heading).endswith(("pct", "percent"))
+
+
+def _measured(heading: str) -> Meaning | None:
+    """An amount, by its name or by a rate's unit alone. UISP gives capacities inside a link's ends."""
+    if (key := plain(heading.rpartition(".")[2])) in ("downlinkcapacity", "uplinkcapacity"):
+        return _MEASURED[key]
+    for name in AMOUNTS:
+        unit = unit_named(heading, name)
+        words = words_in("".join(heading.rsplit(unit, 1)) if unit else heading)
+        spelling = "".join(word for word in words if word not in _BAGS | _QUALIFIERS)
+        found = _MEASURED.get(spelling or ("rate" if len(unit) > 3 else ""))
+        if found and found.field == name:
+            return found
+    return None
 
 
 def _guess(words: list[str], fillers: frozenset[str]) -> Meaning | None:

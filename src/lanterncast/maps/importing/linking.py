@@ -19,7 +19,6 @@ from lanterncast.maps.importing.words import cable_in, said_by, without_names
 from lanterncast.model.mesh import Link, Way, link
 
 _OFFLINE = "Links that are offline or planned, or end at a site that is"
-_WIRED = "Cable, VPN and other links off the mesh's channel (--radio TYPE)"
 _UNHEARD = "Links heard in only one direction, or with no reading for the other (--one-way keep)"
 _MIRRORED = "Links with a reading for only one direction are as good in reverse (--one-way drop)"
 _LISTED_ONCE = "Links with no reading that only one end lists, unlike most, work both ways"
@@ -39,6 +38,15 @@ class _Entry(NamedTuple):
     span: Span
 
 
+class Cable(NamedTuple):
+    """The records of one kind of link off the channel between two sites."""
+
+    listed: list[tuple[int, Span]]
+    """Each with its first end."""
+    qualities: dict[int, float]
+    """By sender."""
+
+
 class Links:
     """Sites are positions in `survey.roofs`."""
 
@@ -46,9 +54,12 @@ class Links:
         self.radio: set[Link] = set()
         """Those in service."""
         self.losses: dict[Way, float] = {}
-        self.wired: set[Link] = set()
+        self.cables: dict[Link, list[Cable]] = {}
+        self.rated: dict[Link, list[Span]] = {}
+        """The records of each radio link that states a capacity."""
         self.weak: set[Link] = set()
         self._survey, self._min_quality = survey, min_quality
+        self._too_weak = f"Links with a quality below {min_quality:g} (--min-quality)"
         self._dropped: list[tuple[Link, str, str]] = []
         by_pair = defaultdict[Link, list[_Entry]](list)
         for a, b, span in joined_by(survey, names):
@@ -67,13 +78,14 @@ class Links:
         for pair, why, label in self._dropped:
             if pair in written:
                 self._survey.note(
-                    "assumed", "Sites with a cable or an offline link have a radio link too", label
+                    "assumed", "Sites with an offline or failed link have a radio link too", label
                 )
             else:
                 self._survey.note("dropped", why, label)
 
     def _radios(self, pair: Link, entries: list[_Entry]) -> list[_Entry]:
-        survey, radios = self._survey, []
+        """Sets the others aside."""
+        survey, radios, wired = self._survey, [], dict[str, list[_Entry]]()
         sites_work = all(survey.roofs[site].online for site in pair)
         # A bare line is one more drawing of whatever the others say that the link is.
         described = [entry for entry in entries if not _is_bare(entry.span)]
@@ -84,9 +96,14 @@ class Links:
                 self._dropped.append((pair, _OFFLINE, self._label(entry)))
             elif not entry.span.wired:
                 radios.append(entry)
-            elif pair not in self.wired:
-                self.wired.add(pair)
-                self._dropped.append((pair, _WIRED, self._label(entry)))
+            else:
+                wired.setdefault(entry.span.kind, []).append(entry)
+        for alike in wired.values():
+            qualities = self._qualities(alike)
+            if min(qualities.values(), default=1) < self._min_quality:
+                self._dropped.append((pair, self._too_weak, self._label(alike[0])))
+            else:
+                self.cables.setdefault(pair, []).append(Cable([(a, span) for a, _, span in alike], qualities))
         return radios
 
     def _settle(self, pair: Link, radios: list[_Entry]) -> None:
@@ -100,7 +117,7 @@ class Links:
         is_unheard = self._one_way == "drop" if self._one_way else self._is_directed and ways_read == 1
         why = ""
         if min(qualities.values(), default=1) < self._min_quality:
-            why = f"Links with a quality below {self._min_quality:g} (--min-quality)"
+            why = self._too_weak
         elif is_one_way and is_unheard:
             why = _UNHEARD
         if why:
@@ -112,6 +129,10 @@ class Links:
         elif len(senders) == 1 and self._are_listed_twice and all(map(_has_no_reading, radios)):
             survey.note("assumed", _LISTED_ONCE, label)
         self.radio.add(pair)
+        if rated := [
+            span for _, _, span in radios if "capacity" in span.rates or "capacity_back" in span.rates
+        ]:
+            self.rated[pair] = rated
         for way in (pair, pair[::-1]) if qualities else ():
             self.losses[way] = round(1 - qualities.get(way[0], min(qualities.values())), 4)
 

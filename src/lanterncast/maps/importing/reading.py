@@ -1,21 +1,24 @@
 """Gives each file to its reader, and refuses one that was opened but not understood."""
 
 import re
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from itertools import accumulate
 from pathlib import Path
 
-from lanterncast.maps.importing.documents import read_json
+from lanterncast.maps.importing.documents import Answers, read_document
 from lanterncast.maps.importing.ends import read_ends
 from lanterncast.maps.importing.kml import read_kml
 from lanterncast.maps.importing.names import loosely
 from lanterncast.maps.importing.neighbours import check_no_links_were_missed, read_neighbours
+from lanterncast.maps.importing.olsr import TABLE_TITLE, tables_as_document
 from lanterncast.maps.importing.quality import settle_qualities
+from lanterncast.maps.importing.routers import IpVersion, mark_uplinks, merge_routers, settle_ip_versions
+from lanterncast.maps.importing.sense import check_ends, prefer_known_ends
 from lanterncast.maps.importing.status import settle_statuses, settle_types
 from lanterncast.maps.importing.survey import UNREADABLE, Holds, Listing, Roof, Span, Survey, headings_found
 from lanterncast.maps.importing.tables import read_csv
 from lanterncast.model.errors import UserError
-from lanterncast.model.files import read_text
+from lanterncast.model.files import decode_json, read_text
 
 _ADVICE = {
     **dict.fromkeys((".xlsx", ".xls", ".ods"), "save each sheet as CSV (UTF-8) first"),
@@ -29,11 +32,10 @@ _BRACED_TITLE = re.compile(r"\s*\{[^\n]*\}[^\n{}]*\n\s*(?!\"[^\"\n]*\"\s*:)[\w\"
 _GRAPH_LANGUAGE = re.compile(r"^\s*(?:(graph\s*\[)|(?:strict )?(?:di)?graph\b[^\n{,;]*\{)", re.MULTILINE)
 
 
-def read_files(survey: Survey, paths: Sequence[Path]) -> None:
+def read_files(survey: Survey, paths: Sequence[Path], ip_version: IpVersion | None) -> None:
     empty_handed = []
-    for path in paths:
-        first_listing, first_roof, first_span = len(survey.listings), len(survey.roofs), len(survey.spans)
-        _read_file(survey, path)
+    first_listing = first_roof = first_span = 0
+    for path in _read_each(survey, paths):
         listings = survey.listings[first_listing:]
         roofs, spans = survey.roofs[first_roof:], survey.spans[first_span:]
         if spans and not any(span.ends or span.line for span in spans):
@@ -42,6 +44,10 @@ def read_files(survey: Survey, paths: Sequence[Path]) -> None:
             empty_handed.append(f"{path}: no field was taken for a position; {_headings(listings, 'sites')}")
         settle_statuses(survey, roofs)
         _settle_links(survey, spans)
+        first_listing, first_roof, first_span = len(survey.listings), len(survey.roofs), len(survey.spans)
+    merge_routers(survey)
+    prefer_known_ends(survey)
+    listed_spans = list(survey.spans)
     for spans in read_neighbours(survey):
         _settle_links(survey, spans)
         survey.add(*spans)
@@ -54,6 +60,7 @@ def read_files(survey: Survey, paths: Sequence[Path]) -> None:
     has_sites = bool(survey.roofs)
     read_ends(survey)
     _account(survey)
+    check_ends(survey, listed_spans, has_sites=has_sites)
     if not has_sites:
         named = {end: span.where for span in survey.spans for end in span.ends or ()}
         known = {loosely(roof.id) for roof in survey.roofs}
@@ -66,6 +73,18 @@ def read_files(survey: Survey, paths: Sequence[Path]) -> None:
     if not survey.roofs:
         dropped = "".join(f". {note.text}" for note in survey.notes.values() if note.kind == "dropped")
         raise UserError(f"{paths[0]}: there is no site in it{dropped}")
+    mark_uplinks(survey)
+    settle_ip_versions(survey, ip_version)
+
+
+def _read_each(survey: Survey, paths: Sequence[Path]) -> Iterator[str]:
+    """Yields each file's name once it is read. Single routers' answers are read last, as one file."""
+    answers = Answers()
+    for path in paths:
+        _read_file(survey, answers, path)
+        yield str(path)
+    answers.read(survey)
+    yield answers.sites.file or str(paths[0])
 
 
 def _settle_links(survey: Survey, spans: list[Span]) -> None:
@@ -110,14 +129,16 @@ def _unread(listing: Listing) -> list[str]:
     return [path for path in dict.fromkeys(closed) if path.strip()]
 
 
-def _read_file(survey: Survey, path: Path) -> None:
+def _read_file(survey: Survey, answers: Answers, path: Path) -> None:
     suffix = path.suffix.lower()
     if suffix in _ADVICE:
         raise UserError(f"{path}: {_ADVICE[suffix]}")
     if suffix in (".kml", ".kmz", ".xml") or _XML.match(text := read_text(path).lstrip(" ")):
         read_kml(survey, path)
+    elif TABLE_TITLE.search(text[:2000]) and (tables := tables_as_document(text, str(path))):
+        read_document(survey, answers, tables, str(path))
     elif suffix.endswith("json") or (_JSON.match(text) and not _BRACED_TITLE.match(text)):
-        read_json(survey, text, path)
+        read_document(survey, answers, decode_json(text, object, path), str(path))
     elif graph := _GRAPH_LANGUAGE.search(text[:2000]):
         kind = "GML, the Graph Modelling Language" if graph[1] else "Graphviz's DOT"
         raise UserError(f"{path}: this is {kind}, which is not read; save it as node-link JSON or CSV")

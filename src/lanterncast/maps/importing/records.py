@@ -3,10 +3,11 @@
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from itertools import islice
 from typing import Any
 
 from lanterncast.maps.importing.fields import lon_lat, text_of
-from lanterncast.maps.importing.headings import FOREIGN, MAX_DEPTH, PLACES, plain, words_in
+from lanterncast.maps.importing.headings import FOREIGN, MAX_DEPTH, PLACES, gathers_fields, plain, words_in
 from lanterncast.maps.importing.survey import Listing, Position, Row, Survey
 
 Object = dict[str, Any]
@@ -15,6 +16,7 @@ SITE_KEYS = ("nodes", "sites", "routers", "devices", "vertices")
 LINK_KEYS = ("links", "edges", "connections", "topology")
 TOP = "list"
 """The path of a document that is itself a list."""
+_BARE_KEYS = (TOP, "data", "results", "result", "items", "objects", "response", "payload")
 _LINK_WORDS = frozenset({*LINK_KEYS, "link", "edge", "connection", "adjacency"})
 
 
@@ -45,6 +47,11 @@ def list_of(value: object) -> list[Any]:
 
 def vertex(coordinates: object) -> Position | None:
     return lon_lat(*pair) if len(pair := list_of(coordinates)[:2]) == 2 else None
+
+
+def is_bare(key: str) -> bool:
+    """Whether services put whatever they were asked for under it."""
+    return plain(key) in _BARE_KEYS
 
 
 def names_links(name: str) -> bool:
@@ -136,10 +143,28 @@ def _is_keyed(survey: Survey, value: Object, name: str) -> bool:
         return False
     if _is_named(survey, name):
         return True
-    members = (member for member in value.values() if isinstance(member, dict))
-    rows = (flatten(survey, member) for member in members if "features" not in member)
-    named = (survey.fields_named(row, FOREIGN) for row in rows)
-    return any(fields >= needed for fields in named for needed in (*PLACES, {"source", "target"}))
+    members = {key: member for key, member in value.items() if isinstance(member, dict)}
+    if any(_wraps_records(survey, member, f"{name}.{key}".lstrip(".")) for key, member in members.items()):
+        return False
+    return any(_is_record(survey, member) for member in members.values())
+
+
+def _wraps_records(survey: Survey, value: Object, name: str) -> bool:
+    """Whether it is a list of records by their ids, though it could pass for one record with long paths."""
+    if survey.told_of(name):
+        return True
+    if not all(isinstance(member, dict) for member in value.values()) or name.count(".") > MAX_DEPTH:
+        return False
+    if any(is_bare(key) and _wraps_records(survey, member, f"{name}.{key}") for key, member in value.items()):
+        return True
+    records = (key for key, member in value.items() if not gathers_fields(key) and _is_record(survey, member))
+    least = 1 if is_bare(name.rpartition(".")[2]) else 2
+    return len(list(islice(records, least))) == least
+
+
+def _is_record(survey: Survey, value: Object) -> bool:
+    fields = set() if "features" in value else survey.fields_named(flatten(survey, value), FOREIGN)
+    return any(fields >= needed for needed in (*PLACES, {"source", "target"}))
 
 
 def _members(value: list[Any] | Object) -> Iterator[tuple[object, Object | None]]:

@@ -74,6 +74,12 @@ class Span(Struct):
     """Its name and description, which may say what it is."""
     time: str = ""
     """Of the reading."""
+    rates: dict[str, str] = {}
+    """What its file says of its capacity and delay."""
+    is_tq: bool = False
+    """Whether its file calls its quality a TQ, as batman-adv does."""
+    other_ends: tuple[tuple[str, str], ...] = ()
+    """What else its record calls its ends, best first."""
 
     @property
     def is_measured(self) -> bool:
@@ -150,11 +156,17 @@ class Survey:
     """What the user says that x and y are in, where a file does not."""
     by_range: bool = False
     """Whether the user has asked for sites to be linked by distance."""
+    scale: str = ""
+    """What the user says that a perfect link's quality or cost is."""
     unheeded: dict[str, str] = field(default_factory=dict)
     """For each of `columns` and `records` that no file has had yet, the complaint."""
     listings: list[Listing] = field(default_factory=list)
     roofs: list[Roof] = field(default_factory=list)
     spans: list[Span] = field(default_factory=list)
+    routers: list[tuple[str, ...]] = field(default_factory=list)
+    """The names that a routing daemon gives one router, the main one first."""
+    uplinks: list[str] = field(default_factory=list)
+    """The routers that announce a route to the internet."""
     notes: dict[str, Note] = field(default_factory=dict)
 
     def note(self, kind: Kind, text: str, *items: str) -> None:

@@ -10,15 +10,20 @@ from pathlib import Path
 from lanterncast.maps.importing.fields import lon_lat, text_of
 from lanterncast.maps.importing.geojson import Feature, read_features
 from lanterncast.maps.importing.headings import FOREIGN, GUESSED, PLACES
+from lanterncast.maps.importing.olsr import TABLE_TITLE
 from lanterncast.maps.importing.survey import Listing, Position, Row, Survey, headings_found
 from lanterncast.maps.importing.words import plainly_filed_under
 from lanterncast.model.errors import UserError
 
 MAX_TITLE_LINES = 50
+_ENDS = frozenset({"source", "target"})
+_FIGURE = re.compile(r"\d")
 _DELIMITERS = ",;\t|"
 
 
 def read_csv(survey: Survey, text: str, path: Path) -> None:
+    if "Table:" in text and (count := len(TABLE_TITLE.findall(text))) > 1:
+        raise UserError(f"{path}: it has {count} tables; save that of sites or links as a file of its own")
     above, delimiter = _find_header(survey, text, path)
     lines = islice(io.StringIO(text), above, None)
     rows = csv.reader(lines, delimiter=delimiter, skipinitialspace=True)
@@ -37,9 +42,12 @@ def read_csv(survey: Survey, text: str, path: Path) -> None:
     titles = [line for line in islice(io.StringIO(text), above) if line.strip(f'{_DELIMITERS} "\r\n')]
     if titles:
         survey.note("unread", "Lines above a table's header", f"{path}, before line {above + 1}")
+    after_a_gap = False
     try:
         for row in rows:
             where = f"{path}, line {above + rows.line_num}"
+            _check_same_table(survey, table, headings, row, where, after_a_gap=after_a_gap)
+            after_a_gap = sum(map(bool, row)) < 2 <= len(headings)
             if any(map(text_of, row[len(headings) :])):
                 raise UserError(
                     f"{where}: {len(row)} cells under {len(headings)} headings; quote any {delimiter!r}"
@@ -59,6 +67,25 @@ def read_csv(survey: Survey, text: str, path: Path) -> None:
     )
     filed = plainly_filed_under("".join(titles))
     read_features(survey, (feature._replace(filed=filed) for feature in features), str(path))
+
+
+def _check_same_table(
+    survey: Survey, table: Listing, headings: list[str], row: list[str], where: str, *, after_a_gap: bool
+) -> None:
+    """Raises a UserError at the header of another table. But `Site A, Site B` may be a link."""
+    if row == headings or _FIGURE.search("\t".join(row)):
+        return
+    cells = [cell for cell in map(text_of, row) if cell[1:]]
+    if len(names := survey.fields_named(cells, GUESSED)) < 2:
+        return
+    has_same_ends = survey.fields_named(set(cells) & set(headings), GUESSED) >= _ENDS
+    is_of_other_kind = names >= _ENDS and not survey.fields_named(headings, GUESSED) >= _ENDS
+    is_new = after_a_gap and table.rows and all(set(cells).isdisjoint(each.values()) for each in table.rows)
+    if names >= {"lat", "lon"} or has_same_ends or is_of_other_kind or is_new:
+        raise UserError(
+            f"{where}: another table starts here, with the headings {', '.join(map(repr, cells[:6]))[:200]};"
+            " save each table as a file of its own, and give those of sites and links"
+        )
 
 
 def _without_headers(survey: Survey, table: Listing, ends: list[str]) -> Listing:

@@ -41,9 +41,13 @@ RADIO = vocabulary(
 WIRED = vocabulary(
     "cable cables cabled wire wires wired ethernet eth lan fiber fibers fibre fibres vpn vpns tunnel"
     " tunnels tun wireguard fastd l2tp gre vxlan dtd xlink laser openvpn ipsec tinc zerotier copper dsl"
+    " pon gpon epon xgspon ftth coax coaxial docsis moca adsl vdsl sfp airfiber mmwave"
     " powerline kabel glasfaser lwl fibra câble 24ghz 60ghz 70ghz 80ghz"
 )
 GATEWAY = vocabulary("gateway gateways gw supernode supernodes uplink pop")
+_BACKHAUL_TYPES = vocabulary("backhaul dish dishes microwave lte cellular satellite starlink")
+"""As a link's type these are off the channel. In a remark they may only tell of its aerial or its purpose."""
+_STATES = (YES | NO | UP | DOWN) | vocabulary("unauthorized unauthorised unknown")
 _ANY_NETWORK = vocabulary("lan ethernet")
 """These mean a cable only by themselves: a wireless LAN is radio."""
 _WANTING = vocabulary("none needs needed need wants wanted lacks missing lost via behind candidate former")
@@ -126,6 +130,20 @@ def cable_in(text: str) -> str:
     if "wireless" in _denied(order):
         return "wired"
     return min(said & (WIRED - _ANY_NETWORK if said & RADIO - {"mesh"} else WIRED), default="")
+
+
+@lru_cache(maxsize=4096)
+def is_radio_type(kind: str) -> bool | None:
+    """Whether a link of this type is on the mesh's channel. None if its words do not tell."""
+    words = words_of(kind)
+    if cable_in(kind) or (words & _BACKHAUL_TYPES and not words & RADIO):
+        return False
+    return True if words & RADIO or in_service(kind) or is_absent(kind) else None
+
+
+def is_state(text: str) -> bool:
+    """Whether it is a status or a flag, and hardly a name. A letter or a number may be either."""
+    return len(text) > 1 and text.isalpha() and text.lower() in _STATES
 
 
 def says_gateway(text: str) -> bool:

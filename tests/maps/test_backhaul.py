@@ -1,0 +1,160 @@
+"""W1002: fibre, dish and tunnel links are kept as backhaul, with what the files say of them."""
+
+import json
+
+import pytest
+
+from lanterncast.cli.main import main
+from lanterncast.model.backhaul import Backhaul
+from lanterncast.model.errors import UserError
+from tests.maps.test_importing import gateways, noted
+
+SITES = "id,lat,lon,gateway\noak,10,20,yes\nelm,10.002,20,\nash,10.02,20,\nfir,10.022,20,\n"
+
+
+def with_fibre(headings, *rows):
+    """Radio joins oak to elm and ash to fir. Each row is a fibre from elm to ash."""
+    return f"from,to,type,{headings}\noak,elm,wifi\nash,fir,wifi\n" + "".join(
+        f"elm,ash,fiber,{r}\n" for r in rows
+    )
+
+
+@pytest.mark.parametrize(
+    ("heading", "value", "mbps"),
+    [
+        ("mbps", "50", 50),
+        ("capacity", "50", 50),
+        ("Capacity (Mbit/s)", "50", 50),
+        ("capacity_mbps", '"1,000"', 1000),
+        ("speed_gbps", '"2,5"', 2500),
+        ("bandwidthKbps", "50 000", 50),
+        ("link_rate_bps", "5e7", 50),
+        ("max speed", "1 Gbps", 1000),
+        ("speed", "10GbE", 10_000),
+        ("speed", "100M", 100),
+        ("speed", "1 Gb/s", 1000),
+        ("throughput", "12.5 MB/s", 100),
+        ("bandwidth", "100/20 Mbit/s", 20),
+        ("capacity", "50000000", 50),
+        ("tx_rate,rx_rate", "130,65", 65),
+        ("from.device.overview.downlinkCapacity", "650000000", 650),
+    ],
+)
+def test_a_capacity_is_read_in_any_usual_unit(imported, heading, value, mbps):
+    assert imported(SITES, with_fibre(heading, value))[0].backhaul == (Backhaul((1, 2), mbps),)
+
+
+@pytest.mark.parametrize(
+    ("heading", "value", "delay_ms"),
+    [
+        ("delay_ms", "4", 4),
+        ("latency", "4", 4),
+        ("Latency (s)", "0.004", 4),
+        ("delay", "250 \N{MICRO SIGN}s", 0.25),
+        ("delayUs", "250", 0.25),
+        ("rtt_ms", "8", 4),
+        ("ping", "8.5ms", 4.25),
+    ],
+)
+def test_so_is_a_delay(imported, heading, value, delay_ms):
+    assert imported(SITES, with_fibre(heading, value))[0].backhaul[0].delay_ms == delay_ms
+
+
+def test_each_direction_keeps_its_loss_and_the_slower_one_gives_the_capacity(imported):
+    mesh, _ = imported(SITES, with_fibre("loss,mbps", "2%,100") + "ash,elm,fiber,5%,20\nash,elm,vpn,,10\n")
+    assert mesh.backhaul == (Backhaul((1, 2), 20, 0.02, 0.05),)
+
+
+@pytest.mark.parametrize(("heading", "value"), [("mbps", ""), ("mbps", "0"), ("bandwidth_mhz", "40")])
+def test_a_capacity_that_is_not_stated_is_assumed_aloud(imported, heading, value):
+    mesh, notes = imported(SITES, with_fibre(heading, value))
+    assert mesh.backhaul == (Backhaul((1, 2), 100, assumed=True),)
+    assert noted(notes, "no stated capacity carry 100 Mbps") == ["elm to ash"]
+    assert imported(SITES, with_fibre(heading, value), backhaul_mbps=30)[0].backhaul == (
+        Backhaul((1, 2), 30),
+    )
+
+
+@pytest.mark.parametrize(
+    ("heading", "value", "cause"),
+    [
+        ("capacity", "100000", "several units; give --capacity-unit"),
+        ("mbps", "1.000", "decimals or thousands"),
+        ("delay", "4000", "past the limit of 2000"),
+    ],
+)
+def test_a_figure_that_could_mean_two_things_is_asked_about(imported, heading, value, cause):
+    with pytest.raises(UserError, match=cause):
+        imported(SITES, with_fibre(heading, value))
+
+
+def test_the_user_can_name_the_unit(imported):
+    assert imported(SITES, with_fibre("capacity", "100000"), capacity_unit="kbps")[0].backhaul[0].mbps == 100
+
+
+def test_a_radio_links_capacity_is_left_unread_aloud(imported):
+    mesh, notes = imported(SITES, "from,to,mbps\noak,elm,300\nelm,ash,2\n")
+    assert (mesh.backhaul, noted(notes, "Radio links' stated capacities")) == ((), [])
+    assert noted(notes, "Slower radio links") == ["elm to ash"]
+
+
+@pytest.mark.parametrize("frequency", ["60480", "60 GHz", "24"])
+def test_a_wireless_link_far_above_wifi_is_a_dish(imported, frequency):
+    table = f"from,to,type,frequency\noak,elm,wireless,5745\nelm,ash,wireless,{frequency}\n"
+    assert [each.pair for each in imported(SITES, table)[0].backhaul] == [(1, 2)]
+    assert imported(SITES, table, radio_types=("60ghz", "24ghz"))[0].backhaul == ()
+
+
+@pytest.mark.parametrize("key", ["tunnels", "fiber_links", "backhaul"])
+def test_a_list_of_cables_is_read_beside_the_links(imported, key):
+    document = {"links": [{"source": "oak", "target": "elm"}], key: [{"source": "elm", "target": "ash"}]}
+    mesh, _ = imported(SITES, document)
+    assert (mesh.links, [each.pair for each in mesh.backhaul]) == (((0, 1),), [(1, 2)])
+
+
+def test_a_netjson_graph_of_tunnels_is_all_backhaul(imported):
+    graphs = [
+        {"type": "NetworkGraph", "protocol": protocol, "nodes": [{"id": "elm"}, {"id": other}]}
+        | {"links": [{"source": "elm", "target": other, "cost": 1}]}
+        for protocol, other in [("OLSR", "oak"), ("OpenVPN Status Log", "ash"), ("WireGuard", "fir")]
+    ]
+    mesh, _ = imported(SITES, {"type": "NetworkCollection", "collection": graphs})
+    assert (mesh.links, [each.pair for each in mesh.backhaul]) == (((0, 1),), [(1, 2), (1, 3)])
+
+
+def test_two_sites_may_have_both_kinds_of_link(imported):
+    mesh, _ = imported(SITES, with_fibre("mbps", "50") + "elm,ash,wifi,\n")
+    assert ((1, 2) in mesh.links, len(mesh.backhaul), gateways(mesh)) == (True, 1, {"oak"})
+
+
+def test_a_part_that_only_backhaul_feeds_gets_a_stand_in(imported):
+    mesh, notes = imported(SITES, with_fibre("mbps", "2") + "oak,fir,vpn,4\n", islands="drop")
+    assert ([site.id for site in mesh.relays if site.stand_in], gateways(mesh)) == (["fir"], {"oak", "fir"})
+    assert noted(notes, "would bring them less") == ["fir (4 Mbps)"]
+    mesh, _ = imported(SITES, with_fibre("mbps", "50"), stand_ins=False, islands="drop")
+    assert (gateways(mesh), len(mesh.hops())) == ({"oak"}, 4)
+
+
+@pytest.mark.parametrize(("heading", "value"), [("mbps", "0.5"), ("loss", "100%"), ("status", "planned")])
+def test_backhaul_that_cannot_carry_the_base_layer_feeds_nobody(imported, heading, value):
+    assert gateways(imported(SITES, with_fibre(heading, value))[0]) == {"oak"}
+
+
+def test_a_tunnel_from_a_server_with_no_position_lands_at_a_real_gateway(imported):
+    mesh, notes = imported(SITES + "server,,,yes\n", with_fibre("mbps") + "server,ash,vpn,\n")
+    assert (gateways(mesh), any(site.stand_in for site in mesh.relays)) == ({"oak", "ash"}, False)
+    assert (mesh.backhaul, noted(notes, "Backhaul links to a site")) == ((), ["ash to server"])
+
+
+def test_the_command_names_the_stand_ins(tmp_path, capsys):
+    (tmp_path / "sites.csv").write_text(SITES)
+    (tmp_path / "links.csv").write_text(with_fibre("mbps", ""))
+    command = ["import", *(str(tmp_path / name) for name in ("sites.csv", "links.csv"))]
+    command += ["--out", str(tmp_path / "mesh.json")]
+    assert main(command) == 0
+    assert "1 of the gateways stand in for it: ash." in capsys.readouterr().out
+    assert (
+        main([*command, "--json", "--backhaul-mbps", "20", "--capacity-unit", "Mbps", "--scale", "100"]) == 0
+    )
+    said = json.loads(capsys.readouterr().out)
+    assert (said["backhaul_links"], said["stand_ins"]) == (1, ["ash"])

@@ -30,6 +30,7 @@ def losses(mesh):
         (graph([255, 102, 3], protocol="batman-adv", metric="TQ"), [0, 60, None]),
         (graph([54000, 1000], protocol="batman-adv", metric="throughput"), [0, 0]),
         (table("tq", [1, 2.5, 3.4]), [0, 60, 71]),
+        (table("tq", [1.25, "inf"]), [20, None]),
         (table("tq", [229.5, 127.5]), [10, 50]),
         (table("quality", ["63/70", "35/70"]), [10, 50]),
         *((graph([1, 4], protocol=name, metric=""), [0, 50]) for name in ("olsrv1", "olsrd", "OLSR v1")),

@@ -43,7 +43,7 @@ def settle_qualities(survey: Survey, spans: Sequence[Span], *, usual_unit: int |
         read = span.measures.get
         qualities = [_share(read(name, ""), of_quality) for name in ("quality", "quality_back")]
         losses = [_share(read(name, ""), lambda value: value / loss_top) for name in ("loss", "loss_back")]
-        if is_infinite(read("etx", "")):
+        if is_infinite(read("etx", "")) or (span.is_tq and is_infinite(read("quality", ""))):
             span.quality = span.quality_back = 0
             span.both_ways = True
         elif losses != [None, None]:

@@ -5,8 +5,11 @@ import json
 import pytest
 
 from lanterncast.cli.main import main
+from lanterncast.maps.exports import geojson
 from lanterncast.model.backhaul import Backhaul
 from lanterncast.model.errors import UserError
+from lanterncast.model.plan import Plan, Row
+from lanterncast.model.stand_ins import as_built
 from tests.maps.test_importing import gateways, noted
 
 SITES = "id,lat,lon,gateway\noak,10,20,yes\nelm,10.002,20,\nash,10.02,20,\nfir,10.022,20,\n"
@@ -95,7 +98,7 @@ def test_the_user_can_name_the_unit(imported):
 def test_a_radio_links_capacity_is_left_unread_aloud(imported):
     mesh, notes = imported(SITES, "from,to,mbps\noak,elm,300\nelm,ash,2\n")
     assert (mesh.backhaul, noted(notes, "Radio links' stated capacities")) == ((), [])
-    assert noted(notes, "Slower radio links") == ["elm to ash"]
+    assert (noted(notes, "Slower radio links"), mesh.slow_links) == (["elm to ash"], (((1, 2), 2),))
 
 
 @pytest.mark.parametrize("frequency", ["60480", "60 GHz", "24"])
@@ -144,6 +147,14 @@ def test_a_tunnel_from_a_server_with_no_position_lands_at_a_real_gateway(importe
     mesh, notes = imported(SITES + "server,,,yes\n", with_fibre("mbps") + "server,ash,vpn,\n")
     assert (gateways(mesh), any(site.stand_in for site in mesh.relays)) == ({"oak", "ash"}, False)
     assert (mesh.backhaul, noted(notes, "Backhaul links to a site")) == ((), ["ash to server"])
+
+
+def test_an_exported_map_gives_its_backhaul_back(imported):
+    mesh, _ = imported(SITES, with_fibre("mbps,delay,loss,loss_back", "50,4,0.01,0.02"))
+    idle = Plan(epoch=1, cycle_frames=1, rows=(Row(),) * 4)
+    again, _ = imported(geojson(as_built(mesh), idle, mesh.origin).decode())
+    assert (again.links, again.backhaul) == (mesh.links, mesh.backhaul)
+    assert [site.id for site in again.relays if site.stand_in] == ["ash"]
 
 
 def test_the_command_names_the_stand_ins(tmp_path, capsys):

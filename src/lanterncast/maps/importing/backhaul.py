@@ -59,21 +59,22 @@ def backhaul_of(survey: Survey, links: Links, index: Mapping[int, int], told: Ca
     return found
 
 
-def note_radio_capacities(survey: Survey, links: Links, written: Iterable[Link], told: Capacities) -> None:
-    """A mesh has one rate for all its radio links, so a slower one can only be named."""
-    if not links.rated:
-        return
-    radio = Radio()
-    channel_mbps = radio.slots * radio.slot_mbps
+def slow_links(survey: Survey, links: Links, written: Iterable[Link], told: Capacities) -> dict[Link, float]:
+    """The radio links that state less than the channel's rate, which plans take every one to have."""
     rated = {pair: links.rated[pair] for pair in written if pair in links.rated}
-    unit = _bare_unit([span for spans in rated.values() for span in spans], told.unit)
-    for pair, spans in rated.items():
-        survey.note(
-            "unread", f"Radio links' stated capacities: plans count on {channel_mbps:g} Mbps for each"
-        )
-        if unit and 0 < max(_stated_mbps(span, unit) for span in spans) < channel_mbps:
-            text = f"Slower radio links count as {channel_mbps:g} Mbps too, so plans will be optimistic"
-            survey.note("assumed", text, _label(survey, pair))
+    if not rated:
+        return {}
+    channel_mbps = Radio().slots * Radio().slot_mbps
+    survey.note("unread", f"Radio links' stated capacities: plans count on {channel_mbps:g} Mbps for each")
+    if not (unit := _bare_unit([span for spans in rated.values() for span in spans], told.unit)):
+        survey.note("unread", "Whether any radio link is slower, for want of a unit (--capacity-unit)")
+        return {}
+    stated = {pair: max(_stated_mbps(span, unit) for span in spans) for pair, spans in rated.items()}
+    slow = {pair: round(mbps, 6) for pair, mbps in stated.items() if 0 < mbps < channel_mbps}
+    for pair in slow:
+        text = f"Slower radio links count as {channel_mbps:g} Mbps too, so plans will be optimistic"
+        survey.note("assumed", text, _label(survey, pair))
+    return slow
 
 
 def _amounts(span: Span) -> list[Amount]:

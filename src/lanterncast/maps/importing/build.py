@@ -10,7 +10,7 @@ from scipy.spatial import KDTree
 
 from lanterncast.maps.generate import MAX_ACCESS_POINTS, RANGE_M
 from lanterncast.maps.importing.amid import note_links_too_long, place_among_neighbours
-from lanterncast.maps.importing.backhaul import Capacities, backhaul_of, note_radio_capacities
+from lanterncast.maps.importing.backhaul import Capacities, backhaul_of, slow_links
 from lanterncast.maps.importing.headings import plain
 from lanterncast.maps.importing.joining import LongIds, settle_ids
 from lanterncast.maps.importing.linking import Links, OneWay
@@ -118,7 +118,7 @@ def import_mesh(paths: Sequence[Path], options: ImportOptions | None = None) -> 
     links = [(a, b) for a, b in sorted(radio) if a in index]
     ways = (way for pair in links for way in (pair, pair[::-1]) if way in found.losses)
     capacities = Capacities(options.capacity_unit, options.backhaul_mbps)
-    note_radio_capacities(survey, found, links, capacities)
+    slow = slow_links(survey, found, links, capacities)
     mesh = Mesh(
         name=options.name or paths[0].name.lstrip(".").partition(".")[0],
         radio=Radio(interference_m=interference_m),
@@ -127,6 +127,7 @@ def import_mesh(paths: Sequence[Path], options: ImportOptions | None = None) -> 
         links=tuple((index[a], index[b]) for a, b in links),
         access_points=_access_points(survey, kept, options),
         origin=origin,
+        slow_links=tuple(((index[a], index[b]), mbps) for (a, b), mbps in slow.items()),
         backhaul=tuple(backhaul_of(survey, found, index, capacities)),
     ).with_way_loss({(index[a], index[b]): found.losses[a, b] for a, b in ways})
     if options.stand_ins:

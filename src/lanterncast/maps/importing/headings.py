@@ -91,7 +91,7 @@ _HINTS = {
     "gateway": "pop supernode",
     "online": "alive up connected reachable operational inservice installed",
     "offline": "offline down dead disabled inactive planned deleted removed decommissioned",
-    "wired": "wired cable cabled ethernet fiber fibre vpn tunnel",
+    "wired": "wired cable cabled ethernet fiber fibre vpn tunnel backhaul",
     "wireless": "wireless",
     "ends": "ends endpoints nodes sites between pair",
     "neighbours": "links neighbours neighbors peers connections edges adjacent linkinfo connectedto linkedto"

@@ -10,7 +10,7 @@ True
 import math
 import operator
 import re
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import nullcontext
 from pathlib import Path
 from typing import Any, cast
@@ -29,8 +29,8 @@ from lanterncast.model.mesh import Link, Mesh, link, mesh_json
 from lanterncast.model.mesh import load_mesh as load
 from lanterncast.model.plan import Conditions, Plan, Row, load_plan, plan_json
 from lanterncast.model.scenario import Event, Scenario, load_scenario, parse_scenario, scenario_jsonl
-from lanterncast.model.score import Score, reachable, unusable_links
-from lanterncast.model.stand_ins import plan_to_run, to_run
+from lanterncast.model.score import Score, unusable_links
+from lanterncast.model.stand_ins import as_built, for_file, plan_to_run, to_run
 from lanterncast.model.world import WEAK_LOSS
 from lanterncast.planner.backhaul.planning import changed, planned
 from lanterncast.planner.best_plan import best_plan
@@ -44,7 +44,7 @@ from lanterncast.planner.methods import METHODS, OWN_METHOD
 from lanterncast.planner.own_scheduler import BrokenRule, Scheduler, own_plan
 from lanterncast.planner.price import price
 from lanterncast.planner.utility import Utility, plan_for_utility
-from lanterncast.planner.what_if import as_carried, conditions_of
+from lanterncast.planner.what_if import as_carried, conditions_of, on_real_network
 from lanterncast.stream.picture import DELAY_S, LEAST_DELAY_S, MOST_DELAY_S
 
 __all__ = [
@@ -70,7 +70,14 @@ def plan(
     `method` may be a scheduler of your own. With a `utility` of Mbps, the aim is its sum over the viewers.
     """
     _check(mesh, conditions, options)
-    now = conditions or Conditions.of(mesh)
+    return for_file(
+        mesh, _planned(as_built(mesh), conditions or Conditions.of(mesh), method, utility, options)
+    )
+
+
+def _planned(
+    mesh: Mesh, now: Conditions, method: str | Scheduler, utility: Utility | None, options: dict[str, Any]
+) -> Plan:
     if isinstance(method, str) and not re.fullmatch(OWN_METHOD, method):
         if utility is None:
             return best_plan(mesh, now, method=method, **options)
@@ -80,6 +87,11 @@ def plan(
     if utility is not None or options.keys() - {"whole_layers"}:
         raise UserError("a scheduler of your own takes no utility, and no option but whole_layers")
     return own_plan(method, mesh, now, **options)
+
+
+def reachable(mesh: Mesh, conditions: Conditions) -> dict[int, int]:
+    """The relays that usable links join to a live gateway, with their hops."""
+    return scoring.reachable(as_built(mesh), conditions)
 
 
 def interferers(mesh: Mesh, relay: int) -> list[int]:
@@ -100,7 +112,7 @@ def slots_needed(mesh: Mesh, loss: float, ladder: Iterable[int] | None = None) -
 def repair(mesh: Mesh, plan: Plan, conditions: Conditions, *, whole_layers: bool = False) -> Plan:
     """A plan that serves everyone over the links that are up, or `plan` itself if it does."""
     _check(mesh, conditions, {}, plan)
-    return changed(_repaired, mesh, plan, conditions or Conditions.of(mesh), whole_layers=whole_layers)
+    return _changed(_repaired, mesh, plan, conditions, whole_layers=whole_layers)
 
 
 def _repaired(mesh: Mesh, plan: Plan, conditions: Conditions, *, whole_layers: bool) -> Plan:
@@ -115,9 +127,16 @@ def improve(mesh: Mesh, plan: Plan, conditions: Conditions, *, steps: int, seed:
     checks.check_relays(mesh, options.get("spared", ()), "each spared relay")
     if options.get("earlier") is not None:
         checks.check_plan(mesh, options["earlier"])
-    return changed(
-        _improved, mesh, plan, conditions or Conditions.of(mesh), steps=steps, seed=seed, **options
-    )
+        _, options["earlier"] = on_real_network(mesh, options["earlier"])
+    return _changed(_improved, mesh, plan, conditions, steps=steps, seed=seed, **options)
+
+
+def _changed(
+    step: Callable[..., Plan], mesh: Mesh, plan: Plan, conditions: Conditions | None, **options: Any
+) -> Plan:
+    built, start = on_real_network(mesh, plan)
+    found = for_file(mesh, changed(step, built, start, conditions or Conditions.of(mesh), **options))
+    return plan if found == plan else found
 
 
 def _improved(mesh: Mesh, plan: Plan, conditions: Conditions, **options: Any) -> Plan:
@@ -133,12 +152,12 @@ def score(mesh: Mesh, plan: Plan, conditions: Conditions | None = None) -> Score
 
     As in `lanterncast plan`, a layer stops at a sender that lacks the slots to make good its children's loss.
     """
-    return scoring.score(mesh, *_as_carried(mesh, plan, conditions))
+    return scoring.score(*_as_carried(mesh, plan, conditions))
 
 
 def unmet_guarantees(mesh: Mesh, plan: Plan, conditions: Conditions | None = None) -> dict[int, float]:
     """The reachable access points that get less than they are guaranteed, each with the Mbps that it gets."""
-    return scoring.unmet_guarantees(mesh, *_as_carried(mesh, plan, conditions))
+    return scoring.unmet_guarantees(*_as_carried(mesh, plan, conditions))
 
 
 def simulate(
@@ -190,7 +209,7 @@ def floor_bound(mesh: Mesh, conditions: Conditions | None = None, **options: Any
     _check(mesh, conditions, options)
     checks.check_whole(options.get("reached", 0), "reached", most=len(mesh.layers))
     checks.check_number(options.get("reached_mbps", 0), "reached_mbps", most=math.inf)
-    return bounding.floor_bound(mesh, conditions, **options)
+    return bounding.floor_bound(as_built(mesh), conditions, **options)
 
 
 def broken_rules(mesh: Mesh, plan: Plan) -> list[str]:
@@ -287,10 +306,11 @@ def _scenario_text(scenario: Scenario, seed: int | None = None) -> bytes:
         raise UserError(f"the scenario or its seed has a part of the wrong type: {error}") from error
 
 
-def _as_carried(mesh: Mesh, plan: Plan, conditions: Conditions | None) -> tuple[Plan, Conditions]:
+def _as_carried(mesh: Mesh, plan: Plan, conditions: Conditions | None) -> tuple[Mesh, Plan, Conditions]:
     _check(mesh, conditions, {}, plan)
     now = conditions or conditions_of(mesh, plan)
-    return as_carried(mesh, plan, now), now
+    mesh, plan = on_real_network(mesh, plan)
+    return mesh, as_carried(mesh, plan, now), now
 
 
 def _check(mesh: Mesh, conditions: Conditions | None, options: Mapping[str, Any], *plans: Plan) -> None:

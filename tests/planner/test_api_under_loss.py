@@ -11,7 +11,7 @@ from msgspec import structs
 from lanterncast import api
 from lanterncast.cli.main import main
 from lanterncast.maps.generate import generate_city
-from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Mesh, Radio, Site, mesh_json
+from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Mesh, Radio, Site, mesh_json, parse_mesh
 
 EXAMPLE = Path(__file__).parents[2] / "examples" / "own_scheduler.py"
 first_fit = runpy.run_path(str(EXAMPLE))["first_fit"]
@@ -91,3 +91,15 @@ def test_the_example_ranks_no_scheduler_above_the_search_on_lossy_links(capsys):
     lines = capsys.readouterr().out.splitlines()
     lowest = {line.split()[0]: float(line.split()[5].strip(",")) for line in lines}
     assert max(lowest.values()) == lowest["search"] < 6
+
+
+def test_a_stand_in_is_rated_by_the_backhaul_that_really_feeds_it(tmp_path, capsys):
+    sites = tuple(structs.replace(s, gateway=True, stand_in=True) if s.id == "r4" else s for s in DRY.relays)
+    document = json.loads(mesh_json(replace(DRY, relays=sites, links=LINKS[:3] + LINKS[4:])))
+    mesh = parse_mesh(json.dumps(document | {"backhaul": [{"ends": ["r3", "r4"], "mbps": 2}]}))
+    said, filed = by_the_command(tmp_path, capsys, mesh, "search")
+    now, own = api.conditions(mesh), api.plan(mesh, steps=20)
+    assert api.repair(mesh, own, now) is own and api.floor_bound(mesh).mbps <= 2
+    for plan in (filed, own, api.improve(mesh, own, now, steps=5, seed=1)):
+        assert api.score(mesh, plan).floor_mbps == said["floor_mbps"] < 2
+    assert api.score(mesh, own, api.conditions(mesh, dead_relays=["r2"])).access_points == 2

@@ -234,7 +234,7 @@ class _Front:
     async def mesh_for_page(self, request: web.Request) -> web.Response:
         mesh = self._mesh
         gone = mesh.retired_links | mesh.links_at(mesh.retired)
-        hops = mesh.hops(gone, mesh.retired)
+        hops, backhaul = mesh.hops(gone, mesh.retired), mesh.backhaul or founding(mesh).idle_backhaul
         return _json(
             {
                 "run": self._name,
@@ -246,7 +246,8 @@ class _Front:
                 "links": mesh.links,
                 "retired": mesh.retired,
                 "retired_links": [position for position, ends in enumerate(mesh.links) if ends in gone],
-                "backhaul": [each.ends for each in mesh.backhaul if mesh.retired.isdisjoint(each.ends)],
+                "backhaul": [each.ends for each in backhaul if mesh.retired.isdisjoint(each.ends)],
+                "backhaul_is_idle": not mesh.backhaul,
                 "fault_buttons": self._fault_buttons,
                 "terms": {word: TERMS[word] for word in _PAGE_TERMS},
                 "access_points": mesh.access_points,

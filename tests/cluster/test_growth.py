@@ -117,7 +117,7 @@ def test_f100_the_cable_moves_to_another_roof_and_stays_through_any_restart(star
     assert second.plan().rows[0].parent is not None
 
 
-def test_a_roof_whose_machine_is_down_is_started_once_when_that_is_back(start, folder, tmp_path):  # noqa: F811
+def test_w724_a_roof_whose_machine_is_down_is_refused_and_taken_when_that_is_back(start, folder, tmp_path):  # noqa: F811
     run, machines = start_all(start, folder)
     places = load_cluster(folder).relays
     host = next(name for name, place in places.items() if place.group != places["a0"].group)
@@ -126,9 +126,12 @@ def test_a_roof_whose_machine_is_down_is_started_once_when_that_is_back(start, f
     machines[roles].close()
     run.until_recorded("pause")
     (file := tmp_path / "new.json").write_text(json.dumps(grown(run, "mill", links=[[host, "mill"]])))
-    order(start, run, "apply", file)
+    refused = start("apply", file, "--url", run.url, kind=Command)
+    assert refused.wait() == 2 and "mill cannot be started" in refused.stderr
     eventually(lambda: not still_running(family), "the machine's processes to end")
     run.let_frames_pass(200)
     assert not [event for event in run.events() if event["do"] == "restart"]
     start("node", folder, *roles.split(), kind=Command)
+    assert address_with_video(run, f"at-{host}")
+    order(start, run, "apply", file)
     assert address_with_video(run, "at-mill")

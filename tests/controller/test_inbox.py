@@ -1,28 +1,38 @@
-"""A controller between two desks."""
+"""A controller between two senders."""
 
 from benchmarks.room import admitted
 from lanterncast.model.alteration import alteration
-from lanterncast.model.standing_orders import StandingOrders
+from lanterncast.model.standing_orders import Request, StandingOrders
 from tests.controller.control_room import ControlRoom
 from tests.simulation.stories import sketch
 
 MESH = sketch("gacd", "gbc")
 
 
-def growing(serial, path):
+def growing(follows, path):
     mesh = admitted(MESH, sketch("gacd", "gbc", path))
-    return StandingOrders(serial, alteration=alteration(mesh, mesh))
+    return Request(follows, 1, follows, StandingOrders(alteration=alteration(mesh, mesh)))
 
 
 def test_d107_one_that_grew_for_an_order_which_was_never_stored_can_lead_in_another_mesh():
     room = ControlRoom(MESH)
     room.light_up()
-    heir = (room.controllers.leader + 1) % 3
-    room.controllers[heir].obey(growing(1, "dmn"))
-    room.controllers._keep(claim := StandingOrders().claimed(1))
-    room.wait(100)
-    assert room.newest.orders == claim
-    room.do("kill", "leader")
-    room.controllers._keep(orders := growing(claim.serial + 1, "ao"))
+    first = room.controllers.leader
+    room.controllers[first].hear_request(growing(0, "dmn"))
+    room.wait(2)
+    assert len(room.controllers[first].beliefs.mesh.relays) == 7
+    room.do("isolate", first)
+    room.controllers.send(barrier := Request(7, 1, 0))
     room.wait(200)
-    assert room.leaders() == [heir] and room.newest.orders == orders and len(room.newest.plan.rows) == 6
+    assert room.newest.orders.receipt_for(barrier) and not room.newest.orders.alteration
+    room.do("rejoin", first)
+    room.wait(200)
+    room.controllers.send(request := growing(1, "ao"))
+    while room.controllers.leader != first:
+        room.do("kill", leader := room.controllers.leader)
+        room.wait(100)
+        room.do("restart", leader)
+        room.wait(400)
+    room.wait(100)
+    assert room.leaders() == [first] and room.newest.orders.receipt_for(request)
+    assert len(room.newest.plan.rows) == 6

@@ -9,14 +9,15 @@ import pytest
 
 from lanterncast.cluster.layout import on_machines
 from lanterncast.cluster.live_run import LiveRun
-from lanterncast.controller.obeying import Inbox
+from lanterncast.controller import rollout
+from lanterncast.controller.inbox import Inbox
 from lanterncast.faults import acting
 from lanterncast.machines.keeper_messages import Added, Order, Roster
 from lanterncast.machines.roles import Role
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import AccessPoint
 from lanterncast.model.scenario import Event
-from lanterncast.model.standing_orders import StandingOrders
+from lanterncast.model.standing_orders import Phase, StandingOrders
 from lanterncast.model.world import State
 from lanterncast.net.config import Settings
 from lanterncast.net.reporting import Housed, StoreWaits, Watching
@@ -41,7 +42,7 @@ def story(test):
 
 class Show:
     def __init__(self):
-        self.store = [StandingOrders()]
+        self.store, self.new_paths_work = [StandingOrders()], True
         self.launch()
 
     def launch(self, mesh=DIAMOND):
@@ -78,9 +79,29 @@ class Show:
             self.faults.hear_stored(2 * self.next - 1, orders, self.live.record)
 
     def commit(self):
-        self.inbox.hear_desk(self.faults.desk.orders)
-        self.inbox.hear_store(self.store[-1])
-        self.store += [self.inbox.orders] * (self.inbox.orders != self.store[-1])
+        """As a leader does whose trials all pass, once the roofs of the stored mesh run."""
+        stored, mesh = self.store[-1], self.world.mesh
+        self.inbox.hear_store(stored)
+        if self.faults.desk.request:
+            self.inbox.hear_request(self.faults.desk.request)
+        all_run = stored.goal_in(mesh) is mesh and self.world.down_relays() <= mesh.retired
+        if request := self.inbox.request:
+            trusted = (
+                stored.fallback if stored.phase is Phase.PROVING and stored.fallback else stored
+            ).mesh_in(mesh)
+            self.store.append(rollout.answered(stored, request, mesh, trusted=trusted))
+        elif stored.phase is Phase.PROVING and self.new_paths_work and all_run:
+            self.store.append(rollout.proven(stored))
+
+    async def leave_proving(self, file):
+        """An `apply` that is final while its old paths stand, as 0.4.0 stored them and as a take-back is."""
+        self.new_paths_work, desk = False, self.faults.desk
+        self.faults.carry_out([self.world.resolve(Event(0, "apply", mesh=file))])
+        await asyncio.sleep(0)
+        desk.applies.clear()
+        desk.follow_world()
+        await self.play(0.1)
+        assert self.store[-1].phase is Phase.PROVING and not self.store[-1].fallback
 
     async def play(self, seconds=4, *, on_air=True):
         for _ in range(round(10 * seconds)):
@@ -100,6 +121,7 @@ class Show:
         while not asked.done():
             self.commit()
             self.read()
+            self.faults.match_mesh(2 * len(self.store) - 1)
             await asyncio.sleep(0.001)
         return asked.result()
 
@@ -147,7 +169,7 @@ async def test_d107_an_order_waits_until_the_newest_commit_has_been_read(commits
 async def test_d101_an_order_that_the_last_command_left_waiting_does_not_pass_for_the_next():
     show = Show()
     await show.ask("drain", relays=("a",))
-    show.inbox.hear_desk(show.faults.desk.orders)
+    show.inbox.hear_request(show.faults.desk.request)
     show.restart()
     show.read()
     await show.order("guarantee", ap="at-d", least_mbps=1)
@@ -156,11 +178,14 @@ async def test_d101_an_order_that_the_last_command_left_waiting_does_not_pass_fo
 
 
 @pytest.mark.parametrize("how", [Show.restart, Show.launch])
+@pytest.mark.parametrize("is_old", [False, True])
 @story
-async def test_d109_a_replaced_path_is_taken_down_though_the_command_ends_with_its_answer(how):
+async def test_d109_a_replaced_path_is_taken_down_though_the_command_ends_with_its_answer(how, is_old):
     show = Show()
-    await show.order("apply", mesh=with_roof(document(DIAMOND, without="c"), "n", "a", "d"))
-    assert not show.store[-1].mesh_in(DIAMOND).retired
+    file = with_roof(document(DIAMOND, without="c"), "n", "a", "d")
+    await (show.leave_proving(file) if is_old else show.order("apply", mesh=file))
+    assert bool(show.store[-1].mesh_in(DIAMOND).retired) != is_old
+    show.new_paths_work = True
     how(show)
     await show.play()
     assert show.names(show.store[-1].mesh_in(DIAMOND).retired) == "c"
@@ -290,7 +315,7 @@ async def test_x2_an_apply_is_answered_once_its_gateway_has_been_started(monkeyp
     monkeypatch.setattr(acting, "STARTED_S", 400)
     show = Show()
     asked = await show.ask("apply", mesh=with_roof(document(DIAMOND), "h", "d", gateway=True))
-    await show.play(on_air=False)
+    await show.play(2, on_air=False)
     await asyncio.sleep(0.1)
     assert not asked.done()
     await show.play()
@@ -323,17 +348,54 @@ async def test_t201_a_keeper_still_has_an_added_roofs_site_after_it_has_met_a_ne
     assert show.names(show.added.sites) == "n"
 
 
+@pytest.mark.parametrize("is_put_back", [False, True])
 @story
-async def test_w462_an_only_path_stands_until_the_machine_of_its_replacement_is_back():
+async def test_w724_an_apply_whose_roof_has_no_machine_is_refused_and_changes_nothing(is_put_back):
+    show, file = Show(), with_roof(document(DIAMOND, without="c"), "n", "a", "d")
+    if is_put_back:
+        await show.order("apply", mesh=document(DIAMOND, without="b"))
+        file = document(DIAMOND)
+    before, stored = show.world.mesh, show.store[-1]
+    show.faults.out_of_reach[shard := Role("shard", 0)] = "gone"
+    with pytest.raises(UserError, match="cannot be started, since shard:0 is out of reach"):
+        await show.order("apply", mesh=file)
+    assert show.world.mesh is before and show.store[-1] is stored
+    show.faults.regain(shard)
+    assert (await show.order("apply", mesh=file)).mesh
+
+
+@pytest.mark.parametrize("without", ["", "c"])
+@story
+async def test_w462_w724_if_that_machine_is_lost_just_after_the_old_mesh_stands_again(without):
     show = Show()
-    show.faults.lose(shard := Role("shard", 0), "gone")
-    show.world.relays[0] = State.LIVE  # As if the gateway had a machine of its own.
-    await show.order("apply", mesh=with_roof(document(DIAMOND, without="c"), "n", "a", "d"))
+    await show.order("guarantee", ap="at-c", least_mbps=1)
+    asked = await show.ask("apply", mesh=with_roof(document(DIAMOND, without=without), "n", "a", "d"))
+    show.faults.out_of_reach[shard := Role("shard", 0)] = "gone"
     await show.play()
-    assert not show.store[-1].mesh_in(DIAMOND).retired
+    with pytest.raises(UserError, match="has been taken back"):
+        await show.answer(asked)
     show.faults.regain(shard)
     await show.play()
-    assert show.names(show.processes) == "abdgn"
+    assert (
+        show.names(show.processes) == "abcdg" and show.names(show.store[-1].mesh_in(DIAMOND).retired) == "n"
+    )
+    assert show.store[-1].least_mbps == (("at-c", 1),) and not show.store[-1].fallback
+
+
+@story
+async def test_w780_an_apply_that_is_not_stored_is_refused_with_no_word_from_the_store():
+    show = Show()
+    asked = await show.ask("apply", mesh=document(DIAMOND, without="a"))
+    show.commit()  # The store has it, and cannot say so.
+    for _ in range(31):
+        show.faults.at += 0.1
+        show.faults.match_mesh(1)
+        await asyncio.sleep(0)
+    with pytest.raises(UserError, match="could not store it"):
+        await asked
+    await show.play()
+    assert show.world.mesh is show.store[-1].mesh_in(DIAMOND) is DIAMOND
+    assert show.names(show.processes) == "abcdg"
 
 
 @story

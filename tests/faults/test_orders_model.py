@@ -1,7 +1,9 @@
-"""Every interleaving of orders, commits and restarts, on the product's own `Desk` and `Inbox`.
+"""Every interleaving of orders, commits and restarts, on the product's own `Desk`, `Inbox` and `rollout`.
 
 The store is a list that grows by compare-and-swap, which benchmarks/store_model.py shows it to be. A desk
-that restarts may read from any commit on, as from a member that has fallen behind. Keepers outlive desks.
+that restarts may read from any commit on, as from a member that has fallen behind. A request may reach a
+controller at any later time, and a swap may outlive its controller. A desk may give up on an `apply` at any
+moment, and so may a leader.
 """
 
 import copy
@@ -9,17 +11,20 @@ from collections import deque
 from dataclasses import dataclass, replace
 
 import pytest
+from msgspec import structs
 
-from lanterncast.controller.obeying import Inbox
+from lanterncast.controller import rollout
+from lanterncast.controller.inbox import Inbox
 from lanterncast.faults.desk import Desk
-from lanterncast.model import standing_orders
 from lanterncast.model.scenario import Event
 from lanterncast.model.standing_orders import StandingOrders
 from lanterncast.model.world import World
 from tests.simulation.stories import sketch
+from tests.simulation.test_maintenance import document
 
 MESH = sketch("gac", "gbc")
 TWO_DRAINS, WITHDRAWN = (("drain", "a"), ("drain", "b")), (("drain", "a"), ("undrain", "a"))
+TENT = ("apply", "tent")
 NONE = StandingOrders()
 
 
@@ -28,7 +33,6 @@ class State:
     orders: tuple
     desk: Desk
     inboxes: tuple
-    kept: tuple
     swaps: tuple
     """For each controller, the orders that it is about to commit. Any commit fails the other swaps."""
     store: tuple = (NONE,)
@@ -36,16 +40,28 @@ class State:
     given: int = 0
     waiting: frozenset = frozenset()
     confirmed: frozenset = frozenset()
+    is_refused: bool = False
+    is_abandoned: bool = False
 
     def key(self):
         desk = self.desk
-        own = desk.orders, desk._stored, desk.is_open, desk.term, frozenset(desk._world.drained)
+        world, applies = desk._world, tuple(bool(each.epoch) for each in desk.applies)
+        own = (
+            desk.stored,
+            desk._last,
+            desk.request,
+            desk.is_open,
+            desk.term,
+            frozenset(world.drained),
+            world.mesh,
+        )
+        heard = ((each.stored, each._next, *each._requests.values()) for each in self.inboxes)
         rest = (value for name, value in vars(self).items() if name not in ("desk", "inboxes"))
-        return own, *(tuple(vars(inbox).values()) for inbox in self.inboxes), *rest
+        return own, applies, *heard, *rest
 
     def with_desk(self, change, **fields):
         desk = copy.copy(self.desk)
-        desk._world = desk._world.copy()
+        desk._world, desk.applies = desk._world.copy(), [copy.copy(each) for each in desk.applies]
         change(desk, desk._world)
         after = replace(self, desk=desk, **fields)
         if desk.is_stored:
@@ -64,60 +80,91 @@ def new_desk(term):
     return desk
 
 
-def steps(now, restarts):
+def steps_of_the_desk(now, restarts):
     def read(desk, world):
         desk.hear_stored(now.read + 1, now.store[now.read])
         for action in desk.inherited():
             world.apply(action)
 
     def order(desk, world):
-        verb, roof = now.orders[now.given]
-        world.apply(world.resolve(Event(0, verb, relays=(roof,))))
-        desk.follow_world()
+        verb, name = now.orders[now.given]
+        fields = {"mesh": document(MESH, points=[(name, "c")])} if verb == "apply" else {"relays": (name,)}
+        world.apply(action := world.resolve(Event(0, verb, **fields)))
+        desk.follow_world([(0, action)])
+
+    def give_up(desk, world):
+        taken = []
+        for action in (action for at in (0, 3) for action in desk.overdue(0, at)):
+            world.apply(action)
+            taken.append((0, action))
+        desk.follow_world(taken)
 
     if now.read < len(now.store):
         yield now.with_desk(read, read=now.read + 1)
     if now.desk.is_open and now.given < len(now.orders):
         yield now.with_desk(order, given=now.given + 1, waiting=now.waiting | {now.given})
+    if any(not applied.epoch for applied in now.desk.applies):
+        waiting = frozenset(number for number in now.waiting if now.orders[number] != TENT)
+        yield now.with_desk(give_up, is_refused=True, waiting=waiting)
     for first in range(len(now.store)) if now.desk.term < restarts else ():
         yield replace(now, desk=new_desk(now.desk.term + 1), read=first, waiting=frozenset())
-    for n, inbox in enumerate(now.inboxes):
-        if now.desk.orders.serial:
-            (told := copy.copy(inbox)).hear_desk(now.desk.orders)
-            yield now.with_controller(n, inboxes=told, kept=now.desk.orders)
-        (reborn := Inbox()).hear_desk(now.kept[n])
-        yield now.with_controller(n, inboxes=reborn)  # Its last swap may still be on the way.
-        (leading := copy.copy(inbox)).hear_store(now.store[-1])
-        if leading.orders != now.store[-1]:
-            yield now.with_controller(n, inboxes=leading, swaps=leading.orders)
-        if now.swaps[n]:
-            yield replace(now, store=(*now.store, now.swaps[n]), swaps=(None,) * len(now.swaps))
+
+
+def steps_of_a_controller(now, n):
+    inbox = now.inboxes[n]
+    if now.desk.request:
+        (told := copy.copy(inbox)).hear_request(now.desk.request)
+        yield now.with_controller(n, inboxes=told)
+    yield now.with_controller(n, inboxes=Inbox())  # Its last swap may still be on the way.
+    (leading := copy.copy(inbox)).hear_store(stored := now.store[-1])
+    if request := leading.request:
+        leading.propose(rollout.answered(stored, request, MESH, trusted=MESH))
+        yield now.with_controller(n, inboxes=leading, swaps=leading.orders)
+    elif leading.orders != stored:
+        yield now.with_controller(n, inboxes=leading, swaps=leading.orders)
+    elif stored.fallback and not now.is_abandoned:
+        leading.propose(rollout.adopted(stored, stored.fallback, MESH, MESH))
+        yield replace(now.with_controller(n, inboxes=leading, swaps=leading.orders), is_abandoned=True)
+    if now.swaps[n]:
+        yield replace(now, store=(*now.store, now.swaps[n]), swaps=(None,) * len(now.swaps))
+
+
+def has_tent(orders):
+    return "tent" in orders.goal_in(MESH).access_point_index
 
 
 def breach(now):
+    stored = now.store[-1]
     for number in now.confirmed:
-        verb, roof = now.orders[number]
-        is_last = all(other != roof for _, other in now.orders[number + 1 : now.given])
-        if is_last and (roof in now.store[-1].drained) != (verb == "drain"):
-            return f"{verb} {roof} was confirmed, and does not stand"
-    shown = {MESH.relays[relay].id for relay in now.desk._world.drained}
-    if now.desk.is_stored and shown != set(now.store[-1].drained):
+        verb, name = now.orders[number]
+        is_last = all(other != name for _, other in now.orders[number + 1 : now.given])
+        stands = has_tent(stored) and not stored.fallback if verb == "apply" else name in stored.drained
+        if is_last and stands != (verb != "undrain"):
+            return f"{verb} {name} was confirmed, and does not stand"
+    if now.is_refused and has_tent(stored.fallback or stored):
+        return "an apply was refused, and is final"
+    world = now.desk._world
+    shown = {MESH.relays[relay].id for relay in world.drained}, world.mesh
+    if now.desk.is_stored and shown != (set(stored.drained), stored.mesh_in(MESH)):
         return "the desk shows other orders than the store has"
     return None
 
 
 def explore(controllers, restarts, orders=TWO_DRAINS):
     """The first breach, and whether the last desk ever had an order confirmed."""
-    todo = deque([State(orders, new_desk(0), *((each,) * controllers for each in (Inbox(), NONE, None)))])
+    todo = deque([State(orders, new_desk(0), (Inbox(),) * controllers, (None,) * controllers)])
     seen, got_through = set(), False
     while todo:
-        for state in steps(todo.popleft(), restarts):
+        now = todo.popleft()
+        others = (state for n in range(controllers) for state in steps_of_a_controller(now, n))
+        for state in (*steps_of_the_desk(now, restarts), *others):
             if (key := state.key()) not in seen:
                 if found := breach(state):
                     return found, got_through
                 seen.add(key)
                 todo.append(state)
-                got_through |= state.store[-1].serial > restarts << 32 and len(state.confirmed) == len(orders)
+                is_last = state.desk.term == restarts and state.desk.is_stored
+                got_through |= is_last and len(state.confirmed) == len(orders)
     return None, got_through
 
 
@@ -128,11 +175,36 @@ def test_d101_d107_d108_a_confirmed_order_stands_until_it_is_withdrawn(controlle
     assert explore(controllers, restarts, orders) == (None, True)
 
 
-def test_the_model_finds_a_claim_that_may_follow_anything(monkeypatch):
-    monkeypatch.setattr(StandingOrders, "may_follow", lambda self, stored: self.serial > stored.serial)
+def test_w780_a_refused_apply_never_becomes_final_and_a_confirmed_one_stands():
+    assert explore(1, 1, (TENT, ("drain", "a"))) == (None, True)
+
+
+def test_the_model_finds_a_request_that_may_follow_anything(monkeypatch):
+    def keep_requests(inbox, orders, hear=Inbox.hear_store):
+        requests, is_news = inbox._requests, orders.serial > inbox.stored.serial
+        hear(inbox, orders)
+        unanswered = (each for each in requests.values() if is_news and not orders.receipt_for(each))
+        inbox._requests = inbox._requests | {
+            r.sender: structs.replace(r, follows=orders.serial) for r in unanswered
+        }
+
+    monkeypatch.setattr(Inbox, "hear_store", keep_requests)
+    assert explore(2, 1)[0]
+
+
+def test_the_model_finds_a_desk_that_opens_with_no_receipt(monkeypatch):
+    def open_at_once(desk, inherited=Desk.inherited):
+        term, desk.term = desk.term, 0
+        yield from inherited(desk)
+        desk.term = term
+
+    monkeypatch.setattr(Desk, "inherited", open_at_once)
     assert explore(1, 1)[0]
 
 
-def test_the_model_finds_a_claim_that_leaves_the_last_desks_serials_open(monkeypatch):
-    monkeypatch.setattr(standing_orders, "SERIALS_PER_DESK", 0)
-    assert explore(2, 1)[0]
+def test_the_model_finds_an_apply_that_needs_no_confirmation(monkeypatch):
+    def final(stored, wanted, *rest, adopted=rollout.adopted):
+        return adopted(stored, structs.replace(wanted, fallback=None), *rest)
+
+    monkeypatch.setattr(rollout, "adopted", final)
+    assert explore(1, 0, (TENT,))[0] == "an apply was refused, and is final"

@@ -1,10 +1,11 @@
-"""An old path stands until the one that replaces it works."""
+"""What the emulator does while an old path stands. tests/simulation/test_rollouts.py has when it ends."""
 
 from types import SimpleNamespace
 
 import pytest
 
 from lanterncast.cluster.conductor import Conductor
+from lanterncast.controller import rollout
 from lanterncast.faults.faults import Faults
 from lanterncast.machines.roles import Role
 from lanterncast.model.errors import UserError
@@ -21,9 +22,14 @@ def keep_new_roofs_away(show):
     show.faults.out_of_reach[SHARD] = "gone"
 
 
+def bring_them_back(show):
+    show.faults.regain(SHARD)
+    show.new_paths_work = True
+
+
 def join_by_a_deputys_word(show, mesh, monkeypatch):
     def told(faults, term, join=Faults.join):
-        faults.desk.orders = show.store[-1]
+        faults.stored_orders = show.store[-1]
         join(faults, term)
 
     monkeypatch.setattr(Faults, "join", told)
@@ -34,54 +40,15 @@ def removed(show):
     return show.names(show.store[-1].mesh_in(show.world.mesh).retired)
 
 
-@pytest.mark.parametrize(
-    ("verb", "fields"),
-    [
-        ("drain", {"relays": ("b",)}),
-        ("kill", {"relays": ("b",)}),
-        ("cut", {"links": (("b", "c"),)}),
-        ("loss", {"links": (("b", "c"),), "rate": 0.9}),
-        ("loss", {"links": (("b", "c"),), "rate": 0.5}),
-    ],
-)
-@story
-async def test_w600_a_way_that_does_not_work_is_no_second_path(verb, fields):
-    show = Show()
-    await show.order(verb, **fields)
-    keep_new_roofs_away(show)
-    await show.order("apply", mesh=with_roof(document(DIAMOND, without="a"), "n", "g", "c"))
-    await show.play()
-    assert not removed(show)
-    show.faults.regain(SHARD)
-    await show.play()
-    assert removed(show) == "a"
-
-
-@story
-async def test_w542_the_path_also_waits_for_a_roof_that_is_put_back():
-    show = Show()
-    await show.order("apply", mesh=document(DIAMOND, without="b"))
-    await show.play()
-    keep_new_roofs_away(show)
-    await show.order("apply", mesh=document(DIAMOND, without="a"))
-    await show.play()
-    assert not removed(show)
-    show.faults.regain(SHARD)
-    await show.play()
-    assert removed(show) == "a"
-
-
 @story
 async def test_w606_a_drain_on_the_old_path_names_those_who_still_need_it():
     (show := Show()).launch(sketch("gab"))
     keep_new_roofs_away(show)
-    await show.order(
-        "apply", mesh=with_roof(document(sketch("gab")) | {"links": [["g", "a"]]}, "n", "g", "b")
-    )
+    await show.leave_proving(with_roof(document(sketch("gab")) | {"links": [["g", "a"]]}, "n", "g", "b"))
     await show.play()
     with pytest.raises(UserError, match=r"nothing was changed: at-b$"):
         await show.order("drain", relays=("a",), may_strand=())
-    show.faults.regain(SHARD)
+    bring_them_back(show)
     await show.play()
     assert (await show.order("drain", relays=("a",), may_strand=())).drains
 
@@ -99,17 +66,19 @@ async def test_t605_a_command_that_joins_leaves_a_mended_link_so_though_it_canno
 async def test_w660_an_old_path_outlasts_a_join_and_the_next_apply():
     show = Show()
     keep_new_roofs_away(show)
-    await show.order("apply", mesh=with_roof(document(DIAMOND, without="c"), "n", "a", "d"))
+    await show.leave_proving(with_roof(document(DIAMOND, without="c"), "n", "a", "d"))
     await show.play()
     show.restart()
     keep_new_roofs_away(show)
     show.faults._rosters.clear()
     await show.play()
     tent = document(DIAMOND, without="c", points=[("tent", "a")])
-    await show.order("apply", mesh=with_roof(tent, "n", "a", "d"))
+    asked = await show.ask("apply", mesh=with_roof(tent, "n", "a", "d"))
     await show.play()
+    with pytest.raises(UserError, match="has been taken back"):
+        await show.answer(asked)
     assert not removed(show)
-    show.faults.regain(SHARD)
+    bring_them_back(show)
     await show.play()
     assert removed(show) == "c"
 
@@ -120,8 +89,9 @@ async def test_t663_after_a_join_it_still_waits_for_a_founder_that_is_put_back()
     await show.order("apply", mesh=document(DIAMOND, without="b"))
     await show.play()
     keep_new_roofs_away(show)
-    await show.order("apply", mesh=document(DIAMOND, without="a"))
+    await show.leave_proving(document(DIAMOND, without="a"))
     await show.play()
+    show.new_paths_work = True
     show.restart(first=len(show.store) - 1)
     show.world.relays[b := DIAMOND.relay_index["b"]] = State.PAUSED  # Its machine has not come.
     await show.play()
@@ -134,10 +104,9 @@ async def test_t663_after_a_join_it_still_waits_for_a_founder_that_is_put_back()
 @story
 async def test_t664_a_launch_starts_an_added_roof_that_is_the_old_path():
     show = Show()
-    for name in "nm":
-        await show.order("apply", mesh=with_roof(document(DIAMOND, without="c"), name, "a", "d"))
-        await show.play()
-        keep_new_roofs_away(show)
+    await show.order("apply", mesh=with_roof(document(DIAMOND, without="c"), "n", "a", "d"))
+    keep_new_roofs_away(show)
+    await show.leave_proving(with_roof(document(DIAMOND, without="c"), "m", "a", "d"))
     show.launch()
     await show.play(0.1)
     assert {0, 1, 2, 3, 4} - show.world.mesh.retired <= show.processes.keys()
@@ -149,15 +118,16 @@ async def test_t664_a_launch_starts_an_added_roof_that_is_the_old_path():
 async def test_t664_a_command_that_joins_starts_the_old_path_and_later_stops_it(names):
     show = Show()
     for name in names:
+        file = with_roof(document(DIAMOND, without="c"), name, "a", "d")
         if name == "m":
             keep_new_roofs_away(show)
-        await show.order("apply", mesh=with_roof(document(DIAMOND, without="c"), name, "a", "d"))
+        await (show.leave_proving(file) if name == "m" else show.order("apply", mesh=file))
         await show.play()
     del show.processes[old := show.world.mesh.relay_index[f"c{names}"[-2]]]
     show.restart(first=len(show.store) - 1)
     await show.play(0.5)
     assert old in show.processes
-    show.world.relays[-1] = State.LIVE
+    show.world.relays[-1], show.new_paths_work = State.LIVE, True
     await show.play()
     assert old in show.store[-1].mesh_in(DIAMOND).retired
 
@@ -177,44 +147,25 @@ async def test_w665_a_gateway_is_connected_though_that_was_said_before_the_store
     assert show.world.cut_cables == {(0, 5)}
 
 
-@pytest.mark.parametrize(("is_added", "joins"), [(False, False), (True, False), (False, True)])
 @story
-async def test_t820_the_only_gateway_stays_until_a_head_end_reaches_the_next(is_added, joins):
-    def gateways():
-        mesh = show.store[-1].mesh_in(DIAMOND)
-        return show.names(set(mesh.gateways) - mesh.retired)
-
-    show, name = Show(), "n" if is_added else "d"
-    show.live.cable_watch.hear(0, frozenset({"gateway 0"}))
-    file = document(DIAMOND.with_gateways([] if is_added else [DIAMOND.relay_index["d"]]))
-    await show.order("apply", mesh=(file := with_roof(file, "n", "d", gateway=True) if is_added else file))
-    await show.play()
-    if joins:
-        show.restart(first=len(show.store) - 1)
-        show.live.cable_watch.hear(0, frozenset({"gateway 0"}))
-        await show.play()
-        await show.order("apply", mesh=file | {"access_points": file["access_points"][1:]})
-        await show.play()
-    assert "g" in gateways()
-    show.live.cable_watch.hear(0, frozenset({f"gateway {show.world.mesh.relay_index[name]}"}))
-    await show.play()
-    assert gateways() == name
-
-
-@story
-async def test_t820_but_not_once_it_is_lost_itself():
-    show = Show()
-    show.live.cable_watch.hear(0, frozenset())
-    await show.order("apply", mesh=document(DIAMOND.with_gateways([d := DIAMOND.relay_index["d"]])))
+async def test_t820_with_nothing_on_the_air_the_cables_follow_the_stored_mesh():
+    show, d = Show(), DIAMOND.relay_index["d"]
+    show.world.apply(Action("kill", relays=(0,)))
+    await show.ask("apply", mesh=document(DIAMOND.with_gateways([d])))
+    show.inbox.hear_request(request := show.faults.desk.request)
+    show.store.append(
+        rollout.answered(show.store[-1], request, DIAMOND, trusted=None)
+    )  # It hears no gateway.
+    show.read()
     await show.play(6, on_air=False)
-    assert show.faults.desk.recabling.plugged_in(show.world.mesh) == {d}
+    assert show.faults.installer.recabling.plugged_in(show.world.mesh) == {d}
 
 
 async def standing_in():
     """The only cable is on its way from g to d, and d has died."""
     show = Show()
     show.live.cable_watch.hear(0, frozenset({"gateway 0"}))
-    await show.order("apply", mesh=document(DIAMOND.with_gateways([d := DIAMOND.relay_index["d"]])))
+    await show.leave_proving(document(DIAMOND.with_gateways([d := DIAMOND.relay_index["d"]])))
     show.world.apply(Action("kill", relays=(d,)))
     await show.play()
     assert 0 in show.store[-1].mesh_in(DIAMOND).gateways and 0 not in show.world.mesh.gateways
@@ -225,9 +176,11 @@ async def standing_in():
 async def test_t821_the_old_gateway_counts_while_it_stands_in():
     show = await standing_in()
     assert show.names(show.world.reachable()) == "abcg"
+    show.world.apply(Action("restart", relays=(DIAMOND.relay_index["d"],)))
+    show.new_paths_work = True
     await show.order("apply", mesh=document(DIAMOND))
     await show.play()
-    assert show.world.gateways == show.faults.desk.recabling.plugged_in(show.world.mesh) == {0}
+    assert show.world.gateways == show.faults.installer.recabling.plugged_in(show.world.mesh) == {0}
 
 
 @story
@@ -242,20 +195,3 @@ async def test_t821_a_launch_does_not_wait_for_the_new_gateways_machine():
     (show := await standing_in()).launch()
     show.faults.relays[DIAMOND.relay_index["d"]] = SimpleNamespace(is_away=lambda _: True)
     assert Conductor._reaches_a_gateway(show)
-
-
-@pytest.mark.parametrize("who", ["relays", "head_ends"])
-@story
-async def test_t824_a_short_pause_does_not_cost_the_only_working_cable(who):
-    show = Show()
-    show.live.cable_watch.hear(0, frozenset({"gateway 0"}))
-    await show.order("apply", mesh=document(DIAMOND.with_gateways([DIAMOND.relay_index["d"]])))
-    await show.play()
-    assert 0 in show.store[-1].mesh_in(DIAMOND).gateways
-    for verb in "pause", "resume":
-        show.world.apply(Action(verb, **{who: (0,)}))
-        await show.play()
-    assert 0 in show.store[-1].mesh_in(DIAMOND).gateways
-    show.live.cable_watch.hear(0, frozenset({f"gateway {DIAMOND.relay_index['d']}"}))
-    await show.play()
-    assert 0 not in show.store[-1].mesh_in(DIAMOND).gateways

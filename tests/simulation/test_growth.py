@@ -12,6 +12,7 @@ from lanterncast.controller import jobs
 from lanterncast.controller.installation import Installation
 from lanterncast.controller.rescue import Rescue
 from lanterncast.faults.desk import Desk
+from lanterncast.faults.installer import Installer
 from lanterncast.model import districts
 from lanterncast.model.actions import Action
 from lanterncast.model.mesh import load_mesh, mesh_json
@@ -155,7 +156,7 @@ def test_the_mesh_in_force_outlives_every_node_at_once(tmp_path):
     with running(DIAMOND, tmp_path) as city:
         add(city, "dn", "nh", gateways="h")
         city.wait(2)
-        city.controllers._keep(StandingOrders())  # As if the keepers had restarted too.
+        city.controllers.keep(StandingOrders())  # As if the keepers had restarted too.
         for verb in ("kill", "restart"):
             city.do(verb, relays=["all"], controllers=["all"], head_end=True)
         city.do("kill", relays=["g"])
@@ -178,7 +179,7 @@ def test_a_roof_cannot_be_started_before_its_epoch_and_is_silent_if_it_is(tmp_pa
     with running(DIAMOND, tmp_path, clean=False) as city:
         add(city, "an")
         assert not city.do("restart", relays=["n"]).relays
-        while not city.controllers.desk.births:
+        while not city.installer.births:
             city.step()
         city._carry_out(Action("restart", relays=(5,)))
         while not city.relay(5) or not city.relay(5).epoch:
@@ -214,7 +215,8 @@ def test_both_judges_catch_that_link_from_its_epoch_on_if_it_is_let_in(tmp_path,
 
 
 def test_both_judges_catch_a_roof_that_is_never_switched_on(tmp_path, monkeypatch):
-    monkeypatch.setattr(Desk, "works_due", lambda *_: [])
+    monkeypatch.setattr(Desk, "overdue", lambda *_: [])
+    monkeypatch.setattr(Installer, "works_due", lambda *_: [])
     with running(DIAMOND, tmp_path, clean=False) as city:
         add(city, "an")
         city.wait(8)
@@ -223,7 +225,8 @@ def test_both_judges_catch_a_roof_that_is_never_switched_on(tmp_path, monkeypatc
 
 
 def test_both_judges_catch_it_after_3_s_though_more_changes_follow(tmp_path, monkeypatch):
-    monkeypatch.setattr(Desk, "works_due", lambda *_: [])
+    monkeypatch.setattr(Desk, "overdue", lambda *_: [])
+    monkeypatch.setattr(Installer, "works_due", lambda *_: [])
     with running(DIAMOND, tmp_path, clean=False) as city:
         for path in ("an", "bo"):
             add(city, path)

@@ -8,6 +8,7 @@ import pytest
 from lanterncast.controller import jobs
 from lanterncast.controller.obeying import Obeying
 from lanterncast.controller.rescue import Rescue
+from lanterncast.faults.desk import Desk
 from lanterncast.model.mesh import Radio
 from lanterncast.model.plan import Plan, Row
 from lanterncast.planner.drains import silenced
@@ -90,12 +91,14 @@ def behind_a_weak_link(folder, rate, slots=120):
 
 
 def test_w100_a_rescue_stops_no_orders_clock(tmp_path, monkeypatch):
+    monkeypatch.setattr(Desk, "overdue", lambda *_: [])
     monkeypatch.setattr(Obeying, "hear", lambda *_: None)
     monkeypatch.setattr(Rescue, "is_over", lambda *_: False)
     with running(DIAMOND, tmp_path, clean=False) as city:
         city.do("kill", head_end=True)
         city.do("restart", head_end=True)
         city.wait(2)
+        city.do("drain", relays=["a"])  # A removed roof counts as drained only once that is stored.
         city.do("apply", mesh=document(DIAMOND, without="a"))
         city.wait(4)
     assert city.report.breach_counts.keys() == {"apply-not-in-force", "video-while-drained"}
@@ -119,6 +122,7 @@ def test_a_loss_on_another_branch_hides_no_base_picture_that_a_drain_costs(tmp_p
 
 
 def test_both_judges_catch_ignored_applies_that_follow_each_other_within_3_s(tmp_path, monkeypatch):
+    monkeypatch.setattr(Desk, "overdue", lambda *_: [])
     monkeypatch.setattr(Obeying, "hear", lambda *_: None)
     with running(DIAMOND, tmp_path, clean=False) as city:
         for ends in ("ac", "bc"):
@@ -129,6 +133,7 @@ def test_both_judges_catch_ignored_applies_that_follow_each_other_within_3_s(tmp
 
 
 def test_the_outside_judge_compares_the_guarantees_of_an_applied_mesh(tmp_path, monkeypatch):
+    monkeypatch.setattr(Desk, "overdue", lambda *_: [])
     monkeypatch.setattr(Obeying, "hear", lambda *_: None)
     with running(DIAMOND, tmp_path, clean=False) as city:
         (file := document(DIAMOND))["access_points"][0]["least_mbps"] = 1.2

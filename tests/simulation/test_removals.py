@@ -126,7 +126,7 @@ def test_l105_an_added_roof_keeps_to_the_plan_when_the_store_and_the_airs_comman
     with running(DIAMOND, tmp_path, clean=False, head_ends=head_ends) as city:
         add(city, "dn")
         city.wait(3)
-        city.controllers._keep(StandingOrders())
+        city.controllers.keep(StandingOrders())
         city.do("kill", controllers=["all"])
         city.do("restart", controllers=["all"], disk="empty")
         city.wait(10)

@@ -10,6 +10,7 @@ import random
 import pytest
 
 from lanterncast.faults.desk import Desk
+from lanterncast.model.intent import steps_to
 from lanterncast.model.scenario import ORDERS
 from lanterncast.model.world import World
 from lanterncast.simulation import swarm
@@ -30,43 +31,43 @@ class Restarting(Simulation):
         return super().perform(event)
 
     def step(self):
-        desk = self.controllers.desk
-        can_be_undone = len(desk.births) == len(self.world.mesh.revisions)  # One record cannot shrink.
+        desk = self.desk
+        can_be_undone = len(self.installer.births) == len(
+            self.world.mesh.revisions
+        )  # One record cannot shrink.
         if desk.is_open and can_be_undone and any(frame <= self.frame for frame in self._restart_frames):
-            self._restart_frames, self._last_desk = set(), desk
-            self._was_confirmed = desk.is_stored
-            new = self.controllers.desk = Desk(World(self.mesh), desk._tell_controllers)
-            new.term, new.works_due = desk.term + 1, lambda *_: []
+            self._restart_frames, self._last_desk, self._was_confirmed = set(), desk, desk.is_stored
+            self._joiner = Desk(World(self.mesh), self.controllers.send)
+            self._joiner.term, desk._send, desk.applies = desk.term + 1, lambda _: None, []
             for epoch in sorted(self.commits)[self._luck.randrange(len(self.commits)) :]:
                 self._read(self.commits[epoch])
-        elif desk.is_open and self._last_desk:
-            self._take_over(desk)
+        elif self._last_desk and self._joiner.is_open:
+            self._take_over(self._joiner)
         super().step()
 
     def finish(self):
-        desk = self.controllers.desk
-        assert not desk.is_stored or desk.orders.contents == self.commits[max(self.commits)].orders.contents
+        assert (
+            not self.desk.is_stored
+            or self._last_desk
+            or not list(steps_to(self.desk.stored, self.world.copy()))
+        )
         assert self.joins or not self.world.has_majority() or not self.world.reachable()
         super().finish()
 
     def _committed(self, commit):
         if self._last_desk:
-            if mesh := self._last_desk.hear_stored(commit.plan.epoch, commit.orders):
-                self.record.mesh_from(commit.plan.epoch, mesh)
             self._read(commit)
+            self.desk.hear_stored, self.desk.inherited = lambda *_: None, tuple  # It has ended.
         super()._committed(commit)
 
     def _read(self, commit):
-        (desk := self.controllers.desk).hear_stored(commit.plan.epoch, commit.orders)
+        (desk := self._joiner).hear_stored(commit.plan.epoch, commit.orders)
         for action in desk.inherited():
             desk._world.apply(action)
 
     def _take_over(self, desk):
-        last, self._last_desk, self.joins = self._last_desk, None, self.joins + 1
-        del desk.works_due
-        desk._world, desk.births = self.world, last.births
-        desk._begun, desk.returning = last._begun, last.returning  # A real one is told so by the keepers.
-        for action in desk._differences():
+        self.desk, self._last_desk, self.joins, desk._world = desk, None, self.joins + 1, self.world
+        for action in steps_to(desk.stored, self.world):
             assert not self._was_confirmed, f"a confirmed order was undone by {action.do}"
             self._carry_out(action)
         held, self._held = self._held, []

@@ -107,9 +107,9 @@ class Growth:
         return next(stage for stage in reversed(self.stages) if stage.frame <= frame)
 
     def _note_commit(self, extent: Extent, epoch: int, frame: int) -> None:
-        size = max(
-            self._least, self.ordered_by(self._ordered_in(epoch, frame) if epoch in self.files else frame)
-        )
+        told = next((Size(*size) for at, *size in extent.info.mesh_sizes if at == epoch), None)
+        ordered_in = self._ordered_in(epoch, frame) if epoch in self.files and not told else frame
+        size = told or max(self._least, self.ordered_by(ordered_in))
         last = self.stages[-1]
         unplugged = self._unplugged_by(epoch, frame, last.unplugged)
         if size > last.size or unplugged != last.unplugged:

@@ -143,7 +143,8 @@ class Conductor:
         )
         try:
             watching = self._read_commits(), live.follow_beliefs(), self._watch_air(), live.hub.keep_open()
-            await first_of(*watching, live.count_waiting_viewers(), self._play(), self._until_deposed())
+            serving = live.count_waiting_viewers(), live.send_requests()
+            await first_of(*watching, *serving, self._play(), self._until_deposed())
         except BaseException:
             await self._stop(everywhere=live.first_frame is None and not (self._job.term or live.hub.deposed))
             raise
@@ -237,9 +238,9 @@ class Conductor:
 
     def _hear_ledger(self, ledger: Ledger) -> None:
         """Each controller is told the standing orders as it starts, since the whole store may be lost."""
-        desk = self.live.faults.desk
-        if ledger.run_id == self._job.run_id and ledger.orders.serial > desk.orders.serial:
-            desk.orders = ledger.orders
+        faults = self.live.faults
+        if ledger.run_id == self._job.run_id and ledger.orders.serial > faults.stored_orders.serial:
+            faults.stored_orders = ledger.orders
 
     def _can_do_without(self, absent: Sequence[Role]) -> bool:
         """The broadcast needs a majority, a head-end and a gateway. Only the store knows the gateways."""
@@ -377,7 +378,10 @@ class Conductor:
 
         def due() -> Iterator[Action]:
             while is_due():
-                yield live.acting.resolve(events.popleft())
+                if (event := events.popleft()).may_strand is None:
+                    yield live.acting.resolve(event)
+                else:
+                    live.acting.order_later(event, live.record)
 
         is_cut_short = False
         while live.frame < last_frame + linger:

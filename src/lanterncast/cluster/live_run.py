@@ -7,6 +7,8 @@ from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 from functools import cached_property, partial
 
+from msgspec import structs
+
 from lanterncast.air import air_messages as air
 from lanterncast.air.followers import STALL_S
 from lanterncast.air.pace import Pace
@@ -116,8 +118,8 @@ class LiveRun:
         self.frame: int = 0
         self.first_frame: int | None = None
         self.commits: deque[Plan] = deque(maxlen=16)
-        self.reasons: deque[tuple[int, Reason]] = deque(maxlen=self.commits.maxlen)
         """The newest ordinary ones."""
+        self.reasons: deque[tuple[int, Reason]] = deque(maxlen=self.commits.maxlen)
         self.planned = False
         """Whether an epoch has been committed in this run."""
         self.running_epoch = 0
@@ -215,6 +217,10 @@ class LiveRun:
 
         places = enumerate(self._cluster.controllers)
         await first_of(*(subscribe(at.cable, self._cluster.secret, partial(hear, n)) for n, at in places))
+
+    async def send_requests(self) -> None:
+        cluster = structs.replace(self._cluster, run_id=self._run_id)
+        await self.faults.requests.run(cluster, (place.cable for place in cluster.controllers))
 
     def ailments(self) -> list[Ailment]:
         found = self._ailments.look(self.frame, store_waits=self.store_waits is not None)

@@ -1,7 +1,7 @@
 """The standing orders that a controller plans by.
 
-Invariant: they are the newest that it has seen in the store, or may follow those. A guarantee is held for
-the most that its relay has asked for, so a screen that comes and goes costs the others no layer changes.
+Invariant: a guarantee is held for the most that its relay has asked for, so a screen that comes and goes
+costs the others no layer changes.
 """
 
 from msgspec import structs
@@ -9,31 +9,6 @@ from msgspec import structs
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions
 from lanterncast.model.standing_orders import StandingOrders
-
-
-class Inbox:
-    """Which of the orders that it has heard, from a desk or from the store, a controller goes by."""
-
-    def __init__(self) -> None:
-        self._stored = self._offered = self._claim = StandingOrders()
-
-    @property
-    def orders(self) -> StandingOrders:
-        """An order that has been waiting goes before the next desk's claim, which is then made anew."""
-        return next(
-            (each for each in (self._offered, self._claim) if each.may_follow(self._stored)), self._stored
-        )
-
-    def hear_desk(self, orders: StandingOrders) -> None:
-        if orders.succeeds is not None:
-            self._claim = orders
-        elif orders.serial > self._offered.serial:
-            self._offered = orders
-
-    def hear_store(self, orders: StandingOrders) -> None:
-        """A store that has lost commits is given the newest again."""
-        if orders.serial > self._stored.serial:
-            self._stored = orders
 
 
 class Obeying:

@@ -16,6 +16,7 @@ from lanterncast.controller.store.store import Store
 from lanterncast.controller.survey import Surveyor
 from lanterncast.controller.turnover import Turnover
 from lanterncast.model.mesh import Mesh
+from lanterncast.model.standing_orders import Request
 from lanterncast.net.cables import Cables
 from lanterncast.net.config import Cluster
 from lanterncast.net.orders_line import OrdersLine
@@ -29,6 +30,7 @@ from lanterncast.wire.cable import (
     CONTROLLER,
     HEAD_END,
     Alarm,
+    Choice,
     Claim,
     Committed,
     Detour,
@@ -38,11 +40,12 @@ from lanterncast.wire.cable import (
     Report,
     Rise,
 )
-from lanterncast.wire.signing import signed, signing_key
+from lanterncast.wire.signing import is_signed, signed, signing_key
 from lanterncast.wire.tenure import Bystander
 
 NICENESS = {"first": 0, "repair": 0, "improve": 10, "search": 10, "renew": 19}
-"""Each kind of job has a process to itself, so a repair waits behind no other kind."""
+"""Each kind of job has a process to itself, so a repair waits behind no other kind. Trials take that of the
+first plan, which is idle by then."""
 TURNOVER_LOOK_S = 0.5
 
 log = logging.getLogger(__name__)
@@ -106,6 +109,7 @@ class _Shell:
         self._tasks, self._orders = asyncio.TaskGroup(), OrdersLine()
         self._frame: int | None = None
         self._announced_term, self._surveyor = 0, Surveyor(mesh, self._controller)
+        self._cables.hear_operator = self._hear_operator
         self._cables.survey = lambda: self._surveyor.survey(self._frame or 0)
 
     async def run(self) -> None:
@@ -127,17 +131,21 @@ class _Shell:
                     self._cables.kin, store.stretch, has_slow_disk=store.has_slow_disk
                 )
                 if orders := self._orders.read():
-                    self._controller.obey(orders)
+                    self._controller.hear_stored(orders)
                 self._step(None)
 
     def _isolate(self, isolated: bool) -> None:
         self._cables.isolated = self._store.peers.isolated = isolated
 
+    def _hear_operator(self, message: Request | Choice) -> None:
+        if isinstance(message, Request) and is_signed(message, self._signing_key):
+            self._controller.hear_request(message)
+
     def _hear(self, message: Message) -> None:
         if (self._own and not self._own.admits(message)) or self._frame is None:
             return
-        if self._own and isinstance(message, HeadEndStatus) and (message.serial or message.orders):
-            return  # Real radios have no standing orders, and a stolen gateway must not bring any.
+        if isinstance(message, HeadEndStatus) and not self._is_genuine(message):
+            return
         if self._turnover and isinstance(message, HeadEndStatus):
             self._turnover.hear(message)
         if isinstance(message, Report):
@@ -149,6 +157,11 @@ class _Shell:
             self._cables.send(f"{HEAD_END} {message.seat}", self._arbiter.answer(message, self._frame))
         else:
             self._step(message)
+
+    def _is_genuine(self, status: HeadEndStatus) -> bool:
+        """A stolen gateway must not bring any orders. A serial that is no news needs no signature."""
+        is_news = status.orders or status.serial > self._controller.stored_serial
+        return not is_news or is_signed(status, self._signing_key)
 
     def _step(self, event: Message | Answer | None) -> None:
         assert self._frame is not None
@@ -168,7 +181,7 @@ class _Shell:
             case Alarm():
                 self._cables.send(HEAD_END, effect)
             case PlanJob():
-                self._workers[effect.kind].submit(effect)
+                self._workers["first" if effect.is_trial else effect.kind].submit(effect)
             case ReadStore() | SwapStore():
                 self._tasks.create_task(self._ask_store(effect))
 

@@ -6,6 +6,7 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
+from lanterncast.faults.desk import Applied
 from lanterncast.faults.faults import Faults
 from lanterncast.faults.notes import Notes
 from lanterncast.machines.roles import Role
@@ -20,9 +21,10 @@ WRITTEN_S = 2
 STORED_S = 7
 """For which an answer waits for a standing order to be committed. A rescue or a failover is over sooner."""
 OPEN_S = 3
-"""For which an `apply` waits for the desk to open, before it is refused."""
+"""For which an `apply` waits for its turn and for the leader's trial of it, before it is refused."""
 STARTED_S = 3
 """For which its answer then waits for new roofs to run, so that they need this machine no longer."""
+UNANSWERED = "the controllers have not planned it in time, so nothing was changed"
 DISK_S = 7
 """For which an answer waits for a disk, and so does the next action that may name its controller."""
 _LOOK_S = 0.01
@@ -39,6 +41,10 @@ class Acting:
         self._has_majority = has_majority
         self._at_the_desk = asyncio.Lock()
         self._waiting: set[asyncio.Task[Action]] = set()
+        self._refusals: dict[int, tuple[str, bool]] = {}
+        """By the `id` of each order that waits for its answer, why it has been taken back, if it has, and
+        whether the store may have been told to keep it."""
+        faults.desk.on_refusal = self._hear_refusal
         self.has_old_disks = False
         self._faults, self._world, self._notes, self._running_plan = faults, faults.world, notes, running_plan
         self._in_turn = asyncio.Lock()
@@ -52,7 +58,9 @@ class Acting:
         action = self._resolve(event, self._running_plan())
         if event.do == "pause":  # Those whose machine is away are paused only on record.
             action = _joined(action, self._faults.running_unseen(self._named_already(event, "resume")))
-        if action.mesh and (why := self._why_nothing_is_stored()):
+        if action.mesh and (
+            why := self._why_nothing_is_stored() or self._faults.why_roofs_cannot_start(action.mesh)
+        ):
             action = Action("apply", event.at, refusal=(event, why))
         return action
 
@@ -109,11 +117,15 @@ class Acting:
             raise UserError(action.refusal[1])
         return asked if event.do == "pause" else _joined(action, held)
 
-    async def _order(self, event: Event, record: RecordWriter) -> Action:
-        """The order goes on waiting after an answer that says so."""
+    def order_later(self, event: Event, record: RecordWriter) -> asyncio.Task[Action]:
+        """For one that must be planned first. Any refusal goes on record."""
         self._waiting.add(storing := asyncio.create_task(self._store(event, record)))
         storing.add_done_callback(self._waiting.discard)
-        await asyncio.wait([storing], timeout=STORED_S)
+        return storing
+
+    async def _order(self, event: Event, record: RecordWriter) -> Action:
+        """The order goes on waiting after an answer that says so."""
+        await asyncio.wait([storing := self.order_later(event, record)], timeout=STORED_S)
         if not storing.done():
             raise UserError(
                 "the controllers have not stored this order yet; it is carried out as soon as a majority "
@@ -130,23 +142,42 @@ class Acting:
     async def _store(self, event: Event, record: RecordWriter) -> Action:
         """Orders are judged one at a time, each against all before it and all that the store holds."""
         faults, desk = self._faults, self._faults.desk
+        event, asked = replace(event, at=faults.at), None
         with suppress(TimeoutError):
             async with asyncio.timeout(OPEN_S if event.do == "apply" else None), self._at_the_desk:
-                while not desk.is_open:
+                while not (asked := desk.judged(event, lambda it: self.resolve(replace(it, at=faults.at)))):
                     await asyncio.sleep(_LOOK_S)
-        event, closings = replace(event, at=faults.at), desk.closings
-        asked = (
-            self.resolve(event) if desk.is_open else Action("apply", event.at, refusal=(event, NO_MAJORITY))
+        asked = asked or Action(
+            "apply", event.at, refusal=(event, self._why_nothing_is_stored() or UNANSWERED)
         )
-        [action], in_force = faults.carry_out([asked])
-        await in_force.wait()
-        await _until_written(record)
-        while not (action.refusal or faults.orders_are_stored):
-            await asyncio.sleep(_LOOK_S)
-        if desk.closings != closings:
+        closings, ([action], in_force) = desk.closings, faults.carry_out([asked])
+        self._refusals[id(action)] = "", False
+        try:
+            await in_force.wait()
+            await _until_written(record)
+            while not (action.refusal or self._is_decided(action)):
+                await asyncio.sleep(_LOOK_S)
+        finally:
+            why, _ = self._refusals.pop(id(action))
+        if why:
+            await _until_written(record)
+        elif desk.closings != closings:
             why = "the store has been given other orders meanwhile, so this one may not stand; give it again"
-            return Action("apply", event.at, refusal=(event, why))
-        return action
+        return Action("apply", event.at, refusal=(event, why)) if why else action
+
+    def _hear_refusal(self, applied: Applied, why: str) -> None:
+        if id(applied.action) in self._refusals:
+            self._refusals[id(applied.action)] = why, bool(applied.epoch)
+
+    def _is_decided(self, action: Action) -> bool:
+        """An `apply` that was taken back before it was confirmed needs no store to stay so."""
+        faults, desk = self._faults, self._faults.desk
+        if not faults.orders_are_on_record or any(applied.action is action for applied in desk.applies):
+            return False
+        why, was_confirmed = self._refusals[id(action)]
+        if why:
+            return desk.is_stored or not was_confirmed
+        return desk.is_stored if action.mesh else desk.is_answered
 
     def _must_wait(self, event: Event) -> bool:
         """Or neither action could be told whether the disk was replaced. A `kill` may come between tries."""

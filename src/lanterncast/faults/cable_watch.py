@@ -29,15 +29,6 @@ class CableWatch:
         self._cluster, self._faults, self._later = cluster, faults, later
         self._peers: dict[int, frozenset[str]] = {}
         """By head-end. They may name gateways of which the store has yet to tell."""
-        faults.desk.cabling.unconnected = self._unconnected
-
-    def _unconnected(self) -> set[int]:
-        """None is known to be, until each working head-end has said whom it reaches."""
-        world = self._faults.world
-        if not self._peers.keys() >= (seats := set(world.working_head_ends())):
-            return set()
-        peers = {name for seat in seats for name in self._peers[seat]}
-        return {relay for relay in world.mesh.gateways_ever if f"{GATEWAY} {relay}" not in peers}
 
     def hear(self, seat: int, peers: frozenset[str]) -> None:
         """Whom a head-end is connected to now."""
@@ -67,7 +58,9 @@ class CableWatch:
     def _cables(self, seat: int) -> dict[Cable, str]:
         """Each with the name of its far end."""
         world = self._faults.world
-        gateways = sorted(self._faults.desk.recabling.plugged_in(world.mesh).intersection(world.gateways))
+        gateways = sorted(
+            self._faults.installer.recabling.plugged_in(world.mesh).intersection(world.gateways)
+        )
         cables = {Cable(seat, relay): f"{GATEWAY} {relay}" for relay in gateways}
         if seat == 0 and len(world.head_ends) > 1:
             cables[Cable(0, None)] = f"{HEAD_END} 1"

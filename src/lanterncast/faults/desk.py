@@ -1,320 +1,239 @@
-"""The one way from the operator to the controllers, and so to the store.
+"""The emulator as a sender of orders. The controllers decide (`controller.deciding`), and it asks and waits.
 
-A desk is *open* once it knows that the store holds nothing newer than it has read. At a launch, the run's
-first commit shows that. One that joins a show stores a claim (`model.standing_orders`), which also voids
-whatever its predecessor left on the way. Until then it takes no order, and the world follows the store.
+The world shows an order from the moment at which it is given, since the record dates every promise from then.
+So the desk keeps asking for all that the world shows, until the store has it. An `apply` that is not in force
+in time is taken back and refused instead.
 
-Invariant: while it is open, `orders` hold all that the world shows as ordered, and were made from all that
-the store ever held. Every controller is told them whenever they change or it starts, so whichever leads next
-commits them. A roof or link that they retire is taken down only once a plan runs that was made without it. A
-roof that they add is switched on only once a plan has been on the air that was made with it. Cables
-are plugged in and pulled by the same two rules.
-
-One exception: a mesh that replaces a path is *held*, with all that is ordered after it, while an earlier
-replacement is about to end. Joined to that one, it would begin the proof again, and make the earlier late.
+Invariant: it is *open* only while the store holds nothing of another sender's that it has not read. At a
+launch the first commit shows that. After a join it takes a receipt, which also voids what the predecessor
+left on the way. While it is closed it takes no order, and the world follows the store.
 """
 
-import dataclasses
-from bisect import bisect_right
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
 
 from msgspec import structs
 
-from lanterncast.faults.cabling import Cabling
-from lanterncast.model.alteration import alteration, altered, bridged
-from lanterncast.model.lineage import Recabling, revised, revisions_until
-from lanterncast.model.mesh import Mesh, Way, link
-from lanterncast.model.standing_orders import StandingOrders
-from lanterncast.model.stranding import Hindrances
-from lanterncast.model.world import Action, State, World
+from lanterncast.model.alteration import adds_a_way, alteration, altered, bridged
+from lanterncast.model.intent import intent_of, steps_to
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.scenario import Event
+from lanterncast.model.standing_orders import Phase, Request, StandingOrders
+from lanterncast.model.world import Action, World
+from lanterncast.wire.cable import PROMISE_S
 
-PROOF_S, LONGEST_PROOF_S = 0.8, 2.0
-"""From the first frame of a mesh until its new roofs and links have video and have been reported.
-The second counts from the order, and leaves time for one more epoch within the promised 3 s."""
+DUE_S = PROMISE_S - 0.1
+"""It leaves time to put the refusal on record."""
+LATE = f"it was not in force within {PROMISE_S:g} s, and has been taken back"
+
+
+@dataclass(eq=False)
+class Applied:
+    """An `apply` that is neither in force nor refused yet."""
+
+    action: Action
+    mesh: Mesh
+    frame: int
+    before: Mesh
+    least_before: dict[str, tuple[float, float]]
+    """By access point, the ordered and the filed guarantee that stand if this is taken back."""
+    since: float | None = None
+    """From when the controllers have had a majority."""
+    able_since: float | None = None
+    """From when it could also have been aired."""
+    epoch: int = 0
+    """The first that had its mesh, or a later one, in force."""
 
 
 class Desk:
-    def __init__(self, world: World, tell_controllers: Callable[[StandingOrders], object]) -> None:
-        self.orders = self._stored = StandingOrders()
+    def __init__(self, world: World, send: Callable[[Request], object]) -> None:
         self.term = 0
-        """Of a conductor that joins a show. No other has the same."""
+        """This conductor's election number, under which it sends. It is 0 if it launched the run."""
+        self.stored = self._wanted = StandingOrders()
+        self.request: Request | None = None
+        """The one that has yet to be answered."""
         self.is_open = False
         self.closings = 0
         """How often the store has shown another's orders since it first opened. Its own may then be lost."""
-        self._world, self._tell_controllers = world, tell_controllers
-        self._stored_epoch = self._read_epoch = 0
-        """The first that carried the stored orders, and the last."""
-        self._wanted = self._ordered = self._proven = world.mesh
-        """The last that the world took, that of the orders, and the last that has run for `PROOF_S`. Where
-        what is added replaces the only path, the orders keep that path until their mesh is proven."""
-        self._stored_mesh = self._stored_goal = world.mesh
-        self._proven_at = 0.0
-        self._built = self._begun = world.mesh
-        """The last mesh for which the works were finished, and begun."""
-        self.births: tuple[int, ...] = ()
-        """For each revision that is stored, the first epoch that was seen to have it."""
-        self._aired = 0
-        """How many of those may have their roofs switched on."""
-        self._starting: set[int] = set()
-        self._losses: dict[Way, float] = {}
-        """Those that the works have set. Each run begins with the ones that its links were installed with."""
-        self.returning: set[int] = set()
-        """Roofs that were switched off as removed, and are to be switched on if the mesh has them again."""
-        self.cabling = Cabling()
-        self._held: Mesh | None = None
-        self._at = self._owed_since = 0.0
-        """The time now, and that of the oldest `apply` for which an old path stands."""
-        self._held_at = 0.0
-        self._is_ending = self._was_unfed = False
-        """Whether the replacement is about to end, and whether its proof has been put off for a cable."""
+        self.applies: list[Applied] = []
+        self.on_refusal: Callable[[Applied, str], None] = lambda applied, why: None
+        self._world, self._send, self._number = world, send, 0
+        self._goal: Mesh | None = None
+        """The mesh that it asks for. None while the world is ahead of what it has been told."""
+        self._last: Request | None = None
+        self._question: tuple[Event, Request] | None = None
 
     @property
-    def recabling(self) -> Recabling:
-        return self.cabling.recabling
-
-    def birth_of(self, relay: int) -> int:
-        """For its site configuration. 0 for a founder."""
-        return (0, *self.births)[len(revisions_until(self._world.mesh, relay))]
+    def is_answered(self) -> bool:
+        """Whether the store holds all that the world shows, but for a mesh that waits for an earlier one."""
+        return self.is_open and self._goal is not None and (not self.request or self.request.is_dry_run)
 
     @property
     def is_stored(self) -> bool:
-        return self.is_open and self._stored.serial == self.orders.serial and not self._held
-
-    @property
-    def awaits_cable(self) -> bool:
-        """Whether an old gateway stands in for one that has no video."""
-        world, mesh, goal = self._world, self._ordered, self._wanted
-        return mesh is not goal and self.cabling.needs_an_old_cable(world, mesh, goal, self._waiting)
-
-    @property
-    def _waiting(self) -> set[int]:
-        """The roofs that have yet to be switched on."""
-        return self._world.unstarted | self.returning
+        """Whether the store holds all that the world shows, for good."""
+        return self.is_answered and not self.stored.fallback
 
     @property
     def mesh_is_stored(self) -> bool:
-        """Whether the world's is surely the store's newest."""
-        return self.is_open and self._stored_goal is self._world.mesh
+        """Whether the world's is surely the last that the store has been given."""
+        return self.is_open and self.stored.goal_in(self._world.mesh) is self._world.mesh
 
-    def follow_world(self) -> None:
-        """Call once the world has taken an order."""
-        world = self._world
+    def judged(self, event: Event, resolve: Callable[[Event], Action]) -> Action | None:
+        """What is to be done for an order, or None if that is not known yet, and it must be asked again.
+
+        The leader first plans one that says whom it may strand, so that a refusal leaves no other trace.
+        """
+        if not self.is_open:
+            return None
+        if event.may_strand is None:
+            return resolve(event)
+        question = self._question[1] if self._question and self._question[0] is event else None
+        if receipt := question and self.stored.receipt_for(question):
+            refused = Action("apply", event.at, refusal=(event, receipt.refusal))
+            return refused if receipt.refusal else resolve(event)
+        if self.request or not self.is_stored:
+            return None
+        if (action := resolve(event)).refusal or not (action.drains or action.mesh):
+            return action
+        (world := self._world.copy()).apply(action)
+        self._question = event, self._ask(intent_of(world, self.stored), event.may_strand)
+        return None
+
+    def follow_world(self, taken: Iterable[tuple[int, Action]] = ()) -> None:
+        """Call with the orders that the world has taken, and their frames, once all are on record."""
         if not self.is_open:
             return
-        if world.mesh is not self._wanted:
-            mesh = world.mesh
-            if self._cabled - world.down_relays():  # Or no old path works.
-                mesh = bridged(mesh, self._ordered, self._proven, Hindrances.of(world))
-            if mesh is not world.mesh and self._is_ending:
-                self._held, self._held_at = world.mesh, self._held_at if self._held else self._at
-                return
-            if self._ordered is self._wanted:
-                self._owed_since = self._held_at if self._held else self._at
-            self._ordered, self._wanted, self._was_unfed = mesh, world.mesh, False
-        self._held = None
-        goal, mesh = self._wanted, self._ordered
-        elsewhere = (name for name in self.orders.drained if name not in goal.relay_index)
-        least = [(point, world.least_mbps.get(n, 0)) for n, point in enumerate(goal.access_points)]
-        least = [(at, mbps) for at, mbps in least if mbps != at.least_mbps or at.id in world.guaranteed]
-        orders = StandingOrders(
-            self.orders.serial + 1,
-            (*(goal.relays[relay].id for relay in sorted(world.drained_by_order)), *elsewhere),
-            tuple((at.id, mbps) for at, mbps in least),
-            alteration(mesh, mesh) if mesh.installed else None,
-            None if goal is mesh else alteration(goal, goal),
-            self._aired,
-            withdrawn_mbps=tuple((at.id, at.least_mbps) for at, _ in least),
-        )
-        if orders.contents != self.orders.contents:
-            self._offer(orders)
+        mesh, least = self._wanted.mesh_in(self._world.mesh), _guarantees(self._wanted)
+        for frame, action in taken:
+            if action.mesh and not action.is_works:
+                self.applies.append(Applied(action, action.mesh, frame, mesh, dict(least)))
+            elif action.ap in mesh.access_point_index:
+                filed = mesh.access_points[mesh.access_point_index[action.ap]].least_mbps
+                for each in (least, *(applied.least_before for applied in self.applies)):
+                    each[action.ap] = action.least_mbps, filed
+            mesh = action.mesh or mesh
+        self._wanted, self._goal = intent_of(self._world, self.stored), self._goal or self._world.mesh
+        self._keep_asking()
 
-    def _offer(self, orders: StandingOrders) -> None:
-        self.orders = orders
-        self._tell_controllers(orders)
-
-    def hear_stored(self, epoch: int, orders: StandingOrders) -> Mesh | None:
-        """Call with each commit of this run, and then `inherited`. Returns any mesh that it brings in."""
-        before, mesh, self._read_epoch = self._stored_mesh, self._world.mesh, epoch
-        if orders == self._stored:
-            return None
-        self._stored, self._stored_epoch, self._stored_mesh = orders, epoch, orders.mesh_in(mesh)
-        self._stored_goal = altered(mesh, orders.goal or orders.alteration)
-        self.births += (epoch,) * (len(self._stored_mesh.revisions) - len(self.births))
-        if self.is_open and orders.serial > self.orders.serial:
-            self.is_open, self.closings = False, self.closings + 1
-        return None if self._stored_mesh is before else self._stored_mesh
-
-    def losses_by_hearsay(self) -> list[Action]:
-        """Of the founding links, by the `orders` that a deputy has told of. The store may be out of reach."""
-        founders, orders = self._world.mesh, self.orders
-        ordered, links = altered(founders, orders.goal or orders.alteration).way_loss, set(founders.links)
-        mesh = founders.with_way_loss({way: loss for way, loss in ordered.items() if link(*way) in links})
-        return list(self._changes_of_loss(dataclasses.replace(mesh, installed=founders), 0))
+    def hear_stored(self, epoch: int, orders: StandingOrders) -> None:
+        """Call with each commit of this run, and then `inherited`."""
+        before, self.stored = self.stored, orders if orders.serial != self.stored.serial else self.stored
+        if self.request and self.request.follows != orders.serial:
+            self.request = None
+        is_anothers = orders.receipts != before.receipts and orders.serial > before.serial
+        if self.is_open and is_anothers and orders.receipts[-1].sender != self.term:
+            self.is_open, self.closings, self.applies, self._last = False, self.closings + 1, [], None
+        if self.is_open and self.stored is not before:
+            self._note_in_force(epoch)
+            self._keep_asking()
 
     def inherited(self) -> Iterator[Action]:
         """What brings the world into line with the store. It must take each before the next is drawn."""
         if self.is_open:
             return
-        stored, is_launch = self._stored, not (self.term or self.closings)
-        yield from self._differences()
-        if is_launch:  # No other plan has been on the air.
-            self._aired = len(self.births)
-            yield from filter(
-                _does_anything, [self._drain_the_removed(0), *self._begin_works(0), *self._finish_works(0)]
+        stored, last = self.stored, self._last
+        yield from steps_to(stored, self._world)
+        has_receipt = bool(last and stored.receipts and stored.receipt_for(last) == stored.receipts[-1])
+        if (has_receipt or not (self.term or self.closings)) and not stored.fallback:
+            self.is_open, self._goal = True, None
+            self.follow_world()
+        elif not (has_receipt or self.request):
+            self._ask(None)
+
+    def overdue(self, running_epoch: int, at: float) -> Iterator[Action]:
+        """What takes back and refuses any `apply` that is late. Call in every frame, as `inherited`."""
+        world = self._world
+        for applied in list(self.applies) if self._goal else ():
+            has_majority, is_able = world.has_majority(), self._can_air(applied.before)
+            applied.since = (at if applied.since is None else applied.since) if has_majority else None
+            applied.able_since = (
+                (at if applied.able_since is None else applied.able_since) if is_able else None
             )
-            self._recable()
-        self._world.keep_cabled(self._cabled)
-        if is_launch or (stored.succeeds is not None and stored == self.orders):
-            self.is_open = True
-            self._offer(structs.replace(stored, succeeds=None))
-            self.follow_world()
-        else:
-            self._offer(stored.claimed(self.term))
+            are_off = any(
+                r < len(applied.mesh.relays)
+                for r in world.unstarted - applied.mesh.retired - world.mesh.retired
+            )
+            since = applied.able_since if applied.epoch else applied.since
+            if applied.epoch and (not is_able or (running_epoch >= applied.epoch and not are_off)):
+                self.applies.remove(applied)
+            elif since is not None and at >= since + DUE_S:
+                yield from self._take_back(applied, at)
+                return
 
-    def _differences(self) -> Iterator[Action]:
-        stored, world, goal = self._stored, self._world, self._stored_goal
-        self._aired = max(self._aired, min(stored.aired, len(self.births)))
-        if is_news := goal is not self._wanted or self._stored_mesh is not self._ordered:
-            self._wanted, self._ordered, self._proven = goal, self._stored_mesh, goal
-        if goal is not world.mesh:
-            yield Action("apply", mesh=goal)
-        if is_news and (bridge := self._ordered) is not goal:  # It may be waiting for any that is down.
-            self._starting = world.down_relays() - goal.retired
-            self._proven = dataclasses.replace(bridge, retired=bridge.retired | self._starting)
-            if leaving := (goal.retired | goal.uncabled).intersection(bridge.gateways) - bridge.retired:
-                self._proven = self._proven.with_gateways(leaving)
-        drained = {goal.relay_index[name] for name in stored.drained if name in goal.relay_index}
-        if drains := tuple(sorted(world.drained_by_order - drained - self._begun.retired)):
-            yield Action("undrain", drains=drains)
-        world.drained_by_order &= drained
-        if drains := tuple(sorted(drained - world.drained_by_order)):
-            yield Action("drain", drains=drains)
-        least, index = stored.least_mbps_in(goal), goal.access_point_index
-        ordered = {
-            name for name, mbps in stored.least_mbps if name in index and least.get(index[name]) == mbps
-        }
-        unknown = ordered - world.guaranteed
-        for point, at in enumerate(goal.access_points):
-            if least.get(point) != world.least_mbps.get(point) or at.id in unknown:
-                yield Action("guarantee", 0, point, ap=at.id, least_mbps=least.get(point, 0))
-        world.guaranteed &= ordered
+    def _take_back(self, first: Applied, at: float) -> Iterator[Action]:
+        """With every later one, which was judged against it."""
+        why = f"{self._why_late(first)}, so {LATE}"
+        place, fallback = self.applies.index(first), self._fallback(first, self._world.mesh)
+        self.applies, refused, self._goal = self.applies[:place], self.applies[place:], None
+        yield from steps_to(fallback, self._world, at)
+        for applied in refused:
+            self.on_refusal(applied, why)
+            event = applied.action.named(applied.mesh)
+            yield Action("apply", event.at, refusal=(event, why), taken_back=applied.frame)
 
-    def works_due(self, running_epoch: int, at: float) -> list[Action]:
-        """What starts and stops roofs and links to match the mesh in force. Call in every frame.
+    def _why_late(self, applied: Applied) -> str:
+        world = self._world
+        if not applied.epoch and self.stored.phase is Phase.PROVING:
+            return "its new paths were not seen to carry the base layer to everybody"
+        if not applied.epoch:
+            return "the controllers could not store it"
+        off = [world.mesh.relays[relay].id for relay in sorted(world.unstarted - world.mesh.retired)]
+        return f"{', '.join(off)} did not start" if off else "its plan did not come on the air"
 
-        Some gateway must have run `running_epoch`.
-        """
-        world, mesh, due = self._world, self._ordered, []
-        if not self.is_open and self._read_epoch + 1 < running_epoch:  # What it has read is out of date.
-            return []
-        is_due = self._stored_mesh is mesh and running_epoch >= self._stored_epoch
-        if (
-            self._stored_mesh is mesh is self._begun
-            and at >= self._proven_at
-            and not self.cabling.started(mesh, self._waiting)
-        ):
-            # The head-ends may have ceased to count the old ones. Once those are off, none can mislead them.
-            is_due, self._aired = True, len(self.births)
-        if at + PROOF_S / 2 >= self._proven_at and self.awaits_cable:
-            self._proven_at, self._was_unfed = at + PROOF_S, True
-        if mesh is not self._begun:
-            due = self._begin_works(at)
-        elif mesh is not self._built and is_due:
-            due = self._finish_works(at)
-        elif mesh is not self._proven and at >= self._proven_at:
-            self._proven = mesh
-        if is_due and mesh is self._built is not self.cabling.mesh:
-            self._recable()
-        self._aired = max(self._aired, bisect_right(self.births, running_epoch))
-        old_path = (self._wanted.retired - mesh.retired) & world.mesh.retired
-        waiting = sorted(world.unstarted - (world.mesh.retired - old_path))
-        issued = tuple(relay for relay in waiting if len(revisions_until(world.mesh, relay)) <= self._aired)
-        self._starting = {r for r in self._starting - world.mesh.retired if world.relays[r] is not State.LIVE}
-        if self._starting and mesh is not self._wanted:  # Their machine is away.
-            self._proven_at = max(self._proven_at, at + PROOF_S)
-        due = [self._drain_the_removed(at), *due, *self._returns(at), Action("restart", at, relays=issued)]
-        self._starting.update(relay for action in due if action.do == "restart" for relay in action.relays)
-        self._move_on(at)
-        return list(filter(_does_anything, due))
+    def _can_air(self, mesh: Mesh) -> bool:
+        world = self._world
+        useless = world.down_relays() | world.unfed_gateways() | world.drained | mesh.retired
+        return world.has_majority() and not useless.issuperset(mesh.gateways)
 
-    def _move_on(self, at: float) -> None:
-        """Gives up an old path once the new is proven, and then takes any mesh that was held for that."""
-        goal, orders, self._at = self._wanted, self.orders, at
-        if self.is_open and self._ordered is self._proven is not goal:
-            self._ordered = self._proven = goal
-            orders = structs.replace(orders, alteration=orders.goal, goal=None, aired=self._aired)
-            self._offer(structs.replace(orders, serial=orders.serial + 1))
-        if self._ordered is goal:
-            self._is_ending &= self._stored_mesh is not goal
-        else:
-            off = (self._waiting | self._starting) - goal.retired
-            is_stuck = self._was_unfed or any(relay < len(goal.relays) for relay in off)
-            self._is_ending = at >= self._owed_since + PROOF_S and not is_stuck
-        if self._held is self._world.mesh and not self._is_ending:
-            self.follow_world()
+    def _note_in_force(self, epoch: int) -> None:
+        if self.stored.phase is not Phase.PROVING:
+            mesh = self.stored.mesh_in(self._world.mesh)
+            asked = [n for n, applied in enumerate(self.applies) if applied.mesh is mesh]
+            for applied in self.applies[: max(asked, default=-1) + 1]:
+                applied.epoch = applied.epoch or epoch
 
-    def _recable(self) -> None:
-        has_joined = bool(self.closings or (self.term and not self.cabling.mesh))
-        self.cabling.settle(self._built, self._stored_epoch, has_joined=has_joined)
-        self._world.keep_cabled(self._cabled)
+    def _keep_asking(self) -> None:
+        if self._goal is None:
+            return
+        newest = self._wanted.mesh_in(self._goal)
+        first = next((applied for applied in self.applies if not applied.epoch), None)
+        if not (first and self._must_finish(first.before, self._goal, newest)):
+            self._goal = newest
+        fallback = first and self._fallback(first, self._goal)
+        change = self._wanted.alteration if self._goal is newest else alteration(self._goal, self._goal)
+        wanted = structs.replace(self._wanted, alteration=change, fallback=fallback).intent
+        request = self.request
+        if wanted != (request.orders if request and not request.is_dry_run else self.stored.intent):
+            self._ask(wanted)
 
-    @property
-    def _cabled(self) -> frozenset[int]:
-        """Until it has settled the cables itself, it takes them to be as stored."""
-        mesh = self.cabling.mesh or self._ordered
-        return frozenset(mesh.gateways) - mesh.retired
+    @staticmethod
+    def _must_finish(before: Mesh, goal: Mesh, newest: Mesh) -> bool:
+        """A mesh that needs proof too would begin the proof again, and a chain of them would never end."""
+        if goal is newest or goal is before:
+            return False
+        return adds_a_way(before, goal) and bridged(goal, before) is not goal and adds_a_way(before, newest)
 
-    def _returns(self, at: float) -> list[Action]:
-        """A gateway waits until the others have been told that it counts again (`wire.tenure`)."""
-        world, mesh = self._world, self._ordered
-        if not self.returning:
-            return []
-        is_alone = all(world.relays[relay] is State.DEAD for relay in mesh.gateways)
-        back = self.returning.difference(
-            mesh.retired, () if is_alone or mesh is self._built else mesh.gateways
-        )
-        self.returning -= back
-        dead = (relay for relay in sorted(back - world.unstarted) if world.relays[relay] is State.DEAD)
-        return [
-            Action("restart", at, relays=tuple(dead)),
-            Action(
-                "undrain",
-                at,
-                drains=tuple(sorted(back & world.drained - world.drained_by_order)),
-                is_works=True,
-            ),
-        ]
-
-    def _drain_the_removed(self, at: float) -> Action:
-        return Action(
-            "drain", at, drains=tuple(sorted(self._ordered.retired - self._world.drained)), is_works=True
+    def _fallback(self, applied: Applied, goal: Mesh) -> StandingOrders:
+        """It keeps what `goal` has added as removed, since no mesh in the store may shrink."""
+        mesh = altered(goal, alteration(goal, applied.before))
+        least = {name: each for name, each in applied.least_before.items() if name in mesh.access_point_index}
+        least = {name: (mbps, filed) for name, (mbps, filed) in least.items() if mbps or filed}
+        return StandingOrders(
+            drained=self._wanted.drained,
+            least_mbps=tuple((name, mbps) for name, (mbps, _) in least.items()),
+            alteration=alteration(mesh, mesh) if mesh.installed else None,
+            withdrawn_mbps=tuple((name, filed) for name, (_, filed) in least.items()),
         )
 
-    def _begin_works(self, at: float) -> list[Action]:
-        world, mesh = self._world, self._ordered
-        before, self._begun, self._built = self._begun, mesh, self._begun
-        self._proven_at = at + LONGEST_PROOF_S
-        self.returning |= before.retired - mesh.retired
-        return [
-            Action("mend", at, links=tuple(sorted(world.cut & (before.retired_links - mesh.retired_links)))),
-            *self._changes_of_loss(self._wanted, at),
-        ]
-
-    def _changes_of_loss(self, mesh: Mesh, at: float) -> Iterator[Action]:
-        """A link that is being taken down stays as it is."""
-        before, standing = revised(mesh, mesh.revisions).way_loss | self._losses, set(mesh.standing_links)
-        for way in sorted(before.keys() | mesh.way_loss.keys()):
-            if (rate := mesh.way_loss.get(way, 0)) != before.get(way, 0) and link(*way) in standing:
-                self._losses[way] = rate
-                yield Action("loss", at, links=(link(*way),), rate=rate, ways=(way,))
-
-    def _finish_works(self, at: float) -> list[Action]:
-        world, mesh = self._world, self._ordered
-        self._built, self._proven_at = mesh, min(self._proven_at, at + PROOF_S)
-        up = tuple(relay for relay in sorted(mesh.retired) if world.relays[relay] is not State.DEAD)
-        links = tuple(sorted(mesh.retired_links - world.cut))
-        return [Action("kill", at, relays=up), Action("cut", at, links=links)]
+    def _ask(self, orders: StandingOrders | None, may_darken: tuple[str, ...] | None = None) -> Request:
+        self._number += 1
+        is_dry_run = may_darken is not None
+        request = Request(self.term, self._number, self.stored.serial, orders, may_darken, is_dry_run)
+        self.request = self._last = request
+        self._send(request)
+        return request
 
 
-def _does_anything(action: Action) -> bool:
-    return bool(action.drains or action.relays or action.links)
+def _guarantees(orders: StandingOrders) -> dict[str, tuple[float, float]]:
+    filed = dict(orders.withdrawn_mbps)
+    return {name: (mbps, filed[name]) for name, mbps in orders.least_mbps}

@@ -10,7 +10,7 @@ import logging
 from collections import defaultdict, deque
 from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass, field
-from itertools import count
+from itertools import chain, count
 from typing import Literal
 
 from msgspec.structs import replace
@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from lanterncast.air.air_messages import Apply, Command, FollowerNews, RadioNews, Switch
 from lanterncast.faults.desk import Desk
 from lanterncast.faults.housing import Housing
+from lanterncast.faults.installer import Installer
 from lanterncast.faults.nodes import Node, action_on
 from lanterncast.faults.orders import Orders, processes_after
 from lanterncast.faults.roofs import Roofs, as_in_the_file, on_the_links
@@ -30,6 +31,7 @@ from lanterncast.model.standing_orders import StandingOrders
 from lanterncast.model.world import Action, Cable, State, World
 from lanterncast.net.config import Cluster
 from lanterncast.net.orders_line import in_parts
+from lanterncast.net.request_line import RequestLine
 from lanterncast.record.record import RecordWriter
 
 HUNG_S = 1
@@ -83,8 +85,12 @@ class Faults:
         self._to_keeper = to_keeper
         self._to_hub, self._on_event, self._later = to_hub, on_event, later
         self.orders = Orders(to_keeper, self.out_of_reach)
-        self.desk = Desk(self.world, lambda _: self._pass_orders_on(self.kept))
-        self.roofs = Roofs(cluster, self.world, self.desk)
+        self.requests, self.installer = RequestLine(), Installer(self.world)
+        self.desk = Desk(self.world, self.requests.send)
+        self.stored_orders = StandingOrders()
+        """The newest that it has heard of. Controllers' keepers get a copy, in case the store is lost."""
+        self._recorded_orders: list[tuple[int, Action]] = []
+        self.roofs = Roofs(cluster, self.world, self.installer)
         self.housing = Housing(self.world)
         self._left_off: list[int] = []
         """Roofs that are removed by their keepers' word, which the store has yet to confirm."""
@@ -176,37 +182,50 @@ class Faults:
                 log.info("%6.2f s: %d changes of loss", losses[0].at, len(losses))
             for action, cause in pending.actions:
                 self._on_event(frame, action, cause)
-                if action.do in ORDERS and not self._awaits_order():
-                    self.desk.follow_world()
+                self._recorded_orders += [(frame, action)] * (action.do in ORDERS)
                 if action.do != "viewers" and (action.do != "loss" or len(losses) == 1):
                     why = pending.why and f" ({pending.why})"
                     log.info("%6.2f s: %s%s", action.at, self.in_words(action), why)
             for role, order in pending.orders:
                 self.orders.give(role, order)
             pending.done.set()
+        if self._recorded_orders and not self._awaits_order():
+            taken, self._recorded_orders = self._recorded_orders, []
+            self.desk.follow_world(taken)
 
     def _awaits_order(self) -> bool:
         """Whether the world shows one that is not on record yet. No controller may hear of it before."""
         return any(action.do in ORDERS for pending in self._pending for action, _ in pending.actions)
 
     def _pass_orders_on(self, roles: Iterable[Role]) -> None:
-        parts = in_parts(self.desk.orders) if self.desk.orders.serial else []
+        parts = in_parts(self.stored_orders) if self.stored_orders.serial else []
         for role in roles:
             for part in parts if role.kind == "controller" else ():
                 self.orders.give(role, part)
 
     @property
-    def orders_are_stored(self) -> bool:
-        return not self._awaits_order() and self.desk.is_stored
+    def orders_are_on_record(self) -> bool:
+        return not self._awaits_order()
 
     @property
     def awaits_new_roofs(self) -> bool:
         """Whether any that the mesh has gained, and whose machine is there, has yet to be started."""
-        coming = (self.world.unstarted | self.desk.returning) - self.world.mesh.retired
+        coming = (self.world.unstarted | self.installer.returning) - self.world.mesh.retired
         coming.update(
             r for each in self._pending for a, _ in each.actions if a.do == "restart" for r in a.relays
         )
         return any(not self.relays[relay].is_away(self.out_of_reach) for relay in coming)
+
+    def why_roofs_cannot_start(self, mesh: Mesh) -> str | None:
+        """Those that it would add, or put back."""
+        groups = self.roofs.groups_to_start(mesh)
+        for role, why in self.out_of_reach.items():
+            of_relays = role.kind in ("relays", "shard")
+            if off := [
+                mesh.relays[r].id for r, group in groups.items() if of_relays and group == role.number
+            ]:
+                return f"{', '.join(off)} cannot be started, since {role} is out of reach ({why})"
+        return None
 
     def in_words(self, action: Action) -> str:
         return action.in_words(self.world.mesh, len(self.world.head_ends))
@@ -219,17 +238,24 @@ class Faults:
         for relay in self.housing.follow_world(known):
             for news in self.housing.news_for(relay):
                 self.orders.give(self.relays[relay].keeper, news)
-        self.desk.returning.update(self._left_off)
+        self.installer.returning.update(self._left_off)
         self._left_off.clear()
 
     def hear_stored(self, epoch: int, orders: StandingOrders, record: RecordWriter) -> None:
         """Call with each commit of this run."""
         was_housed = self.desk.mesh_is_stored
-        if mesh := self.desk.hear_stored(epoch, orders):
+        is_launch = not (self.desk.term or self.desk.is_open or self.desk.closings)
+        if mesh := self.installer.hear_stored(epoch, orders):
             record.mesh_from(epoch, mesh)
+        if orders.serial > self.stored_orders.serial:
+            self.stored_orders = orders
+            self._pass_orders_on(self.kept)
+        self.desk.hear_stored(epoch, orders)
         if not self.desk.is_open:
             before = self.world.mesh
-            self.carry_out(self.desk.inherited())
+            self.carry_out(
+                chain(self.desk.inherited(), self.installer.works_at_launch() if is_launch else ())
+            )
             if self.world.mesh.revisions != before.revisions:  # They may be running already.
                 self._apply(as_in_the_file(self.world.mesh, len(before.links)), _Pending())
                 self._adopt(added := self.relays[len(before.relays) :])
@@ -241,8 +267,11 @@ class Faults:
 
     def match_mesh(self, running_epoch: int) -> None:
         """A roof whose machine is away is ordered to start once, and goes on record when it has."""
-        works, recabling = [], self.desk.recabling
-        for action in self.desk.works_due(running_epoch, self.at):
+        overdue = self.desk.overdue(running_epoch, self.at)
+        if self.desk.applies and not self._awaits_order() and (first := next(overdue, None)):
+            self.carry_out(chain([first], overdue))
+        works, recabling = [], self.installer.recabling
+        for action in self.installer.works_due(running_epoch, self.at, is_current=self.desk.is_open):
             if action.do == "restart":
                 away = [node for node in self.named(action) if node.is_away(self.out_of_reach)]
                 new = [node for node in away if node.killed]
@@ -252,7 +281,7 @@ class Faults:
             works += [action] * (action.do != "restart" or bool(action.relays))
         if works:
             self.carry_out(works)
-        if self.desk.recabling != recabling:
+        if self.installer.recabling != recabling:
             self._apply(self.roofs.growth(), _Pending())
 
     def lose(self, role: Role, why: str, cause: Cause = "outside") -> None:
@@ -275,12 +304,12 @@ class Faults:
 
     def join(self, term: int) -> None:
         """The show is running. Its links become as the mesh has them, since this record knows no other."""
-        self.desk.term = term
+        self.desk.term, self.installer.has_joined = term, True
         self._lives = count(term << 20)  # Past those of earlier conductors.
         for node in self.relays:
             node.presume_running()
         self._apply(as_in_the_file(self.world.mesh), _Pending())
-        if applied := self.desk.losses_by_hearsay():
+        if applied := self.installer.losses_by_hearsay(self.stored_orders):
             self.carry_out(applied)
 
     def _adopt(self, nodes: Iterable[Node]) -> None:

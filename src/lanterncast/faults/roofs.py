@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterable
 
 from lanterncast.air.air_messages import Command, Cut, Grow, Loss
 from lanterncast.controller.installation import install
-from lanterncast.faults.desk import Desk
+from lanterncast.faults.installer import Installer
 from lanterncast.faults.nodes import Node
 from lanterncast.machines.keeper_messages import Added
 from lanterncast.machines.roles import Role
@@ -21,12 +21,12 @@ from lanterncast.net.config import Cluster
 
 
 class Roofs:
-    def __init__(self, cluster: Cluster, world: World, desk: Desk) -> None:
+    def __init__(self, cluster: Cluster, world: World, installer: Installer) -> None:
         self.port_of: Callable[[int, str], int] = lambda number, _: cluster.added_port(number)
         """For the first roof that is added, the second, and so on, with its id. 0 if none is left."""
         self.viewer_ports: dict[int, dict[int, int]] = defaultdict(dict)
         """By group and relay."""
-        self._world, self._desk = world, desk
+        self._world, self._installer = world, installer
         self._groups = [cluster.group_of(relay) for relay in range(len(world.mesh.relays))]
         """The founders'."""
         self.sites: dict[int, bytes] = {}
@@ -45,6 +45,12 @@ class Roofs:
             node.end_life()
         return nodes
 
+    def groups_to_start(self, mesh: Mesh) -> dict[int, int]:
+        """The group of each roof that this mesh would add, or put back."""
+        now, groups = self._world.mesh, handed_down(mesh, self._groups)
+        coming = now.retired.union(range(len(now.relays), len(mesh.relays))) - mesh.retired
+        return {relay: groups[relay] for relay in sorted(coming)}
+
     def news_for(self, keeper: Role, starting: Iterable[int] | None = None) -> list[Added]:
         """What a keeper needs before it starts these nodes, or without them, when it has just joined."""
         if keeper.kind != "relays" or keeper.number not in self.viewer_ports:
@@ -56,14 +62,16 @@ class Roofs:
     def issue(self, relays: Iterable[int]) -> bool:
         """Returns whether any of them had yet to be given its site configuration."""
         mesh, new = self._world.mesh, [r for r in relays if r >= len(self._groups) and r not in self.sites]
-        self.sites |= {relay: install(mesh).site(relay, self._desk.birth_of(relay)).pack() for relay in new}
+        self.sites |= {
+            relay: install(mesh).site(relay, self._installer.birth_of(relay)).pack() for relay in new
+        }
         return bool(new)
 
     def growth(self) -> list[Command]:
         """What the air has yet to be told."""
         before, self._grown = (
             self._grown,
-            Grow(self._world.mesh.revisions, self._desk.births, self._desk.recabling),
+            Grow(self._world.mesh.revisions, self._installer.births, self._installer.recabling),
         )
         return [] if self._grown == before else [self._grown]
 

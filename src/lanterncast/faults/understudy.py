@@ -1,7 +1,7 @@
 """A deputy's share of the conductor's work: it follows the store, and says what should run (`net.ledger`).
 
 Invariant: all that it says follows from the cluster's folder, the store and the epoch on the air. So a deputy
-on an empty machine says the same as any other. Its desk never opens, so it gives no order of its own.
+on an empty machine says the same as any other. It gives no order of its own.
 """
 
 import asyncio
@@ -17,7 +17,7 @@ from lanterncast.air.deputy import Deputy
 from lanterncast.controller.installation import install
 from lanterncast.controller.store.keys import KEPT_EPOCHS
 from lanterncast.controller.store.reader import Sighting, sightings
-from lanterncast.faults.desk import Desk
+from lanterncast.faults.installer import Installer
 from lanterncast.faults.roofs import Roofs, on_the_links
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.standing_orders import StandingOrders
@@ -46,24 +46,23 @@ class Foreman:
     def __init__(self, cluster: Cluster, mesh: Mesh, show: Show, founders: tuple[bytes, ...]) -> None:
         self.show = replace(show, voters=frozenset(), hung=frozenset())
         self._cluster, self._founders, self._world = cluster, founders, World(mesh)
-        self._desk = Desk(self._world, lambda _: None)
-        self._desk.term = show.reign.term
-        self._roofs = Roofs(cluster, self._world, self._desk)
+        self._installer = Installer(self._world)
+        self._installer.has_joined = True
+        self._roofs = Roofs(cluster, self._world, self._installer)
         self._stored, self._running_epoch = Stored(), 0
 
     def look(self, stored: Stored, running_epoch: int, now_s: float) -> tuple[list[Command], Works]:
         """The air must have the commands before anybody hears of the works."""
-        world, desk, commands = self._world, self._desk, list[Command]()
+        world, installer, commands = self._world, self._installer, list[Command]()
         running_epoch = self._running_epoch = max(self._running_epoch, running_epoch)
         for epoch in stored.epochs if stored is not self._stored else ():
-            desk.hear_stored(epoch, stored.orders)
-            for action in desk.inherited():
-                commands += self._take(action)
+            installer.hear_stored(epoch, stored.orders)
+        if (goal := stored.orders.goal_in(world.mesh)) is not world.mesh:
+            commands += self._take(Action("apply", mesh=goal))
         self._stored = stored
         commands += self._roofs.growth()
-        for _ in range(2):  # To begin them, and to finish those that are overdue.
-            for action in desk.works_due(running_epoch, now_s):
-                commands += self._take(action)
+        for action in installer.works_due(running_epoch, now_s, is_current=False):
+            commands += self._take(action)
         commands += self._roofs.growth()
         first, last = stored.epochs or (0, -1)
         return commands, Works(
@@ -138,10 +137,7 @@ class _Understudy:
         known = self._stored_in(run_id)
         first, last = known.epochs or (epoch, 0)
         if epoch > last:
-            orders, on_air = (
-                replace(sighting.entry.commit().orders, succeeds=None),
-                self._deputy.seat.oldest_epoch(run_id),
-            )
+            orders, on_air = sighting.entry.commit().orders, self._deputy.seat.oldest_epoch(run_id)
             is_news = orders != known.orders
             commits = (*(each for each in known.commits if each.entry.epoch + 1 >= on_air), sighting)
             self._stored = Stored(

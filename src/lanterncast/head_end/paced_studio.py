@@ -45,6 +45,15 @@ class PacedStudio:
         switcher = self._studio.result().switcher if self._studio.done() else None
         return switcher.places if switcher else None
 
+    def choose(self, source: int | None) -> None:
+        """Puts the source at this position before the others. None undoes that."""
+
+        def choose() -> None:
+            if (switcher := self._studio.result().switcher) and (source or 0) < len(switcher.lineup.names):
+                switcher.choose(source)
+
+        self._thread.submit(choose)
+
     def request_keyframe(self, request: KeyframeRequest) -> None:
         self._thread.submit(lambda: self._studio.result().request_keyframe(request))
 

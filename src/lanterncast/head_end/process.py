@@ -18,6 +18,7 @@ from lanterncast.head_end.station import PATIENCE_S, Station, open_station
 from lanterncast.head_end.wait_watch import WaitWatch
 from lanterncast.head_end.witness import bear_witness, testify
 from lanterncast.model.mesh import Mesh
+from lanterncast.model.standing_orders import Request
 from lanterncast.net.cables import Cables
 from lanterncast.net.config import Cluster
 from lanterncast.net.own_time import OwnTime
@@ -26,8 +27,8 @@ from lanterncast.net.ticks import LastTick, PictureLine, Tick, ticks
 from lanterncast.net.watermark import Watermark
 from lanterncast.stream.sizes import picture_size
 from lanterncast.system.garbage import collect_in_short_pauses
-from lanterncast.wire.cable import CONTROLLER, GATEWAY, HEAD_END, HeadEndStatus, Message, Report, Rise
-from lanterncast.wire.signing import signing_key
+from lanterncast.wire.cable import CONTROLLER, GATEWAY, HEAD_END, Choice, HeadEndStatus, Message, Report, Rise
+from lanterncast.wire.signing import is_signed, signed, signing_key
 
 RETIRING_S = 3 * PATIENCE_S
 """The longest that SIGTERM waits for a hand-over."""
@@ -67,6 +68,8 @@ class _Shell:
         self._recording = Recording(Path(file), picture_size(mesh.layers)) if file else None
         self._studio = PacedStudio(mesh, videos_of(cluster, seat), clip)
         self._cables = Cables(cluster, HEAD_END, seat, self._hear)
+        self._cables.hear_operator = self._hear_operator
+        self._signing_key, self._chosen_at_ns = signing_key(cluster.plan_key, mesh), 0
         self._hub, self._lines = PictureLine(), LineWatch(mesh, seat)
         self._tasks = asyncio.TaskGroup()
         self._witnessing: asyncio.Task[None] | None = None
@@ -89,6 +92,12 @@ class _Shell:
             name, own = f"{HEAD_END} {self._seat}", self._own
             async for tick in own.ticks() if own else ticks(self._cluster, name, self._hub.use, last_tick):
                 await self._play(tick)
+
+    def _hear_operator(self, message: Request | Choice) -> None:
+        is_later = isinstance(message, Choice) and message.at_ns > self._chosen_at_ns
+        if isinstance(message, Choice) and is_later and is_signed(message, self._signing_key):
+            self._chosen_at_ns = message.at_ns
+            self._studio.choose(message.source)
 
     def _hear(self, message: Message) -> None:
         if self._own and not self._own.admits(message):
@@ -118,7 +127,7 @@ class _Shell:
             seat=self._seat,
             seats=len(cluster.head_ends),
             controllers=len(cluster.controllers),
-            plan_key=signing_key(cluster.plan_key, self._mesh),
+            plan_key=self._signing_key,
         )
         self._cut(tick.cut[self._seat] if tick.cut else frozenset())
         if self._tick and tick.hand_overs > self._tick.hand_overs:
@@ -153,6 +162,8 @@ class _Shell:
         for to, message in mail:
             if self._airing and isinstance(message, HeadEndStatus):
                 message = self._airing.noted_in(message)
+            if isinstance(message, HeadEndStatus) and message.serial:
+                message = signed(message, self._signing_key)
             self._cables.send(to, message)
 
     def _cut(self, names: frozenset[str]) -> None:

@@ -21,7 +21,6 @@ from lanterncast.machines.machine import usable_cores
 from lanterncast.machines.misconfiguring import misconfigured
 from lanterncast.machines.rehousing import as_installed, rehoused
 from lanterncast.machines.tether import stay_tethered
-from lanterncast.model.alteration import altered
 from lanterncast.model.errors import Unavailable, UserError
 from lanterncast.model.lineage import revised
 from lanterncast.model.mesh import Mesh
@@ -136,10 +135,7 @@ class _RelayKeeper(Keeper):
     def news_in(
         self, orders: StandingOrders, works: Works, housed: Mapping[int, Housed]
     ) -> Iterator[Added | Housed]:
-        mesh, ports = (
-            altered(self.mesh, orders.goal or orders.alteration),
-            works.viewer_ports.get(self._group, {}),
-        )
+        mesh, ports = orders.goal_in(self.mesh), works.viewer_ports.get(self._group, {})
         if new := {
             relay: site for relay, site in works.issued.items() if relay in ports and relay not in self.issued
         }:

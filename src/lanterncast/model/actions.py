@@ -61,7 +61,10 @@ class Action(Struct, frozen=True):
     refusal: tuple[Event, str] | None = None
     """An event that is not carried out, and why. It is an `apply` of no mesh, which changes nothing."""
     is_works: bool = False
-    """A drain or undrain that only goes with a roof's removal or return. Nobody has ordered it as such."""
+    """A drain or undrain that only goes with a roof's removal or return. Nobody has ordered it as such.
+    Likewise an `apply` that only follows the store, or takes another back."""
+    taken_back: int | None = None
+    """Of a refusal that comes after its `apply` went on record, the frame of that."""
 
     @property
     def head_end(self) -> bool:

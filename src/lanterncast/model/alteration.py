@@ -14,7 +14,6 @@ from msgspec import Struct, structs
 from lanterncast.model.errors import UserError
 from lanterncast.model.lineage import Revision, Revisions, founding, revised
 from lanterncast.model.mesh import MAX_RELAYS, AccessPoint, Link, Mesh, Way, link
-from lanterncast.model.stranding import Hindrances
 
 MOST_NAMED = 8
 
@@ -108,11 +107,21 @@ def check_rescue(before: Mesh, after: Mesh) -> None:
         )
 
 
-def bridged(mesh: Mesh, last: Mesh, proven: Mesh, now: Hindrances) -> Mesh:
-    """With all that stands in the `last` mesh left standing, if some access point would else have a working
-    path only by what is not in the `proven` one. Otherwise it is `mesh`."""
-    if not now.relies_on_the_new(proven, mesh):
-        return mesh
+def new_links(before: Mesh, after: Mesh) -> set[Link]:
+    """Those that have been added, put back, or surveyed to lose less."""
+    surveyed = dict(after.link_loss)
+    mended = {ends for ends, loss in before.link_loss if loss > surveyed.get(ends, 0)}
+    return set(after.standing_links).difference(set(before.standing_links) - mended)
+
+
+def adds_a_way(before: Mesh, after: Mesh) -> bool:
+    """Whether it has a link or a cable that may not work yet."""
+    had, has = (set(mesh.gateways) - mesh.retired for mesh in (before, after))
+    return not has <= had or bool(new_links(before, after))
+
+
+def bridged(mesh: Mesh, last: Mesh) -> Mesh:
+    """With all that stands in the `last` mesh left standing. It is `mesh` if that removes nothing."""
     change = alteration(mesh, mesh) or Alteration(mesh.digest, frozenset(), frozenset(), frozenset(), ())
     held = {relay for relay in mesh.retired - last.retired if relay < len(last.relays)}
     links = (mesh.retired_links | mesh.links_at(held)) - {*last.standing_links}
@@ -121,7 +130,7 @@ def bridged(mesh: Mesh, last: Mesh, proven: Mesh, now: Hindrances) -> Mesh:
     uncabled |= held.intersection(mesh.gateways).difference(last.gateways)
     change = structs.replace(change, retired=retired, retired_links=links - mesh.links_at(retired))
     kept = altered(mesh, structs.replace(change, uncabled=uncabled))
-    return altered(kept, alteration(kept, kept))  # It may be the installed one.
+    return altered(kept, alteration(kept, kept))  # It may be `mesh`, or the installed one.
 
 
 def with_revisions(mesh: Mesh, revisions: Revisions) -> Mesh:

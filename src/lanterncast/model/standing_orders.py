@@ -1,20 +1,41 @@
 """What an operator has ordered of the mesh, until further notice.
 
-Invariant: every commit carries the orders that its plan was made for, and of two sets of orders the one with
-the higher serial wins. So they may be sent to anybody, again and again, and they last as long as the store.
+Invariant: every commit carries the orders that its plan was made for, and only the leader gives out serials.
+So of two sets the one with the higher serial is the later, and a copy may be sent to anybody at any time.
 Drains and guarantees go by id, and so outlive a change of the mesh file.
 
-Each set holds all that stands, so only one desk at a time may make them. A desk takes over with a *claim*:
-the stored orders again, which may follow only the very set that it names. Its serial is beyond any that the
-last desk can have given out. So a serial names one set, and no set replaces one that its desk has not seen.
+Orders change by compare-and-swap. A `Request` holds all that is to stand, and names the serial that it
+follows. The leader answers it with a `Receipt` in the next set, even if it refuses. So a request is answered
+at most once, and one that another has overtaken can never be carried out, however often it is sent.
 """
+
+from enum import Enum
 
 from msgspec import Struct, structs
 
 from lanterncast.model.alteration import Alteration, altered
 from lanterncast.model.mesh import Mesh
 
-SERIALS_PER_DESK = 1 << 32
+KEPT_RECEIPTS = 4
+"""The last of each of so many senders."""
+
+
+class Phase(Enum):
+    """How far the last `apply` has come. `controller.rollout` moves it on."""
+
+    PROVING = "proving"
+    """The old paths stand beside the new, until those are seen to work."""
+    UNCONFIRMED = "unconfirmed"
+    """The mesh is in force, but its sender has yet to say that it knows."""
+    DONE = "done"
+
+
+class Receipt(Struct, frozen=True, array_like=True):
+    sender: int
+    number: int
+    follows: int
+    """These three are the request's."""
+    refusal: str = ""
 
 
 class StandingOrders(Struct, frozen=True, omit_defaults=True):
@@ -23,30 +44,56 @@ class StandingOrders(Struct, frozen=True, omit_defaults=True):
     least_mbps: tuple[tuple[str, float], ...] = ()
     """The guarantees that override the mesh file's. 0 is none."""
     alteration: Alteration | None = None
+    """The mesh in force."""
     goal: Alteration | None = None
-    """What was applied, while `alteration` keeps an old path standing until the new one carries video."""
+    """The mesh that was applied, while the phase is `PROVING`."""
     aired: int = 0
     """At least so many of the mesh's revisions have been on the air."""
-    succeeds: int | None = None
-    """Of a claim, the serial that it must follow."""
     withdrawn_mbps: tuple[tuple[str, float], ...] = ()
     """For each in `least_mbps`, the mesh file's guarantee that it replaced. It lowers no other."""
+    phase: Phase = Phase.DONE
+    fallback: "StandingOrders | None" = None
+    """What is to stand instead, if the sender of an `apply` never confirms it."""
+    is_fallback_unproven: bool = False
+    """The fallback's own paths were still being proven when this `apply` came."""
+    receipts: tuple[Receipt, ...] = ()
+    """Oldest first."""
+
+    def __post_init__(self) -> None:
+        if self.goal:  # Stores from before 0.5.0 have no phase.
+            structs.force_setattr(self, "phase", Phase.PROVING)
 
     @property
     def contents(self) -> object:
-        """What is ordered, whoever said so and when."""
+        """What a plan must obey, whoever said so and when."""
         return set(self.drained), dict(self.least_mbps), dict(self.withdrawn_mbps), self.alteration, self.goal
 
-    def may_follow(self, stored: "StandingOrders") -> bool:
-        return self.serial > stored.serial and self.succeeds in (None, stored.serial)
+    @property
+    def intent(self) -> "StandingOrders":
+        """What was asked for, without the leader's bookkeeping."""
+        return StandingOrders(
+            drained=tuple(sorted(self.drained)),
+            least_mbps=tuple(sorted(self.least_mbps)),
+            alteration=self.goal if self.phase is Phase.PROVING else self.alteration,
+            withdrawn_mbps=tuple(sorted(self.withdrawn_mbps)),
+            fallback=self.fallback and self.fallback.intent,
+        )
 
-    def claimed(self, term: int) -> "StandingOrders":
-        """`term` tells apart the claims of desks that have read the same."""
-        return structs.replace(self, serial=self.serial + SERIALS_PER_DESK + term, succeeds=self.serial)
+    def only_confirms(self, stored: "StandingOrders") -> bool:
+        """Whether it makes a stored `apply` final, and changes nothing that a plan must obey."""
+        return bool(stored.fallback) and not self.fallback and self.contents == stored.contents
+
+    def receipt_for(self, request: "Request") -> Receipt | None:
+        wanted = request.sender, request.number, request.follows
+        return next((r for r in self.receipts if (r.sender, r.number, r.follows) == wanted), None)
 
     def mesh_in(self, mesh: Mesh) -> Mesh:
         """The one in force."""
         return altered(mesh, self.alteration)
+
+    def goal_in(self, mesh: Mesh) -> Mesh:
+        """The one that was last applied."""
+        return altered(mesh, self.goal if self.phase is Phase.PROVING else self.alteration)
 
     def drained_in(self, mesh: Mesh) -> frozenset[int]:
         return mesh.retired | {mesh.relay_index[name] for name in self.drained if name in mesh.relay_index}
@@ -59,3 +106,19 @@ class StandingOrders(Struct, frozen=True, omit_defaults=True):
             if name in index and (filed := mesh.access_points[index[name]].least_mbps) != mbps:
                 ordered[index[name]] = max(ordered[index[name]], filed)
         return {point: mbps for point, mbps in sorted((dict(mesh.least_mbps) | ordered).items()) if mbps}
+
+
+class Request(Struct, frozen=True, tag=True, omit_defaults=True):
+    """From whoever gives orders, to every controller."""
+
+    sender: int
+    number: int
+    """A sender's request replaces those with lower numbers."""
+    follows: int
+    orders: StandingOrders | None = None
+    """The `intent` that is to stand. With none, its receipt only shows that no other request can follow."""
+    may_darken: tuple[str, ...] | None = None
+    """If given, it is refused if its plan would leave any other access point without video."""
+    is_dry_run: bool = False
+    """It is answered in the same way, and changes nothing."""
+    signature: bytes = b""

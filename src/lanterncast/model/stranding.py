@@ -66,31 +66,9 @@ class Hindrances(Struct, frozen=True):
         lost = {name for each in meshes for name in before._stranded(each, each, self.drained.union(relays))}
         return [point.id for point in mesh.access_points if point.id in lost]
 
-    def relies_on_the_new(self, before: Mesh, after: Mesh) -> bool:
-        """Whether some access point's path is replaced by one with a new cable, or a new or mended link."""
-        return any(self._relies_on_the_new(before, after, failures) for failures in self._outlooks(before))
-
     def _outlooks(self, mesh: Mesh) -> set[Failures]:
         now = self.failures
         return {Failures(), now._replace(relays=now.relays.difference(mesh.gateways), unfed=frozenset()), now}
-
-    def _relies_on_the_new(self, before: Mesh, after: Mesh, now: Failures) -> bool:
-        old = set(before.standing_links)
-        new, surveyed = frozenset(after.standing_links) - old, dict(after.link_loss)
-        mended = {(ends, loss) for ends, loss in before.link_loss if loss > surveyed.get(ends, 0)}
-        cabled = frozenset(after.gateways).difference(before.gateways)
-        if not (new or mended or cabled):
-            return False
-        old_relays = frozenset(relay for relay in now.relays - before.retired if relay < len(before.relays))
-        hoped = now._replace(relays=old_relays, cut=now.cut - new, losses=now.losses - mended)
-        new_relays = before.retired.union(range(len(before.relays), len(after.relays)))
-        sure = Failures(now.relays, now.cut | new, now.losses | mended, now.unfed | new_relays | cabled)
-        return any(
-            after.access_points_at[relay]
-            for most_loss in (USABLE_LOSS, WEAK_LOSS)
-            for relay in _joined(before, self.drained, now, most_loss)
-            & _joined(after, self.drained, hoped, most_loss) - _joined(after, self.drained, sure, most_loss)
-        )
 
     def stranded_by_apply(self, before: Mesh, after: Mesh) -> list[str]:
         """With those that it adds where the mesh has no path."""

@@ -14,11 +14,13 @@ from collections.abc import Callable, Mapping
 from functools import partial
 from itertools import chain, takewhile
 
+from lanterncast.model.standing_orders import Request
 from lanterncast.net.braid import Braid
 from lanterncast.net.bulletins import OBSERVER, Bulletin, Survey, publish
 from lanterncast.net.config import Address, Cluster
 from lanterncast.net.connections import REDIAL_S, dial, listen, serve
 from lanterncast.net.reporting import Cabled, last_notes, tell_conductor
+from lanterncast.net.request_line import OPERATOR, listen_to_operator
 from lanterncast.net.routes import BEAT_S, MISSED_BEATS, Beat, Route, Routed, Routes
 from lanterncast.net.transport import Channel, packed
 from lanterncast.wire.cable import (
@@ -28,6 +30,7 @@ from lanterncast.wire.cable import (
     HEAD_END,
     LEAN,
     Alarm,
+    Choice,
     Committed,
     Feed,
     HeadEndStatus,
@@ -57,6 +60,7 @@ class Cables:
         """The same for these kinds of peer, and for the cables to these peers."""
         self.survey: Callable[[], Survey | None] = lambda: None
         """For a controller's bulletins."""
+        self.hear_operator: Callable[[Request | Choice], None] = lambda _: None
         self._cluster = cluster
         self._name = f"{kind} {index}"
         self._on_message = on_message
@@ -150,12 +154,14 @@ class Cables:
             await asyncio.sleep(REDIAL_S)  # A dying peer's port can outlast its connections.
 
     async def _admit(self, caller_name: str, connection: socket.socket) -> None:
-        if name := self._cluster.name_in_run(caller_name):
+        if (name := self._cluster.name_in_run(caller_name)) == OPERATOR:
+            await listen_to_operator(connection, self.hear_operator)
+        elif name:
             await self._carry(name, connection)
         elif caller_name == OBSERVER:
             await publish(connection, self._bulletin)
         else:
-            self._strangers.add(caller_name.partition("@")[0])
+            self._strangers |= {caller_name.partition("@")[0]} - {OPERATOR}
             connection.close()
 
     def _bulletin(self) -> Bulletin | None:

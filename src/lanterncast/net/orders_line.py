@@ -1,4 +1,7 @@
-"""Standing orders on their way from the conductor to a controller, in parts that fit its keeper's line."""
+"""A copy of the stored orders on its way to a controller, in parts that fit its keeper's line.
+
+A keeper hands it to each new life of its controller, so that the orders outlive the loss of the whole store.
+"""
 
 import msgspec
 

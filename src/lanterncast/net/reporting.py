@@ -116,7 +116,7 @@ class Chosen(Struct, frozen=True, tag=True, array_like=True):
 
 
 class Ordered(Struct, frozen=True, tag=True, array_like=True):
-    """One part of the operator's standing orders. The keeper passes it on to the controller."""
+    """One part of a copy of the stored orders. The keeper passes it on to the controller."""
 
     serial: int
     part: int

@@ -72,6 +72,8 @@ class RunInfo(Struct, omit_defaults=True):
     earlier run brings those that it has removed again, which no event names."""
     mesh_epochs: tuple[int, ...] = ()
     """Those that have a file in meshes/, so that one which is lost is missed."""
+    mesh_sizes: tuple[tuple[int, int, int], ...] = ()
+    """Each of those epochs, with how many relays and links had been added by then, removed or not."""
     joined_at: Annotated[int, Meta(ge=0, lt=FOREVER)] = 0
     """If the show was running already, the first frame that this record can answer for."""
     left_at: Annotated[int, Meta(ge=0, le=FOREVER)] = FOREVER
@@ -253,6 +255,8 @@ class RecordWriter:
         fields = {"frame": frame, **msgspec.to_builtins(action.named(self._mesh))}
         if action.refusal:
             fields["refused"] = action.refusal[1]
+            if action.taken_back is not None:
+                fields["taken_back"] = action.taken_back
         elif action.mesh:
             self._take_mesh(action.mesh)
         for relay in action.relays if action.do == "restart" else ():
@@ -295,6 +299,7 @@ class RecordWriter:
             self._take_mesh(mesh)
         self._texts.append(f"meshes/{epoch}.json", mesh_json(mesh))
         self.info.mesh_epochs += (epoch,)
+        self.info.mesh_sizes += ((epoch, len(mesh.relays), len(mesh.links)),)
         self._save_info()
 
     def real_viewers(self, frame: int, access_point: int | str, counts: Sequence[int]) -> None:

@@ -6,9 +6,7 @@ from functools import partial
 from lanterncast.controller.controller import Controller
 from lanterncast.controller.effects import Answer, PlanDone, PlanFailed, PlanJob
 from lanterncast.controller.installation import Installation
-from lanterncast.faults.desk import Desk
-from lanterncast.model.scenario import ORDERS
-from lanterncast.model.standing_orders import StandingOrders
+from lanterncast.model.standing_orders import Request, StandingOrders
 from lanterncast.model.world import Action, World
 from lanterncast.simulation import costs
 from lanterncast.simulation.agenda import Agenda, Process
@@ -49,8 +47,9 @@ class Controllers:
         self._world, self._agenda, self._store, self._run_id = world, agenda, store, run_id
         self._plan, self._to_head_end = plan, to_head_end
         self._orders = StandingOrders()
-        """As the controllers' keepers hold them."""
-        self.desk = Desk(world, lambda orders: agenda.after(costs.CABLE_S, partial(self._keep, orders)))
+        """The copy that the controllers' keepers hold."""
+        self._requests: dict[int, Request] = {}
+        """Each sender's newest, which it sends whenever it has a connection."""
         self._nodes = [_Node() for _ in world.controllers]
         for index, node in enumerate(self._nodes):
             self._boot(index, node)
@@ -68,7 +67,9 @@ class Controllers:
         self._store.tick()
         for index, node in enumerate(self._nodes):
             if node.live and node.controller:
-                node.controller.obey(self._orders)
+                node.controller.hear_stored(self._orders)
+                for request in self._requests.values():
+                    node.controller.hear_request(request)
                 self._step(index, node, None)
 
     def broadcast(self, message: Message, sender: int | None = None) -> None:
@@ -85,8 +86,6 @@ class Controllers:
 
     def carry_out(self, action: Action) -> None:
         """Call after the world has taken the action."""
-        if action.do in ORDERS:
-            self.desk.follow_world()
         for index in action.controllers:
             node = self._nodes[index]
             match action.do:
@@ -106,8 +105,11 @@ class Controllers:
                     node.resume()
             self._connect(index, node)
 
-    def _keep(self, orders: StandingOrders) -> None:
-        self._orders = orders
+    def send(self, request: Request) -> None:
+        self._agenda.after(costs.CABLE_S, partial(self._requests.__setitem__, request.sender, request))
+
+    def keep(self, stored: StandingOrders) -> None:
+        self._agenda.after(costs.CABLE_S, partial(setattr, self, "_orders", stored))
 
     def _boot(self, index: int, node: _Node) -> None:
         node.controller = Controller(index, len(self._nodes), self._installation, self._run_id)

@@ -5,7 +5,8 @@ Nothing here reads the wall clock or an unseeded source of chance, so a seed fix
 
 import logging
 import random
-from collections.abc import Callable, Iterator
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import replace
 from functools import partial
 
@@ -15,10 +16,12 @@ from lanterncast.air.air import Air
 from lanterncast.controller.effects import PlanDone, PlanJob
 from lanterncast.controller.installation import install
 from lanterncast.controller.jobs import PlannerOptions, run_job, vet
+from lanterncast.faults.desk import Desk
+from lanterncast.faults.installer import Installer
 from lanterncast.machines.misconfiguring import misconfigured
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Plan
-from lanterncast.model.scenario import Event, Scenario, Verb, parse_event
+from lanterncast.model.scenario import ORDERS, Event, Scenario, Verb, parse_event
 from lanterncast.model.world import Action, World
 from lanterncast.planner.own_scheduler import name_of
 from lanterncast.planner.turns import Turns
@@ -81,6 +84,11 @@ class Simulation:
         if self._options.keep_plan:
             self.installation = replace(self.installation, rescue=None, rescue_lease_frames=0)
         self.world.admit = self.installation.admit
+        self.installer = Installer(self.world)
+        self.desk = Desk(self.world, lambda request: self.controllers.send(request))
+        self._unjudged: deque[Event] = deque()
+        """Orders that wait for the leader's trial of the first of them."""
+        self._judged: Action | None = None
         self._aired_epoch = 0
         """The newest that a gateway has run."""
         self.rescues: list[int] = []
@@ -202,14 +210,35 @@ class Simulation:
         """A scenario's event, now: `do("kill", relays=["busiest"], controllers=["leader"])`."""
         at = (self.frame - (self.first_frame or 0)) * self.mesh.radio.frame_ms / 1000
         line = {"at": at, "do": verb, **fields}
-        return self.perform(
-            parse_event(line, self.world.mesh, self.scenario.controllers, verb, self.scenario.head_ends)
-        )
+        event = parse_event(line, self.world.mesh, self.scenario.controllers, verb, self.scenario.head_ends)
+        action, last_frame = self.perform(event), self.frame + self.mesh.radio.frames(WARM_UP_LIMIT_S)
+        while action is None and self._unjudged and self.frame < last_frame:
+            self.step()
+        action = action or self._judged
+        assert action, "no leader has planned it"
+        return action
 
-    def perform(self, event: Event) -> Action:
-        return self._carry_out(
-            self.world.resolve(event, self.plan, self.controllers.leader, self.head_ends.active)
-        )
+    def perform(self, event: Event) -> Action | None:
+        """None for an order that the leader must plan first. It is then carried out, or refused."""
+        if event.do not in ORDERS:
+            return self._carry_out(self._resolve(event))
+        self._unjudged.append(event)
+        self._judge_orders()
+        return None if self._unjudged else self._judged
+
+    def _resolve(self, event: Event) -> Action:
+        return self.world.resolve(event, self.plan, self.controllers.leader, self.head_ends.active)
+
+    def _judge_orders(self) -> None:
+        self._judged = None
+        while self._unjudged and (action := self.desk.judged(self._unjudged[0], self._resolve)):
+            self._unjudged.popleft()
+            self._judged = action
+            self._carry_out_orders([action])
+
+    def _carry_out_orders(self, actions: Iterable[Action]) -> None:
+        if taken := [(self.frame, self._carry_out(action)) for action in actions]:
+            self.desk.follow_world(taken)
 
     def _carry_out(self, action: Action) -> Action:
         self.world.apply(action)
@@ -218,7 +247,7 @@ class Simulation:
             self._tell_viewers(action.access_point)
         elif action.mesh:
             self._relays += [_RelayNode() for _ in action.mesh.relays[len(self._relays) :]]
-            self._roofs.grow(action.mesh, self.controllers.desk.births)
+            self._roofs.grow(action.mesh, self.installer.births)
             for index in self.world.seats:
                 self._seat(index)
         elif action.do == "loss":
@@ -234,11 +263,13 @@ class Simulation:
     def step(self) -> None:
         """Plays one frame."""
         at = max(0, self.frame - (self.first_frame or 0)) * self.mesh.radio.frame_ms / 1000
-        for action in self.controllers.desk.works_due(
-            min(self.head_ends.running_epoch, self._aired_epoch), at
-        ):
+        running_epoch = min(self.head_ends.running_epoch, self._aired_epoch)
+        if self._unjudged:
+            self._judge_orders()
+        self._carry_out_orders(self.desk.overdue(running_epoch, at))
+        for action in self.installer.works_due(running_epoch, at):
             self._carry_out(action)
-        self._roofs.recable(self.controllers.desk.recabling)
+        self._roofs.recable(self.installer.recabling)
         self._tick_cables()
         self._feed_gateways()
         for index in self._roofs.step():
@@ -282,10 +313,13 @@ class Simulation:
 
     def _committed(self, commit: Commit) -> None:
         self.commits[commit.plan.epoch] = commit
-        if mesh := self.controllers.desk.hear_stored(commit.plan.epoch, commit.orders):
+        if mesh := self.installer.hear_stored(commit.plan.epoch, commit.orders):
             self.record.mesh_from(commit.plan.epoch, mesh)
-            self._roofs.grow(self.world.mesh, self.controllers.desk.births)
-        for action in self.controllers.desk.inherited():
+            self._roofs.grow(self.world.mesh, self.installer.births)
+        if commit.orders.serial != self.desk.stored.serial:
+            self.controllers.keep(commit.orders)
+        self.desk.hear_stored(commit.plan.epoch, commit.orders)
+        for action in self.desk.inherited():
             self._carry_out(action)
         for plan in self.installation.plans_of(commit):
             self.record.commit(self.frame, plan, commit.reason)
@@ -314,7 +348,7 @@ class Simulation:
 
     def _boot_relay(self, index: int, node: _RelayNode, waited_s: float = 0) -> None:
         mesh = self.world.mesh
-        birth_epoch = self.controllers.desk.birth_of(index) if mesh.revisions else 0
+        birth_epoch = self.installer.birth_of(index) if mesh.revisions else 0
         installation = self.installation.revised(mesh)
         site = installation.site(index, birth_epoch)
         if index in self.world.misconfigured:

@@ -1,0 +1,44 @@
+"""The requests that a controller has heard, and the standing orders that it plans by.
+
+Invariant: `orders` are the newest that it has seen in the store, or were made from those by one step of
+`controller.rollout`. tests/faults/test_orders_model.py tries every interleaving.
+"""
+
+from lanterncast.model.standing_orders import Request, StandingOrders
+
+
+class Inbox:
+    def __init__(self) -> None:
+        self.stored = StandingOrders()
+        self._next: StandingOrders | None = None
+        self._requests: dict[int, Request] = {}
+        """The last of each sender, in the order in which the senders came."""
+
+    @property
+    def orders(self) -> StandingOrders:
+        return self._next or self.stored
+
+    @property
+    def request(self) -> Request | None:
+        """The one to answer now. Once one is answered, only its sender's next may take its place."""
+        request = next((each for each in self._requests.values() if each.follows == self.stored.serial), None)
+        if request is None or self._next is None:
+            return request
+        is_by_request = self._next.receipts != self.stored.receipts
+        is_replaced = is_by_request and self._next.receipts[-1].sender == request.sender
+        return request if is_replaced and not self._next.receipt_for(request) else None
+
+    def hear_request(self, request: Request) -> None:
+        last = self._requests.get(request.sender)
+        if request.follows >= self.stored.serial and not (last and last.number >= request.number):
+            self._requests = self._requests | {request.sender: request}
+
+    def hear_store(self, orders: StandingOrders) -> None:
+        """From the store or from any copy. A store that has lost commits is given the newest again."""
+        if orders.serial > self.stored.serial:
+            self.stored, self._next = orders, None
+            self._requests = {n: each for n, each in self._requests.items() if each.follows >= orders.serial}
+
+    def propose(self, orders: StandingOrders) -> None:
+        assert orders.serial == self.stored.serial + 1
+        self._next = orders

@@ -2,6 +2,7 @@
 
 import json
 import re
+from itertools import pairwise
 from pathlib import Path
 
 import pytest
@@ -93,6 +94,25 @@ def test_advise_recommends_a_dish_where_no_link_reaches_and_for_a_thin_one(say):
     assert not say("advise mesh.json --json --price dish=1 --dish-range-m 3000")["options"]
     found = say("advise mesh.json --json --price dish=1", town(mbps=2))
     assert (found["today"]["floor_mbps"], found["options"][0]["floor_mbps"]) == (1.6, 6)
+
+
+def test_advise_goes_round_the_one_thin_link_of_a_long_row(say):
+    names = [f"r{n}" for n in range(38)]
+    mesh = town() | {
+        "relays": [{"id": name, "x": 100 * n, "y": 0, "gateway": not n} for n, name in enumerate(names)],
+        "links": [],
+        "backhaul": [{"ends": ends, "mbps": 2 if "r37" in ends else 100} for ends in pairwise(names)],
+        "access_points": [{"id": name, "relay": name, "asks": 5} for name in names],
+    }
+    options = say("advise mesh.json --json --price dish=1", mesh)["options"]
+    assert [each["changes"][0]["relays"] for each in options if each["floor_mbps"] == 6] == [["r0", "r37"]]
+
+
+def test_a_scheduler_that_knows_no_backhaul_still_plans_an_imported_mesh(say):
+    example = Path(__file__).parents[2] / "examples/own_scheduler.py"
+    assert say(f"plan mesh.json --out plan.json --method {example}:first_fit", town(mbps=2)).startswith(
+        "1.2 Mbps"
+    )
 
 
 def test_w1011_no_mean_is_printed_below_the_lowest_rate(say):

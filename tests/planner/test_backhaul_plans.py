@@ -83,6 +83,19 @@ def test_those_before_a_thin_link_keep_their_layers():
     assert (received_layers(mesh, plan), plan.ladder) == ([5, 5, 5, 3, 3], None)
 
 
+def test_a_thin_link_that_nobody_needs_keeps_no_layer_thin():
+    """The first link holds the floor at 1.6 Mbps. The others can have all but the slot that this costs."""
+    thin = (Backhaul(ends, mbps) for ends, mbps in {(0, 1): 2, (0, 2): 3.5, (2, 3): 4, (0, 4): 5}.items())
+    mesh = row_of(5, (), *thin, *(Backhaul(ends, 100) for ends in ((0, 3), (3, 4), (4, 2))))
+    plan = planned(mesh)
+    assert (received_layers(mesh, plan), plan.ladder) == ([5, 3, 5, 5, 5], (1, 2, 1, 4, 6))
+
+
+def test_a_dish_between_two_roofs_that_the_air_joins_spares_the_senders_between():
+    mesh = row_of(6, [(n, n + 1) for n in range(5)], Backhaul((1, 4), 100), Backhaul((1, 3), 100), slots=46)
+    assert (rate(replace(mesh, backhaul=())), rate(mesh)) == (3.6, 6)
+
+
 def test_an_access_point_beyond_an_unusable_link_gets_the_base_and_holds_nobody_back():
     mesh = row_of(4, [(0, 1), (2, 3)], Backhaul((1, 2), 0.5))
     plan = planned(mesh)

@@ -9,8 +9,9 @@ from lanterncast.advice.changes import KINDS, Change, Kind, can_be_applied, effo
 from lanterncast.advice.market import Market
 from lanterncast.advice.paths import Paths
 from lanterncast.model.mesh import link
-from lanterncast.model.plan import Plan, relays_below
+from lanterncast.model.plan import Conditions, Plan, relays_below
 from lanterncast.model.score import is_across, tree_links
+from lanterncast.planner.bound.backhaul import narrowest
 
 T = TypeVar("T")
 
@@ -66,17 +67,20 @@ def for_rate(market: Market, paths: Paths, plan: Plan, count: int) -> list[Chang
     """Those that may leave more airtime, which only a plan can tell.
 
     They are, in turn, gateways that shorten the ways most, dishes from a gateway to the same roofs, and lossy
-    links that the tree leans on most.
+    links that the tree leans on most. A roof beyond a backhaul link that limits the rate comes first.
     """
     mesh, part, below = market.mesh, paths.parts(), relays_below(plan)
     gateways, covered = [], set[int]()
     roofs = (Change("gateway", (r,)) for r, site in enumerate(mesh.relays) if not (site.gateway or part[r]))
-    for offer in _by_shorter_ways(
-        paths, [o for o in roofs if market.sells(o) or market.dish_to(o.relays[0])]
-    ):
+    offers = [offer for offer in roofs if market.sells(offer) or market.dish_to(offer.relays[0])]
+    thinnest, _ = narrowest(mesh, Conditions.of(mesh)) or (None, None)
+    beyond = [
+        o for o in offers if thinnest and {o.relays[0], plan.rows[o.relays[0]].parent} == {*thinnest.ends}
+    ]
+    for offer in beyond + _by_shorter_ways(paths, offers):
         if (relay := offer.relays[0]) not in covered:
             gateways.append(offer)
-            covered.update(mesh.neighbours[relay])
+            covered.update((relay,), mesh.neighbours[relay])
     losses = dict(mesh.link_loss)
     burdens = {
         Change("mend", link(parent, child)): loss * (1 + below[child]) ** 0.5

@@ -135,7 +135,8 @@ def _lines(mesh: Mesh, plan: Plan, result: Score, bound: Bound) -> list[str]:
         f"ladder {list(result.ladder)}: {thinning(mesh, result.ladder)}",
         f"floor {result.floor} in whole layers, which {left_out}; short by layer {list(result.short)}; "
         f"mean rate {mean_rate_mbps(mesh, result):g} Mbps",
-        f"{result.senders} of {len(mesh.relays)} relays send; tree depth {result.depth}; "
+        f"{result.senders} of {len(mesh.relays)} relays send{' on the air' * bool(mesh.backhaul)}; "
+        f"tree depth {result.depth}; "
         f"base wraps {result.base_wraps}",
         *([f"backhaul: {backhaul_words(mesh, plan)}"] if mesh.backhaul else []),
         f"control: cycle of {plan.cycle_frames} frames, {control_share(mesh, plan):.1%} of the slots",

@@ -66,7 +66,7 @@ def geojson(mesh: Mesh, plan: Plan, origin: Origin) -> bytes:
             "loss": each.loss_from(source),
             "loss_back": each.loss_from(target),
             "backhaul": True,
-            "mbps": each.mbps,
+            **({} if each.assumed else {"mbps": each.mbps}),
             "delay_ms": each.delay_ms,
         }
         features.append(_feature(_line(places[source], places[target]), properties))

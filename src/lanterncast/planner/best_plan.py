@@ -14,7 +14,7 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions, Plan
 from lanterncast.model.score import guarantee_rank, score
-from lanterncast.planner.backhaul.planning import planned
+from lanterncast.planner.backhaul.planning import planned, raised
 from lanterncast.planner.drains import as_leaves, silenced
 from lanterncast.planner.local.draft import Draft
 from lanterncast.planner.local.judge import Judge
@@ -24,10 +24,18 @@ from lanterncast.planner.methods import METHODS, Method
 from lanterncast.planner.search.first_plan import Progress, find_plan, vetted, warm_up
 from lanterncast.planner.time_reach import MISFIT, guard_shares, guard_warning
 
+RAISING_SHARE = 0.25
+"""Of the search's seconds, what a mesh with backhaul may take on top."""
+
 
 def best_plan(mesh: Mesh, conditions: Conditions | None = None, **options: Any) -> Plan:
     """Takes `find_plan`'s arguments. It also raises UserError if the guard is too short for the mesh."""
-    return planned(_best_plan, mesh, conditions or Conditions.of(mesh), **options)
+    plan = planned(_best_plan, mesh, now := conditions or Conditions.of(mesh), **options)
+    if not mesh.backhaul or options.get("method", "search") != "search":
+        return plan
+    how = {"reserve": options.get("reserve", True), "whole_layers": options.get("whole_layers", False)}
+    seconds = options.get("seconds")
+    return raised(mesh, plan, now, seconds=seconds and RAISING_SHARE * seconds, **how)
 
 
 def _best_plan(

@@ -20,8 +20,10 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions, Plan, Row, ladder_of
 from lanterncast.model.rules import broken_rules
+from lanterncast.model.stand_ins import air_alone, standing_in
 from lanterncast.planner.room import roomy_turns
 from lanterncast.planner.turns import Turns
+from lanterncast.planner.what_if import on_real_network
 
 Scheduler = Callable[[Mesh, Conditions, Plan], Plan]
 """The plan that it is given has each relay's control turn, and no parents or stream slots."""
@@ -42,7 +44,15 @@ def own_plan(
     whole_layers: bool = False,
     turns: Turns | None = None,
 ) -> Plan:
-    """Its plan for these conditions, which is `running` itself if that is the same."""
+    """Its plan for these conditions, which is `running` itself if that is the same.
+
+    A mesh with stand-ins is shown to it as a run would show it, since it may know nothing of backhaul.
+    """
+    if (filed := standing_in(mesh)) is not mesh and mesh.backhaul:
+        on_air = own_plan(
+            method, air_alone(mesh), conditions, whole_layers=whole_layers, turns=roomy_turns(mesh)
+        )
+        return on_real_network(filed, on_air)[1]
     name = name_of(method)
     scheduler = load_scheduler(method) if isinstance(method, str) else method
     turns = Turns.of(running) if running else turns or roomy_turns(mesh)

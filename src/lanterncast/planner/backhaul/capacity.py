@@ -12,10 +12,10 @@ CONTROL_BASES = 0.25
 """Plans, reports and requests get this share of the base layer's rate."""
 
 
-def video_mbps(mesh: Mesh, backhaul: Backhaul, loss: float) -> float:
-    """Repairs cost what they do on the air. A link that is wide enough for the base layer always takes it."""
+def video_mbps(mesh: Mesh, backhaul: Backhaul) -> float:
+    """Either way, with repairs priced as on the air. One that is wide enough for the base layer takes it."""
     base, radio = mesh.layers[0].mbps, mesh.radio
-    overhead = radio.slot_bytes / radio.payload_bytes * max(1, stretch(min(loss, WEAK_LOSS)))
+    overhead = radio.slot_bytes / radio.payload_bytes * max(1, stretch(min(backhaul.worse_loss, WEAK_LOSS)))
     return max((backhaul.mbps - CONTROL_BASES * base) / overhead, min(base, backhaul.mbps))
 
 

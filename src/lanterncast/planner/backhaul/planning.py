@@ -3,26 +3,35 @@
 A mesh that has none is handed to them as it is.
 """
 
+import math
+import time
 from collections.abc import Callable
 from typing import Any
 
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions, Plan
+from lanterncast.model.score import guarantee_rank, score
 from lanterncast.planner.backhaul.view import View
 from lanterncast.planner.drains import silenced
+from lanterncast.planner.local.dependence import sole_senders
 from lanterncast.planner.local.honour import honour
+from lanterncast.planner.local.improve import improve
 from lanterncast.planner.local.repair import repair
 from lanterncast.planner.search.baselines import greedy_backbone
 from lanterncast.planner.search.first_plan import vetted
 from lanterncast.planner.search.problem import Problem
 from lanterncast.planner.turns import Turns
 
+SEARCH_STEPS = 30
+MOST_STEPS, MOST_MISSES = 8, 1
+"""Of improving a first plan. A step that makes it no fairer may yet clear slots for the next."""
+
 
 def planned(search: Callable[..., Plan], mesh: Mesh, conditions: Conditions, **options: Any) -> Plan:
     """What `search(mesh, conditions, **options)` finds."""
     if not mesh.backhaul:
         return search(mesh, conditions, **options)
-    view = _with_likely_taps(mesh, conditions)
+    view = _with_safe_taps(mesh, conditions)
     if options.get("turns"):
         options["turns"] = view.turns(options["turns"])
     found = search(view.mesh, view.conditions(), **options)
@@ -41,18 +50,59 @@ def changed(
     start = view.ported_plan(plan)
     found = step(view.mesh, start, view.conditions(start), **options)
     real = _real(view, found, options.get("whole_layers", False))
-    return plan if real == plan else real
+    was_misled = bool(view.reversed_taps(found)) and real.drained == plan.drained
+    return plan if real == plan or (was_misled and not _is_fairer(mesh, real, plan, conditions)) else real
 
 
-def _with_likely_taps(mesh: Mesh, conditions: Conditions) -> View:
-    """A greedy tree says which relays will be fed by air, and from where."""
-    bare, size = View(mesh, conditions), len(mesh.relays)
-    no_turns = Turns(1, ((),) * len(bare.mesh.relays))
-    parent = greedy_backbone(Problem.of(bare.mesh, bare.conditions(), no_turns))
-    fed = ((int(parent[relay]), relay) for relay in mesh.backhaul_at if mesh.neighbours[relay])
-    return View(
-        mesh, conditions, (way for way in fed if 0 <= way[0] < size and way[0] in mesh.neighbours[way[1]])
+def raised(
+    mesh: Mesh,
+    plan: Plan,
+    conditions: Conditions,
+    *,
+    reserve: bool,
+    whole_layers: bool,
+    seconds: float | None,
+) -> Plan:
+    """With what a search leaves over: the slots that every tap spares, and all that backhaul carries free.
+
+    No further step begins after `seconds`.
+    """
+
+    def step(ported: Mesh, start: Plan, now: Conditions, whole_layers: bool) -> Plan:
+        start = honour(ported, start, now, whole_layers=whole_layers)
+        steps = SEARCH_STEPS * any(row.slots for row in plan.rows)
+        found = improve(
+            ported, start, now, steps=steps, seed=0, reserve=reserve, renew=False, whole_layers=whole_layers
+        )
+        return silenced(ported, found, now.drained)
+
+    best, misses, end = plan, 0, math.inf if seconds is None else time.monotonic() + seconds
+    for _ in range(MOST_STEPS):
+        plan, before = changed(step, mesh, plan, conditions, whole_layers=whole_layers), plan
+        best, misses = (plan, 0) if _is_fairer(mesh, plan, best, conditions) else (best, misses + 1)
+        if plan is before or misses > MOST_MISSES or time.monotonic() > end:
+            break
+    return vetted(mesh, best, conditions)
+
+
+def _is_fairer(mesh: Mesh, new: Plan, old: Plan, now: Conditions) -> bool:
+    new_rank, old_rank = (
+        (guarantee_rank(mesh, plan, now), score(mesh, plan, now).rank) for plan in (new, old)
     )
+    return new_rank < old_rank
+
+
+def _with_safe_taps(mesh: Mesh, conditions: Conditions) -> View:
+    """Only for ports that nothing but their own relays can feed. A search would cross the others backward.
+
+    A greedy tree says from where those relays will be fed.
+    """
+    bare = View(mesh, conditions)
+    problem = Problem.of(bare.mesh, bare.conditions(), Turns(1, ((),) * len(bare.mesh.relays)))
+    parent = greedy_backbone(problem).tolist()
+    sole = sole_senders(problem.routes.usable.links, problem.joined, problem.joined)
+    fed = (relay for relay, port in bare.mesh.port.items() if sole[port] == relay)
+    return View(mesh, conditions, ((parent[r], r) for r in fed if parent[r] in mesh.neighbours[r]))
 
 
 def _real(view: View, found: Plan, whole_layers: bool) -> Plan:

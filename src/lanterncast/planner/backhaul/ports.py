@@ -75,7 +75,7 @@ def ported(
             links += [(relay, port[relay])] * (not site.gateway)
     links += sorted((feeder, port[relay]) for feeder, relay in taps)
     for each in backhaul:
-        (a, b), slots = each.pair, layers_within(rates, video_mbps(mesh, each, each.worse_loss))
+        (a, b), slots = each.pair, layers_within(rates, video_mbps(mesh, each))
         is_thin = slots < len(rates) - 1 and is_usable(mesh, each)
         # Two drained relays may have a link already, which must stay apart from this one.
         if is_thin or (a in mesh.neighbours[b] and {a, b} <= drained):

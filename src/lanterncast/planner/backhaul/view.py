@@ -5,9 +5,11 @@ its slots are taken on trust. What each backhaul link carries is worked out afre
 """
 
 import heapq
+import math
 from collections.abc import Iterable, Iterator
 from functools import cached_property
 from itertools import accumulate, pairwise
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -31,7 +33,26 @@ from lanterncast.planner.turns import Turns
 BARELY_UNUSABLE = USABLE_LOSS + 0.01
 """The loss that stands for being too thin, so that such a link is taken only where no other leads."""
 CLEAR, WEAK, UNPAID, DOWN = range(4)
-"""The worst link on a way from a gateway. An unpaid one is on the air, and no search has chosen it."""
+"""The worst link on a way from a gateway. An unpaid one is lossy, and has no slots for repairs."""
+
+
+class _Way(NamedTuple):
+    """From a gateway to a relay, or one step of that. Smaller is better."""
+
+    grade: int
+    layers_negated: int
+    mbps_negated: float
+    """Of its thinnest backhaul link, which would stand in the way of a wider ladder."""
+    is_new: bool
+    """Whether the search has chosen another last step."""
+    hops: int
+    is_across: bool
+
+    def then(self, step: "_Way") -> "_Way":
+        worst = max(self.grade, step.grade), max(self.layers_negated, step.layers_negated)
+        return _Way(
+            *worst, max(self.mbps_negated, step.mbps_negated), step.is_new, self.hops + 1, step.is_across
+        )
 
 
 class View:
@@ -123,12 +144,7 @@ class View:
         So a failure that backhaul can bridge needs no new plan for the base layer.
         """
         real, rates = self.real, self.real.rates_mbps(ladder_of(self.real, found))
-        room = {
-            (near, far): layers_within(rates, video_mbps(real, each, each.loss_from(near)))
-            for each in self._backhaul.values()
-            for near, far in (each.ends, each.ends[::-1])
-        }
-        tree, rows = self._widest_tree(found, room, most or len(real.layers)), []
+        tree, rows = self._widest_tree(found, rates, most or len(real.layers)), []
         for relay, row in enumerate(found.rows[: len(real.relays)]):
             parent, layers, _ = tree.get(relay, (None, 0, False))
             sent = []
@@ -136,48 +152,69 @@ class View:
                 above, gets, across = tree.get(far, (None, 0, False))
                 if above == relay and across:
                     sent.append((far, gets))
-                elif layers and room[relay, far] and above is not None and relay not in self._now.drained:
-                    sent.append((far, 1))
+                elif layers and above is not None and relay not in self._now.drained:
+                    sent += [(far, 1)] * (self._video_mbps[link(relay, far)] >= rates[1])
             slots, turns = (row.slots[:layers], row.turns) if self.mesh.on_air[relay] else ((), ())
             rows.append(Row(parent, slots, turns, row.drained, tuple(sent)))
         return replace(found, rows=tuple(rows))
 
     def _widest_tree(
-        self, found: Plan, room: dict[Way, int], top: int
+        self, found: Plan, rates: list[float], top: int
     ) -> dict[int, tuple[int | None, int, bool]]:
-        """For each relay that anything reaches: its parent, its layers, and whether they come by backhaul.
-
-        It takes the best grade of way, then the most layers, and among equals what the search has chosen.
-        """
-        real, rows, port = self.real, found.rows, self.mesh.port
-
-        def onward(sender: int) -> Iterator[tuple[int, int, int, bool]]:
-            for relay in real.neighbours[sender] if rows[sender].slots else ():
-                is_chosen = sender in (rows[relay].parent, rows[port.get(relay, relay)].parent)
-                grade = max(self._air_grades.get(link(sender, relay), CLEAR), UNPAID * (not is_chosen))
-                yield relay, grade + (grade == DOWN and not is_chosen), len(rows[sender].slots), False
-            for relay in real.backhaul_at.get(sender, ()):
-                yield relay, self._backhaul_grades.get(link(sender, relay), CLEAR), room[sender, relay], True
-
-        tree: dict[int, tuple[int | None, int, bool]] = {}
-        queue = [(DOWN * (g in self._now.dead_relays), -top, False, -1, False, g, -1) for g in real.gateways]
-        tree |= dict.fromkeys(real.gateways, (None, top, False))
-        heapq.heapify(queue)
+        """For each relay that anything reaches: its parent, its layers, and whether they come by backhaul."""
+        tree: dict[int, tuple[int | None, int, bool]] = dict.fromkeys(self.real.gateways, (None, top, False))
+        queue = sorted(
+            (
+                _Way(
+                    DOWN * (relay in self._now.dead_relays), -top, -self.real.layers[-1].mbps, False, 0, False
+                ),
+                relay,
+                -1,
+            )
+            for relay in self.real.gateways
+        )
         while queue:
-            grade, negated, _, hops, by_backhaul, relay, parent = heapq.heappop(queue)
+            way, relay, parent = heapq.heappop(queue)
             if parent >= 0 and relay in tree:
                 continue
-            tree.setdefault(relay, (parent, -negated, by_backhaul))
-            for child, own_grade, layers, across in () if relay in self._now.drained else onward(relay):
-                if layers and child not in tree:
-                    is_new = across and not self._has_chosen(found, relay, child)
-                    way = max(grade, own_grade), max(negated, -layers), is_new, hops + 1
-                    heapq.heappush(queue, (*way, across, child, relay))
+            tree.setdefault(relay, (parent, -way.layers_negated, way.is_across))
+            for child, step in () if relay in self._now.drained else self._steps(found, rates, relay):
+                if step.layers_negated and child not in tree:
+                    heapq.heappush(queue, (way.then(step), child, relay))
         return tree
 
-    def _has_chosen(self, found: Plan, parent: int, child: int) -> bool:
-        port = self.mesh.port
-        return found.rows[port[child]].parent == self.mesh.throttle.get(link(parent, child), port[parent])
+    def _steps(self, found: Plan, rates: list[float], sender: int) -> Iterator[tuple[int, _Way]]:
+        """To each relay that the sender could feed."""
+        rows, port, layers = found.rows, self.mesh.port, len(found.rows[sender].slots)
+        for relay in self.real.neighbours[sender] if layers else ():
+            pair, is_new = (
+                link(sender, relay),
+                sender not in (rows[relay].parent, rows[port.get(relay, relay)].parent),
+            )
+            grade = max(self._air_grades.get(pair, CLEAR), UNPAID * (is_new and pair in self._lossy))
+            yield relay, _Way(grade, -layers, -math.inf, is_new, 1, False)
+        for relay in self.real.backhaul_at.get(sender, ()):
+            pair, mbps = link(sender, relay), self._video_mbps[link(sender, relay)]
+            is_new = rows[port[relay]].parent != self.mesh.throttle.get(pair, port[sender])
+            yield (
+                relay,
+                _Way(
+                    self._backhaul_grades.get(pair, CLEAR),
+                    -layers_within(rates, mbps),
+                    -mbps,
+                    is_new,
+                    1,
+                    True,
+                ),
+            )
+
+    @cached_property
+    def _video_mbps(self) -> dict[Link, float]:
+        return {pair: video_mbps(self.real, each) for pair, each in self._backhaul.items()}
+
+    @cached_property
+    def _lossy(self) -> set[Link]:
+        return {pair for pair, loss in self._now.losses if loss}
 
     @cached_property
     def _air_grades(self) -> dict[Link, int]:

@@ -128,7 +128,10 @@ def plan_figures(mesh: Mesh, plan: Plan) -> list[tuple[str, str]]:
             "Access points",
             f"{scored.access_points:,}" + (f", and {no_path:,} with no usable path" if no_path else ""),
         ),
-        ("Relays that send", f"{scored.senders:,}, {standbys:,} of them base only"),
+        (
+            "Relays that send",
+            f"{scored.senders:,}{' on the air' * bool(mesh.backhaul)}, {standbys:,} of them base only",
+        ),
         *([("Backhaul", backhaul_words(mesh, plan))] if mesh.backhaul else []),
         ("Depth", counted(scored.depth, "hop")),
         ("Base layer's delay", f"{counted(scored.base_wraps, 'frame')} on the worst path"),

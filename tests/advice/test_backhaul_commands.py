@@ -146,6 +146,12 @@ def test_a_run_leaves_backhaul_out_of_its_mesh_plans_and_scenario_and_says_so(sa
     assert (losses[0]["relay"], losses[0]["cut_off"]) == ("g", 4)
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="W1034")
+def test_a_roof_that_only_a_dish_feeds_goes_dark_with_its_feeder(say):
+    Path("night.jsonl").write_text('{"seconds": 5}\n{"at": 0.1, "do": "kill", "relays": ["hub"]}\n')
+    assert say("simulate mesh.json --scenario night.jsonl --out record --json", town())["dark_aps_max"] == 4
+
+
 def test_w1017_nem_ids_follow_the_file_that_was_named(say):
     before = town(stand_in=False) | {
         "backhaul": [],

@@ -43,7 +43,7 @@ class Row(Struct, frozen=True, array_like=True, gc=False):
     @property
     def most_layers(self) -> int:
         """That it sends, in slots or on backhaul."""
-        return max([len(self.slots), *(layers for _, layers in self.backhaul)])
+        return max(len(self.slots), *(n for _, n in self.backhaul)) if self.backhaul else len(self.slots)
 
 
 class Plan(Struct, frozen=True):

@@ -35,7 +35,7 @@ def broken_rules(mesh: Mesh, plan: Plan, since: Plan | None = None) -> list[str]
     for relay in doubtful:
         site, row = mesh.relays[relay], plan.rows[relay]
         faults = list(_slot_faults(mesh, row, ladder, plan.cycle_frames))
-        faults += _backhaul_faults(mesh, relay, row, ladder)
+        faults += _backhaul_faults(mesh, relay, row, ladder) if row.backhaul else ()
         if relay in joined and mesh.neighbours[relay] and not row.turns:
             faults.append("has no control turn")
         if row.parent is not None and site.gateway:

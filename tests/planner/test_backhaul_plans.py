@@ -158,6 +158,7 @@ def test_plans_stay_valid_and_light_everybody_through_random_failures(seed):
             dead_relays=dead,
             down_links=mesh.links_at(dead),
             down_backhaul=frozenset(each.pair for each in mesh.backhaul if chance.random() < 0.2),
+            backhaul_losses=tuple((each.ends, 0.3) for each in mesh.backhaul if chance.random() < 0.2),
             drained=frozenset(chance.sample(relays, chance.randint(0, 2))),
         )
         for step in (api.repair, lambda *given: api.improve(*given, steps=0, seed=0)):

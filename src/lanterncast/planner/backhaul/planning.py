@@ -10,6 +10,7 @@ from typing import Any
 
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions, Plan
+from lanterncast.model.rules import left_dark
 from lanterncast.model.score import guarantee_rank, score
 from lanterncast.planner.backhaul.view import View
 from lanterncast.planner.drains import silenced
@@ -50,7 +51,10 @@ def changed(
     start = view.ported_plan(plan)
     found = step(view.mesh, start, view.conditions(start), **options)
     real = _real(view, found, options.get("whole_layers", False))
-    was_misled = bool(view.reversed_taps(found)) and real.drained == plan.drained
+    # A step that reversed a tap has gained less than it thought, so a plan that still serves may be better.
+    was_misled = (
+        view.reversed_taps(found) and real.drained == plan.drained and not left_dark(mesh, plan, conditions)
+    )
     return plan if real == plan or (was_misled and not _is_fairer(mesh, real, plan, conditions)) else real
 
 

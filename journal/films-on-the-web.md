@@ -15,6 +15,8 @@
 A live MP4 has a duration too, that of the fragments read so far, and one whose first fragment is in its index even counts pictures. So the boxes are read, for `mvex`.
 A camera whose stamps run fast looks like a slow film. The line is drawn at 1.5 times the clock, above 30 pictures stamped as 25.
 
+An answer with neither a length nor chunks ends by closing, as a break does. So an end that comes before the stated duration is believed only when a second answer has it at the same byte.
+
 ## An index at the end
 
 | Option | Memory | Disk | Each later lap |

@@ -117,15 +117,30 @@ def test_e1012_only_what_outruns_the_clock_for_good_is_never_skipped(monkeypatch
     assert [s for s in range(100) if waits[10 * s + 5]] == list(waits_at_s)
 
 
-@pytest.mark.parametrize("name", ["film.mkv", "film.mp4"])
-def test_e1012_a_film_in_chunks_goes_on_from_where_it_broke(tmp_path, name):
-    ffmpeg(TRACKS, path := tmp_path / name)
-    cuts = {1: 0.6, 3: 0.8}
+@pytest.mark.parametrize(
+    ("name", "options", "framing"),
+    [
+        ("film.mkv", "", "chunks"),
+        ("film.mp4", "", "chunks"),
+        ("film.mkv", "", "none"),
+        ("film.mp4", "-movflags faststart", "none"),
+        ("film.mp4", "", "none"),
+    ],
+)
+def test_e1012_a_film_of_no_length_goes_on_from_where_it_broke(tmp_path, name, options, framing):
+    ffmpeg(TRACKS, options, path := tmp_path / name)
+    cuts = {1: 0.4, 2: 0.2, 3: 0.7}
     with (
-        served(path, "chunks", lambda number, size: round(size * cuts.get(number, 1))) as url,
-        Inlet(url).connection() as container,
+        served(path, framing, lambda number, size: round(size * cuts.get(number, 1))) as url,
+        Inlet(url, lambda *_: True).connection() as container,
     ):
         assert len(pictures_of(container)) == 360
+
+
+def test_e1012_one_that_is_shorter_than_it_states_comes_to_an_end(tmp_path):
+    ffmpeg(TRACKS, path := tmp_path / "film.mkv")
+    with served(path, "none", lambda _, size: size // 2) as url, Inlet(url).connection() as container:
+        assert 150 < len(pictures_of(container)) < 210
 
 
 def test_e1031_the_index_is_fetched_once_for_all_laps_unless_the_film_changes(tmp_path, monkeypatch):

@@ -30,7 +30,7 @@ from lanterncast.sources.seeking import Start, packets_from
 from lanterncast.sources.splices import SPLICE_S, in_step, may_be_spliced, with_overlaps
 from lanterncast.sources.strays import Strays
 from lanterncast.sources.timeline import CUSHION_S, MAX_SKEW_S, Manner, Timeline
-from lanterncast.sources.web_file import is_finite, web_file_of
+from lanterncast.sources.web_file import is_finite, to_its_stated_end, web_file_of
 from lanterncast.sources.workload import within_means
 from lanterncast.stream.picture import PICTURES_PER_S
 from lanterncast.stream.sizes import Size
@@ -238,7 +238,8 @@ class Tracks:
         return fetched(read) if self._is_hls or self._headway else read  # HLS's requests wait for each other.
 
     def _packets(self) -> Packets:
-        return packets_from(self._container, self.streams, self._start, partial(packets, self._container))
+        read = packets_from(self._container, self.streams, self._start, partial(packets, self._container))
+        return to_its_stated_end(read, self._container)
 
     def _apart(self, stack: ExitStack) -> Iterator[Packets]:
         """The pictures and the sound of HLS that has a playlist for each, from a container for each."""

@@ -8,11 +8,13 @@ fails. It uses no disk, and keeps in memory only its last bytes, and an index th
 import copy
 import os
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from http import HTTPStatus
 from http.client import HTTPException, HTTPResponse
+from typing import Any
 from urllib.error import HTTPError
 
+import av
 from av.container import InputContainer
 
 from lanterncast.sources.downloads import PIECE_BYTES, RETRY_S, Downloads
@@ -25,6 +27,8 @@ APART_BYTES, APART_AFTER_RETURNS = 2**24, 4
 """The same for a film whose tracks lie far apart, which shows in how often its reader goes back."""
 INDEX_BYTES = 2**26
 """The most of an index that is kept. That of a film of ten hours is smaller."""
+NEAR_END_S = 2
+"""A film's last packet is so near its stated duration, or else its server is asked again."""
 
 Patience = Callable[[Exception, int], bool]
 """Whether to try again, after so many failures in a row."""
@@ -35,7 +39,9 @@ class WebFile:
         """Call `open` first."""
         self.size, self.is_read = 0, False
         """The first is 0 until it is known. The second says that its last byte has been given."""
-        self.layout = Layout()
+        self.layout, self.is_unfinished = Layout(), False
+        """Its reader sets the second. An answer of no length that breaks off may look like one that ends."""
+        self._last_end = 0
         self._url, self._downloads, self._patience = url, downloads, patience
         self._answer: HTTPResponse | None = None
         self._at = self._returns = 0
@@ -132,10 +138,13 @@ class WebFile:
         return self._recent.read(self._at, size)
 
     def _take(self, answer: HTTPResponse) -> bool:
-        """False at the end. A camera may state a length too, but never begins with the same bytes again."""
+        """False at the end, which is believed too soon only if two answers have it at the same byte. A camera
+        may state a length too, but it never begins with the same bytes again."""
         at = self._recent.end
         if not (data := answer.read1(PIECE_BYTES)):
-            if self.size:
+            is_short = self.is_unfinished or at < max(self._at, self.layout.media_end)
+            before, self._last_end = self._last_end, at
+            if self.size or (is_short and at != before):
                 raise OSError("its server's answer broke off")
             self.size = at
             return False
@@ -167,3 +176,14 @@ def web_file_of(container: InputContainer) -> WebFile | None:
 def is_finite(container: InputContainer) -> bool:
     """Whether it is known to have an end, as a file has."""
     return bool(web_file_of(container)) or (container.size or 0) > 0
+
+
+def to_its_stated_end(
+    read: Iterator["av.Packet[Any]"], container: InputContainer
+) -> Iterator["av.Packet[Any]"]:
+    """Tells a film of no known length how far it has been read."""
+    film, end_s = web_file_of(container), (container.duration or 0) / av.time_base - NEAR_END_S
+    for packet in read:
+        if film and not film.size and packet.pts is not None:
+            film.is_unfinished = packet.pts * packet.time_base < end_s
+        yield packet

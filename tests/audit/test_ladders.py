@@ -7,7 +7,7 @@ from msgspec import structs
 
 from lanterncast.audit import examine
 from lanterncast.model.mesh import Layer
-from lanterncast.web.report.record import record_page
+from lanterncast.web.report.night_page import Chapter
 from tests.audit.stage import FIRST_PLAN, revised
 
 WHOLE = revised(
@@ -39,7 +39,7 @@ def test_a_thinned_layer_is_worth_its_share_and_is_no_layer_change(wide):
 
 def test_the_report_page_draws_thinned_layers(wide):
     wide.commit(1090, THIN)
-    assert "where layers are thinned" in record_page(examine(thin_from(wide.play(), 1100).write()))
+    assert "where layers are thinned" in Chapter("run", examine(thin_from(wide.play(), 1100).write())).details
 
 
 def test_whoever_asks_only_for_whole_layers_keeps_the_top_rate(wide):

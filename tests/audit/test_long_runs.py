@@ -11,7 +11,7 @@ from lanterncast.audit import claims, examine, shelf, spool, tables, timing
 from lanterncast.model import files
 from lanterncast.record.record import RecordWriter
 from lanterncast.record.tables import TRIMMED, TRIMMED_PLANS, TableWriter
-from lanterncast.web.report.record import record_page
+from lanterncast.web.report.night_page import Chapter
 from tests.audit.stage import FIRST_FRAME, FIRST_PLAN, Stage, revised
 
 AIR_FRAMES = 300
@@ -187,7 +187,7 @@ def test_how_little_is_held_changes_nothing(stage, monkeypatch, disk):
     if disk == "full":
         monkeypatch.setattr(spool.tempfile, "TemporaryFile", partial(open, "/dev/full", "r+b"))
     parted = examine(record)
-    assert parted.report == whole.report and record_page(parted) == record_page(whole)
+    assert parted.report == whole.report and Chapter("run", parted).details == Chapter("run", whole).details
 
 
 @pytest.mark.parametrize("part_frames", [1, 7])
@@ -212,4 +212,4 @@ def test_how_the_pictures_are_parted_changes_nothing(stage, monkeypatch, part_fr
 
     monkeypatch.setattr(tables.TableReader, "windows", small_windows)
     parted = examine(record)
-    assert parted.report == whole.report and record_page(parted) == record_page(whole)
+    assert parted.report == whole.report and Chapter("run", parted).details == Chapter("run", whole).details

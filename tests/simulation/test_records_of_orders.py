@@ -14,7 +14,7 @@ from lanterncast.model.scenario import Scenario
 from lanterncast.record import history_cap, tables
 from lanterncast.record.record import RecordWriter
 from lanterncast.simulation.simulation import Simulation
-from lanterncast.web.report.record import record_page
+from lanterncast.web.report.night_page import Chapter
 from tests.simulation.stories import running, sketch
 from tests.simulation.test_growth import add
 from tests.simulation.test_maintenance import DIAMOND
@@ -69,7 +69,7 @@ def test_w116_an_access_point_that_is_not_in_the_mesh_is_not_dark(changed, tmp_p
 
 
 def test_w116_what_an_order_cost_stands_beside_it(changed):
-    page = record_page(examine(changed[0]))
+    page = Chapter("run", examine(changed[0])).details
     assert "no event" not in page
     assert 3 < float(re.search(r"kill a</td><td[^>]*>([\d.]+) access-point seconds", page)[1]) < 6
 

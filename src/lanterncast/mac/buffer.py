@@ -203,23 +203,38 @@ def first_hole(radios: Radios, relay: int, layer: int, frame: int) -> int:
         if after < track["top"] and frame - born_of(radios, layer, after) <= radios.delay_frames:
             break
         seq = _next_lacked(radios, relay, layer, after)
-    track["wanted"] = seq
     return seq
 
 
 @native_borrowing
-def next_unsent(radios: Radios, relay: int, layer: int, frame: int) -> int:
-    """The place of the oldest packet that waits to be passed on, or -1. It drops those that are late."""
+def give_up_holes(radios: Radios, relay: int, layer: int, frame: int) -> int:
+    """Wants none below the `first_hole` any longer, and returns that."""
+    hole = radios.tracks[relay, layer]["wanted"] = first_hole(radios, relay, layer, frame)
+    return hole
+
+
+@native_borrowing
+def first_unsent(radios: Radios, relay: int, layer: int) -> int:
+    """The seq of the oldest packet that waits to be passed on. Some packet must be waiting."""
+    seq = wide(radios.tracks[relay, layer]["next"])
+    while True:
+        place = place_of(radios, layer, seq)
+        bits = radios.unsent[place // WORD, relay] >> place % WORD
+        if bits:
+            return seq + lowest_bit(bits)
+        seq += WORD - place % WORD
+
+
+@native_borrowing
+def give_up_late(radios: Radios, relay: int, layer: int, frame: int) -> int:
+    """Drops the packets that are too late to be passed on. Returns the place of the oldest left, or -1."""
     track = radios.tracks[relay, layer]
     while track["waiting"]:
+        track["next"] = first_unsent(radios, relay, layer)
         place = place_of(radios, layer, track["next"])
-        bits = radios.unsent[place // WORD, relay] >> place % WORD
-        if not bits & 1:
-            track["next"] += lowest_bit(bits) if bits else WORD - place % WORD
-        elif _is_too_late(radios, relay, radios.video[place], frame):
-            mark_sent(radios, relay, place)
-        else:
+        if not _is_too_late(radios, relay, radios.video[place], frame):
             return place
+        mark_sent(radios, relay, place)
     return -1
 
 

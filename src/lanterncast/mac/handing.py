@@ -4,7 +4,8 @@ The radio's buffer is the only one, so it waits at a hole until the order's pati
 on after it. A relay that is dark cannot wait so long, and has the radio *seek* a whole keyframe beyond the
 hole.
 
-Invariant: a layer's packets are handed over in order, and each once.
+Invariant: a layer's packets are handed over in order, and each once. Nothing here changes a radio
+(`inboxes`).
 """
 
 import numpy as np
@@ -13,9 +14,9 @@ from lanterncast.mac import fields
 from lanterncast.mac.buffer import (
     born_of,
     first_hole,
+    first_unsent,
     holds,
     next_held,
-    next_unsent,
     oldest_seq,
     place_of,
     reach,
@@ -53,14 +54,15 @@ def most_to_hand(radios: Radios, inbox: np.void) -> int:
 def describe(radios: Radios, relay: int, layer: int, frame: int, flow: np.void) -> None:
     """Fills in a `FLOW`."""
     track, hole = radios.tracks[relay, layer], first_hole(radios, relay, layer, frame)
-    place, whole_born = next_unsent(radios, relay, layer, frame), wide(track["top_born"])
+    whole_born = wide(track["top_born"])
     if hole < track["top"]:
         last = wide(track["top_before"] if hole == track["start"] else hole) - 1
         whole_born = born_of(radios, layer, last) if holds(radios, relay, layer, last) else 0
         if layer == 1:
             whole_born = max(whole_born, _last_decodable(radios, relay, hole))
-    flow["waiting"] = track["waiting"]
-    flow["waiting_age"] = _age(frame, radios.video[place]["born"]) if place >= 0 else 0
+    flow["waiting"], flow["waiting_age"] = track["waiting"], 0
+    if track["waiting"]:
+        flow["waiting_age"] = _age(frame, born_of(radios, layer, first_unsent(radios, relay, layer)))
     flow["newest"], flow["whole_age"] = track["top"], _age(frame, whole_born)
     flow["whole"] = whole_born
 

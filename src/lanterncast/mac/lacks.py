@@ -10,7 +10,7 @@ for a few retries that a listener is given.
 
 import numpy as np
 
-from lanterncast.mac.buffer import first_hole, has_place, holds, place_of, reach
+from lanterncast.mac.buffer import give_up_holes, has_place, holds, place_of, reach
 from lanterncast.mac.fields import ITEM_BYTES, Octets, nearest, wide
 from lanterncast.mac.layout import SEQ_BITS
 from lanterncast.mac.radio import (
@@ -44,7 +44,7 @@ def add_lacks(radios: Radios, packet: np.void, room: int) -> int:
         radio["looked_frame"] = frame
         for layer in range(1, radios.layer_count + 1):
             asks = radio["order"]["feeders"][layer - 1] != NOBODY
-            if asks and first_hole(radios, relay, layer, frame) < radios.tracks[relay, layer]["top"]:
+            if asks and give_up_holes(radios, relay, layer, frame) < radios.tracks[relay, layer]["top"]:
                 radio["lacking_frame"] = frame
     if frame > radio["lacking_frame"] + SAY_EVERY_FRAMES or radio["lacking_frame"] < 0:
         return 0
@@ -61,7 +61,7 @@ def add_lacks(radios: Radios, packet: np.void, room: int) -> int:
 @native_borrowing
 def _say(radios: Radios, packet: np.void, layer: int, most_bytes: int) -> int:
     relay, order = wide(packet["relay"]), radios.each[packet["relay"]]["order"]
-    track, hole = radios.tracks[relay, layer], first_hole(radios, relay, layer, packet["frame"])
+    track, hole = radios.tracks[relay, layer], give_up_holes(radios, relay, layer, packet["frame"])
     first = max(hole, wide(track["said_to"]))
     count = min(track["top"] - first, 8 * most_bytes)
     size = LACKS_HEAD_BYTES + (count + 7) // 8

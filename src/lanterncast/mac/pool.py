@@ -15,7 +15,7 @@ Invariant: those who lack the oldest packet in an XOR hold all the others, and s
 
 import numpy as np
 
-from lanterncast.mac.buffer import born_of, holds, mark_sent, next_unsent, place_of
+from lanterncast.mac.buffer import born_of, give_up_late, holds, mark_sent, place_of
 from lanterncast.mac.fields import lowest_bit, wide
 from lanterncast.mac.layout import XOR_BYTES
 from lanterncast.mac.radio import MAX_ORDER_FRAMES, PASSED_ON, SPARE, STRAINED, WATCHED
@@ -37,7 +37,7 @@ def choose(radios: Radios, packet: np.void, most_covered: int) -> int:
     relay, frame = wide(packet["relay"]), wide(packet["frame"])
     radio, best, least = radios.each[relay], -1, 1 << 62
     for layer in range(1, radio["layers"] + 1):
-        place, need = next_unsent(radios, relay, layer, frame), PASSED_ON
+        place, need = give_up_late(radios, relay, layer, frame), PASSED_ON
         if place < 0 and radio["order"]["flood_copies"] > 1:
             place, need = _probe(radios, relay, layer, frame), WATCHED
         if place >= 0 and _rank(radios, place, need, 0) < least:

@@ -1,7 +1,8 @@
 """The hub's lines to those who only follow air time: the head-ends and the controllers.
 
-The air waits for a live head-end, so a slow encoder starves nobody. It waits for no controller, since a slow
-one is a fault that the protocol must bear. Nor does it wait long for a head-end that has a standby.
+The air waits for the head-end that makes the pictures, so a slow encoder starves nobody. It waits for no
+controller or standby, since a slow one is a fault that the protocol must bear. Nor does it wait long for a
+head-end that has a standby.
 """
 
 import asyncio
@@ -51,7 +52,8 @@ class Followers:
         self._to_conductor, self._on_change = to_conductor, on_change
         self._followers: dict[str, _Follower] = {}
         self._resting: set[str] = set()
-        self._frame = 0
+        self._frame, self._active = 0, ""
+        """The head-end that made the newest picture."""
 
     @property
     def may_start(self) -> bool:
@@ -66,9 +68,11 @@ class Followers:
             on_the_way = int(min(follower.channel.round_trip_s, LONGEST_ROUND_TRIP_S) / frame_s)
             return frame - (follower.done_frame or 0) < max(HEAD_END_LAG_FRAMES, on_the_way + WORK_FRAMES)
 
-        following = self._following().values()
-        awaited = [each for each in following if each.silent_s < LEFT_BEHIND_S] or following
-        return all(map(keeps_up, awaited))
+        following = self._following()
+        answering = {name: each for name, each in following.items() if each.silent_s < LEFT_BEHIND_S}
+        if self._active in answering:
+            return keeps_up(answering[self._active])
+        return all(map(keeps_up, (answering or following).values()))
 
     def rest(self, names: Collection[str], *, and_no_others: bool) -> None:
         """Nothing is expected of these."""
@@ -118,7 +122,7 @@ class Followers:
     def _hear(self, name: str, follower: _Follower, message: int | Pictures) -> None:
         if isinstance(message, Pictures):
             if name in self._head_ends and message.number > self.pictures.get(message.process, -1):
-                self.pictures[message.process] = message.number
+                self.pictures[message.process], self._active = message.number, name
                 self._to_conductor(message)
             return
         if follower.stalled:

@@ -132,7 +132,7 @@ def test_w644_an_apply_is_refused_while_the_head_end_and_a_controller_are_down(
 @pytest.mark.parametrize(
     ("full", "after_s", "is_broken"), [([0, 1], 1, False), ([0], 1, True), ([0, 1], 3.5, True)]
 )
-def test_w643_orders_are_not_judged_while_most_disks_are_full(
+def test_w643_full_disks_leave_a_late_drain_unjudged_and_excuse_no_apply(
     tmp_path, monkeypatch, full, after_s, is_broken
 ):
     monkeypatch.setattr(Obeying, "hear", lambda *_: None)
@@ -145,4 +145,17 @@ def test_w643_orders_are_not_judged_while_most_disks_are_full(
             for controller in full:
                 notes.hear(Role("controller", controller), said, ending=False)
             city.wait(seconds)
-    assert {city.report.verdicts[promise] for promise in (0, 1)} == {"broken" if is_broken else "not judged"}
+    assert city.report.verdicts[1] == ("broken" if is_broken else "not judged")
+    assert city.report.breach_counts["apply-not-in-force"] == 1
+
+
+def test_w780_an_apply_that_waits_for_a_head_end_and_a_controller_is_a_breach(tmp_path, monkeypatch):
+    monkeypatch.setattr(Desk, "overdue", lambda *_: [])
+    with running(DIAMOND, tmp_path, clean=False) as city:
+        city.do("apply", mesh=document(DIAMOND, points=[("new", "d")]))
+        city.do("kill", head_end=True, controllers=[2])
+        city.wait(4)
+        city.do("restart", head_end=True, controllers=[2])
+        city.wait(4)
+    assert city.report.breach_counts == {"apply-not-in-force": 1}
+    assert "apply in-force-in-3-s" in clauses(tmp_path)

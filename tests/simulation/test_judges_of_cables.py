@@ -5,8 +5,9 @@ import json
 import pytest
 
 from lanterncast.audit import run_audit
+from tests.faults.test_desk import with_roof
 from tests.outside.verdict import judge_folder
-from tests.simulation.stories import sketch, unaudited
+from tests.simulation.stories import running, sketch, unaudited
 from tests.simulation.test_maintenance import clauses, document
 from tests.simulation.test_recabling import cable, cabled
 
@@ -55,3 +56,13 @@ def test_w901_a_later_move_that_never_came_excuses_no_earlier_one(tmp_path):
     (tmp_path / "events.jsonl").write_text("".join(json.dumps(order) + "\n" for order in orders))
     assert run_audit(tmp_path).breach_counts == {"apply-not-in-force": 3}
     assert [breach.clause for breach in judge_folder(tmp_path)[0]].count("apply in-force-in-3-s") >= 3
+
+
+def test_a_roof_that_a_mesh_names_is_owed_video_though_run_json_leaves_it_out(tmp_path):
+    with running(STREET, tmp_path) as city:
+        city.do("apply", mesh=with_roof(document(STREET), "n", "b"))
+        city.wait(6)
+    info = json.loads((tmp_path / "run.json").read_text())
+    info["mesh_sizes"] = [[epoch, 5, 4] for epoch, *_ in info["mesh_sizes"]]
+    (tmp_path / "run.json").write_text(json.dumps(info))
+    assert info["mesh_sizes"] and run_audit(tmp_path) == city.report

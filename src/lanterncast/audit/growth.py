@@ -108,6 +108,8 @@ class Growth:
 
     def _note_commit(self, extent: Extent, epoch: int, frame: int) -> None:
         told = next((Size(*size) for at, *size in extent.info.mesh_sizes if at == epoch), None)
+        if told and epoch in self.files:  # What the mesh names was brought in, whatever run.json says.
+            told = Size(*map(max, told, self._named_by(load_mesh(self.files[epoch], recorded=True))))
         ordered_in = self._ordered_in(epoch, frame) if epoch in self.files and not told else frame
         size = told or max(self._least, self.ordered_by(ordered_in))
         last = self.stages[-1]
@@ -128,11 +130,14 @@ class Growth:
         """A commit brings in all that was ordered up to the same mesh, even what that has removed again."""
         file = load_mesh(self.files[epoch], recorded=True)
         same = (at for at, new in reversed(self.applied) if at <= frame and not differences(file, new))
-        named = _size_of(altered(self._mesh, alteration(self._mesh, file)))
+        named = self._named_by(file)
         enough = (
             at for at, size in self._ordered if size.relays >= named.relays and size.links >= named.links
         )
         return max(next(same, 0), next(enough, 0))
+
+    def _named_by(self, file: Mesh) -> Size:
+        return _size_of(altered(self._mesh, alteration(self._mesh, file)))
 
     def _cut_down(self, stage: Stage) -> Mesh:
         mesh, size = self._mesh, stage.size

@@ -1,7 +1,6 @@
 """What the operator's orders promise: a drained relay sends no video, and no order costs a base picture."""
 
 import dataclasses
-from collections import defaultdict
 from collections.abc import Iterator
 
 import numpy as np
@@ -22,14 +21,12 @@ from lanterncast.audit.spans import (
     intersect,
     lasting,
     subtract,
-    touches,
     union,
     value_at,
 )
 from lanterncast.audit.window import Sent
 from lanterncast.model.alteration import differences
 from lanterncast.model.mesh import Mesh, load_mesh
-from lanterncast.model.resolving import NO_WITNESS
 from lanterncast.model.world import Why
 
 LOSSY = "its path lost enough to cost a picture by itself"
@@ -46,12 +43,6 @@ class Maintenance:
         self._able = intersect(self._with_majority, self._on_air)
         """When a new plan could be committed and started."""
         self.no_disks = without_disks(extent, history)
-        self._no_witness = union(
-            (start, end)
-            for start, end, now in situations
-            if not now.head_ends and len(now.controllers) < history.controllers
-        )
-        self._storeless = union(self.no_disks + self._no_witness)
 
     def check_silence(self, sent: Sent, unknown: list[Span]) -> None:
         """A drain has 3 s to take hold, once there is a majority.
@@ -62,7 +53,7 @@ class Maintenance:
             rows = np.flatnonzero((sent.relay == relay) & (sent.seq >= 0))
             if not len(rows):
                 continue
-            due = subtract(union((self._surely_due(start, self._able), end) for start, end in spans), unknown)
+            due = subtract(union((self._surely_due(start), end) for start, end in spans), unknown)
             late = [
                 covers(due, frame) or (covers(spans, frame) and self._marks(epoch, relay))
                 for frame, epoch in zip(sent.frame[rows].tolist(), sent.epoch[rows].tolist(), strict=True)
@@ -143,24 +134,16 @@ class Maintenance:
             for relay in sorted(unstarted.difference(*(each.retired for each in wanted))) if must_run else ():
                 yield relay, "was added, but not switched on"
 
-        waits = defaultdict[str, list[Span]](list)
         for number, (start, _) in enumerate(applied):
-            was_to_be_refused = covers(self._storeless, start - 1) and covers(self._storeless, start)
             for must_run, able in ((False, self._with_majority), (True, self._able)):
-                owed = self._deadline(start, able)
-                if self._history.taken_back.get(start, FOREVER) <= owed:
+                due = self._deadline(start, able)
+                is_refused = self._history.taken_back.get(start, FOREVER) <= due
+                if start < judged[0] or due >= judged[1] or is_refused:
                     continue
-                due = owed if was_to_be_refused else self._surely_due(start, able)
-                if start < judged[0] or owed >= judged[1] or not any(undone(number, owed, must_run)):
-                    continue
-                if due < judged[1] and (found := list(undone(number, due, must_run))):
+                if found := list(undone(number, due, must_run)):
                     for relay, what in found:
                         self._findings.add(Clause.NOT_APPLIED, due, relay, what)
                     break
-                why = NO_DISKS if touches(self.no_disks, (start, owed)) else NO_WITNESS
-                waits[why].append((owed, min(due, judged[1])))
-        for why, spans in waits.items():
-            self._pass_over(Clause.NOT_APPLIED, why, sum(end - start for start, end in union(spans)))
 
     def drains(self, running: Running, counted: Span) -> list[Drain]:
         return sorted(self._drains(running, counted), key=lambda drain: drain.frame)
@@ -196,9 +179,9 @@ class Maintenance:
         if frames:
             self._findings.pass_over(clause, why, range(len(self._mesh.access_points)), frames)
 
-    def _surely_due(self, ordered: int, able: list[Span]) -> int:
-        """The contract has no such waits, so from the deadline until then a late order is not judged."""
-        return self._deadline(ordered, subtract(able, self._storeless))
+    def _surely_due(self, ordered: int) -> int:
+        """A drain cannot be stored without disks, so from its deadline until then it is not judged."""
+        return self._deadline(ordered, subtract(self._able, self.no_disks))
 
     def _deadline(self, ordered: int, able: list[Span]) -> int:
         able = intersect([(ordered, FOREVER)], able)

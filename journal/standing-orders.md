@@ -5,6 +5,8 @@ Nor could an operator favour the big screen. All three need the same thing: a wi
 
 ## One path to the store
 
+Since 0.5.0 [the controllers own the orders](orders-in-the-controllers.md). This section describes what came first.
+
 The conductor turns the world's drains, guarantees and mesh into one `StandingOrders` value with a serial. Each controller's keeper holds the newest and hands it to every new life of its controller.
 The leader plans by it, and it rides in the `Commit`.
 

@@ -12,3 +12,5 @@ Started with a file of 0.8, the first must give the guarantee and the second mus
 So the withdrawal holds for the file with which 0.4.0 first runs. Upgrade first and change the file afterwards, or give `guarantee` with the new rate.
 
 **Test.** The expected failure in tests/faults/test_released_orders.py.
+
+**Since 0.5.0** it is not silent. The first start on such a store names each access point whose filed guarantee an old order lowers, and says how to give the new rate.

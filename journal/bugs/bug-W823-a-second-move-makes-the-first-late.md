@@ -15,3 +15,6 @@
 **Test.** `test_w823_...` in tests/simulation/test_moved_cables.py.
 
 **Cost.** The answer to a held `apply`, and to any order after it, comes later: by 0.75 s in one simulated chain.
+
+**The remainder.** On real processes, moves 1 s apart were still late. A move now waits for the one before it and then replaces all that wait, and its proof ends as soon as the new cable has carried 0.3 s of video.
+One that would be late all the same is refused, so no chain breaks the promise. `test_w823_...` in tests/simulation/test_rollouts.py has eight moves at four paces, with none refused.

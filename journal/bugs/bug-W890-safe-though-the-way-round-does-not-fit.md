@@ -1,14 +1,15 @@
-# W890: `drain` says "safe to switch off" though the way round does not fit (open)
+# W890: `drain` said "safe to switch off" though the way round did not fit
 
 **Found by** a model as tester, on real processes.
 
 **How it showed.** A mast feeds 14 roofs that also form a row, with 24 slots and a base layer of 2. `drain mast` exited 0 and named nobody,
-and three roofs stayed dark. An `apply` that removes the mast darkened the same three. With 60 slots nobody went dark.
+and three roofs stayed dark. An `apply` that removes the mast darkened the same three.
 
-**Cause.** `Hindrances._stranded` looks only at the graph, and `safe_to_switch_off` only at the row's `drained`.
+**Cause.** An order was judged by the graph, and "safe" by the drained row alone.
 
-**Attempt.** `journal/paths/w890-take-back-a-drain.patch` calls a drain safe only if the committed plans serve all who have a path.
-Otherwise `drain` names them and takes the order back after 3 s, and `apply` names them and exits 1. Time ran out before any test of it had passed, so it is not applied.
-It would still darken them first (the patch calls that W940). A full fix has the leader plan before the order is stored.
+**Fix.** The leader plans an order that says whom it may darken, as the commands' and the page's do, and refuses it if the plan leaves out anybody else (`controller/trials.py`).
+Nobody goes dark first. With `--anyway`, or if something fails between the trial and the commit, "safe" is withheld and those who are left out are named.
 
-**Test.** `tests/web/test_full_frames.py`, expected to fail. Its plans are written by hand.
+**An earlier attempt** stored the drain, watched the plans and took it back after 3 s. It darkened those whom it then named.
+
+**Tests.** `test_w890_...` in tests/simulation/test_rollouts.py, on real plans, and in tests/web/test_full_frames.py.

@@ -1,10 +1,9 @@
-# W892: `apply --dry-run` ignores how the cluster plans (open)
+# W892: `apply --dry-run` ignored how the cluster plans
 
-**Found by** a model as tester, on real processes.
+**Found by** a model as tester, on real processes. With `--whole-layers`, a dry run said to expect 5.6 Mbps, and the `apply` gave 3.6.
 
-**How it showed.** On a row of 8 roofs with `--whole-layers`, a dry run that added a ninth said to expect 5.6 Mbps. The `apply` gave 3.6.
+**Cause.** It planned with the default options, since the operator's port did not give the cluster's.
 
-**Cause.** `_expected` in `cli/apply_command.py` calls `best_plan` with default options, and the operator's port does not give the cluster's.
-By reading, `--method` and `--no-reserve` are ignored too. Nor does a dry run call `check_rescue`, so it may pass a file that `apply` refuses.
+**Fix.** `GET /mesh?planning` gives the method, the reserve and whole layers, and the dry run plans with them. For a scheduler of the user's own it foresees no rate. It also makes the check of the rescue that `apply` makes.
 
-No fix was tried, for lack of time, and it has no test.
+**Test.** `test_w892_...` in tests/web/test_full_frames.py.

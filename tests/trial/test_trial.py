@@ -35,6 +35,7 @@ def test_twelve_relays_carry_video_round_a_killed_one_and_never_overlap(tmp_path
     assert not outcome["trouble"] and outcome["longest_pause_s"] <= 3
     assert outcome["sent"]["packets"] <= 1.01 * capture["packets"]  # Only a paused kernel lets one out late.
     assert trial.returncode == bool(outcome["sent"]["overlaps"])
+    assert outcome["drained"] and not status["drained"]
     assert killed in outcome["path_before"] and killed not in outcome["path_after"]
     assert outcome["path_after"][0] == "r1" and len(outcome["path_after"]) >= 5
     assert capture["senders"] == 12 and outcome["pictures"] > 30

@@ -7,6 +7,7 @@ import threading
 from collections import deque
 
 import msgspec
+from msgspec.structs import replace
 
 from lanterncast.controller.installation import install
 from lanterncast.model.errors import UserError
@@ -15,7 +16,7 @@ from lanterncast.model.plan import Conditions, padded
 from lanterncast.model.scenario import Event
 from lanterncast.model.score import heard_layers
 from lanterncast.model.world import State, World
-from lanterncast.net.config import Address
+from lanterncast.net.config import Address, Settings
 from lanterncast.net.connections import listen
 from lanterncast.planner.local.repair import repair
 from lanterncast.record.shows import SourceState
@@ -27,7 +28,7 @@ from lanterncast.web.operator.port import operator_server
 
 
 class StagedRun:
-    is_emulated, belief = True, Belief()
+    is_emulated, belief, settings = True, Belief(), Settings()
 
     def __init__(self, mesh, plan):
         self.world = World(mesh)
@@ -131,7 +132,9 @@ async def front_port(run, host, port, secret="", as_if_on=None, fault_buttons=Tr
     with listen(Address(host, port)) as listener:
         serving = asyncio.create_task(door.serve(listener))
         try:
-            async with operator_server(run, fault_buttons=fault_buttons) as serve_page:
+            async with operator_server(
+                run, settings=replace(run.settings, fault_buttons=fault_buttons)
+            ) as serve_page:
                 yield listener.getsockname()[1]
         finally:
             serving.cancel()

@@ -10,6 +10,7 @@ from playwright.sync_api import expect
 from lanterncast import api
 from lanterncast.cli import remote
 from lanterncast.cli.main import main
+from lanterncast.record.shows import Lineup
 from lanterncast.web.front.certificate import Certificate
 from tests.simulation.stories import sketch
 from tests.simulation.test_maintenance import document
@@ -70,7 +71,7 @@ def test_apply_shows_the_difference_and_a_bad_file_changes_nothing(run, tmp_path
 
 
 def test_no_command_says_that_an_order_has_taken_hold_before_it_has(run, capsys, monkeypatch):
-    monkeypatch.setattr(remote.Remote, "wait_until", lambda cluster, _: cluster.get("/status"))
+    monkeypatch.setattr(remote.Remote, "wait_until", lambda cluster, *_: cluster.get("/status"))
     run.obeys = False
     run.do("kill", relays=("d",))
     with serving(run, SECRET) as url:
@@ -133,3 +134,13 @@ def test_w1008_a_guarantee_above_the_whole_stream_is_refused(run, capsys):
         assert not run.world.least_mbps
         main(["guarantee", "at-a", "3.6", "--url", url])
     assert list(run.world.least_mbps.values()) == [3.6]
+
+
+def test_the_source_command_chooses_one_and_says_what_is_on_the_air(run, capsys):
+    run.source = run.source._replace(lineup=Lineup(("camera", "film"), ("up", "up"), 0, None))
+    with serving(run, SECRET) as url:
+        assert (
+            main(["source", "2", "--url", url]) == 0 and "source 2 is on the air" in capsys.readouterr().out
+        )
+        assert main(["source", "3", "--url", url]) == 2 and "from 1 to 2" in capsys.readouterr().err
+        assert main(["source", "auto", "--url", url]) == 0 and run.source.lineup.chosen is None

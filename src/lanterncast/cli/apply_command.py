@@ -9,8 +9,15 @@ from typing import Any
 import msgspec
 from msgspec import structs
 
-from lanterncast.cli.remote import Remote, add_remote_arguments
-from lanterncast.model.alteration import Alteration, alteration, altered, check_new_ids, differences
+from lanterncast.cli.remote import Remote, add_remote_arguments, no_room_words
+from lanterncast.model.alteration import (
+    Alteration,
+    alteration,
+    altered,
+    check_new_ids,
+    check_rescue,
+    differences,
+)
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh, mesh_json, parse_mesh
 from lanterncast.model.plan import Conditions
@@ -25,7 +32,7 @@ DEFAULT_SECONDS = 3
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("mesh", type=Path, help="the whole mesh file, as it is to be")
     parser.add_argument("--dry-run", action="store_true", help="show the difference and the rate to expect")
-    parser.add_argument("--anyway", action="store_true", help="even if it leaves access points with no path")
+    parser.add_argument("--anyway", action="store_true", help="even if some access points would go dark")
     parser.add_argument(
         "--seconds",
         type=float,
@@ -53,11 +60,14 @@ def run(args: argparse.Namespace) -> int:
     dark = f"no usable path is left to {len(stranded):,} of the access points: {', '.join(stranded)}"
     if args.dry_run:
         status = cluster.get("/status")
-        mbps, note = _expected(before, after, now.drained, status, args.seconds)
+        mbps, note = _expected(
+            before, after, now.drained, status, cluster.get("/mesh?planning"), args.seconds
+        )
         result |= {"lowest_mbps": status["lowest_mbps"], "expected_mbps": mbps, "expected_note": note}
+        expected = note if mbps is None else f"with nothing failing, expect {mbps:g} Mbps, which {note}"
         verdict = (
             f"the lowest rate is {status['lowest_mbps'] or 0:g} Mbps now, which {status['lowest_note']}\n"
-            f"with nothing failing, expect {mbps:g} Mbps, which {note}\nnothing was changed"
+            f"{expected}\nnothing was changed"
         )
     elif stranded and not args.anyway:
         raise UserError(f"{dark}. Nothing was changed; --anyway lets them go dark")
@@ -69,19 +79,34 @@ def run(args: argparse.Namespace) -> int:
         down = msgspec.convert(cluster.get("/mesh?hindrances"), Hindrances).failures.relays
         off = [after.relays[r].id for r in range(len(before.relays), len(after.relays)) if r in down]
         verdict = f"{args.mesh} is " + (f"stored, but {', '.join(off)} must yet start" if off else "in force")
+        if left_out := cluster.left_out():
+            result["stranded"] = sorted({*stranded, *left_out})
+            verdict += f", but {no_room_words(left_out)}"
     print(json.dumps(result) if args.json else "\n".join([*changes, *[dark] * bool(stranded), verdict]))
     return 0
 
 
 def _expected(
-    before: Mesh, after: Mesh, drained: frozenset[int], status: dict[str, Any], seconds: float
-) -> tuple[float, str]:
-    """By a real plan, under the drains and guarantees that would still stand. Raises if it has no room."""
+    before: Mesh,
+    after: Mesh,
+    drained: frozenset[int],
+    status: dict[str, Any],
+    planning: dict[str, Any],
+    seconds: float,
+) -> tuple[float | None, str]:
+    """By a real plan, made as the cluster makes them, under the orders that would still stand.
+
+    Raises if the mesh has no room.
+    """
     from lanterncast.controller.installation import install  # The compiler is slow to load.
     from lanterncast.planner.best_plan import best_plan
+    from lanterncast.planner.methods import METHODS
 
     if after.revisions != before.revisions:
         after = install(before).admit(after)
+    check_rescue(before, after)
+    if planning["method"] not in METHODS:  # A server's word is no reason to import code here.
+        return None, "no rate can be foreseen, since the cluster runs a scheduler of its own"
     world = World(before)
     world.least_mbps = {before.access_point_index[g["ap"]]: g["least_mbps"] for g in status["guarantees"]}
     world.guaranteed = {g["ap"] for g in status["guarantees"] if g["is_ordered"]}
@@ -92,5 +117,6 @@ def _expected(
         drained=drained | after.retired,
         least_mbps=tuple(world.least_mbps.items()),
     )
-    scored = score(after, best_plan(after, now, seconds=seconds, turns=install(after).turns), now)
+    options = {name: planning[name] for name in ("method", "reserve", "whole_layers")}
+    scored = score(after, best_plan(after, now, seconds=seconds, turns=install(after).turns, **options), now)
     return scored.floor_mbps, left_out_words(after, scored)

@@ -5,13 +5,13 @@ import json
 from typing import Any
 from urllib.parse import urlencode
 
-from lanterncast.cli.remote import PATIENCE_S, Remote, add_remote_arguments
+from lanterncast.cli.remote import PATIENCE_S, Remote, add_remote_arguments, no_room_words
 from lanterncast.model.errors import UserError
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("relays", nargs="+", metavar="ROOF", help="a relay's id in the mesh file")
-    parser.add_argument("--anyway", action="store_true", help="even if some access points have no other path")
+    parser.add_argument("--anyway", action="store_true", help="even if some access points would go dark")
     add_remote_arguments(parser)
 
 
@@ -23,13 +23,16 @@ def run(args: argparse.Namespace) -> int:
         raise UserError(f"{dark}. Nothing was drained; --anyway lets them go dark")
     cluster.act({"do": "drain", "relays": args.relays} | ({} if args.anyway else {"may_strand": []}))
 
-    def is_safe(status: dict[str, Any]) -> bool:
-        return {each["relay"] for each in status["drained"] if each["safe_to_switch_off"]} >= set(args.relays)
+    def is_idle(status: dict[str, Any]) -> bool:
+        return {each["relay"] for each in status["drained"] if each["sends_nothing"]} >= set(args.relays)
 
-    if not is_safe(status := cluster.wait_until(is_safe)):
+    if not is_idle(status := cluster.wait_until(is_idle)):
         why = status["health"]["text"]
         raise UserError(f"do not switch {names} off yet: not drained after {PATIENCE_S} s ({why}); ask again")
-    lines = [dark] * bool(stranded) + [f"{names}: drained, and safe to switch off"]
-    result = {"relays": args.relays, "safe_to_switch_off": True, "stranded": stranded}
+    if (left_out := status["left_out"] and cluster.left_out()) and not args.anyway:
+        raise UserError(f"do not switch {names} off: {no_room_words(left_out)}. `undrain` ends the drain")
+    verdict = f"but {no_room_words(left_out)}" if left_out else "and safe to switch off"
+    lines = [dark] * bool(stranded) + [f"{names}: drained, {verdict}"]
+    result = {"relays": args.relays, "safe_to_switch_off": not left_out, "stranded": stranded + left_out}
     print(json.dumps(result) if args.json else "\n".join(lines))
     return 0

@@ -29,6 +29,7 @@ COMMANDS = {
     "undrain": "let a drained roof carry video again",
     "apply": "add or remove access points, links, roofs and gateways in a running cluster",
     "guarantee": "serve one access point of a running cluster a rate before all others",
+    "source": "put one of a running cluster's sources before the others",
     "simulate": "play a scenario on a virtual clock, so that it repeats exactly",
     "compare": "simulate methods on many meshes and seeds, and say how sure each difference is",
     "swarm": "simulate and audit random cities under random faults",

@@ -21,12 +21,17 @@ from lanterncast.system.hosts import is_loopback
 
 DEFAULT_URL = "http://127.0.0.1:8800"
 PATIENCE_S, _LOOK_S = 15, 0.05
+ROOM_S = 3
 
 
 def add_remote_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--url", default=DEFAULT_URL, help=f"of the operator's page (default: {DEFAULT_URL})")
     parser.add_argument("--credential", type=Path, metavar="FILE", help="the file with the page's credential")
     parser.add_argument("--pin", help="for https: the cluster's key, sha256//..., as the run's log gives it")
+
+
+def no_room_words(names: list[str]) -> str:
+    return f"the plan has no room for {len(names):,} of the access points: {', '.join(names)}"
 
 
 class Remote:
@@ -57,12 +62,18 @@ class Remote:
             "POST", path, json.dumps(event), {"Content-Type": "application/json"} | self._credential
         )
 
-    def wait_until(self, holds: Callable[[dict[str, Any]], bool]) -> dict[str, Any]:
-        """The first `/status` of which that is true, or the last before `PATIENCE_S` are over."""
-        until_s = time.monotonic() + PATIENCE_S
+    def wait_until(
+        self, holds: Callable[[dict[str, Any]], bool], seconds: float = PATIENCE_S
+    ) -> dict[str, Any]:
+        """The first `/status` of which that is true, or the last before the time is over."""
+        until_s = time.monotonic() + seconds
         while not holds(status := dict(self.get("/status"))) and time.monotonic() < until_s:
             time.sleep(_LOOK_S)
         return status
+
+    def left_out(self) -> list[str]:
+        """Those who have a path and still no video, once the leader has had time to find room for them."""
+        return list(self.wait_until(lambda status: not status["left_out"], ROOM_S)["left_out"])
 
     def _ask(self, method: str, path: str, body: str | None, headers: dict[str, str]) -> Any:
         try:

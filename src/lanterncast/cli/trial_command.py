@@ -81,11 +81,14 @@ def _in_words(outcome: Outcome) -> str:
     kill = f"{outcome.killed} was killed, and " + (
         f"the plan then led by {after}." if after else "no plan led round it."
     )
+    drain = f"{outcome.drained} was drained in {outcome.drained_s:.1f} s, and undrained.\n" * bool(
+        outcome.drained
+    )
     gap = "" if capture.least_gap_us is None else f" The least gap was {capture.least_gap_us:.0f} µs."
     return (
         f"ffplay decoded {outcome.pictures:,} pictures at {outcome.access_point}, "
         f"and its longest pause was {outcome.longest_pause_s:.2f} s.\n"
-        f"The plan led there by {before}. {kill if outcome.killed else 'None of those was killed.'}\n"
+        f"{drain}The plan led there by {before}. {kill if outcome.killed else 'None of those was killed.'}\n"
         f"The capture has {capture.packets:,} packets from {capture.senders} relays, "
         f"and {capture.overlaps or 'none'} overlapped an interfering relay's.{gap}\n"
         f"With any that left too late for the links, {outcome.sent.overlaps or 'none'} did."

@@ -14,12 +14,11 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.plan import Plan
 from lanterncast.model.resolving import NO_MAJORITY, why_nothing_is_stored
 from lanterncast.model.scenario import ORDERS, Event, Verb
+from lanterncast.model.standing_orders import NOT_STORED_YET, STORED_S
 from lanterncast.model.world import Action
 from lanterncast.record.record import RecordWriter
 
 WRITTEN_S = 2
-STORED_S = 7
-"""For which an answer waits for a standing order to be committed. A rescue or a failover is over sooner."""
 OPEN_S = 3
 """For which an `apply` waits for its turn and for the leader's trial of it, before it is refused."""
 STARTED_S = 3
@@ -127,10 +126,7 @@ class Acting:
         """The order goes on waiting after an answer that says so."""
         await asyncio.wait([storing := self.order_later(event, record)], timeout=STORED_S)
         if not storing.done():
-            raise UserError(
-                "the controllers have not stored this order yet; it is carried out as soon as a majority "
-                "can, unless the run ends first"
-            )
+            raise UserError(NOT_STORED_YET)
         if refusal := (action := storing.result()).refusal:
             raise UserError(refusal[1])
         with suppress(TimeoutError):

@@ -36,6 +36,10 @@ from lanterncast.record.record import RecordWriter
 
 HUNG_S = 1
 """For a node that has stalled to answer after all, before it is restarted."""
+UNDATED = (
+    "an order from before 0.4.0 lowers the mesh file's guarantee for %s, and still holds; "
+    "if you have changed the file since, give the new rate with `lanterncast guarantee`"
+)
 
 _RESULTS: dict[Verb, State] = {
     "kill": State.DEAD,
@@ -245,6 +249,8 @@ class Faults:
         """Call with each commit of this run."""
         was_housed = self.desk.mesh_is_stored
         is_launch = not (self.desk.term or self.desk.is_open or self.desk.closings)
+        for name in orders.undated_in(orders.mesh_in(self.world.mesh)) if is_launch else ():
+            log.warning(UNDATED, name)
         if mesh := self.installer.hear_stored(epoch, orders):
             record.mesh_from(epoch, mesh)
         if orders.serial > self.stored_orders.serial:

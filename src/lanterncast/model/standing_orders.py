@@ -18,6 +18,12 @@ from lanterncast.model.mesh import Mesh
 
 KEPT_RECEIPTS = 4
 """The last of each of so many senders."""
+STORED_S = 7
+"""For which an answer waits for an order to be committed. A rescue or a failover is over sooner."""
+NOT_STORED_YET = (
+    "the controllers have not stored this order yet; it is carried out as soon as a majority can, "
+    "unless the run ends first"
+)
 
 
 class Phase(Enum):
@@ -82,6 +88,15 @@ class StandingOrders(Struct, frozen=True, omit_defaults=True):
     def only_confirms(self, stored: "StandingOrders") -> bool:
         """Whether it makes a stored `apply` final, and changes nothing that a plan must obey."""
         return bool(stored.fallback) and not self.fallback and self.contents == stored.contents
+
+    def undated_in(self, mesh: Mesh) -> list[str]:
+        """The access points whose filed guarantee is lowered by an order from before 0.4.0.
+
+        Such an order does not say which rate it replaced, so nobody can tell whether the file is newer.
+        """
+        dated, least = dict(self.withdrawn_mbps), dict(self.least_mbps)
+        points = (point for point in mesh.access_points if point.id not in dated)
+        return [point.id for point in points if least.get(point.id, point.least_mbps) < point.least_mbps]
 
     def receipt_for(self, request: "Request") -> Receipt | None:
         wanted = request.sender, request.number, request.follows

@@ -1,4 +1,4 @@
-"""The course of a trial, inside its `enclosure`: light the mesh, play at its far end, and kill a relay."""
+"""The course of a trial, inside its `enclosure`: light the mesh, play, drain a relay and kill one."""
 
 import asyncio
 import logging
@@ -10,6 +10,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from itertools import chain
 from pathlib import Path
+from subprocess import PIPE, STDOUT
 from typing import Any, NoReturn
 from urllib.parse import quote
 
@@ -27,7 +28,7 @@ from lanterncast.net.config import LOOPBACK, MESH_FILE
 from lanterncast.net.processes import first_of
 from lanterncast.trial.capture import Capture, Overlaps, ending_together, find_overlaps
 from lanterncast.trial.enclosure import end_with_outside, run_enclosed
-from lanterncast.trial.nodes import PAGE_PORT, Nodes
+from lanterncast.trial.nodes import PAGE_PORT, PROGRAM, Nodes
 from lanterncast.trial.player import Player
 from lanterncast.trial.wiring import AIR, Wiring
 
@@ -61,6 +62,9 @@ class Outcome(Struct):
     """The page's, at the end."""
     trouble: str | None
     """What it waited for in vain."""
+    drained: str | None = None
+    drained_s: float = 0
+    """From the start of `lanterncast drain` until it said that the relay was safe to switch off."""
 
 
 class _GaveUp(Exception):
@@ -90,6 +94,7 @@ class Course:
         self._plan: Plan | None = None
         self._metrics = b""
         self._killed: int | None = None
+        self._drained: tuple[str | None, float] = None, 0
         self._path_before: list[int] = []
         self._path_after: list[int] = []
 
@@ -114,6 +119,8 @@ class Course:
             path_after=[sites[relay].id for relay in self._path_after],
             status=self.status,
             trouble=trouble,
+            drained=self._drained[0],
+            drained_s=self._drained[1],
         )
 
     async def tell_story(self) -> None:
@@ -128,6 +135,8 @@ class Course:
             log.warning("%s", error)
         await self.play_for(self._wishes.seconds / 2)
         await self.until(self._path, f"no plan led to {far.id}")
+        await self._drain_and_undrain()
+        await self.until(self._path, f"no plan led to {far.id}")
         self._path_before = self._path()
         spare = (relay for relay in self._path_before[1:-1] if far.relay in mesh.hops(down_relays={relay}))
         self._killed = killed = next(spare, None)
@@ -138,6 +147,34 @@ class Course:
             self._path_after = self._path()
             await self.until(lambda: name in self.missed(), f"the page did not list {name}")
         await self.play_for(max(self._wishes.seconds / 2, 2 * self._cluster.settings.delay_s))
+
+    async def _drain_and_undrain(self) -> None:
+        """A relay on the way to the player, if there is one that everybody can do without."""
+        mesh, joined = self.mesh, self.mesh.hops().keys()
+        spare = (relay for relay in self._path()[1:-1] if mesh.hops(drained={relay}).keys() == joined)
+        if (relay := next(spare, None)) is None:
+            return
+        log.info("draining %s, which carries its video", name := mesh.relays[relay].id)
+        began_s = time.monotonic()
+        if refusal := await self.order("drain", "--", name):
+            log.warning("%s", refusal)
+        else:
+            self._drained = name, round(time.monotonic() - began_s, 2)
+            await self.until(
+                lambda: self._path() and relay not in self._path()[:-1], f"no plan led round {name}"
+            )
+        if refusal := await self.order("undrain", "--", name):
+            raise _GaveUp(refusal)
+
+    async def order(self, command: str, *words: str) -> str:
+        """Gives it as an operator would, through the page. Returns why that failed, if it did."""
+        url = f"--url=http://{LOOPBACK}:{PAGE_PORT}"
+        process = await asyncio.create_subprocess_exec(
+            *PROGRAM, command, url, *words, stdout=PIPE, stderr=STDOUT
+        )
+        saying = asyncio.create_task(process.communicate())
+        await self.until(saying.done, f"`{command}` did not end")
+        return saying.result()[0].decode().strip() if process.returncode else ""
 
     async def play_for(self, seconds: float) -> None:
         end_s = time.monotonic() + seconds

@@ -15,7 +15,7 @@ from lanterncast.trial.wiring import INTERFACE, Wiring
 CONTROLLERS = 3
 PAGE, PAGE_PORT = "page", 8801
 MOST_OFFSET_S, MOST_DRIFT_PPM = 86_400, 100
-_PROGRAM = sys.executable, "-m", "lanterncast"
+PROGRAM = sys.executable, "-m", "lanterncast"
 
 
 class Nodes:
@@ -23,7 +23,7 @@ class Nodes:
         """`settings` are options for `setup`."""
         self.folder, self._logs, wiring = out / "network", out / "logs", Wiring(mesh)
         self.running: dict[str, subprocess.Popen[bytes]] = {}
-        self.commands = {PAGE: [*_PROGRAM, "page", str(self.folder), f"--port={PAGE_PORT}"]}
+        self.commands = {PAGE: [*PROGRAM, "page", str(self.folder), f"--port={PAGE_PORT}"]}
         hosts = []
         for role in (
             *("head-end", "head-end:1")[:head_ends],
@@ -31,7 +31,7 @@ class Nodes:
         ):
             wiring.add_machine(name := role.replace(":", ""))
             hosts.append(wiring.add_cable(name))
-            self.commands[name] = [*self.inside(name), *_PROGRAM, "node", str(self.folder), role]
+            self.commands[name] = [*self.inside(name), *PROGRAM, "node", str(self.folder), role]
         places = (
             f"--interface={INTERFACE}",
             "--head-end",
@@ -40,7 +40,7 @@ class Nodes:
             *hosts[head_ends:],
         )
         self._setup = (
-            *_PROGRAM,
+            *PROGRAM,
             "setup",
             str(out / MESH_FILE),
             f"--out={self.folder}",
@@ -53,7 +53,7 @@ class Nodes:
             name = wiring.of_relay(relay)
             self.commands[name] = [
                 *(*self.inside(name), "unshare", "--time", f"--boottime={random.randrange(MOST_OFFSET_S)}"),
-                *(*_PROGRAM, "relay", site_files[site.id], f"--interface={INTERFACE}"),
+                *(*PROGRAM, "relay", site_files[site.id], f"--interface={INTERFACE}"),
                 f"--drift-ppm={random.uniform(-MOST_DRIFT_PPM, MOST_DRIFT_PPM):.3f}",
             ]
         self._logs.mkdir()

@@ -26,6 +26,7 @@ from lanterncast.relay.viewers.news import Service
 from lanterncast.web.front.entrance import Ways
 from lanterncast.web.operator.ailments import Ailments, Node
 from lanterncast.web.operator.believed import Belief, Believed
+from lanterncast.web.operator.ordering import Ordering
 from lanterncast.web.operator.run import Ailment, running_rescue
 from lanterncast.web.operator.standing import Standing
 from lanterncast.wire.cable import CONTROLLER, HEAD_END, Commit
@@ -46,6 +47,8 @@ class Lookout:
     restarts: Sequence[float] = ()
 
     def __init__(self, cluster: Cluster, mesh: Mesh, rescue: Plan | None, *, has_hub: bool = True) -> None:
+        self.ordering = None if has_hub else Ordering(cluster, mesh)
+        """Under the emulator orders go by the air's page, since they must be on its record."""
         self.world = World(mesh, len(cluster.controllers), head_ends=len(cluster.head_ends))
         self.delay_s, self.ending = cluster.settings.delay_s, False
         self.frame = self.running_epoch = 0
@@ -121,10 +124,14 @@ class Lookout:
         return self.addresses.get(relay)
 
     def choose_source(self, source: int | None) -> None:
-        raise UserError("this page only looks, so it cannot choose a source")
+        if not self.ordering:
+            raise UserError("this page only looks, so it cannot choose a source")
+        self.ordering.choose_source(source)
 
     async def perform(self, event: Event) -> Action:
-        raise UserError(f"this page only looks, so it cannot carry out `{event.do}`")
+        if not self.ordering:
+            raise UserError(f"this page only looks, so it cannot carry out `{event.do}`")
+        return await self.ordering.give(event, self.world)
 
     def hear(self, node: Node, bulletin: Bulletin, now_s: float) -> None:
         self._heard_s[node] = now_s
@@ -151,6 +158,8 @@ class Lookout:
                 world.apply(Action("undrain", drains=tuple(world.drained)))
                 world.apply(Action("drain", drains=tuple(drained)))
             world.guaranteed = {name for name, mbps in commit.orders.least_mbps if mbps}
+            if self.ordering:
+                self.ordering.hear_commit(commit.orders, commit.plan)
 
     def _take_mesh(self, mesh: Mesh) -> None:
         if mesh.revisions != self._mesh.revisions:

@@ -4,6 +4,7 @@ from collections.abc import Collection
 
 from msgspec import Struct
 
+from lanterncast.model.plan import Plan
 from lanterncast.model.stranding import Hindrances
 from lanterncast.model.world import World
 from lanterncast.web.operator.monitor import Monitor
@@ -12,8 +13,10 @@ from lanterncast.web.operator.monitor import Monitor
 class Drained(Struct, frozen=True):
     relay: str
     safe_to_switch_off: bool
-    """It sends no video in the running plan or in any that is to follow."""
+    """It `sends_nothing`, and nobody is `left_out`."""
     is_off: bool
+    sends_nothing: bool
+    """In the running plan, and in any that is to follow."""
 
 
 class Guaranteed(Struct, frozen=True):
@@ -28,17 +31,32 @@ class Guaranteed(Struct, frozen=True):
 
 
 def drained(monitor: Monitor) -> list[Drained]:
-    run, sites = monitor.run, monitor.mesh.relays
+    world, sites, plans = monitor.run.world, monitor.mesh.relays, _plans_from_now(monitor)
+    relays = sorted(world.drained - world.mesh.retired)
+    fits = not (relays and left_out(monitor))
+    idle = {relay for relay in relays if plans and all(plan.rows[relay].drained for plan in plans)}
+    return [Drained(sites[r].id, r in idle and fits, r in monitor.down_relays, r in idle) for r in relays]
+
+
+def left_out(monitor: Monitor) -> list[str]:
+    """Once anything is drained or removed, those who have a path, and no video in the newest plan."""
+    world, plans = monitor.run.world, monitor.run.commits
+    mesh = world.mesh
+    if not (plans and (world.drained or mesh.retired_links or mesh.uncabled)):
+        return []
+    fed = mesh.hops(
+        mesh.retired_links,
+        drained={r for r, row in enumerate(plans[-1].rows) if not row.slots},
+        cabled=world.gateways,
+    )
+    dark = world.reachable().difference(fed)
+    return [point.id for point in mesh.access_points if point.relay in dark] if dark else []
+
+
+def _plans_from_now(monitor: Monitor) -> list[Plan]:
+    run = monitor.run
     started = [plan for plan in run.commits if plan.epoch <= run.running_epoch]
-    plans = list(run.commits)[len(started) - 1 :] if started and not monitor.rescue else []
-    return [
-        Drained(
-            sites[relay].id,
-            bool(plans) and all(plan.rows[relay].drained for plan in plans),
-            relay in monitor.down_relays,
-        )
-        for relay in sorted(run.world.drained - run.world.mesh.retired)
-    ]
+    return list(run.commits)[len(started) - 1 :] if started and not monitor.rescue else []
 
 
 def guaranteed(monitor: Monitor) -> list[Guaranteed]:

@@ -27,6 +27,7 @@ from lanterncast.model.score import reachable, received_layers
 from lanterncast.model.stranding import Hindrances
 from lanterncast.model.terms import TERMS
 from lanterncast.model.world import Action
+from lanterncast.net.config import Settings
 from lanterncast.web.operator import lossy_links, metrics, orders, restoring
 from lanterncast.web.operator.down import sentence
 from lanterncast.web.operator.guard import MAX_ACTION_BYTES
@@ -45,6 +46,7 @@ FAREWELL_S = 1
 """How long the port outlasts the run, if a page is open, so that the page hears of the end."""
 MOST_NAMED = 12
 """In each of the page's lists of who is dark and what is down."""
+_USUAL = Settings()
 _PAGE_TERMS = ("dark", "outage", "reachable", "rate", "worst-served rate", "thinned", "rows changed")
 _MEDIA_TYPES = {".html": "text/html", ".css": "text/css", ".js": "text/javascript", ".svg": "image/svg+xml"}
 
@@ -53,14 +55,18 @@ log = logging.getLogger(__name__)
 
 @contextlib.asynccontextmanager
 async def operator_server(
-    run: RunView, tell_outage_s: Callable[[float], None] = lambda _: None, *, fault_buttons: bool = False
+    run: RunView,
+    tell_outage_s: Callable[[float], None] = lambda _: None,
+    *,
+    settings: Settings = _USUAL,
+    takes_orders: bool = True,
 ) -> AsyncIterator[Callable[[socket.socket], Awaitable[object]]]:
     """Serves `run` until the block ends. Yields what takes a connection, which must come from `Snapshots`.
 
     The air waits for the caller's event loop, so the page has a thread and a loop of its own.
     In the end it tells the longest outage that it is sure of.
     """
-    app, is_open = operator_app(Mirror(run), fault_buttons=fault_buttons), True
+    app, is_open = operator_app(Mirror(run), settings, takes_orders=takes_orders), True
     runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.5)
 
     async def take(connection: socket.socket) -> None:
@@ -80,9 +86,9 @@ async def operator_server(
             tell_outage_s(app[_FRONT].sure_outage_s)
 
 
-def operator_app(run: Mirror, *, fault_buttons: bool) -> web.Application:
+def operator_app(run: Mirror, settings: Settings, *, takes_orders: bool) -> web.Application:
     """`guard` says which of its routes are public. A new one is not."""
-    front = _Front(run, fault_buttons=fault_buttons)
+    front = _Front(run, settings, takes_orders=takes_orders)
     app = web.Application(middlewares=[front.catch_up], client_max_size=MAX_ACTION_BYTES)
     app[_FRONT] = front
     app.cleanup_ctx.append(front.sampling)
@@ -107,8 +113,9 @@ def operator_app(run: Mirror, *, fault_buttons: bool) -> web.Application:
 
 
 class _Front:
-    def __init__(self, run: Mirror, *, fault_buttons: bool) -> None:
-        self._fault_buttons = fault_buttons and run.is_emulated
+    def __init__(self, run: Mirror, settings: Settings, *, takes_orders: bool) -> None:
+        self._settings, self._takes_orders = settings, takes_orders
+        self._fault_buttons = settings.fault_buttons and run.is_emulated
         self._run, self._mesh, self._edition = run, run.world.mesh, 0
         self._name = secrets.token_hex(8)  # A page left open since an earlier run on this port must reload.
         self._monitor = Monitor(run)
@@ -189,6 +196,10 @@ class _Front:
     async def mesh_file(self, request: web.Request) -> web.Response:
         if "hindrances" in request.query:
             return _json(Hindrances.of(self._run.world))
+        if "planning" in request.query:
+            return _json(
+                {name: getattr(self._settings, name) for name in ("method", "reserve", "whole_layers")}
+            )
         if "alteration" in request.query:
             return _json(alteration(self._mesh, self._mesh))
         mesh = founding(self._mesh) if "installed" in request.query else self._mesh
@@ -249,6 +260,7 @@ class _Front:
                 "backhaul": [each.ends for each in backhaul if mesh.retired.isdisjoint(each.ends)],
                 "backhaul_is_idle": not mesh.backhaul,
                 "fault_buttons": self._fault_buttons,
+                "takes_orders": self._takes_orders,
                 "terms": {word: TERMS[word] for word in _PAGE_TERMS},
                 "access_points": mesh.access_points,
                 "hops": [hops.get(relay) for relay in range(len(mesh.relays))],

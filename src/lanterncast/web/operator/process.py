@@ -97,7 +97,9 @@ class Page:
             await surveyed.wait()
             await asyncio.sleep(SILENT_S / 2)  # Or all who have yet to answer would be shown as down.
             lookout.look(time.monotonic(), self._canvass.fresh())
-            async with operator_server(lookout) as self._take:
+            async with operator_server(
+                lookout, settings=cluster.settings, takes_orders=bool(lookout.ordering)
+            ) as self._take:
                 try:
                     while True:
                         await asyncio.sleep(EVERY_S / 2)
@@ -108,4 +110,5 @@ class Page:
         places = {Node(HEAD_END, seat): address for seat, address in enumerate(cluster.head_ends)}
         places |= {Node(CONTROLLER, number): place.cable for number, place in enumerate(cluster.controllers)}
         lines = (subscribe(address, cluster.secret, partial(hear, node)) for node, address in places.items())
-        await first_of(read_bulletins(), read_commits(), show(), *lines)
+        ordering = [lookout.ordering.run()] if lookout.ordering else []
+        await first_of(read_bulletins(), read_commits(), show(), *lines, *ordering)

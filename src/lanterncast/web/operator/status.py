@@ -166,6 +166,7 @@ def status(monitor: Monitor, log: Log, most_named: int | None = None) -> dict[st
         "down": down,
         "drained": orders.drained(monitor),
         "stranded_by_drains": orders.stranded_by(run.world, run.world.drained),
+        "left_out": orders.left_out(monitor),
         "guarantees": orders.guaranteed(monitor),
         "lossy_links": list(lossy_links.costed(monitor, most_named).values()),
         "short": monitor.short(),

@@ -7,8 +7,10 @@ const MOST_NAMED = 12;
 
 const named = (names) => names.slice(0, MOST_NAMED).join(", ") + (names.length > MOST_NAMED ? " and more" : "");
 const strandedWords = (names) => `No other path leads to ${counted(names.length, "access point")}: ${named(names)}.`;
+const leftOutWords = (names) => `The plan has no room for ${counted(names.length, "access point")}: ${named(names)}.`;
 
-function drainWords({ is_off: off, safe_to_switch_off: safe }) {
+function drainWords({ is_off: off, safe_to_switch_off: safe, sends_nothing: idle }) {
+  if (idle && !safe && !off) return "Drained, but the plan does not serve everybody.";
   return off ? "Switched off for maintenance." : safe ? "Drained, and safe to switch off." : "Being drained. Do not switch it off yet.";
 }
 
@@ -24,7 +26,8 @@ export function showOrders({ state, mayAct }, commands) {
   list("orders-list", orders, ([name, words, label, event, allowed]) =>
     make("p", {}, make("b", {}, name), ` ${words} `,
       make("button", { className: "link", disabled: !allowed, onclick: () => commands.act(event) }, label)));
-  write("stranded", state.stranded_by_drains.length ? strandedWords(state.stranded_by_drains) : "");
+  const { stranded_by_drains: stranded, left_out: leftOut } = state;
+  write("stranded", [stranded.length && strandedWords(stranded), leftOut.length && leftOutWords(leftOut)].filter(Boolean).join(" "));
 }
 
 export function showDrain({ mesh, state, mayAct, selection: { relay } }, commands) {

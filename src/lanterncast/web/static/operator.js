@@ -89,8 +89,9 @@ function render() {
     : notice + (lost && state ? "This is how it last stood." : ""));
   document.body.classList.toggle("stale", Boolean(lost || state?.ended));
   if (!state) return;
-  document.body.classList.toggle("only-looks", !state.emulated);
-  scene.mayAct = state.emulated && state.ready && !state.ended && !lost && !acting;
+  document.body.classList.toggle("by-belief", !state.emulated);
+  document.body.classList.toggle("only-looks", !scene.mesh.takes_orders);
+  scene.mayAct = scene.mesh.takes_orders && state.ready && !state.ended && !lost && !acting;
   showVitals(scene, commands);
   showHealth(scene, commands);
   showWatched(scene, commands);

@@ -410,3 +410,28 @@ async def test_w463_the_drain_of_a_removed_roof_can_be_withdrawn():
     await show.order("apply", mesh=document(DIAMOND))
     await show.play()
     assert not show.world.drained
+
+
+@pytest.mark.parametrize("without", ["", "a"], ids=["its roof is off", "its paths are unproven"])
+@story
+async def test_w1150_an_apply_that_is_taken_back_has_moved_no_viewer(without):
+    show, file = Show(), document(DIAMOND, without=without, points=[("at-d", "c")])
+    asked = await show.ask("apply", mesh=with_roof(file, "n", "g", "c"))
+    show.faults.out_of_reach[Role("shard", 0)] = "gone"
+    await show.play(2)
+    assert show.store[-1].goal_in(DIAMOND) is show.world.mesh and not show.housed
+    assert not show.live.fronts._mesh_is_stored()
+    await show.play()
+    with pytest.raises(UserError, match="has been taken back"):
+        await show.answer(asked)
+    assert show.names(show.housed) == "n"
+
+
+@story
+async def test_an_apply_that_waits_in_vain_behind_another_says_so(monkeypatch):
+    show = Show()
+    show.new_paths_work = False
+    await show.ask("apply", mesh=with_roof(document(DIAMOND, without="a"), "n", "g", "c"))
+    monkeypatch.setattr(acting, "OPEN_S", 0)
+    with pytest.raises(UserError, match="an earlier apply was still under way"):
+        await show.order("apply", mesh=document(DIAMOND), may_strand=())

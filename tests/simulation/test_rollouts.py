@@ -245,3 +245,15 @@ def test_a_gateway_that_was_removed_before_it_ever_ran_is_not_started_while_it_c
         [e["frame"] for e in events(tmp_path) if e["do"] == v] for v in ("restart", "undrain")
     )
     assert started == undrained != []
+
+
+def test_w1151_a_cable_that_has_become_thin_can_be_left(tmp_path, bad_line):
+    bad_line[0] = lambda feed: feed
+    with running(DIAMOND, tmp_path, clean=False) as city:
+        cable(city, "c")
+        city.wait(4)
+        bad_line[0] = lambda feed: replace(feed, cap=DRAINING)
+        city.wait(2)
+        assert not city.do("apply", mesh=document(DIAMOND), may_strand=[]).refusal
+        city.wait(4)
+        assert cabled(city) == "g" and not city.dark()

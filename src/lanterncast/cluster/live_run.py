@@ -112,7 +112,7 @@ class LiveRun:
         self.acting = Acting(self.faults, notes, self._running_plan, self._has_majority)
         self._ailments = Ailments(self.world)
         self._believed = Believed(mesh)
-        self.faults.on_new_mesh = self._take_mesh
+        self.faults.on_new_mesh, self.faults.on_housing = self._take_mesh, self.fronts.look_again
         self.cable_watch = CableWatch(cluster, self.faults, self._later)
         self.delay_s = cluster.settings.delay_s
         self.frame: int = 0

@@ -72,37 +72,46 @@ class Decider:
         """Call while leading. `commit` is the newest of this run. It may propose orders to the inbox."""
         inbox, stored = self._inbox, self._inbox.stored
         self._watch(frame, stored)
-        request = inbox.request
-        if not request and (stored.phase is Phase.DONE or inbox.orders is not stored):
+        if not (request := inbox.request) and (stored.phase is Phase.DONE or inbox.orders is not stored):
             return None
         subject = request or stored
         verdict = self._verdict[1] if self._verdict and self._verdict[0] is subject else None
         trusted = self._trusted(frame) if commit and beliefs.cabled(frame) else None
-        after, trial, can_try = (
-            None,
-            None,
-            commit and commit.orders.serial == stored.serial and not self._trial,
-        )
-        if request:
-            verdict = self._verdict_without_a_plan(request) if verdict is None else verdict
-            if verdict is not None:
-                after = rollout.answered(stored, request, self._mesh, refusal=verdict, trusted=trusted)
-            elif commit and can_try and request.orders:
-                trial = trials.of_request(frame, request.orders, commit, beliefs, conditions())
-        elif stored.fallback and (not commit or frame >= self._since + self._frames(ABANDONED_S)):
+        if request and verdict is None:
+            verdict = self._verdict_without_a_plan(request)
+        if request and verdict is not None:
+            after = rollout.answered(stored, request, self._mesh, refusal=verdict, trusted=trusted)
+        elif not request and stored.fallback and (not commit or self._is_abandoned(frame)):
             after = rollout.adopted(stored, stored.fallback, self._mesh, trusted)
-        elif stored.phase is Phase.PROVING and (
-            verdict == "" or (commit and not trusted and self.awaits_air(aired_epoch))
+        elif (
+            not request
+            and stored.phase is Phase.PROVING
+            and (verdict == "" or (commit and not trusted and self.awaits_air(aired_epoch)))
         ):
             after = rollout.proven(stored)
-        elif stored.phase is Phase.PROVING and commit and can_try and trusted:
-            trial = self._proof(frame, commit, beliefs, conditions, has_failed=verdict is not None)
-        if after:
-            is_aired = commit and commit.plan.epoch <= aired_epoch
-            aired = len(commit.orders.mesh_in(self._mesh).revisions) if commit and is_aired else after.aired
-            inbox.propose(structs.replace(after, aired=aired))
+        else:
+            return self._try(frame, commit, beliefs, conditions) if commit and (request or trusted) else None
+        if commit and commit.plan.epoch <= aired_epoch:
+            after = structs.replace(after, aired=len(commit.orders.mesh_in(self._mesh).revisions))
+        inbox.propose(after)
+        return None
+
+    def _is_abandoned(self, frame: int) -> bool:
+        return frame >= self._since + self._frames(ABANDONED_S)
+
+    def _try(
+        self, frame: int, commit: Commit, beliefs: Beliefs, conditions: Callable[[], Conditions]
+    ) -> PlanJob | None:
+        """Begins a trial of the request or, with none, of the mesh that is being proven."""
+        request, stored, trial = self._inbox.request, self._inbox.stored, None
+        if self._trial or commit.orders.serial != stored.serial:
+            return None
+        if request and request.orders:
+            trial = trials.of_request(frame, request.orders, commit, beliefs, conditions())
+        elif stored.phase is Phase.PROVING and self._is_time_to_look(frame):
+            trial = trials.of_rollout(frame, commit, beliefs, conditions())
         if trial:
-            self._trial, self._verdict = (subject, trial), None
+            self._trial, self._verdict = (request or stored, trial), None
         return trial.job if trial else None
 
     def _watch(self, frame: int, stored: StandingOrders) -> None:
@@ -137,19 +146,12 @@ class Decider:
             return "this order was made for another mesh than the stored one, so nothing was changed"
         return "" if request.may_darken is None or request.orders is None else None
 
-    def _proof(
-        self,
-        frame: int,
-        commit: Commit,
-        beliefs: Beliefs,
-        conditions: Callable[[], Conditions],
-        *,
-        has_failed: bool,
-    ) -> trials.Trial | None:
-        if has_failed:
+    def _is_time_to_look(self, frame: int) -> bool:
+        """It looks less often after a trial that failed, and once the `apply` is overdue."""
+        if self._verdict and self._verdict[0] is self._inbox.stored:
             self._verdict, self._look_at = None, frame + self._frames(PROOF_S)
         if frame < self._look_at:
-            return None
+            return False
         is_fresh = frame < self._since + self._frames(PROMISE_S)
         self._look_at = frame + (REPORT_EVERY_FRAMES if is_fresh else self._frames(PROOF_S))
-        return trials.of_rollout(frame, commit, beliefs, conditions())
+        return True

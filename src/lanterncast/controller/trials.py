@@ -9,7 +9,7 @@ from typing import NamedTuple
 from msgspec import structs
 
 from lanterncast.controller.beliefs import Beliefs
-from lanterncast.controller.cables import cable, video_hops
+from lanterncast.controller.cables import cable, radio_links, unfed_gateways, video_hops
 from lanterncast.controller.effects import PlanDone, PlanJob
 from lanterncast.model.alteration import new_links
 from lanterncast.model.mesh import Link, Mesh
@@ -98,7 +98,7 @@ def _trial(
         padded(commit.plan, goal),
         structs.replace(
             believed,
-            down_links=down,
+            down_links=radio_links(down).union(map(cable, unfed_gateways(goal, down))),
             losses=tuple(sorted(losses)),
             lesser_losses=believed.lesser_losses if not fresh else (),
             drained=orders.drained_in(goal),

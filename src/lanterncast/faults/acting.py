@@ -23,6 +23,7 @@ OPEN_S = 3
 """For which an `apply` waits for its turn and for the leader's trial of it, before it is refused."""
 STARTED_S = 3
 """For which its answer then waits for new roofs to run, so that they need this machine no longer."""
+BEHIND = "an earlier apply was still under way, so nothing was changed; give this one again"
 UNANSWERED = "the controllers have not planned it in time, so nothing was changed"
 DISK_S = 7
 """For which an answer waits for a disk, and so does the next action that may name its controller."""
@@ -138,13 +139,15 @@ class Acting:
     async def _store(self, event: Event, record: RecordWriter) -> Action:
         """Orders are judged one at a time, each against all before it and all that the store holds."""
         faults, desk = self._faults, self._faults.desk
-        event, asked = replace(event, at=faults.at), None
+        event, asked, is_behind = replace(event, at=faults.at), None, bool(desk.applies)
         with suppress(TimeoutError):
             async with asyncio.timeout(OPEN_S if event.do == "apply" else None), self._at_the_desk:
                 while not (asked := desk.judged(event, lambda it: self.resolve(replace(it, at=faults.at)))):
                     await asyncio.sleep(_LOOK_S)
         asked = asked or Action(
-            "apply", event.at, refusal=(event, self._why_nothing_is_stored() or UNANSWERED)
+            "apply",
+            event.at,
+            refusal=(event, self._why_nothing_is_stored() or (BEHIND if is_behind else UNANSWERED)),
         )
         closings, ([action], in_force) = desk.closings, faults.carry_out([asked])
         self._refusals[id(action)] = "", False

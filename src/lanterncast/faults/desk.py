@@ -44,6 +44,15 @@ class Applied:
     epoch: int = 0
     """The first that had its mesh, or a later one, in force."""
 
+    def note(self, at: float, *, has_majority: bool, is_able: bool) -> None:
+        self.since = (at if self.since is None else self.since) if has_majority else None
+        self.able_since = (at if self.able_since is None else self.able_since) if is_able else None
+
+    def is_late(self, at: float) -> bool:
+        """It must be stored in time, and must also be on the air in time if it can be."""
+        since = self.able_since if self.epoch else self.since
+        return since is not None and at >= since + DUE_S
+
 
 class Desk:
     def __init__(self, world: World, send: Callable[[Request], object]) -> None:
@@ -75,8 +84,9 @@ class Desk:
 
     @property
     def mesh_is_stored(self) -> bool:
-        """Whether the world's is surely the last that the store has been given."""
-        return self.is_open and self.stored.goal_in(self._world.mesh) is self._world.mesh
+        """Whether the world's is surely the store's newest, and is all but certain not to be taken back."""
+        mesh = self._world.mesh
+        return self.is_open and self.stored.settled_in(mesh) is mesh and not any(map(self._off, self.applies))
 
     def judged(self, event: Event, resolve: Callable[[Event], Action]) -> Action | None:
         """What is to be done for an order, or None if that is not known yet, and it must be asked again.
@@ -142,23 +152,21 @@ class Desk:
 
     def overdue(self, running_epoch: int, at: float) -> Iterator[Action]:
         """What takes back and refuses any `apply` that is late. Call in every frame, as `inherited`."""
-        world = self._world
         for applied in list(self.applies) if self._goal else ():
-            has_majority, is_able = world.has_majority(), self._can_air(applied.before)
-            applied.since = (at if applied.since is None else applied.since) if has_majority else None
-            applied.able_since = (
-                (at if applied.able_since is None else applied.able_since) if is_able else None
-            )
-            are_off = any(
-                r < len(applied.mesh.relays)
-                for r in world.unstarted - applied.mesh.retired - world.mesh.retired
-            )
-            since = applied.able_since if applied.epoch else applied.since
-            if applied.epoch and (not is_able or (running_epoch >= applied.epoch and not are_off)):
+            is_able = self._can_air(applied.before)
+            applied.note(at, has_majority=self._world.has_majority(), is_able=is_able)
+            is_in_force = running_epoch >= applied.epoch and not self._off(applied)
+            if applied.epoch and (is_in_force or not is_able):
                 self.applies.remove(applied)
-            elif since is not None and at >= since + DUE_S:
+            elif applied.is_late(at):
                 yield from self._take_back(applied, at)
                 return
+
+    def _off(self, applied: Applied) -> list[str]:
+        """Its new roofs that have yet to be started, unless a later mesh has removed them again."""
+        world, sites = self._world, applied.mesh.relays
+        off = world.unstarted - applied.mesh.retired - world.mesh.retired
+        return [sites[relay].id for relay in sorted(off) if relay < len(sites)]
 
     def _take_back(self, first: Applied, at: float) -> Iterator[Action]:
         """With every later one, which was judged against it."""
@@ -172,12 +180,11 @@ class Desk:
             yield Action("apply", event.at, refusal=(event, why), taken_back=applied.frame)
 
     def _why_late(self, applied: Applied) -> str:
-        world = self._world
         if not applied.epoch and self.stored.phase is Phase.PROVING:
             return "its new paths were not seen to carry the base layer to everybody"
         if not applied.epoch:
             return "the controllers could not store it"
-        off = [world.mesh.relays[relay].id for relay in sorted(world.unstarted - world.mesh.retired)]
+        off = self._off(applied)
         return f"{', '.join(off)} did not start" if off else "its plan did not come on the air"
 
     def _can_air(self, mesh: Mesh) -> bool:

@@ -98,7 +98,9 @@ class Faults:
         self.housing = Housing(self.world)
         self._left_off: list[int] = []
         """Roofs that are removed by their keepers' word, which the store has yet to confirm."""
+        self._housed: Mesh | None = None
         self.on_new_mesh: Callable[[], None] = lambda: None
+        self.on_housing: Callable[[], None] = lambda: None
         self.kept = {
             role: {number: Node(role, number) for number in role.nodes(cluster, mesh)}
             for role in roles_of(cluster)
@@ -247,7 +249,6 @@ class Faults:
 
     def hear_stored(self, epoch: int, orders: StandingOrders, record: RecordWriter) -> None:
         """Call with each commit of this run."""
-        was_housed = self.desk.mesh_is_stored
         is_launch = not (self.desk.term or self.desk.is_open or self.desk.closings)
         for name in orders.undated_in(orders.mesh_in(self.world.mesh)) if is_launch else ():
             log.warning(UNDATED, name)
@@ -268,8 +269,13 @@ class Faults:
                 self._settle(added, "it was running already")
         if growth := self.roofs.growth():
             self._apply(growth, _Pending())
-        if not was_housed:
+        self._house_anew()
+
+    def _house_anew(self) -> None:
+        if (mesh := self.world.mesh if self.desk.mesh_is_stored else None) is not self._housed:
+            self._housed = mesh
             self._house()
+            self.on_housing()
 
     def match_mesh(self, running_epoch: int) -> None:
         """A roof whose machine is away is ordered to start once, and goes on record when it has."""
@@ -287,6 +293,8 @@ class Faults:
             works += [action] * (action.do != "restart" or bool(action.relays))
         if works:
             self.carry_out(works)
+        if self.desk.applies or not self._housed:
+            self._house_anew()
         if self.installer.recabling != recabling:
             self._apply(self.roofs.growth(), _Pending())
 

@@ -135,7 +135,7 @@ class _RelayKeeper(Keeper):
     def news_in(
         self, orders: StandingOrders, works: Works, housed: Mapping[int, Housed]
     ) -> Iterator[Added | Housed]:
-        mesh, ports = orders.goal_in(self.mesh), works.viewer_ports.get(self._group, {})
+        mesh, ports = orders.settled_in(self.mesh), works.viewer_ports.get(self._group, {})
         if new := {
             relay: site for relay, site in works.issued.items() if relay in ports and relay not in self.issued
         }:

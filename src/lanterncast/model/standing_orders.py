@@ -110,6 +110,10 @@ class StandingOrders(Struct, frozen=True, omit_defaults=True):
         """The one that was last applied."""
         return altered(mesh, self.goal if self.phase is Phase.PROVING else self.alteration)
 
+    def settled_in(self, mesh: Mesh) -> Mesh:
+        """The one by which viewers are sent to relays. An `apply` that is still being proven moves nobody."""
+        return (self.fallback if self.fallback and self.phase is Phase.PROVING else self).goal_in(mesh)
+
     def drained_in(self, mesh: Mesh) -> frozenset[int]:
         return mesh.retired | {mesh.relay_index[name] for name in self.drained if name in mesh.relay_index}
 

@@ -153,7 +153,7 @@ class _Line:
         works, orders = ledger.works, ledger.orders
         if works and works.is_current and works.show.agreement == self._cluster.agreement(self._mesh):
             self._by_seat = ledger.seat
-            self._hear(Ways.stored(self._cluster, orders.goal_in(self._mesh)))
+            self._hear(Ways.stored(self._cluster, orders.settled_in(self._mesh)))
         elif not works and ledger.seat == self._by_seat and self.channel.is_open:
             self._hear_conductor(self._conductors_ways)  # It spoke before it knew that it was deposed.
 

@@ -257,3 +257,24 @@ def test_w1151_a_cable_that_has_become_thin_can_be_left(tmp_path, bad_line):
         assert not city.do("apply", mesh=document(DIAMOND), may_strand=[]).refusal
         city.wait(4)
         assert cabled(city) == "g" and not city.dark()
+
+
+@pytest.mark.parametrize(("head_ends", "brings_stamps"), [(1, True), (1, False), (2, False)])
+def test_w1000_a_cable_too_thin_for_any_video_can_be_left_at_once(
+    tmp_path, bad_line, head_ends, brings_stamps
+):
+    def starve(feed):
+        stamps.append(feed.stamp)
+        return replace(feed, packets=[], chunks=(), cap=DRAINING, stamp=stamps[-brings_stamps])
+
+    bad_line[0], stamps = lambda feed: feed, []
+    with running(DIAMOND, tmp_path, clean=False, head_ends=head_ends) as city:
+        cable(city, "c")
+        city.wait(4)
+        bad_line[0] = starve
+        city.wait(4)
+        assert not city.do("apply", mesh=document(DIAMOND), may_strand=[]).refusal
+        city.wait(3 + city._options.delay_s)
+        assert cabled(city) == "g" and not city.dark()
+    assert not any("refused" in event for event in events(tmp_path))
+    assert {city.report.verdicts[promise] for promise in (1, 2, 3)} == {"kept"}

@@ -86,7 +86,7 @@ class Decider:
         elif (
             not request
             and stored.phase is Phase.PROVING
-            and (verdict == "" or (commit and not trusted and self.awaits_air(aired_epoch)))
+            and (verdict == "" or (commit and self._is_stalled(frame, beliefs, aired_epoch)))
         ):
             after = rollout.proven(stored)
         else:
@@ -95,6 +95,14 @@ class Decider:
             after = structs.replace(after, aired=len(commit.orders.mesh_in(self._mesh).revisions))
         inbox.propose(after)
         return None
+
+    def _is_stalled(self, frame: int, beliefs: Beliefs, aired_epoch: int) -> bool:
+        """Whether the old gateways cannot even air the proof, being silent or starved of video."""
+        if not (self._bridge and self.awaits_air(aired_epoch)):
+            return False
+        old = set(self._bridge.gateways) - self._bridge.retired - beliefs.new_cables
+        has_waited = frame >= self._since + self._frames(PROMISE_S / 3)
+        return not beliefs.cabled(frame) or (has_waited and bool(old) and old <= beliefs.lines.starved(frame))
 
     def _is_abandoned(self, frame: int) -> bool:
         return frame >= self._since + self._frames(ABANDONED_S)

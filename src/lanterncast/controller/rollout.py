@@ -5,7 +5,7 @@
     any          a request with a fallback, which is a new `apply`     UNCONFIRMED
     any          any other request, such as the sender's confirmation  DONE
     PROVING      the new paths are seen to work                        UNCONFIRMED, or DONE with no fallback
-    PROVING      no gateway is left to air the old paths               the same
+    PROVING      the old gateways cannot air the proof                 the same
     not DONE     its sender is silent                                  as for a request for the fallback
 
 Invariant: an `apply` becomes final only by a request whose sender has read it in the store. A sender that has

@@ -59,7 +59,8 @@ class Acting:
         if event.do == "pause":  # Those whose machine is away are paused only on record.
             action = _joined(action, self._faults.running_unseen(self._named_already(event, "resume")))
         if action.mesh and (
-            why := self._why_nothing_is_stored() or self._faults.why_roofs_cannot_start(action.mesh)
+            why := self._why_nothing_is_stored()
+            or self._faults.roofs.why_they_cannot_start(action.mesh, self._faults.out_of_reach)
         ):
             action = Action("apply", event.at, refusal=(event, why))
         return action
@@ -132,7 +133,9 @@ class Acting:
             raise UserError(refusal[1])
         with suppress(TimeoutError):
             async with asyncio.timeout(STARTED_S):
-                while action.mesh and self._faults.awaits_new_roofs:
+                while action.mesh and (
+                    self._faults.awaits_new_roofs or self._faults.installer.awaits_a_gateway
+                ):
                     await asyncio.sleep(_LOOK_S)
         return action
 

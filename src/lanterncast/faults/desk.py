@@ -150,10 +150,13 @@ class Desk:
         elif not (has_receipt or self.request):
             self._ask(None)
 
-    def overdue(self, running_epoch: int, at: float) -> Iterator[Action]:
-        """What takes back and refuses any `apply` that is late. Call in every frame, as `inherited`."""
+    def overdue(self, running_epoch: int, at: float, awaits_a_gateway: bool = False) -> Iterator[Action]:
+        """What takes back and refuses any `apply` that is late. Call in every frame, as `inherited`.
+
+        If the stored mesh `awaits_a_gateway`, the leader has found the old ones useless, so it stands.
+        """
         for applied in list(self.applies) if self._goal else ():
-            is_able = self._can_air(applied.before)
+            is_able = not awaits_a_gateway and self._can_air(applied.before)
             applied.note(at, has_majority=self._world.has_majority(), is_able=is_able)
             is_in_force = running_epoch >= applied.epoch and not self._off(applied)
             if applied.epoch and (is_in_force or not is_able):

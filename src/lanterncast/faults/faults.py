@@ -36,10 +36,6 @@ from lanterncast.record.record import RecordWriter
 
 HUNG_S = 1
 """For a node that has stalled to answer after all, before it is restarted."""
-UNDATED = (
-    "an order from before 0.4.0 lowers the mesh file's guarantee for %s, and still holds; "
-    "if you have changed the file since, give the new rate with `lanterncast guarantee`"
-)
 
 _RESULTS: dict[Verb, State] = {
     "kill": State.DEAD,
@@ -222,17 +218,6 @@ class Faults:
         )
         return any(not self.relays[relay].is_away(self.out_of_reach) for relay in coming)
 
-    def why_roofs_cannot_start(self, mesh: Mesh) -> str | None:
-        """Those that it would add, or put back."""
-        groups = self.roofs.groups_to_start(mesh)
-        for role, why in self.out_of_reach.items():
-            of_relays = role.kind in ("relays", "shard")
-            if off := [
-                mesh.relays[r].id for r, group in groups.items() if of_relays and group == role.number
-            ]:
-                return f"{', '.join(off)} cannot be started, since {role} is out of reach ({why})"
-        return None
-
     def in_words(self, action: Action) -> str:
         return action.in_words(self.world.mesh, len(self.world.head_ends))
 
@@ -250,8 +235,6 @@ class Faults:
     def hear_stored(self, epoch: int, orders: StandingOrders, record: RecordWriter) -> None:
         """Call with each commit of this run."""
         is_launch = not (self.desk.term or self.desk.is_open or self.desk.closings)
-        for name in orders.undated_in(orders.mesh_in(self.world.mesh)) if is_launch else ():
-            log.warning(UNDATED, name)
         if mesh := self.installer.hear_stored(epoch, orders):
             record.mesh_from(epoch, mesh)
         if orders.serial > self.stored_orders.serial:
@@ -279,9 +262,10 @@ class Faults:
 
     def match_mesh(self, running_epoch: int) -> None:
         """A roof whose machine is away is ordered to start once, and goes on record when it has."""
-        overdue = self.desk.overdue(running_epoch, self.at)
-        if self.desk.applies and not self._awaits_order() and (first := next(overdue, None)):
-            self.carry_out(chain([first], overdue))
+        if self.desk.applies and not self._awaits_order():
+            awaits = self.installer.awaits_a_gateway
+            if first := next(steps := self.desk.overdue(running_epoch, self.at, awaits), None):
+                self.carry_out(chain([first], steps))
         works, recabling = [], self.installer.recabling
         for action in self.installer.works_due(running_epoch, self.at, is_current=self.desk.is_open):
             if action.do == "restart":

@@ -5,6 +5,7 @@ the epoch on the air, and the mesh that the world has last been given.
 """
 
 import dataclasses
+import logging
 from bisect import bisect_right
 from collections.abc import Iterator
 
@@ -16,6 +17,12 @@ from lanterncast.model.world import Action, State, World
 
 UNAIRED_S = 2.0
 """After this, a mesh whose gateways are all still off counts as aired, since only they could air it."""
+UNDATED = (
+    "an order from before 0.4.0 lowers the mesh file's guarantee for %s, and still holds; "
+    "if you have changed the file since, give the new rate with `lanterncast guarantee`"
+)
+
+log = logging.getLogger(__name__)
 
 
 class Installer:
@@ -66,6 +73,8 @@ class Installer:
 
     def works_at_launch(self) -> Iterator[Action]:
         """No other plan has been on the air, so the stored mesh is built at once."""
+        for name in self._orders.undated_in(self._stored):
+            log.warning(UNDATED, name)
         self._is_aired, self._aired_revisions = True, len(self.births)
         yield from list(filter(_does_anything, self._works(0, starts=False)))
 
@@ -79,7 +88,7 @@ class Installer:
         self._aired_revisions = max(self._aired_revisions, bisect_right(self.births, running_epoch))
         self._is_aired |= running_epoch >= self._first_epoch
         is_late = self._stored is self._begun is self._world.mesh and at >= self._begun_at + UNAIRED_S
-        if is_late and not self._started_gateways():
+        if is_late and self.awaits_a_gateway:
             # The head-ends may have ceased to count the old ones. Once those are off, none can mislead them.
             self._is_aired, self._aired_revisions = True, len(self.births)
         return list(filter(_does_anything, self._works(at, starts=True)))
@@ -143,10 +152,11 @@ class Installer:
         mesh = self._cabled or self._stored
         self._world.keep_cabled(frozenset(mesh.gateways) - mesh.retired)
 
-    def _started_gateways(self) -> frozenset[int]:
-        """Those of the stored mesh that have their cables, and are not waiting to be switched on."""
+    @property
+    def awaits_a_gateway(self) -> bool:
+        """Whether each of the stored mesh's has yet to get its cable, or to be switched on."""
         mesh, waiting = self._stored, self._world.unstarted | self.returning
-        return self.recabling.plugged_in(mesh).intersection(mesh.gateways) - mesh.retired - waiting
+        return not self.recabling.plugged_in(mesh).intersection(mesh.gateways) - mesh.retired - waiting
 
 
 def _does_anything(action: Action) -> bool:

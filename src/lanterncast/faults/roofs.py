@@ -5,7 +5,7 @@ outlast any restart, though no machine's folder changes.
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 
 from lanterncast.air.air_messages import Command, Cut, Grow, Loss
 from lanterncast.controller.installation import install
@@ -45,11 +45,15 @@ class Roofs:
             node.end_life()
         return nodes
 
-    def groups_to_start(self, mesh: Mesh) -> dict[int, int]:
-        """The group of each roof that this mesh would add, or put back."""
+    def why_they_cannot_start(self, mesh: Mesh, out_of_reach: Mapping[Role, str]) -> str | None:
+        """The roofs that this mesh would add, or put back."""
         now, groups = self._world.mesh, handed_down(mesh, self._groups)
-        coming = now.retired.union(range(len(now.relays), len(mesh.relays))) - mesh.retired
-        return {relay: groups[relay] for relay in sorted(coming)}
+        coming = sorted(now.retired.union(range(len(now.relays), len(mesh.relays))) - mesh.retired)
+        for role, why in out_of_reach.items():
+            off = [mesh.relays[relay].id for relay in coming if groups[relay] == role.number]
+            if off and role.kind in ("relays", "shard"):
+                return f"{', '.join(off)} cannot be started, since {role} is out of reach ({why})"
+        return None
 
     def news_for(self, keeper: Role, starting: Iterable[int] | None = None) -> list[Added]:
         """What a keeper needs before it starts these nodes, or without them, when it has just joined."""

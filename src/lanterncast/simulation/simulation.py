@@ -266,7 +266,9 @@ class Simulation:
         running_epoch = min(self.head_ends.running_epoch, self._aired_epoch)
         if self._unjudged:
             self._judge_orders()
-        self._carry_out_orders(self.desk.overdue(running_epoch, at))
+        if self.desk.applies:
+            awaits = self.installer.awaits_a_gateway
+            self._carry_out_orders(self.desk.overdue(running_epoch, at, awaits))
         for action in self.installer.works_due(running_epoch, at):
             self._carry_out(action)
         self._roofs.recable(self.installer.recabling)

@@ -39,5 +39,4 @@ def test_the_death_of_a_crew_ends_the_simulation_and_says_so(town, tmp_path):
     with pytest.raises(UserError, match="was killed"), unaudited(town, tmp_path, cores=2) as city:
         multiprocessing.active_children()[0].kill()
         city.wait(1)
-    for crew in city._roofs._crews:
-        crew.close()
+    city.close()

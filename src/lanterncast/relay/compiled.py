@@ -18,6 +18,9 @@ if TYPE_CHECKING:
 
 MANY_RELAYS = 250
 """Compiling fewer would save less than half a core."""
+LOADED_RELAY_S, COMPILED_RELAY_S = 1000, 25_000
+"""A simulation on one core gains about 2.5 ms for each relay and second. From the first figure it uses a
+compiled relay that is there. From the second it gains more than compiling one takes."""
 _MODULES = {
     "relay": "clock clock_rate collector link_loss neighbours relay reports seats shedding shell "
     "steadiness streams table_sync timekeeping timetable viewers.line",
@@ -41,6 +44,11 @@ def compiling(relays: int) -> AbstractContextManager[None]:
 def relay_class(relays: int) -> "type[Relay]":
     """The compiled one, if there is one and there are so many relays that it is worth it."""
     return cast("type[Relay]", _module("lanterncast.relay.relay", relays).Relay)
+
+
+def simulations_relay(relays: int, seconds: float) -> "type[Relay]":
+    """As `relay_class`, for a simulation on one core, where a long run of a small city gains too."""
+    return relay_class(MANY_RELAYS if relays * seconds >= LOADED_RELAY_S else relays)
 
 
 def shell_class(relays: int) -> "type[Shell]":

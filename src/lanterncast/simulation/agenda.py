@@ -1,8 +1,11 @@
 """The virtual clock, and what is due on it."""
 
 import math
+from bisect import insort
 from collections import deque
 from collections.abc import Callable
+from itertools import count
+from typing import NamedTuple
 
 from lanterncast.model.mesh import Radio
 from lanterncast.model.world import State
@@ -12,24 +15,40 @@ BACKLOG = 500
 """What a paused process's sockets hold."""
 
 
+class Booking(NamedTuple):
+    """When a task was asked for. Those that fall due together run in that order."""
+
+    tick: int
+    serial: int
+
+
 class Agenda:
     """Counts ticks of one frame's length. They keep coming while the air is held at frame 0."""
 
     def __init__(self, radio: Radio) -> None:
         self.now = 0
         self._frame_s = radio.frame_ms / 1000
-        self._due: dict[int, list[Task]] = {}
+        self._due: dict[int, list[tuple[int, Task]]] = {}
+        self._serials = count()
 
     def ticks(self, seconds: float) -> int:
         """Rounded up, and at least one: nothing is free."""
         return max(1, math.ceil(seconds / self._frame_s - 1e-9))
 
-    def after(self, seconds: float, task: Task) -> None:
-        self._due.setdefault(self.now + self.ticks(seconds), []).append(task)
+    def book(self) -> Booking:
+        """For a task whose delay is not known yet."""
+        return Booking(self.now, next(self._serials))
+
+    def after(self, seconds: float, task: Task, booking: Booking | None = None) -> None:
+        """The seconds count from the `booking`, if there is one."""
+        began, serial = booking or (self.now, next(self._serials))
+        tick = began + self.ticks(seconds)
+        assert tick > self.now, "its time has passed"
+        insort(self._due.setdefault(tick, []), (serial, task))
 
     def advance(self) -> None:
         self.now += 1
-        for task in self._due.pop(self.now, ()):
+        for _, task in self._due.pop(self.now, ()):
             task()
 
 

@@ -4,12 +4,13 @@ from collections.abc import Callable
 from functools import partial
 
 from lanterncast.controller.controller import Controller
-from lanterncast.controller.effects import Answer, PlanDone, PlanFailed, PlanJob
+from lanterncast.controller.effects import Answer, PlanJob
 from lanterncast.controller.installation import Installation
 from lanterncast.model.standing_orders import Request, StandingOrders
 from lanterncast.model.world import Action, World
 from lanterncast.simulation import costs
 from lanterncast.simulation.agenda import Agenda, Process
+from lanterncast.simulation.planners import Planner, Planners
 from lanterncast.simulation.store import Store
 from lanterncast.wire.cable import (
     CONTROLLER,
@@ -39,13 +40,15 @@ class Controllers:
         store: Store,
         run_id: str,
         *,
-        plan: Callable[[PlanJob], PlanDone | PlanFailed],
+        plan: Planner,
         to_head_end: Callable[[Message], None],
+        planner_processes: int = 0,
     ) -> None:
         self.frame = 0
         self._installation, self._mesh = installation, installation.mesh
         self._world, self._agenda, self._store, self._run_id = world, agenda, store, run_id
-        self._plan, self._to_head_end = plan, to_head_end
+        self._to_head_end = to_head_end
+        self.planners = Planners(self._mesh, agenda, plan, planner_processes)
         self._orders = StandingOrders()
         """The copy that the controllers' keepers hold."""
         self._requests: dict[int, Request] = {}
@@ -130,10 +133,7 @@ class Controllers:
             return
         for effect in node.controller.step(self.frame, event) if node.controller else ():
             if isinstance(effect, PlanJob):
-                done = self._plan(effect)
-                self._agenda.after(
-                    costs.planning_s(self._mesh, done), partial(self._answer, index, node, done)
-                )
+                self.planners.submit(effect, partial(self._answer, index, node))
             elif not isinstance(effect, Heartbeat | Committed | Alarm):
                 self._store.submit(index, effect, partial(self._answer, index, node))
             elif index not in self._world.isolated:

@@ -3,23 +3,18 @@
 Invariant: what a crew is told and what it answers do not depend on how many there are, or on when they work.
 """
 
-import gc
-import multiprocessing
-import signal
-import traceback
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any, NamedTuple
 
 from lanterncast.air.air import Air
 from lanterncast.air.air_messages import Played
-from lanterncast.model.errors import UserError
 from lanterncast.model.lineage import Revisions
-from lanterncast.net.processes import die_with_parent
 from lanterncast.relay.config import RelayConfig
 from lanterncast.relay.relay import Relay
 from lanterncast.simulation.hatch import Hatch
+from lanterncast.simulation.workers import Worker
 
 Inboxes = list[tuple[int, bytes]]
 Call = tuple[Callable[..., None], tuple[Any, ...]]
@@ -112,63 +107,34 @@ class CrewProcess:
     """A `Crew` that goes on from `begin` to its outcome while the caller does something else."""
 
     def __init__(self, make: Callable[[], Crew], *, has_gateways: bool) -> None:
-        self._line, theirs = Hatch.pair()
+        self._worker = Worker(partial(_serve, make))
         self.has_gateways = has_gateways
         self._calls: list[Call] = []
-        self._process = multiprocessing.get_context("fork").Process(
-            target=_work, args=(make, theirs), daemon=True
-        )
-        self._process.start()
-        theirs.close()
 
     def tell(self, method: Callable[..., None], *arguments: Any) -> None:
         self._calls.append((method, arguments))
 
     def begin(self, task: Task) -> None:
         calls, self._calls = self._calls, []
-        try:
-            self._line.send((calls, task, self.has_gateways))
-        except OSError:
-            self._answer()
+        self._worker.send((calls, task, self.has_gateways))
 
     def gateways_inboxes(self) -> Inboxes:
-        return list(self._answer()) if self.has_gateways else []
+        return list(self._worker.answer()) if self.has_gateways else []
 
     def outcome(self) -> Outcome:
-        return Outcome(*self._answer())
+        return Outcome(*self._worker.answer())
 
     def close(self) -> None:
-        self._process.kill()
-        self._process.join()
-        self._line.close()
-
-    def _answer(self) -> Any:
-        try:
-            answer = self._line.recv()
-        except (EOFError, OSError):
-            raise UserError(
-                "one of the simulation's processes was killed, perhaps for want of memory"
-            ) from None
-        if isinstance(answer, str):
-            raise RuntimeError(f"one of the simulation's processes has failed:\n{answer}")
-        return answer
+        self._worker.close()
 
 
-def _work(make: Callable[[], Crew], line: Hatch) -> None:
-    die_with_parent()
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
-    signal.signal(signal.SIGTERM, signal.SIG_DFL)
-    gc.freeze()  # Or the collector would copy every page that it shares with its parent.
-    try:
-        crew = make()
-        while True:
-            calls, task, has_gateways = line.recv()
-            for method, arguments in calls:
-                method(crew, *arguments)
-            crew.begin(task)
-            if has_gateways:
-                line.send(crew.gateways_inboxes())
-            line.send(crew.outcome())
-    except Exception:
-        with suppress(OSError):
-            line.send(traceback.format_exc())
+def _serve(make: Callable[[], Crew], line: Hatch) -> None:
+    crew = make()
+    while True:
+        calls, task, has_gateways = line.recv()
+        for method, arguments in calls:
+            method(crew, *arguments)
+        crew.begin(task)
+        if has_gateways:
+            line.send(crew.gateways_inboxes())
+        line.send(crew.outcome())

@@ -31,6 +31,9 @@ class Hatch:
             self._ours[place], self._used = data, place.stop
         self._line.send(place if fits else data)
 
+    def poll(self, wait_s: float) -> bool:
+        return self._line.poll(wait_s)
+
     def recv(self) -> Any:
         word, self._used = self._line.recv(), 0
         return pickle.loads(self._theirs[word] if isinstance(word, slice) else word)

@@ -12,7 +12,7 @@ from lanterncast.model.plan import ladder_of
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.scenario import Scenario
 from lanterncast.record.record import RecordWriter
-from lanterncast.relay.compiled import compiling
+from lanterncast.relay.compiled import COMPILED_RELAY_S, compiling
 from lanterncast.simulation.simulation import Options, Simulation
 
 
@@ -21,6 +21,12 @@ def load_native_code(mesh: Mesh, compiled_relays: int) -> None:
     parts = planners_parts() | airs_parts(mesh)
     with compiling(compiled_relays), closing(Compilation(parts)) as compilation:
         compilation.load(*parts)
+
+
+def relays_worth_compiling(mesh: Mesh, scenario: Scenario, options: Options) -> int:
+    """For `load_native_code`, before a single run. None, if compiling would take longer than it saves."""
+    relays = len(mesh.relays)
+    return relays if options.cores > 1 or relays * scenario.seconds >= COMPILED_RELAY_S else 0
 
 
 def check_first_plan(mesh: Mesh, options: Options, name: object) -> None:
@@ -43,5 +49,5 @@ def recorded(
         controllers=scenario.controllers,
         seed=scenario.seed,
         cap_bytes=cap_bytes,
-    ) as record:
-        yield Simulation(mesh, scenario, record, options)
+    ) as record, closing(Simulation(mesh, scenario, record, options)) as simulation:
+        yield simulation

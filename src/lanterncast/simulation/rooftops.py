@@ -16,7 +16,7 @@ from lanterncast.model.lineage import Recabling, founding, handed_down
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.scenario import Scenario, applied_mesh
 from lanterncast.record.record import RecordWriter
-from lanterncast.relay.compiled import compiling, relay_class
+from lanterncast.relay.compiled import compiling, relay_class, simulations_relay
 from lanterncast.relay.config import RelayConfig
 from lanterncast.relay.relay import Relay
 from lanterncast.simulation.crews import Crew, CrewProcess, Outcome, Task, Thoughts, think
@@ -58,7 +58,7 @@ class Rooftops:
         self._districts = [districts_with(mesh, share) for share in shares]
         self._crews: list[Crew | CrewProcess]
         if len(shares) == 1:
-            self._kind = relay_class(len(mesh.relays)) if compiled else Relay
+            self._kind = simulations_relay(len(mesh.relays), scenario.seconds) if compiled else Relay
             self._crews = [crew_of(shares[0], self._kind)]
         else:
             with compiling(len(mesh.relays)):
@@ -160,8 +160,10 @@ class Rooftops:
             self._collect()
         return [index for index, _ in inboxes]
 
-    def close(self) -> None:
+    def finish(self) -> None:
         self._collect()
+
+    def close(self) -> None:
         for crew in self._crews:
             crew.close()
 

@@ -23,6 +23,7 @@ from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Plan
 from lanterncast.model.scenario import ORDERS, Event, Scenario, Verb, parse_event
 from lanterncast.model.world import Action, World
+from lanterncast.planner.methods import METHODS
 from lanterncast.planner.own_scheduler import name_of
 from lanterncast.planner.turns import Turns
 from lanterncast.record.record import LINGER_S, RecordWriter
@@ -56,6 +57,8 @@ class Options(Struct, frozen=True, kw_only=True):
     """False leaves the relays' clocks uncorrected, to show the collisions that follow."""
     cores: int = 1
     """Over 1, relays other than gateways live in processes of their own. The record is the same."""
+    planner_processes: int = 0
+    """So many may plan while the simulation goes on. The record is the same."""
     compiled: bool = False
     """On one core too, use the compiled relay if it has been made. Tests cannot look inside or patch it."""
 
@@ -116,6 +119,8 @@ class Simulation:
         self._store = Store(
             scenario.controllers, self._agenda, self._chance, self._committed, witnesses=scenario.head_ends
         )
+        # A user's scheduler may keep state, and a kept plan leaves nothing to wait for.
+        is_pure = self._options.planner.method in METHODS and not self._options.keep_plan
         self.controllers: Controllers = Controllers(
             self.installation,
             self.world,
@@ -123,6 +128,7 @@ class Simulation:
             self._store,
             run_id=f"seed {scenario.seed}",
             plan=self._plan,
+            planner_processes=self._options.planner_processes * is_pure,
             to_head_end=partial(self.head_ends.deliver, CONTROLLER),
         )
 
@@ -204,7 +210,14 @@ class Simulation:
     def finish(self) -> None:
         self.record.stop_counting(self.frame - 1)
         self.wait(LINGER_S)
+        self.controllers.planners.finish()
+        self._roofs.finish()
+        self.close()
+
+    def close(self) -> None:
+        """Ends its processes, whether or not it has finished."""
         self._roofs.close()
+        self.controllers.planners.close()
 
     def do(self, verb: Verb, **fields: object) -> Action:
         """A scenario's event, now: `do("kill", relays=["busiest"], controllers=["leader"])`."""
@@ -284,6 +297,7 @@ class Simulation:
 
     def _tick_cables(self) -> None:
         self.controllers.frame = self.head_ends.frame = self.frame
+        self.controllers.planners.catch_up()
         self._agenda.advance()
         self._store.witnesses_answer = self.head_ends.answering
         self.controllers.tick()

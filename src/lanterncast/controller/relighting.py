@@ -47,7 +47,7 @@ class Relighting:
             return False
         if self._surveyed != (now := (newest.epoch, links.reported, reach.reachable)):
             watched = {relay for relay in reach.reachable if mesh.access_points_at[relay]}
-            self._surveyed, self._left_out = now, reach.unfed(watched, newest, links.reported)
+            self._surveyed, self._left_out = now, reach.unfed(watched, newest, links.reported, "reported")
         return all(relay in links.presumed_dead for relay in self._left_out)
 
     def take_keyframe(self, frame: int) -> bool:

@@ -42,12 +42,15 @@ def recorded(
     mesh: Mesh, scenario: Scenario, directory: Path, options: Options, cap_bytes: int | None = None
 ) -> Iterator[Simulation]:
     """Gives a simulation to play. Its record is closed afterwards, and can then be audited."""
-    with RecordWriter(
-        directory,
-        mesh,
-        mode="simulate",
-        controllers=scenario.controllers,
-        seed=scenario.seed,
-        cap_bytes=cap_bytes,
-    ) as record, closing(Simulation(mesh, scenario, record, options)) as simulation:
+    with (
+        RecordWriter(
+            directory,
+            mesh,
+            mode="simulate",
+            controllers=scenario.controllers,
+            seed=scenario.seed,
+            cap_bytes=cap_bytes,
+        ) as record,
+        closing(Simulation(mesh, scenario, record, options)) as simulation,
+    ):
         yield simulation

@@ -169,3 +169,23 @@ def test_the_command_names_the_stand_ins(tmp_path, capsys):
     )
     said = json.loads(capsys.readouterr().out)
     assert (said["backhaul_links"], said["stand_ins"]) == (1, ["ash"])
+
+
+@pytest.mark.parametrize(
+    ("fibre", "dish", "kept"),
+    [("100,0%", "1000,40%", (100, 0)), ("100,0%", "1000,10%", (1000, 0.1)), (",0%", "0.5,0%", (100, 0))],
+)
+def test_j1152_of_two_links_between_two_sites_the_one_that_delivers_most_is_kept(imported, fibre, dish, kept):
+    mesh, notes = imported(SITES, with_fibre("mbps,loss", fibre) + f"elm,ash,dish,{dish}\n")
+    assert [(each.mbps, each.loss) for each in mesh.backhaul] == [kept]
+    assert noted(notes, "only the best") == ["elm to ash"]
+
+
+@pytest.mark.parametrize("fibre", ["0.5,0%", "100,40%"])
+def test_j1152_no_path_leads_over_backhaul_that_is_not_usable(tmp_path, capsys, fibre):
+    (tmp_path / "sites.csv").write_text(SITES)
+    (tmp_path / "links.csv").write_text(with_fibre("mbps,loss", fibre))
+    files = [str(tmp_path / name) for name in ("sites.csv", "links.csv")]
+    assert main(["import", *files, "--out", str(tmp_path / "mesh.json"), "--json"]) == 0
+    said = json.loads(capsys.readouterr().out)
+    assert (said["relays_joined"], said["stand_ins"]) == (2, [])

@@ -17,6 +17,8 @@ from lanterncast.maps.importing.headings import FIELDS, IGNORED, MERCATOR
 from lanterncast.maps.importing.scales import INVERSE_TQ
 from lanterncast.maps.importing.units import MBPS_IN
 from lanterncast.model.mesh import DEFAULT_LAYERS, mesh_json
+from lanterncast.model.plan import Conditions
+from lanterncast.model.score import unusable_backhaul
 from lanterncast.system.garbage import collect_rarely
 
 EXAMPLES, HEADINGS_SHOWN = 3, 40
@@ -190,7 +192,7 @@ def run(args: argparse.Namespace) -> int:
     collect_rarely()
     mesh, notes = import_mesh(files, options)
     write_output(args.out, mesh_json(mesh), files)
-    counts, hops = mesh_counts(mesh), mesh.hops()
+    counts, hops = mesh_counts(mesh), mesh.hops(down_backhaul=unusable_backhaul(mesh, Conditions.of(mesh)))
     served = [point for point in mesh.access_points if point.relay in hops]
     farthest = max(served, key=lambda point: hops[point.relay], default=None)
     stand_ins = [site.id for site in mesh.relays if site.stand_in]

@@ -10,6 +10,7 @@ from lanterncast.maps.importing.units import MBPS_IN, Amount, amount
 from lanterncast.model.backhaul import MAX_DELAY_MS, Backhaul
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Link, Radio
+from lanterncast.model.stranding import USABLE_LOSS
 
 USUAL_MBPS = 100.0
 """Of a link whose file gives no capacity: Fast Ethernet's."""
@@ -38,7 +39,11 @@ def backhaul_of(survey: Survey, links: Links, index: Mapping[int, int], told: Ca
     found = []
     for (a, b), cables in kept.items():
         label = _label(survey, (a, b))
-        mbps, best = max(((_mbps(each, unit or 1), each) for each in cables), key=lambda pair: pair[0] or 0)
+        usual_mbps = told.usual_mbps or USUAL_MBPS
+        best = max(cables, key=lambda each: _worth(each, _mbps(each, unit or 1) or usual_mbps))
+        mbps = _mbps(best, unit or 1)
+        if len(cables) > 1:
+            survey.note("dropped", "Of parallel backhaul links, only the best is kept", label)
         survey.note(
             "assumed", "Cable, VPN and other links off the channel are backhaul (--radio TYPE)", label
         )
@@ -54,8 +59,7 @@ def backhaul_of(survey: Survey, links: Links, index: Mapping[int, int], told: Ca
         worst = min(best.qualities.values(), default=1)
         loss, loss_back = (round(1 - best.qualities.get(sender, worst), 4) for sender in (a, b))
         ends, is_assumed = (index[a], index[b]), not (mbps or told.usual_mbps)
-        mbps = mbps or told.usual_mbps or USUAL_MBPS
-        found.append(Backhaul(ends, mbps, loss, loss_back, delay_ms or 0, is_assumed))
+        found.append(Backhaul(ends, mbps or usual_mbps, loss, loss_back, delay_ms or 0, is_assumed))
     return found
 
 
@@ -122,6 +126,12 @@ def _mbps(cable: Cable, unit: float) -> float | None:
         by_sender[sender] = max(by_sender[sender], _stated_mbps(span, unit))
     stated = [mbps for mbps in by_sender.values() if mbps]
     return min(max(round(min(stated), 6), _LEAST_MBPS), _MOST_MBPS) if stated else None
+
+
+def _worth(cable: Cable, mbps: float) -> tuple[bool, float]:
+    """A link that plans can count on beats any that loses too much, however fast that is."""
+    quality = min(cable.qualities.values(), default=1)
+    return round(1 - quality, 4) <= USABLE_LOSS, mbps * quality
 
 
 def _delay_ms(survey: Survey, cable: Cable, label: str) -> float | None:

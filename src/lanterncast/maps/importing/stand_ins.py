@@ -8,6 +8,7 @@ from scipy.sparse.csgraph import connected_components
 
 from lanterncast.maps.importing.survey import Survey
 from lanterncast.model.mesh import Mesh
+from lanterncast.model.score import USABLE_BASES, is_usable
 
 
 def with_stand_ins(survey: Survey, mesh: Mesh) -> Mesh:
@@ -17,7 +18,7 @@ def with_stand_ins(survey: Survey, mesh: Mesh) -> Mesh:
     base_mbps, whole_mbps = mesh.layers[0].mbps, mesh.layers[-1].mbps
     part_of: list[int] = connected_components(mesh.adjacency, directed=False)[1].tolist()
     ways_out = defaultdict[int, list[tuple[int, float]]](list)
-    for each in (each for each in mesh.backhaul if each.mbps >= 2 * base_mbps):
+    for each in (each for each in mesh.backhaul if is_usable(mesh, each)):
         for near, far in (each.ends, each.ends[::-1]):
             ways_out[part_of[near]].append((far, each.mbps * (1 - each.loss_from(near))))
     sites = list(mesh.relays)
@@ -37,6 +38,6 @@ def with_stand_ins(survey: Survey, mesh: Mesh) -> Mesh:
         newest = {part: mbps for part, (_, mbps) in landings.items()}
         fed.update(newest)
     if starved := [sites[relay].id for relay in sorted(mesh.hops()) if part_of[relay] not in fed]:
-        text = f"Sites that only backhaul of under {2 * base_mbps:g} Mbps feeds get no video"
+        text = f"Sites get no video over backhaul that is lossy, or under {USABLE_BASES * base_mbps:g} Mbps"
         survey.note("assumed", text, *starved)
     return replace(mesh, relays=tuple(sites))

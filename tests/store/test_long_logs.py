@@ -5,7 +5,7 @@ import asyncio
 import msgspec
 import pytest
 
-from lanterncast.controller.store import etcd, files, keys
+from lanterncast.controller.store import command, files, keys
 from tests.store.stories import with_controllers
 
 pytestmark = pytest.mark.real_time
@@ -14,7 +14,7 @@ pytestmark = pytest.mark.real_time
 @pytest.fixture(autouse=True)
 def early_snapshots(monkeypatch):
     """Of two such flags the last counts."""
-    monkeypatch.setattr(etcd, "_FLAGS", (*etcd._FLAGS, "--snapshot-count=20"))
+    monkeypatch.setattr(command, "_FLAGS", (*command._FLAGS, "--snapshot-count=20"))
 
 
 @with_controllers(3)

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shlex
 import subprocess
 import sys
 from pathlib import Path
@@ -53,11 +54,16 @@ def run_suite(folder, tests, *options):
     (folder / "pytest.ini").write_text("[pytest]\nmarkers=real_time")
     (folder / "test_it.py").write_text(tests)
     plugins = [word for name in ("real_time", "cores") for word in ("-p", f"tests.harness.{name}")]
-    command, env = (
-        [sys.executable, "-m", "pytest", *plugins, *options],
-        os.environ | {"PYTHONPATH": str(ROOT)},
-    )
-    return subprocess.run(command, cwd=folder, env=env, capture_output=True, text=True).stdout
+    command = [
+        sys.executable,
+        "-m",
+        "pytest",
+        "-o",
+        f"pythonpath={shlex.quote(str(ROOT))}",
+        *plugins,
+        *options,
+    ]
+    return subprocess.run(command, cwd=folder, stdout=subprocess.PIPE, text=True).stdout
 
 
 def test_whatever_waits_is_kept_from_the_tests_that_only_need_cpu_or_fails_among_them(tmp_path):

@@ -4,6 +4,7 @@ import asyncio
 import json
 import sys
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -48,6 +49,7 @@ def test_z861_the_kill_waits_for_a_relay_that_is_still_loading_but_not_for_ever(
     trial.mesh, trial.status, trial._wishes = village(), {"ready": True}, Wishes("", 0)
     trial._far, trial._path = trial.mesh.access_points[10], lambda: [1, 4, 7, 10]
     trial.player = SimpleNamespace(pictures=1, last_s=float("inf"))
+    trial._drain_and_undrain = AsyncMock()
     trial.nodes = SimpleNamespace(check=lambda: None, kill=kill)
     trial._capture = trial._sent = SimpleNamespace(senders=heard, save=lambda: loads and heard.add(4))
     with pytest.raises(Killed, match=f"relay4 of {senders}"):

@@ -96,7 +96,7 @@ def _by_role(used: list[tuple[str, float]]) -> str:
 def _role(name: str) -> str:
     if name.startswith("lc "):
         kind = name[3:].partition(":")[0]
-        return kind if kind in ("shard", "hub", "recorder", "viewers", "front") else "keeper"
+        return kind if kind in ("shard", "hub", "recorder", "viewers", "front", "vigil") else "keeper"
     return name.split()[0]
 
 

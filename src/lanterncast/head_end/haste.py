@@ -20,20 +20,24 @@ HEEDED_S = 3 * REFRESH_S
 """A relay whose link still loses has said so afresh by then."""
 
 
+def _is_lossy(fact: LinksFact) -> bool:
+    return any(state and CLEAN_LOSS < state.loss < 1 for state in fact.links)
+
+
 class Haste:
     def __init__(self, mesh: Mesh) -> None:
         self._radio, self._until_frame, self._keyframe_tick = mesh.radio, 0, 0
         self._mesh: Mesh | None = None
-        self._ample_frames = 0
+        self._ample_frames, self._heeded_frames = 0, mesh.radio.frames(HEEDED_S)
 
     def hear(self, report: Report, mesh: Mesh) -> None:
         if mesh is not self._mesh:
             self._mesh = mesh
             self._ample_frames = self._radio.frames(waits_s(depth_of(mesh), SIGMAS) + LEISURE_S)
         for fact in report.facts if 0 < report.delay_frames < self._ample_frames else ():
-            if isinstance(fact, LinksFact) and any(s and CLEAN_LOSS < s.loss < 1 for s in fact.links):
-                said_frame = min(fact.frame, report.frame)
-                self._until_frame = max(self._until_frame, said_frame + self._radio.frames(HEEDED_S))
+            until_frame = min(fact.frame, report.frame) + self._heeded_frames
+            if until_frame > self._until_frame and isinstance(fact, LinksFact) and _is_lossy(fact):
+                self._until_frame = until_frame
 
     def is_on(self, frame: int) -> bool:
         return frame < self._until_frame

@@ -15,6 +15,7 @@ from lanterncast.head_end.lines import Mail
 from lanterncast.head_end.paced_studio import PacedStudio
 from lanterncast.head_end.recording import Recording
 from lanterncast.head_end.station import PATIENCE_S, Station, open_station
+from lanterncast.head_end.vigil_process import MANY_RELAYS, VigilProcess
 from lanterncast.head_end.wait_watch import WaitWatch
 from lanterncast.head_end.witness import bear_witness, testify
 from lanterncast.model.mesh import Mesh
@@ -64,7 +65,9 @@ class _Shell:
         self._airing = airing
         self._own, self._off_air = own, set[int]()
         self._cluster, self._mesh, self._seat, self._watermark = cluster, mesh, seat, watermark
-        file = cluster.settings.record  # It forks, so it comes before the studio's threads.
+        # These two fork, so they come before the studio's threads.
+        self._vigil = VigilProcess(mesh) if len(mesh.relays) >= MANY_RELAYS else None
+        file = cluster.settings.record
         self._recording = Recording(Path(file), picture_size(mesh.layers)) if file else None
         self._studio = PacedStudio(mesh, videos_of(cluster, seat), clip)
         self._cables = Cables(cluster, HEAD_END, seat, self._hear)
@@ -86,6 +89,8 @@ class _Shell:
                 signal.SIGTERM, lambda: tasks.create_task(self._retire())
             )
             tasks.create_task(self._cables.run())
+            if self._vigil:
+                tasks.create_task(self._vigil.run())
             if self._recording:
                 tasks.create_task(self._recording.run())
             self._cut(frozenset())
@@ -128,6 +133,7 @@ class _Shell:
             seats=len(cluster.head_ends),
             controllers=len(cluster.controllers),
             plan_key=self._signing_key,
+            vigil=self._vigil,
         )
         self._cut(tick.cut[self._seat] if tick.cut else frozenset())
         if self._tick and tick.hand_overs > self._tick.hand_overs:

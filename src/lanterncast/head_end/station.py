@@ -17,7 +17,7 @@ from collections.abc import Iterable, Iterator
 
 from lanterncast.head_end.head_end import HeadEnd
 from lanterncast.head_end.lines import Lines, Mail
-from lanterncast.head_end.lookout import Lookout
+from lanterncast.head_end.lookout import Lookout, Vigil
 from lanterncast.head_end.peer import Peer
 from lanterncast.head_end.tenure import Standing, Tenure
 from lanterncast.model.mesh import Mesh
@@ -58,7 +58,14 @@ PATIENCE_S = 1.0
 class Station:
     """A lone head-end."""
 
-    def __init__(self, mesh: Mesh, nonce: int, first_frame: int, plan_key: bytes | None = None) -> None:
+    def __init__(
+        self,
+        mesh: Mesh,
+        nonce: int,
+        first_frame: int,
+        plan_key: bytes | None = None,
+        vigil: Vigil | None = None,
+    ) -> None:
         self._plan_key = plan_key
         self.head_end: HeadEnd | None = HeadEnd(mesh, nonce, first_frame, plan_key=plan_key)
         """None while it stands by."""
@@ -67,7 +74,8 @@ class Station:
         """Which source it could show, counted from the one that the operator prefers."""
         self.places: Places | None = None
         """In its films."""
-        self._lookout, self._lines = Lookout(mesh, first_frame), Lines(mesh, restarted=first_frame > 0)
+        self._lookout = Lookout(mesh, first_frame, vigil)
+        self._lines = Lines(mesh, restarted=first_frame > 0)
         self._newest_mesh, self._newest_epoch = mesh, 0
         """Of any commit that it has heard."""
         self._rows: list[PictureRow] = []
@@ -124,15 +132,14 @@ class Station:
         self._newest_epoch, old = commit.plan.epoch, self._newest_mesh
         if (mesh := commit.mesh_in(old)) and mesh is not old and len(mesh.revisions) >= len(old.revisions):
             self._newest_mesh = mesh
-            self._lookout.take_mesh(mesh)
+            self._lookout.take_mesh(commit)
             self._lines.take_mesh(mesh, restarted=is_first)
         self._lines.note_guarantees(any_stands=bool(commit.orders.least_mbps_in(self._newest_mesh)))
 
     def _act(self, frame: int, pictures: Iterable[EncodedPicture]) -> Iterator[Mail]:
         if (head_end := self.head_end) is None:
             return
-        commit = head_end.commit and head_end.commit.padded(self._newest_mesh)
-        if commit and (alarm := self._lookout.alarm(commit, head_end.status)):
+        if head_end.commit and (alarm := self._lookout.alarm(head_end.commit, head_end.status)):
             head_end.hear(alarm)
         for picture in pictures:
             head_end.add_picture(picture)
@@ -159,8 +166,9 @@ class PairedStation(Station):
         seat: int,
         controllers: int,
         plan_key: bytes | None = None,
+        vigil: Vigil | None = None,
     ) -> None:
-        super().__init__(mesh, nonce, first_frame, plan_key)
+        super().__init__(mesh, nonce, first_frame, plan_key, vigil)
         self.head_end = None
         arbiters = Arbiters.of(mesh, controllers)
         self._mesh, self._seat, self._term_frames = mesh, seat, arbiters.term_frames
@@ -368,7 +376,8 @@ def open_station(
     seats: int,
     controllers: int,
     plan_key: bytes | None = None,
+    vigil: Vigil | None = None,
 ) -> Station:
     if seats == 1:
-        return Station(mesh, nonce, first_frame, plan_key)
-    return PairedStation(mesh, nonce, first_frame, seat, controllers, plan_key)
+        return Station(mesh, nonce, first_frame, plan_key, vigil)
+    return PairedStation(mesh, nonce, first_frame, seat, controllers, plan_key, vigil)

@@ -11,6 +11,9 @@ from lanterncast.controller.lifelines import lifelines
 from lanterncast.controller.paths import APART, Barred, Paths
 from lanterncast.model.backhaul import Backhaul
 from lanterncast.model.mesh import Layer, Mesh, Radio, Site, link
+from lanterncast.wire.cable import LinkState
+from tests.controller.facts import CLEAR, DOWN, about
+from tests.controller.test_rescue import MESH, A, B, G, Watch, X
 
 
 def mesh_of(size, links, gateways):
@@ -46,7 +49,10 @@ def test_after_any_changes_the_hops_and_their_order_are_those_of_a_plain_search(
             mesh = replace(mesh, backhaul=(Backhaul(tuple(chance.sample(relays, 2)), 100),))
         paths, parts, leaves = Paths(mesh), [frozenset()] * 3, frozenset()
         for _ in range(40):
-            parts, leaves = [drifted(chance, part, links) for part in parts], drifted(chance, leaves, relays)
+            parts, leaves = (
+                [drifted(chance, part, links) for part in parts],
+                drifted(chance, leaves, [*relays, 99]),
+            )
             apart, down = paths.apart, parts[0] | (parts[1] - parts[2])
             paths.follow(Barred(*parts) if chance.random() < 0.8 else set(down), leaves)
             found = video_hops(mesh, down, drained=leaves)
@@ -77,6 +83,16 @@ def test_a_link_that_moves_few_costs_the_same_in_a_city_of_any_size():
         return hops.reads
 
     assert reads(10) == reads(50)
+
+
+def test_f1023_a_watcher_never_searches_the_mesh_as_links_come_and_go(monkeypatch):
+    watch, usable = Watch(), []
+    monkeypatch.delattr(Mesh, "hops")
+    watch.after(500, about(MESH, X, G, watch.frame, LinkState(0.5, 1000)))
+    for state in (DOWN, CLEAR, DOWN):
+        watch.after(50, about(MESH, B, A, watch.frame, state))
+        usable.append(B in watch.reach.usable)
+    assert usable == [False, True, False] and B in watch.reach.reachable
 
 
 def plain_lifelines(mesh, doubtful, down, dead, unreported, flapping):

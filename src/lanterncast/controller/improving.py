@@ -216,7 +216,7 @@ class Improving:
             self._down_links = self._down_links.difference(self._added) | conditions.down_links.intersection(
                 self._added
             )
-        if conditions.down_links != self._down_links:
+        if conditions.down_links is not self._down_links and conditions.down_links != self._down_links:
             lost = conditions.down_links - self._down_links - newest.down_links
             self._failure.add(frame, lost, conditions.down_links, self._frames(PROMISE_S))
             if lost and self._failure.is_single(frame):  # Its search is to stay near the running plan.

@@ -84,7 +84,7 @@ class Paths:
             if (number := graph.numbers.get(pair)) is not None:
                 self._is_cut[number] ^= 1
                 touched.update(pair)
-        for relay in () if leaves is self._leaves else leaves ^ self._leaves:
+        for relay in () if leaves is self._leaves else (leaves ^ self._leaves) & graph.relays:
             self._is_leaf[relay] ^= 1
             touched.update(near for near, _ in graph.ways[relay])
         self._barred, self._leaves = barred, leaves

@@ -9,7 +9,6 @@ from contextlib import suppress
 from typing import Any
 
 import msgspec
-import psutil
 
 from lanterncast.machines.restarts import BackOff
 from lanterncast.machines.watchdog import WATCHDOG, run_watchdog
@@ -20,7 +19,7 @@ from lanterncast.net.processes import (
     fork,
     run_loop,
     signal_group,
-    status_if_dying,
+    state_of,
     until_stopped,
 )
 from lanterncast.net.reporting import Failed, HeadEndWaits, Note, read_notes
@@ -96,13 +95,13 @@ async def _last_words(child: int, line: socket.socket) -> Failed | None:
     """Returns once it has ended, or has stayed stopped. Its own children may still hold the line."""
     failed, stopped_s = None, 0.0
     while True:
-        has_ended = status_if_dying(child) is not None
+        state, _ = state_of(child)
         for note in map(_decode, read_notes(line)[0]):
             if isinstance(note, Failed):
                 failed = note
             elif isinstance(note, HeadEndWaits) and note.why:
                 log.warning("the head-end waits: %s", note.why)
-        stopped_s = stopped_s + LOOK_S if psutil.Process(child).status() == psutil.STATUS_STOPPED else 0
-        if has_ended or stopped_s > STOPPED_S:
+        stopped_s = stopped_s + LOOK_S if state == "T" else 0
+        if state == "Z" or stopped_s > STOPPED_S:
             return failed
         await asyncio.sleep(LOOK_S)

@@ -123,12 +123,6 @@ def is_gone(leader: int) -> bool:
     return True
 
 
-def status_if_dying(pid: int) -> int | None:
-    """As `waitpid` would give it. That tells of an end only once every thread has left the disk."""
-    state, status = state_of(pid)
-    return status if state == "Z" else None
-
-
 def state_of(pid: int) -> tuple[str, int]:
     """Its main thread's letter in `ps`, or none if it has gone, and its exit status."""
     fields = _stat(f"/proc/{pid}")

@@ -17,7 +17,7 @@ from lanterncast.audit.collisions import CollisionCheck
 from lanterncast.audit.extent import Extent
 from lanterncast.audit.report import Findings
 from lanterncast.audit.spans import Span, intersect, lasting, touches, union
-from lanterncast.audit.tables import Ints
+from lanterncast.audit.tables import Ints, pick
 from lanterncast.audit.window import Sent
 from lanterncast.model.mesh import Link, Mesh
 from lanterncast.model.world import WEAK_LOSS
@@ -113,10 +113,12 @@ def _in_window(
     extent: Extent, mesh: Mesh, window: Span, suspects: list[Suspect]
 ) -> Iterator[tuple[Link, Ints]]:
     slots, size, unheeded = mesh.radio.slots, len(mesh.relays), Findings(mesh)  # the main pass reports
-    sent = Sent.of(extent.tables["sent"].read(*window), mesh, unheeded)
+    rows, ends = extent.tables["sent"].read(*window), [relay for link, _, _ in suspects for relay in link]
+    near = np.isin(rows["relay"], np.union1d(ends, mesh.interference[ends].indices)) if ends else slice(0)
+    sent = Sent.of(pick(rows, near), mesh, unheeded)
     if not len(sent.frame):
         return
-    lost, ends = extent.tables["lost"].read(*window), [relay for link, _, _ in suspects for relay in link]
+    lost = extent.tables["lost"].read(*window)
     losses = ((lost["frame"] * slots + lost["slot"]) * size + lost["sender"]) * size + lost["relay"]
     losses = np.append(np.sort(losses[np.isin(lost["relay"], ends)]), np.iinfo(np.int64).max)
     clear: NDArray[np.bool_] = ~CollisionCheck(mesh, unheeded).check(sent) & np.isin(sent.relay, ends)

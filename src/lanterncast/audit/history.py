@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
+from lanterncast.audit.backbone import Backbone
 from lanterncast.audit.bursts import LinkLoss, blocked_links
 from lanterncast.audit.extent import Extent
 from lanterncast.audit.growth import Growth
@@ -46,16 +47,16 @@ class Situation(NamedTuple):
     majority: bool
     controllers: frozenset[int]
     """Those that work."""
-    settles: bool
-    """False while bursts block a link, or no majority could plan around what is amiss."""
-    has_heavy_loss: bool
-    """Whether a link that was usable at launch loses too much."""
     why_unreachable: dict[int, Why]
     weakly_reached: frozenset[int]
     head_ends: list[int]
     """Those that are live and not isolated."""
-    long_bursts: frozenset[Link]
-    is_lossy: bool
+    settles: bool = True
+    """False while bursts block a link, or no majority could plan around what is amiss."""
+    has_heavy_loss: bool = False
+    """Whether a link that was usable at launch loses too much."""
+    long_bursts: frozenset[Link] = frozenset()
+    is_lossy: bool = False
     """Whether any link loses anything. `amiss` has no rates here: `History.loss_of` gives them."""
 
     def down_links(self, mesh: Mesh) -> frozenset[Link]:
@@ -86,7 +87,10 @@ class Change(NamedTuple):
 
 class History:
     def __init__(self, extent: Extent, mesh: Mesh, findings: Findings) -> None:
-        self._crashes = _check_causes(extent.lines("events.jsonl"), findings)
+        unordered = [
+            line for line in extent.lines("events.jsonl") if line[1].keys() & {"cause", "taken_back"}
+        ]
+        self._crashes = _check_causes(unordered, findings)
         info, lines = extent.info, extent.lines("events.jsonl")
         self.mesh, self.usable_loss, self.head_ends = mesh, info.usable_loss, info.head_ends
         self.delay_frames = extent.delay_frames
@@ -108,7 +112,7 @@ class History:
         """Each mesh that an `apply` ordered, with its frame."""
         self.taken_back = {
             frame_of(fields, place, "taken_back"): frame_of(fields, place)
-            for place, fields in extent.lines("events.jsonl")
+            for place, fields in unordered
             if fields.get("do") == "apply" and fields.get("refused") and "taken_back" in fields
         }
         """By the frame of an `apply` that was refused only later, the frame of that refusal."""
@@ -119,7 +123,7 @@ class History:
         ]
         self.start_frame = timed[0] - mesh.radio.frames(timed[1]) if timed else None
         """The frame of `at` 0, if there is an event to tell by."""
-        outside = (line for line in extent.lines("events.jsonl") if line[1].get("cause") == "outside")
+        outside = (line for line in unordered if line[1].get("cause") == "outside")
         self.head_ends_lost = [
             frame
             for frame, event in _events(outside, mesh, info.head_ends)
@@ -128,7 +132,7 @@ class History:
         """When one stopped, or its machine was lost, though nobody had ordered it."""
         self._servers_lost = {
             frame_of(fields, place)
-            for place, fields in extent.lines("events.jsonl")
+            for place, fields in unordered
             if fields.get("cause")
             and not any(map(fields.get, ("relays", "controllers", "head_end", "links")))
         }
@@ -306,7 +310,9 @@ class History:
         changes: list[tuple[int, int | set[Link]]] = [*births, *events, *flips.items()]
         amnesiacs: set[int] = set()
         shared: dict[frozenset[Any], frozenset[Any]] = {}  # most changes leave most sets as they were
-        never = frozenset(world.unusable_links())
+        never, backbone = frozenset(world.unusable_links()), None
+        worst = {ends: max(max(loss[:2]) for _, loss in own) for ends, own in self._weather.items()}
+        fickle = {ends for ends, rate in worst.items() if rate > self.usable_loss}.union(self.blocked)
         for frame, change in sorted(changes, key=lambda entry: entry[0]):
             links: tuple[Link, ...] = ()
             if isinstance(change, set):
@@ -319,7 +325,12 @@ class History:
                     action.controllers if action.do == "restart" and action.disk != "kept" else ()
                 )
             if not links or _kinds(world, links) != kinds:
-                now = _situation(world, amnesiacs, never)
+                weathered = change if isinstance(change, set) else links
+                if weathered and backbone and backbone.spares(weathered):
+                    now = _weathered(self.situations[-1][1], world, never)
+                else:
+                    now = _situation(world, amnesiacs, never)
+                    backbone = Backbone(world, fickle) if weathered else None
                 if now.majority:
                     amnesiacs -= world.working_controllers()
                 amiss = now.amiss.about(())._replace(
@@ -406,11 +417,9 @@ def _kinds(world: World, links: Iterable[Link]) -> list[object]:
 def _situation(world: World, amnesiacs: set[int], never: frozenset[Link]) -> Situation:
     """A controller back without its disk is no part of a majority until one, or everyone, can teach it."""
     working, count = world.working_controllers(), len(world.controllers)
-    amiss = Amiss.of(world)
     majority = len(working) == count or 2 * len(working - amnesiacs) > count
-    heavy = amiss.links - never - world.cut  # A link that was never usable has not failed.
-    return Situation(
-        amiss=amiss,
+    situation = Situation(
+        amiss=Amiss.of(world),
         cut=world.unbuilt | world.cut,
         misconfigured=frozenset(world.misconfigured),
         drained=frozenset(world.drained),
@@ -419,12 +428,22 @@ def _situation(world: World, amnesiacs: set[int], never: frozenset[Link]) -> Sit
         unfed=frozenset(world.unfed_gateways()),
         majority=majority,
         controllers=frozenset(working),
-        has_heavy_loss=bool(heavy),
-        settles=heavy.isdisjoint(world.blocked)
-        and (majority or not (amiss.relays - world.unstarted or world.cut or world.loss)),
         why_unreachable=world.why_unreachable(),
         weakly_reached=world.weakly_reached(),
         head_ends=world.working_head_ends(),
+    )
+    return _weathered(situation, world, never)
+
+
+def _weathered(before: Situation, world: World, never: frozenset[Link]) -> Situation:
+    """With the world's losses, which must leave the same relays reachable."""
+    amiss = before.amiss._replace(links=frozenset(world.unusable_links()), blocked=world.blocked)
+    heavy = amiss.links - never - world.cut  # A link that was never usable has not failed.
+    return before._replace(
+        amiss=amiss,
+        has_heavy_loss=bool(heavy),
+        settles=heavy.isdisjoint(world.blocked)
+        and (before.majority or not (amiss.relays - world.unstarted or world.cut or world.loss)),
         is_lossy=bool(world.loss),
         long_bursts=frozenset(ends for ends, length_ms in world.bursts.items() if length_ms > SHORT_BURST_MS),
     )

@@ -1,6 +1,7 @@
 """Where each access point was, and when: `apply` adds, moves and removes them during a run."""
 
-from collections.abc import Iterable
+from bisect import bisect_right
+from collections.abc import Sequence
 from functools import cached_property
 
 from lanterncast.audit.spans import FOREVER, Span, lasting, subtract, union
@@ -10,7 +11,7 @@ Stay = tuple[int, int, AccessPoint]
 
 
 class Housing:
-    def __init__(self, mesh: Mesh, at_launch: int | None, applied: Iterable[tuple[int, Mesh]]) -> None:
+    def __init__(self, mesh: Mesh, at_launch: int | None, applied: Sequence[tuple[int, Mesh]]) -> None:
         """`mesh` has every access point that ever was, those `at_launch` first."""
         count = len(mesh.access_points[:at_launch])
         changes = [[(0, point if n < count else None)] for n, point in enumerate(mesh.access_points)]
@@ -20,6 +21,7 @@ class Housing:
                 own += [(frame, now.get(point.id))] * (now.get(point.id) != own[-1][1])
         self.stays: list[list[Stay]] = [[(a, b, at) for a, b, at in lasting(own) if at] for own in changes]
         """For each access point, each span in which it stood unchanged."""
+        self._applied, self._counts = [frame for frame, _ in applied], dict[tuple[frozenset[int], int], int]()
         self._first_relays = [point.relay for point in mesh.access_points]
         self.removals = [[frame for frame, at in own[1:] if not at] for own in changes]
         """When each left the mesh, and so lost its viewers."""
@@ -42,6 +44,13 @@ class Housing:
 
     def points_at(self, relay: int, frame: int) -> tuple[int, ...]:
         return tuple(point for start, end, point in self._by_relay[relay] if start <= frame < end)
+
+    def count_at(self, relays: frozenset[int], frame: int) -> int:
+        """The access points of all these."""
+        key = relays, bisect_right(self._applied, frame)
+        if key not in self._counts:
+            self._counts[key] = sum(len(self.points_at(relay, frame)) for relay in relays)
+        return self._counts[key]
 
     def divide(self, relay: int, span: Span) -> list[tuple[int, int, tuple[int, ...]]]:
         """The parts of a span in which a relay had access points, each with which."""

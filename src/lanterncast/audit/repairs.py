@@ -175,7 +175,7 @@ class Repairs:
             dark_ap_s=round(sum(by_reason.values()), 3),
             dark_longest_s=dark[0].dark_s if dark else 0.0,
             dark_ap_s_by_reason=by_reason,
-            reachable_aps=sum(len(self._history.housing.points_at(relay, frame)) for relay in reachable),
+            reachable_aps=self._history.housing.count_at(reachable, frame),
             kind=action.do,
         )
 

@@ -39,7 +39,7 @@ def recompute(record: Record, world: World, hearing: Hearing, service: Service) 
     means, worst_5s, switches, viewer_mbps, viewer_frames = [], [], {}, 0.0, 0
     rates = {spot["id"]: [np.zeros(0)] for spot in record.mesh["access_points"]}
     lives = {name: np.zeros((3, record.last + 1), np.int8) for name in rates}
-    got = {name: [np.zeros((2, 0), int)] for name in rates}  # what it asked for and got, while reachable
+    wanted_more = had_no_more = 0
     for spot in record.stays:
         relay = record.index[spot["relay"]]
         stay = slice(max(record.first, spot["start"]), min(record.last + 1, spot["end"]))
@@ -47,7 +47,8 @@ def recompute(record: Record, world: World, hearing: Hearing, service: Service) 
         gets, frames = np.minimum(asks, serves), service.made[relay]
         rate = np.where((gets == asks) & whole[gets, frames], best_mbps, mbps[gets, frames])
         rates[spot["id"]].append(rate[stay][reachable[stay]])
-        got[spot["id"]].append(np.array([asks, gets])[:, stay][:, reachable[stay]])
+        wanted_more += np.count_nonzero(wants := (reachable & (asks >= 2))[stay])
+        had_no_more += np.count_nonzero(gets[stay][wants] < 2)
         viewers = service.viewers(spot["id"]).sum(0)[:, stay]
         viewer_mbps += (viewers * np.minimum(mbps[1:, frames], mbps[serves, frames])[:, stay]).sum()
         viewer_frames += int(viewers.sum())
@@ -67,7 +68,8 @@ def recompute(record: Record, world: World, hearing: Hearing, service: Service) 
     since_0_4_0 = {
         "delay_s": record.delay / record.second,
         "worst_served_leaves_out": len(rates) - len(means),
-        **_shares(np.concatenate(own, axis=1) for own in got.values()),
+        "base_only_share": had_no_more / wanted_more if wanted_more else 0,
+        "frozen_share_p99": _frozen_share_p99(record, world, service, np.zeros(len(record.names))),
     }
     return (since_0_4_0 if record.delay else {}) | {
         "dark_ap_s": dark.sum() / record.second,
@@ -77,7 +79,7 @@ def recompute(record: Record, world: World, hearing: Hearing, service: Service) 
         "worst_served_mbps": min(means, default=None),
         "worst_5s_mbps": min(worst_5s, default=None),
         "viewer_mean_mbps": viewer_mbps / viewer_frames if viewer_frames else None,
-        "longest_outage_s": service.longest_outage_s(world.reachable & (record.housed > 0)),
+        "longest_outage_s": service.longest_outage_s(world.reachable & record.has_viewers),
         "collisions": len(overlaps(record)),
         "epochs": len(record.commits),
         "delay_ms_max": _slowest_picture(record, hearing, service) * record.radio["frame_ms"],
@@ -90,17 +92,16 @@ def recompute(record: Record, world: World, hearing: Hearing, service: Service) 
     }
 
 
-def _shares(points):
-    """Each of `points` has an access point's asks and layers, in each frame in which it was reachable."""
-    frozen, wanted_more, had_no_more = [], 0, 0
-    for asks, gets in (point for point in points if point.size):
-        frozen.append(np.mean(gets == 0))
-        wanted_more += np.count_nonzero(asks >= 2)
-        had_no_more += np.count_nonzero(gets[asks >= 2] < 2)
-    return {
-        "base_only_share": had_no_more / wanted_more if wanted_more else 0,
-        "frozen_share_p99": sorted(frozen)[-1 - len(frozen) // 100] if frozen else None,
-    }
+def _frozen_share_p99(record, world, service, more_dark):
+    """With so many more dark frames at each relay."""
+    frames = {name: np.zeros(2) for name in record.home}
+    for spot in record.stays:
+        relay = record.index[spot["relay"]]
+        stay = slice(max(record.first, spot["start"]), min(record.last + 1, spot["end"]))
+        if len(dark := service.dark[relay, stay][world.reachable[relay, stay]]):
+            frames[spot["id"]] += dark.sum() + more_dark[relay], len(dark)
+    shares = sorted(dark / reachable for dark, reachable in frames.values() if reachable)
+    return shares[-1 - len(shares) // 100] if shares else None
 
 
 def dark_access_points(record: Record, dark: np.ndarray) -> np.ndarray:
@@ -111,14 +112,14 @@ def dark_access_points(record: Record, dark: np.ndarray) -> np.ndarray:
 def check_figures(record: Record, world: World, service: Service, figures: dict) -> Iterator[Breach]:
     at_gateways = service.dark & record.gateway[:, None]
     breaks, slack_s = at_gateways[:, 1:] & ~at_gateways[:, :-1], TOLERANCE["longest_outage_s"]
-    reachable_s = (world.reachable & (record.housed > 0))[:, record.first : record.last + 1].sum(
-        1
-    ) / record.second
-    unsure_s = 0.011 + slack_s * breaks[:, record.first :].sum(1)
+    unsure = record.second * (0.011 + slack_s * breaks[:, record.first :].sum(1))
+    low, high = (_frozen_share_p99(record, world, service, sign * unsure) or 0 for sign in (-1, 1))
     tolerance = TOLERANCE | {
         "dark_ap_s": 0.011 + slack_s * dark_access_points(record, breaks)[record.first :].sum(),
-        "frozen_share_p99": (unsure_s[reachable_s > 0] / reachable_s[reachable_s > 0]).max(initial=0),
+        "frozen_share_p99": 1,  # It has bounds of its own.
     }
+    if record.delay and not low <= (theirs := record.report.get("frozen_share_p99") or 0) <= high:
+        yield Breach("report frozen_share_p99", f"it says {theirs}, the checker finds {low} to {high}")
     if figures["longest_stall_s"] > STALL_S:
         yield Breach("4 air-moves", f"it stood still for {figures['longest_stall_s']} s")
     for key, mine in figures.items():
@@ -127,7 +128,7 @@ def check_figures(record: Record, world: World, service: Service, figures: dict)
             yield Breach(f"report {key}", f"it says {theirs}, the checker finds {mine}")
     if record.delay:  # The two judges differ a little in what they excuse.
         least, most = (
-            service.longest_starvation_s(during & (record.housed > 0))
+            service.longest_starvation_s(during & record.has_viewers)
             for during in (service.owed, world.reachable)
         )
         theirs = record.report.get("longest_starvation_s")

@@ -10,7 +10,7 @@ import numpy as np
 
 from .airtime import running_epoch
 from .city import add_relay
-from .record import Breach, Record, World, stretches, widened
+from .record import NEVER, Breach, Record, World, stretches, widened
 from .schedule import Schedule
 from .service import CALM_SETTLE_S, OUTAGE_S, Service
 
@@ -47,19 +47,21 @@ def check_drains(record: Record, world: World, service: Service) -> Iterator[Bre
 
 
 def check_applied(record: Record, world: World) -> Iterator[Breach]:
-    applies, running = [event for event in world.faults if event["do"] == "apply"], running_epoch(record)
+    applies, running = _owed_meshes(record), running_epoch(record)
     limit, able = OUTAGE_S * record.second, world.majority & world.reachable.any(0)
     stored = np.zeros_like(running)
     for commit in record.commits:
         stored[commit["frame"] :] = commit["epoch"]
-    for event, (chance, epochs) in product(applies, [(world.majority, stored), (able, running)]):
+    for (place, event), (chance, epochs) in product(
+        enumerate(applies), [(world.majority, stored), (able, running)]
+    ):
         start = event["frame"]
         chances = [a for a, b in stretches(chance[start:]) if b - a >= limit]
         if (due := start + min(chances, default=record.frames) + limit) >= record.last:
             continue
-        if any(line.get("taken_back") == start and line["frame"] <= due for line in record.refused):
+        if event.get("refused_in", NEVER) <= due:
             continue
-        orders = [each for each in applies if start <= each["frame"] <= due]
+        orders = [each for each in applies[place:] if each["frame"] <= due]
         wanted = [_contents(each["mesh"]) for each in orders]
         newest = max((epoch for epoch in record.meshes if epoch <= epochs[due]), default=None)
         has_come = any(  # and been followed
@@ -71,6 +73,24 @@ def check_applied(record: Record, world: World) -> Iterator[Breach]:
         kept = [record.index[name] for name in set.intersection(*(set(roofs) for roofs, _, _ in wanted))]
         if chance is able and world.unstarted[kept, due].any():
             yield Breach("apply starts-its-roofs", f"that of frame {start} left one off")
+
+
+def _owed_meshes(record):
+    """Every `apply` in turn. Where some are taken back, the mesh from before them is owed from then on."""
+    owed = []
+    for line in (line for line in record.events_and_refusals() if line["do"] == "apply"):
+        if not line.get("refused"):
+            owed.append(dict(line))
+            continue
+        for place, order in enumerate(owed):
+            is_it = order["frame"] == line.get("taken_back") and not order.keys() & {"refused_in", "restores"}
+            if is_it and _contents(order["mesh"]) == _contents(line["mesh"]):
+                order["refused_in"] = line["frame"]
+                if owed[-1].get("restores") != line["frame"]:
+                    before = owed[place - 1]["mesh"] if place else _at_launch(record)
+                    owed.append({"frame": line["frame"], "mesh": before, "restores": line["frame"]})
+                break
+    return owed
 
 
 def _meshes_in(record, first_epoch, last_epoch):

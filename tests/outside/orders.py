@@ -50,8 +50,8 @@ def check_orders(
     scripted = {(order["at"], order["do"]) for order in script}
     for event in (event for event in record.events if not event.get("cause")):
         key = event.get("at"), event["do"]
-        if key in scripted or event["frame"] not in undoing or event["do"] not in ("apply", "guarantee"):
-            shown[key].append(event)  # The others restore what stood before an `apply` that was taken back.
+        if key in scripted or not (event["frame"] in undoing and _restores(record, event)):
+            shown[key].append(event)
     for event in (line for line in record.refused if line["do"] == "apply" and "taken_back" not in line):
         shown[event["at"], "apply"].append(event)
     for event in (event for event in world.maintenance if event["do"] == "restart"):
@@ -74,6 +74,15 @@ def check_orders(
     for key in {key for key, events in shown.items() if events} - ordered.keys():
         yield Breach("run nothing-fails-by-itself", f"nobody ordered {shown[key]}, and it has no cause"[:400])
     yield from check_signals(record, world, signals)
+
+
+def _restores(record, event):
+    """As an `apply` is taken back. `check_applied` judges the mesh, and a guarantee must be the last one."""
+    if event["do"] != "guarantee":
+        return event["do"] == "apply"
+    earlier = record.events[: record.events.index(event)]
+    ordered = [e["least_mbps"] for e in earlier if e["do"] == "guarantee" and e["ap"] == event["ap"]]
+    return ordered[-1:] == [event["least_mbps"]]
 
 
 def _nearest_frame(frames):

@@ -89,6 +89,11 @@ class Record:
         self.events, self.refused = (
             [e for e in lines if bool(e.get("refused")) == so] for so in (False, True)
         )
+        self._places = [
+            sum(not e.get("refused") for e in lines[:at])
+            for at, line in enumerate(lines)
+            if line.get("refused")
+        ]
         self.meshes = {int(path.stem): json.loads(path.read_text()) for path in folder.glob("meshes/*.json")}
         self.commits = read_lines(folder / "commits.jsonl")
         self.real_viewers = read_lines(folder / "viewers.jsonl")
@@ -128,6 +133,13 @@ class Record:
             a, b = self.index[a], self.index[b]
             self.launch_way_loss[self.way(a, b)], self.launch_way_loss[self.way(b, a)] = rates[0], rates[-1]
 
+    def events_and_refusals(self) -> list[dict]:
+        """In the order of events.jsonl."""
+        lines = list(self.events)
+        for place, line in reversed(list(zip(self._places, self.refused, strict=False))):
+            lines.insert(place, line)
+        return lines
+
     @property
     def launch_loss(self) -> np.ndarray:
         return self.launch_way_loss.max(0)
@@ -165,6 +177,14 @@ class Record:
         for stay in self.stays:
             counts[self.index[stay["relay"]], stay["start"] : stay["end"]] += 1
         return counts
+
+    @cached_property
+    def has_viewers(self) -> np.ndarray:
+        """By relay and frame: it has an access point, or lost it to an `apply` that is then refused."""
+        found = self.housed > 0
+        for line in (line for line in self.refused if "taken_back" in line):
+            found[found[:, line["taken_back"] - 1], line["taken_back"] : line["frame"]] = True
+        return found
 
     def built_by(self, epoch: int) -> tuple[np.ndarray, np.ndarray]:
         """Which relays, and which links, were there at launch or in any mesh up to that epoch."""

@@ -60,9 +60,7 @@ def _outages(record, world, dark):
     return [
         (relay, max(start, record.first), min(end, record.last + 1))
         for relay in set(record.home.values())
-        for start, end in stretches(
-            world.reachable[relay] & dark[relay] & (record.housed[relay] > 0)
-        ).tolist()
+        for start, end in stretches(world.reachable[relay] & dark[relay] & record.has_viewers[relay]).tolist()
         if not dark[relay, start - 1]
         and (world.reachable[relay, end : end + 1].all() or end - start > record.second)
     ]

@@ -1,6 +1,7 @@
 """How both judges treat an `apply` that takes a roof's cable away."""
 
 import json
+from dataclasses import replace
 
 import pytest
 
@@ -40,7 +41,7 @@ def test_an_apply_that_is_not_in_force_in_3_s_must_be_refused_by_then(
         city.wait(5)
     order = {"frame": frame, "do": "apply", "mesh": document(STREET.with_gateways([0]))}
     refusal = order | {"frame": frame + after_frames, "refused": "too slow", "taken_back": frame + of_frame}
-    (tmp_path / "events.jsonl").write_text(f"{json.dumps(order)}\n{json.dumps(refusal)}\n")
+    forge(tmp_path, order, refusal)
     assert run_audit(tmp_path).breach_counts == ({"apply-not-in-force": 1} if is_late else {})
     assert clauses(tmp_path) == ({"apply in-force-in-3-s"} if is_late else set())
 
@@ -53,7 +54,7 @@ def test_w901_a_later_move_that_never_came_excuses_no_earlier_one(tmp_path):
         {"frame": frame + 50 * place, "do": "apply", "mesh": document(STREET.with_gateways([gateway]))}
         for place, gateway in enumerate((0, 4, 0))
     )
-    (tmp_path / "events.jsonl").write_text("".join(json.dumps(order) + "\n" for order in orders))
+    forge(tmp_path, *orders)
     assert run_audit(tmp_path).breach_counts == {"apply-not-in-force": 3}
     assert [breach.clause for breach in judge_folder(tmp_path)[0]].count("apply in-force-in-3-s") >= 3
 
@@ -66,3 +67,36 @@ def test_a_roof_that_a_mesh_names_is_owed_video_though_run_json_leaves_it_out(tm
     info["mesh_sizes"] = [[epoch, 5, 4] for epoch, *_ in info["mesh_sizes"]]
     (tmp_path / "run.json").write_text(json.dumps(info))
     assert info["mesh_sizes"] and run_audit(tmp_path) == city.report
+
+
+def forge(folder, *lines):
+    (folder / "events.jsonl").write_text("".join(json.dumps(line) + "\n" for line in lines))
+
+
+def taken_back(frame, mesh):
+    order = {"frame": frame, "do": "apply", "mesh": document(mesh)}
+    return order, order | {"frame": frame + 290, "refused": "too slow", "taken_back": frame}
+
+
+@pytest.mark.parametrize("says_so", [False, True])
+def test_a_refused_apply_must_not_stay_in_force(tmp_path, says_so):
+    with unaudited(STREET, tmp_path) as city:
+        order, refusal = taken_back(city.frame, STREET.with_gateways([0]))
+        cable(city, "g")
+        city.wait(7)
+    forge(tmp_path, order, *[order | {"frame": refusal["frame"]}] * says_so, refusal)
+    assert run_audit(tmp_path).breach_counts == {"apply-not-in-force": 1}
+    assert clauses(tmp_path) == {"apply in-force-in-3-s"}
+
+
+def test_an_access_point_that_a_refused_apply_removes_is_owed_video_meanwhile(tmp_path):
+    with unaudited(STREET, tmp_path) as city:
+        frame = city.frame
+        city.do("loss", rate=0.99, links=[["a", "b"], ["b", "c"]])
+        city.wait(4.5)
+        city.do("loss", rate=0)
+        city.wait(6)
+    order, refusal = taken_back(frame, replace(STREET, access_points=STREET.access_points[:2]))
+    forge(tmp_path, order, {"frame": frame + 290, "do": "apply", "mesh": document(STREET)}, refusal)
+    assert "starvation" in run_audit(tmp_path).breach_counts and "4 starvation" in clauses(tmp_path)
+    assert "report longest_starvation_s" not in clauses(tmp_path)

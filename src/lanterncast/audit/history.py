@@ -13,6 +13,7 @@ from lanterncast.audit.bursts import LinkLoss, blocked_links
 from lanterncast.audit.extent import Extent
 from lanterncast.audit.growth import Growth
 from lanterncast.audit.housing import Housing
+from lanterncast.audit.refusals import Refusal, take_backs
 from lanterncast.audit.report import Clause, Findings
 from lanterncast.audit.spans import FOREVER, Span, lasting, only_changes, touches, union
 from lanterncast.audit.spool import Spool
@@ -110,13 +111,10 @@ class History:
         self.growth = Growth(extent, mesh, [(f, applied_mesh(e)) for f, e in events if e.do == "apply"])
         self.applied = applied = self.growth.applied
         """Each mesh that an `apply` ordered, with its frame."""
-        self.taken_back = {
-            frame_of(fields, place, "taken_back"): frame_of(fields, place)
-            for place, fields in unordered
-            if fields.get("do") == "apply" and fields.get("refused") and "taken_back" in fields
-        }
-        """By the frame of an `apply` that was refused only later, the frame of that refusal."""
-        self.housing = Housing(mesh, info.access_points, applied)
+        has_refusals = any("taken_back" in fields for _, fields in unordered)
+        self.take_backs = take_backs(_refusals(extent, mesh) if has_refusals else (), applied)
+        in_doubt = [(applied[each.refused[0]][0], each.frame) for each in self.take_backs]
+        self.housing = Housing(mesh, info.access_points, applied, in_doubt)
         self._retired_links = [
             (0, frozenset[Link]()),
             *((frame, new.retired_links) for frame, new in applied),
@@ -393,6 +391,16 @@ def _events(
                 known if timed else known | {"at": 0}, mesh, MAX_CONTROLLERS, place, head_ends
             )
             yield frame_of(fields, place), event if timed else msgspec.structs.replace(event, at=-1)
+
+
+def _refusals(extent: Extent, mesh: Mesh) -> Iterator[Refusal]:
+    given = 0
+    for place, fields in (line for line in extent.lines("events.jsonl") if line[1].get("do") == "apply"):
+        if not fields.get("refused"):
+            given += 1
+        elif "taken_back" in fields:
+            ((frame, event),) = _events([(place, fields | {"refused": None})], mesh)
+            yield Refusal(frame, frame_of(fields, place, "taken_back"), applied_mesh(event), given)
 
 
 def _controllers_needed(events: list[tuple[int, Event]], guess: bool) -> int:

@@ -4,15 +4,25 @@ from bisect import bisect_right
 from collections.abc import Sequence
 from functools import cached_property
 
-from lanterncast.audit.spans import FOREVER, Span, lasting, subtract, union
+from lanterncast.audit.spans import FOREVER, Span, covers, lasting, subtract, union
 from lanterncast.model.mesh import AccessPoint, Mesh
 
 Stay = tuple[int, int, AccessPoint]
 
 
 class Housing:
-    def __init__(self, mesh: Mesh, at_launch: int | None, applied: Sequence[tuple[int, Mesh]]) -> None:
-        """`mesh` has every access point that ever was, those `at_launch` first."""
+    def __init__(
+        self,
+        mesh: Mesh,
+        at_launch: int | None,
+        applied: Sequence[tuple[int, Mesh]],
+        in_doubt: Sequence[Span] = (),
+    ) -> None:
+        """`mesh` has every access point that ever was, those `at_launch` first.
+
+        Each of `in_doubt` runs from an `apply` to its refusal. Whoever that removed is owed video meanwhile.
+        """
+        self._in_doubt = in_doubt
         count = len(mesh.access_points[:at_launch])
         changes = [[(0, point if n < count else None)] for n, point in enumerate(mesh.access_points)]
         for frame, new in applied:
@@ -34,7 +44,12 @@ class Housing:
     def vacant(self) -> dict[int, list[Span]]:
         """For each relay that ever had an access point, when it had none."""
         housed = ((relay, union(stay[:2] for stay in own)) for relay, own in enumerate(self._by_relay) if own)
-        return {relay: subtract([(0, FOREVER)], spans) for relay, spans in housed}
+        return {
+            relay: subtract(
+                [(0, FOREVER)], union(spans + [s for s in self._in_doubt if covers(spans, s[0] - 1)])
+            )
+            for relay, spans in housed
+        }
 
     def relay_of(self, point: int, frame: int) -> int:
         """Where it stood then, or had last stood, or else would first stand."""

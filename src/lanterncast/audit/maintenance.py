@@ -96,14 +96,14 @@ class Maintenance:
     def check_applied(self, at_launch: int | None, running: Running, judged: Span) -> None:
         """Its mesh or a later one is stored after 3 s with a majority, and runs after 3 s with air too.
 
-        Or else its refusal is on record by then.
+        Or else its refusal is on record by then, and the mesh from before it is owed in the same way.
         """
         growth, files, mesh = self._history.growth, self._history.growth.files, self._mesh
         later = frozenset(range(growth.at_launch.relays, len(mesh.relays)))
         first = dataclasses.replace(
             growth.mesh_of(0), access_points=mesh.access_points[:at_launch], retired=later
         )
-        applied, epochs = self._history.applied, [*files, *growth.lacking]
+        (applied, refused_in), epochs = self._with_restorations(first), [*files, *growth.lacking]
 
         def reached(frame: int, must_run: bool) -> int:
             ran = value_at(running, frame)
@@ -137,13 +137,25 @@ class Maintenance:
         for number, (start, _) in enumerate(applied):
             for must_run, able in ((False, self._with_majority), (True, self._able)):
                 due = self._deadline(start, able)
-                is_refused = self._history.taken_back.get(start, FOREVER) <= due
-                if start < judged[0] or due >= judged[1] or is_refused:
+                if start < judged[0] or due >= judged[1] or refused_in[number] <= due:
                     continue
                 if found := list(undone(number, due, must_run)):
                     for relay, what in found:
                         self._findings.add(Clause.NOT_APPLIED, due, relay, what)
                     break
+
+    def _with_restorations(self, at_launch: Mesh) -> tuple[list[tuple[int, Mesh]], list[int]]:
+        """Each mesh that was ordered or is owed again, with its frame; and when each was refused."""
+        given = self._history.applied
+        orders, refused_in = list(given), [FOREVER] * len(given)
+        for back in self._history.take_backs:
+            for number in back.refused:
+                refused_in[number] = back.frame
+        for back in reversed(self._history.take_backs):
+            before = given[back.refused[0] - 1][1] if back.refused[0] else at_launch
+            orders.insert(back.place, (back.frame, before))
+            refused_in.insert(back.place, FOREVER)
+        return orders, refused_in
 
     def drains(self, running: Running, counted: Span) -> list[Drain]:
         return sorted(self._drains(running, counted), key=lambda drain: drain.frame)

@@ -17,7 +17,7 @@ from lanterncast.controller import rollout
 from lanterncast.controller.inbox import Inbox
 from lanterncast.faults.desk import Desk
 from lanterncast.model.scenario import Event
-from lanterncast.model.standing_orders import StandingOrders
+from lanterncast.model.standing_orders import Request, StandingOrders
 from lanterncast.model.world import World
 from tests.simulation.stories import sketch
 from tests.simulation.test_maintenance import document
@@ -42,6 +42,8 @@ class State:
     confirmed: frozenset = frozenset()
     is_refused: bool = False
     is_abandoned: bool = False
+    left: Request | None = None
+    """What the last desk had on the way when it ended."""
 
     def key(self):
         desk = self.desk
@@ -107,16 +109,18 @@ def steps_of_the_desk(now, restarts):
         waiting = frozenset(number for number in now.waiting if now.orders[number] != TENT)
         yield now.with_desk(give_up, is_refused=True, waiting=waiting)
     for first in range(len(now.store)) if now.desk.term < restarts else ():
-        yield replace(now, desk=new_desk(now.desk.term + 1), read=first, waiting=frozenset())
+        desk, left = new_desk(now.desk.term + 1), now.desk.request or now.left
+        yield replace(now, desk=desk, read=first, waiting=frozenset(), left=left)
 
 
 def steps_of_a_controller(now, n):
     inbox = now.inboxes[n]
-    if now.desk.request:
-        (told := copy.copy(inbox)).hear_request(now.desk.request)
+    for request in filter(None, (now.desk.request, now.left)):
+        (told := copy.copy(inbox)).hear_request(request)
         yield now.with_controller(n, inboxes=told)
     yield now.with_controller(n, inboxes=Inbox())  # Its last swap may still be on the way.
     (leading := copy.copy(inbox)).hear_store(stored := now.store[-1])
+    yield now.with_controller(n, inboxes=copy.copy(leading))
     if request := leading.request:
         leading.propose(rollout.answered(stored, request, MESH, trusted=MESH))
         yield now.with_controller(n, inboxes=leading, swaps=leading.orders)
@@ -169,7 +173,8 @@ def explore(controllers, restarts, orders=TWO_DRAINS):
 
 
 @pytest.mark.parametrize(
-    ("controllers", "restarts", "orders"), [(1, 2, (*TWO_DRAINS, ("undrain", "a"))), (2, 1, WITHDRAWN)]
+    ("controllers", "restarts", "orders"),
+    [pytest.param(1, 2, (*TWO_DRAINS, ("undrain", "a")), marks=pytest.mark.long), (2, 1, WITHDRAWN)],
 )
 def test_d101_d107_d108_a_confirmed_order_stands_until_it_is_withdrawn(controllers, restarts, orders):
     assert explore(controllers, restarts, orders) == (None, True)

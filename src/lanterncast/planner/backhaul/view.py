@@ -163,16 +163,8 @@ class View:
     ) -> dict[int, tuple[int | None, int, bool]]:
         """For each relay that anything reaches: its parent, its layers, and whether they come by backhaul."""
         tree: dict[int, tuple[int | None, int, bool]] = dict.fromkeys(self.real.gateways, (None, top, False))
-        queue = sorted(
-            (
-                _Way(
-                    DOWN * (relay in self._now.dead_relays), -top, -self.real.layers[-1].mbps, False, 0, False
-                ),
-                relay,
-                -1,
-            )
-            for relay in self.real.gateways
-        )
+        start = _Way(CLEAR, -top, -self.real.layers[-1].mbps, is_new=False, hops=0, is_across=False)
+        queue = sorted((start._replace(grade=DOWN * (g in self._now.dead_relays)), g, -1) for g in tree)
         while queue:
             way, relay, parent = heapq.heappop(queue)
             if parent >= 0 and relay in tree:
@@ -187,26 +179,15 @@ class View:
         """To each relay that the sender could feed."""
         rows, port, layers = found.rows, self.mesh.port, len(found.rows[sender].slots)
         for relay in self.real.neighbours[sender] if layers else ():
-            pair, is_new = (
-                link(sender, relay),
-                sender not in (rows[relay].parent, rows[port.get(relay, relay)].parent),
-            )
+            pair = link(sender, relay)
+            is_new = sender not in (rows[relay].parent, rows[port.get(relay, relay)].parent)
             grade = max(self._air_grades.get(pair, CLEAR), UNPAID * (is_new and pair in self._lossy))
             yield relay, _Way(grade, -layers, -math.inf, is_new, 1, False)
         for relay in self.real.backhaul_at.get(sender, ()):
             pair, mbps = link(sender, relay), self._video_mbps[link(sender, relay)]
             is_new = rows[port[relay]].parent != self.mesh.throttle.get(pair, port[sender])
-            yield (
-                relay,
-                _Way(
-                    self._backhaul_grades.get(pair, CLEAR),
-                    -layers_within(rates, mbps),
-                    -mbps,
-                    is_new,
-                    1,
-                    True,
-                ),
-            )
+            grade = self._backhaul_grades.get(pair, CLEAR)
+            yield relay, _Way(grade, -layers_within(rates, mbps), -mbps, is_new, 1, True)
 
     @cached_property
     def _video_mbps(self) -> dict[Link, float]:

@@ -48,7 +48,9 @@ That is the stated rule, so it stays. `--whole-layers` gives each roof what its 
 
 ### Checks
 
-1,200 random meshes of 3 to 40 relays, with 4,800 repairs under deaths, cuts, losses and drains, were judged by a second checker that shares no code with the planner. No plan broke a rule, and no repair left a reachable relay dark.
+Random meshes of 3 to 40 relays were planned, and repaired under deaths, cuts, losses and drains. A second checker that shares no code with the planner judged every plan, and none ever broke a rule.
+Earlier rounds found other faults: a rescue whose tree led through a link too thin for the base layer, a repair that was dropped while a relay hung on a weak link, and steps that moved slots for ever.
+After those were mended, 600 new meshes and 2,400 repairs left no reachable relay dark, and every improvement came to an end.
 NYC Mesh with only its real gateways gets 2 Mbps, as it does with 26 invented ones; the bound rules out 2.4 on the air.
 Without backhaul, 22 simulated runs gave the same records, and three cities the same plans, in times within the machine's noise.
 

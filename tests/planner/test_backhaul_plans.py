@@ -14,6 +14,7 @@ from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Mesh, Radio, Sit
 from lanterncast.model.plan import Conditions
 from lanterncast.model.rules import left_dark
 from lanterncast.model.score import heard_layers, reachable, received_layers
+from lanterncast.planner.backhaul.planning import changed
 from lanterncast.planner.rescue import rescue_plan, site_turns
 from lanterncast.planner.what_if import worst_losses
 
@@ -123,6 +124,18 @@ def test_a_repair_goes_round_by_either_kind_of_link(failure):
     repaired = api.repair(RING, first, now)
     assert api.score(RING, repaired, now).floor_mbps == 6
     assert not any(repaired.rows[relay].most_layers for relay in now.drained)
+
+
+def test_a_step_that_only_moves_slots_is_no_change():
+    """Or a caller who improves until nothing changes might never stop."""
+
+    def moved(ported, plan, now):
+        shifted = (tuple(tuple((slot + 1) % 100 for slot in own) for own in row.slots) for row in plan.rows)
+        rows = (structs.replace(row, slots=slots) for row, slots in zip(plan.rows, shifted, strict=True))
+        return structs.replace(plan, rows=tuple(rows))
+
+    first = planned(RING)
+    assert changed(moved, RING, first, Conditions.of(RING)) is first
 
 
 def test_in_the_rescue_every_backhaul_link_carries_the_base_layer():

@@ -42,7 +42,7 @@ def planned(search: Callable[..., Plan], mesh: Mesh, conditions: Conditions, **o
 def changed(
     step: Callable[..., Plan], mesh: Mesh, plan: Plan, conditions: Conditions, **options: Any
 ) -> Plan:
-    """What `step(mesh, plan, conditions, **options)` makes of a plan. It is `plan` if nothing differs."""
+    """What `step(mesh, plan, conditions, **options)` makes of a plan. It is `plan` if only slots move."""
     if not mesh.backhaul:
         return step(mesh, plan, conditions, **options)
     view = View.of(mesh, plan, conditions)
@@ -51,11 +51,13 @@ def changed(
     start = view.ported_plan(plan)
     found = step(view.mesh, start, view.conditions(start), **options)
     real = _real(view, found, options.get("whole_layers", False))
+    if _shape(real) == _shape(plan):
+        return plan
     # A step that reversed a tap has gained less than it thought, so a plan that still serves may be better.
     was_misled = (
         view.reversed_taps(found) and real.drained == plan.drained and not left_dark(mesh, plan, conditions)
     )
-    return plan if real == plan or (was_misled and not _is_fairer(mesh, real, plan, conditions)) else real
+    return plan if was_misled and not _is_fairer(mesh, real, plan, conditions) else real
 
 
 def raised(
@@ -87,6 +89,11 @@ def raised(
         if plan is before or misses > MOST_MISSES or time.monotonic() > end:
             break
     return vetted(mesh, best, conditions)
+
+
+def _shape(plan: Plan) -> object:
+    """All but which slots are held. A step whose new tree is not the widest may leave no other trace."""
+    return plan.ladder, [(row.parent, [*map(len, row.slots)], row.drained, row.backhaul) for row in plan.rows]
 
 
 def _is_fairer(mesh: Mesh, new: Plan, old: Plan, now: Conditions) -> bool:

@@ -11,6 +11,7 @@ from lanterncast.faults.installer import Installer
 from lanterncast.model.mesh import mesh_json, parse_mesh
 from lanterncast.model.standing_orders import Phase
 from lanterncast.simulation.simulation import Simulation
+from lanterncast.simulation.swarm import run_seed
 from lanterncast.wire.cable import DRAINING, Feed
 from tests.faults.test_desk import with_roof
 from tests.simulation.stories import running
@@ -278,3 +279,7 @@ def test_w1000_a_cable_too_thin_for_any_video_can_be_left_at_once(
         assert cabled(city) == "g" and not city.dark()
     assert not any("refused" in event for event in events(tmp_path))
     assert {city.report.verdicts[promise] for promise in (1, 2, 3)} == {"kept"}
+
+
+def test_f1160_a_cut_off_sender_whose_only_slot_goes_to_a_new_roof_is_left_sending_nothing():
+    assert not run_seed(39, 20, growth=True).problems

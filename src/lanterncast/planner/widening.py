@@ -41,7 +41,10 @@ def widened(mesh: Mesh, plan: Plan, conditions: Conditions, *, whole_layers: boo
     carried = (draft.air.holds >= draft.ladder)[:, 1:].cumprod(axis=1).sum(axis=1)
     draft.cut(short := np.flatnonzero(draft.level > carried), carried[short])
     draft.grow_tree()
-    return draft.finish()
+    rows = list((plan := draft.finish()).rows)
+    for relay in short.tolist():  # If a layer had lost all its slots, the draft saw no change in the row.
+        rows[relay] = replace(rows[relay], slots=rows[relay].slots[: draft.level[relay]])
+    return replace(plan, rows=tuple(rows))
 
 
 def _without_clashes(mesh: Mesh, plan: Plan) -> Plan:

@@ -84,7 +84,8 @@ class Show:
         self.inbox.hear_store(stored)
         if self.faults.desk.request:
             self.inbox.hear_request(self.faults.desk.request)
-        all_run = stored.goal_in(mesh) is mesh and self.world.down_relays() <= mesh.retired
+        goal = stored.goal_in(mesh)
+        all_run = self.world.down_relays().intersection(range(len(goal.relays))) <= goal.retired
         if request := self.inbox.request:
             trusted = (
                 stored.fallback if stored.phase is Phase.PROVING and stored.fallback else stored
@@ -435,3 +436,17 @@ async def test_an_apply_that_waits_in_vain_behind_another_says_so(monkeypatch):
     monkeypatch.setattr(acting, "OPEN_S", 0)
     with pytest.raises(UserError, match="an earlier apply was still under way"):
         await show.order("apply", mesh=document(DIAMOND), may_strand=())
+
+
+@story
+async def test_w823_an_apply_is_answered_though_the_next_is_still_being_proven():
+    show = Show()
+    first = await show.ask("apply", mesh=with_roof(document(DIAMOND, without="a"), "n", "g", "c"))
+    second = await show.ask(
+        "apply", mesh=with_roof(with_roof(document(DIAMOND, without="ab"), "n", "g", "c"), "m", "g", "c")
+    )
+    while not show.store[-1].mesh_in(DIAMOND).retired:
+        await show.play(0.1)
+    show.new_paths_work = False
+    await show.play(0.5)
+    assert (await first).mesh and not second.done()

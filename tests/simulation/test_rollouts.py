@@ -283,3 +283,15 @@ def test_w1000_a_cable_too_thin_for_any_video_can_be_left_at_once(
 
 def test_f1160_a_cut_off_sender_whose_only_slot_goes_to_a_new_roof_is_left_sending_nothing():
     assert not run_seed(39, 20, growth=True).problems
+
+
+def test_w1161_no_roof_is_removed_for_an_apply_that_may_yet_be_taken_back_for_a_new_one(
+    tmp_path, monkeypatch
+):
+    keep_off(monkeypatch)
+    with running(DIAMOND, tmp_path) as city:
+        city.do("apply", mesh=with_roof(document(DIAMOND, without="a"), "n", "d"))
+        city.wait(7)
+    assert was_taken_back(city, tmp_path) and not any(
+        1 in commit.plan.drained for commit in city.commits.values()
+    )

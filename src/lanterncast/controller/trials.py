@@ -48,17 +48,22 @@ def of_request(
 
 def of_rollout(frame: int, commit: Commit, beliefs: Beliefs, believed: Conditions) -> Trial | None:
     """None while somebody would depend on a link that is not reported to work, or on an unproven cable.
+    Likewise while a new roof has yet to be heard, since the `apply` is taken back if that does not start.
 
     A failure of an old gateway proves nothing about the new, so it counts as working for what is owed.
     """
     orders, links = commit.orders, beliefs.links
     bridge, goal = orders.mesh_in(beliefs.mesh), orders.goal_in(beliefs.mesh)
-    drained, leaving = (
-        orders.drained_in(goal),
-        _feeding(bridge, bridge.retired) - _feeding(goal, goal.retired),
-    )
+    drained = orders.drained_in(goal)
+    leaving = _feeding(bridge, bridge.retired) - _feeding(goal, goal.retired)
     unproven = {cable(g) for g in goal.gateways if leaving and not beliefs.lines.is_proven(frame, g)}
-    unheard = bridge.links_at({relay for relay, at in enumerate(beliefs.word_at) if at < 0})
+    silent = {relay for relay, at in enumerate(beliefs.word_at) if at < 0}
+    awaited = orders.fallback and silent & orders.fallback.mesh_in(goal).retired
+    if awaited and beliefs.is_fed(frame):  # With no video, no plan is aired that could start them.
+        hindered = (links.reported - goal.links_at(awaited)) | links.losses.unusable
+        if awaited & _joined(goal, hindered, drained):
+            return None
+    unheard = bridge.links_at(silent)
     dead = {g for g in bridge.gateways if (own := bridge.links_at({g})) and own <= links.reported}
     others_dead = bridge.links_at((dead - leaving).union(links.presumed_dead))
     of_the_old = (bridge.links_at(dead & leaving) - others_dead).union(map(cable, leaving))
@@ -66,9 +71,8 @@ def of_rollout(frame: int, commit: Commit, beliefs: Beliefs, believed: Condition
     for lossy in (links.losses.unusable, frozenset[Link]()):
         had = _joined(bridge, (links.reported - of_the_old) | lossy | unproven, orders.drained_in(bridge))
         had -= dead
-        owed |= (
-            due := {relay for relay in had & _joined(goal, lossy, drained) if goal.access_points_at[relay]}
-        )
+        due = {relay for relay in had & _joined(goal, lossy, drained) if goal.access_points_at[relay]}
+        owed |= due
         sure = _joined(goal, links.reported | links.unreported | unheard | lossy | unproven, drained)
         if not due <= sure:
             return None

@@ -174,12 +174,12 @@ class Acting:
     def _is_decided(self, action: Action) -> bool:
         """An `apply` that was taken back before it was confirmed needs no store to stay so."""
         faults, desk = self._faults, self._faults.desk
-        if not faults.orders_are_on_record or any(applied.action is action for applied in desk.applies):
+        if not faults.orders_are_on_record or desk.is_pending(action):
             return False
         why, was_confirmed = self._refusals[id(action)]
         if why:
             return desk.is_stored or not was_confirmed
-        return desk.is_stored if action.mesh else desk.is_answered
+        return desk.is_open if action.mesh else desk.is_answered
 
     def _must_wait(self, event: Event) -> bool:
         """Or neither action could be told whether the disk was replaced. A `kill` may come between tries."""

@@ -65,6 +65,8 @@ class Desk:
         self.closings = 0
         """How often the store has shown another's orders since it first opened. Its own may then be lost."""
         self.applies: list[Applied] = []
+        self._unconfirmed: list[Applied] = []
+        """Those that the store has had in force, until it has answered a request that knows so."""
         self.on_refusal: Callable[[Applied, str], None] = lambda applied, why: None
         self._world, self._send, self._number = world, send, 0
         self._goal: Mesh | None = None
@@ -87,6 +89,10 @@ class Desk:
         """Whether the world's is surely the store's newest, and is all but certain not to be taken back."""
         mesh = self._world.mesh
         return self.is_open and self.stored.settled_in(mesh) is mesh and not any(map(self._off, self.applies))
+
+    def is_pending(self, order: Action) -> bool:
+        """Whether this `apply` could still be taken back, by the desk or by the leader."""
+        return any(applied.action is order for applied in (*self.applies, *self._unconfirmed))
 
     def judged(self, event: Event, resolve: Callable[[Event], Action]) -> Action | None:
         """What is to be done for an order, or None if that is not known yet, and it must be asked again.
@@ -128,14 +134,18 @@ class Desk:
     def hear_stored(self, epoch: int, orders: StandingOrders) -> None:
         """Call with each commit of this run, and then `inherited`."""
         before, self.stored = self.stored, orders if orders.serial != self.stored.serial else self.stored
+        if self.request and orders.receipt_for(self.request) and not self.request.is_dry_run:
+            self._unconfirmed = []
         if self.request and self.request.follows != orders.serial:
             self.request = None
         is_anothers = orders.receipts != before.receipts and orders.serial > before.serial
         if self.is_open and is_anothers and orders.receipts[-1].sender != self.term:
             self.is_open, self.closings, self.applies, self._last = False, self.closings + 1, [], None
+            self._unconfirmed = []
         if self.is_open and self.stored is not before:
             self._note_in_force(epoch)
             self._keep_asking()
+            self._unconfirmed = [] if self.is_stored else self._unconfirmed
 
     def inherited(self) -> Iterator[Action]:
         """What brings the world into line with the store. It must take each before the next is drawn."""
@@ -200,6 +210,7 @@ class Desk:
             mesh = self.stored.mesh_in(self._world.mesh)
             asked = [n for n, applied in enumerate(self.applies) if applied.mesh is mesh]
             for applied in self.applies[: max(asked, default=-1) + 1]:
+                self._unconfirmed = self._unconfirmed + [applied] * (not applied.epoch)
                 applied.epoch = applied.epoch or epoch
 
     def _keep_asking(self) -> None:

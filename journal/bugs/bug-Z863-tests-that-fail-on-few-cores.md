@@ -6,7 +6,7 @@
 
 It failed 2 of 4 times on two cores beside a load on memory, as the store kept losing its majority.
 
-**Cause.** The trial needs 1.8 to 1.95 cores. Relays and transmitters take about 1.3 of them at a real-time priority, and for some seconds 1.9. The controllers and etcd get what is left, so slightly slower cores starve them.
+**Cause.** The trial needs 1.8 to 1.95 cores. Relays and transmitters take about 1.3 of them at a real-time priority. The controllers and etcd get what is left, so slightly slower cores starve them.
 Ordinary load does not show it, since it yields to the relays: the test passed 3 of 3 beside two processes that churned memory on its cores, and 5 of 5 alone. A process of higher priority that took a fifth of each core gave the old failure at the first try.
 
 | Change | Saves | With 15% of each core taken | Kept |

@@ -31,3 +31,8 @@ These were left as they are:
 - A break that is dated up to 0.5 s before a head-end's loss counts as beginning with it, since a break is dated from the last good picture.
 
 The stricter judges found no breach in the product's simulated runs.
+
+## Refusals
+
+Another model then planted false refusals, and both judges passed them. The mesh from before a refused `apply` is now owed within 3 s, and an access point that it removed is owed video meanwhile. The audit's waits for a witness or for disks no longer excuse an `apply`.
+A roof that is switched off for an `apply` that is then refused still counts as unreachable.

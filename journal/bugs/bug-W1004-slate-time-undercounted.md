@@ -6,4 +6,6 @@
 
 **Fix.** A picture counts until the next. What the cap was for is now subtracted by name: time with no working head-end, and time for which the record lacks pictures. Held pictures had the same fault and have the same fix.
 
+The tester's script now finds 15.0 s of 15.0, with the air at 0.45 of real time.
+
 **Tests.** `test_w1004_...` in tests/audit/test_verdicts.py.

@@ -144,3 +144,18 @@ def test_the_source_command_chooses_one_and_says_what_is_on_the_air(run, capsys)
         )
         assert main(["source", "3", "--url", url]) == 2 and "from 1 to 2" in capsys.readouterr().err
         assert main(["source", "auto", "--url", url]) == 0 and run.source.lineup.chosen is None
+
+
+def test_w1153_drain_is_not_called_safe_if_the_way_round_has_failed_meanwhile(run, capsys):
+    async def perform(event, obey=run.perform):
+        action = await obey(event)
+        run.do("cut", links=(("b", "c"),))
+        return action
+
+    run.perform = perform
+    with serving(run, SECRET) as url:
+        assert main(["drain", "a", "--url", url]) == 2
+    assert (
+        "do not switch a off: no other path leads to 2 of the access points: at-c, at-d"
+        in capsys.readouterr().err
+    )

@@ -17,10 +17,15 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> int:
     cluster, names = Remote(args), ", ".join(args.relays)
-    stranded = cluster.get("/drain?" + urlencode({"relay": args.relays}, doseq=True))["stranded"]
-    dark = f"no other path leads to {len(stranded):,} of the access points: {', '.join(stranded)}"
-    if stranded and not args.anyway:
-        raise UserError(f"{dark}. Nothing was drained; --anyway lets them go dark")
+
+    def look_for_paths(outcome: str) -> tuple[list[str], str]:
+        stranded = cluster.get("/drain?" + urlencode({"relay": args.relays}, doseq=True))["stranded"]
+        dark = f"no other path leads to {len(stranded):,} of the access points: {', '.join(stranded)}"
+        if stranded and not args.anyway:
+            raise UserError(outcome.format(names=names, dark=dark))
+        return stranded, dark
+
+    look_for_paths("{dark}. Nothing was drained; --anyway lets them go dark")
     cluster.act({"do": "drain", "relays": args.relays} | ({} if args.anyway else {"may_strand": []}))
 
     def is_idle(status: dict[str, Any]) -> bool:
@@ -29,6 +34,7 @@ def run(args: argparse.Namespace) -> int:
     if not is_idle(status := cluster.wait_until(is_idle)):
         why = status["health"]["text"]
         raise UserError(f"do not switch {names} off yet: not drained after {PATIENCE_S} s ({why}); ask again")
+    stranded, dark = look_for_paths("do not switch {names} off: {dark}. `undrain` ends the drain")
     if (left_out := status["left_out"] and cluster.left_out()) and not args.anyway:
         raise UserError(f"do not switch {names} off: {no_room_words(left_out)}. `undrain` ends the drain")
     verdict = f"but {no_room_words(left_out)}" if left_out else "and safe to switch off"

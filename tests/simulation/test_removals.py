@@ -6,6 +6,7 @@ import pytest
 
 from benchmarks.room import admitted
 from lanterncast.air.air import Air
+from lanterncast.head_end.head_end import HeadEnd
 from lanterncast.model.mesh import mesh_json
 from lanterncast.model.standing_orders import StandingOrders
 from lanterncast.model.world import State
@@ -137,6 +138,25 @@ def test_l105_an_added_roof_keeps_to_the_plan_when_the_store_and_the_airs_comman
 def test_t113_a_removed_gateway_is_fed_until_one_that_stays_has_run_that_epoch():
     """In this run it is the only live one, and must air the epochs for which two new ones wait."""
     assert not run_seed(23, 25, growth=True).problems
+
+
+def test_t113_a_removed_gateways_own_report_does_not_end_its_feed(tmp_path, monkeypatch):
+    """The swarm's run above no longer shows this, now that an `apply` may be taken back."""
+
+    def note(head_end, so_far, removed=HeadEnd.gateways_removed):
+        given_up.update(now := removed(head_end, so_far))
+        return now
+
+    given_up = set()
+    monkeypatch.setattr(HeadEnd, "gateways_removed", note)
+    with running(TWO_ENDS, tmp_path) as city:
+        city.do("kill", relays=["h"])
+        city.do("apply", mesh=document(TWO_ENDS, without="g"))
+        city.wait(4)
+        assert city.plan.drained == {0} and not given_up
+        city.do("restart", relays=["h"])
+        city.wait(4)
+        assert len(given_up) == 1
 
 
 def test_t202_a_drain_soon_after_links_were_removed_uses_the_way_round_that_is_left():

@@ -138,3 +138,21 @@ def test_w1005_without_the_emulator_links_lead_to_the_roofs_and_an_unknown_addre
         )
     assert re.findall("<p>(http.*?)</p>", named) == ["http://10.1.0.7:8800/view/at-a"]
     assert all_of_them.count("<svg") == 5 and "http://192.168.1.1:8800/view/at-d" in all_of_them
+
+
+@pytest.mark.parametrize(
+    ("failure", "text"),
+    [
+        ({"verb": "cut", "links": [["b", "c"]]}, "1 of 4 dark"),
+        ({"verb": "loss", "links": [["b", "c"]], "rate": 1}, "1 of 4 dark"),
+        ({"verb": "kill", "relays": ["b"]}, "2 of 4 dark"),
+        ({"verb": "drain", "relays": ["b"]}, "1 dark for maintenance"),
+    ],
+)
+def test_w1155_who_loses_the_way_round_a_drained_roof_is_dark_for_that_failure(failure, text):
+    run, monitor, log = watched(sketch("gac", "gbc"))
+    run.do("drain", relays=["a"])
+    run.do(**failure)
+    run.served[run.world.mesh.relay_index["c"]] = 0
+    wait(monitor, 0.2, log)
+    assert look(monitor, log)["health"]["text"] == text

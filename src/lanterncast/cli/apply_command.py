@@ -105,6 +105,8 @@ def _expected(
     if after.revisions != before.revisions:
         after = install(before).admit(after)
     check_rescue(before, after)
+    if "method" not in planning:
+        return None, "no rate can be foreseen, since the cluster runs a release before 0.5.0"
     if planning["method"] not in METHODS:  # A server's word is no reason to import code here.
         return None, "no rate can be foreseen, since the cluster runs a scheduler of its own"
     world = World(before)

@@ -6,6 +6,8 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from lanterncast.model.plan import Conditions
+from lanterncast.model.score import unusable_links
 from lanterncast.model.world import Why, World
 from lanterncast.web.operator.moves import Moves
 
@@ -73,7 +75,7 @@ class Darkness:
         """
         world, why_before = self._world, self.why
         if world.reachable() is not self._explained:  # Every event makes a new one.
-            self._explained, reasons = world.reachable(), world.why_unreachable()
+            self._explained, reasons = world.reachable(), _reasons(world)
             whys = [WHYS.index(reasons.get(relay, Why.OUTAGE).value) for relay in range(len(world.relays))]
             self._mesh_why = np.array(whys, dtype=np.intp)[self._homes]
         past_the_relay = np.isin(self._homes, list(unserved & world.reachable()))
@@ -109,3 +111,14 @@ class Darkness:
                 names = [points[point].id for point in dark[:most_named].tolist()]
                 groups.append(DarkGroup(why, len(dark), round(float(self.spell_s[dark[0]]), 1), names))
         return groups
+
+
+def _reasons(world: World) -> dict[int, Why]:
+    """A drain is to blame only if it leaves no way round. If that way has failed since, the failure is."""
+    reasons, mesh = world.why_unreachable(), world.mesh
+    behind = {relay for relay, why in reasons.items() if why is Why.MAINTENANCE}
+    if behind := behind - (off := world.down_relays() & (world.drained | world.unstarted)):
+        never_usable = mesh.retired_links | unusable_links(Conditions.of(mesh))
+        with_a_way_round = mesh.hops(never_usable, off | mesh.retired, drained=world.drained)
+        reasons |= dict.fromkeys(behind.intersection(with_a_way_round), Why.CUT_OFF)
+    return reasons

@@ -1,0 +1,12 @@
+# F1023: a large lossy city held up the stream
+
+**Found by** runs of metropolis-2k and metropolis-4k on real, one-way links.
+
+**Cause.** Each poor link that failed or returned made the leader search the whole city several times. It filled its core, and the store's traffic passes through its loop.
+The head-end then missed its heartbeats, and ran the same searches on the thread that sends video.
+
+**Fix.** [Paths are kept up to date, and a large city's head-end keeps watch in another process](../paths-kept-up-to-date.md). The record's missing frames at 4,000 relays were not looked into.
+
+**Tests.** tests/controller/test_paths.py checks the paths against a plain search, and that a watcher makes none. tests/head_end/test_vigil_process.py kills and stops the process.
+
+**Cost.** A head-end of 250 relays or more has one more process, and its own alarm comes a frame later.

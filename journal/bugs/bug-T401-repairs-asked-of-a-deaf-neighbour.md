@@ -11,3 +11,5 @@
 **Cost.** A listener whose layers are late for another reason also asks its parent.
 
 **Test.** `test_t401_` in `tests/simulation/test_one_way_links.py`.
+
+**Later.** A listener does not know its parent, so this fix caused [F1022](bug-F1022-a-listener-asks-a-feeder-that-cannot-help.md). It was replaced there.

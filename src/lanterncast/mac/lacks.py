@@ -4,15 +4,19 @@ A radio with holes says, for each layer, which packets it lacks from its first h
 holds as much of that as there is room for, and the next goes on from there. What it does not lack, it holds.
 Every note is whole by itself, so a lost one costs only time. A radio with no holes says nothing.
 
-Invariant: a packet is owed to a neighbour only if that has lacked it since the feeder last sent it, but
+A feeder may be unable to help: it may lack the packet itself, or hardly hear the request. So every sender
+that overhears a request answers it too, once the first hole has stood for too long.
+
+Invariant: a packet is owed to a neighbour only if that has lacked it since this radio last sent it, but
 for a few retries that a listener is given.
 """
 
 import numpy as np
 
-from lanterncast.mac.buffer import give_up_holes, has_place, holds, place_of, reach
+from lanterncast.mac.buffer import born_of, give_up_holes, has_place, holds, place_of, reach
 from lanterncast.mac.fields import ITEM_BYTES, Octets, nearest, wide
 from lanterncast.mac.layout import SEQ_BITS
+from lanterncast.mac.pool import MOST_RETRIES, RETRY_AGE
 from lanterncast.mac.radio import (
     LACKS,
     LACKS_HEAD_BYTES,
@@ -84,7 +88,7 @@ def _say(radios: Radios, packet: np.void, layer: int, most_bytes: int) -> int:
 
 
 @native_borrowing
-def hear_lacks(radios: Radios, relay: int, link: int, packet: np.void, body: Octets) -> None:
+def hear_lacks(radios: Radios, relay: int, link: int, packet: np.void, body: Octets, overheard: bool) -> None:
     """A feeder that lacks the same packets wants them too, so a new branch fetches what came before."""
     head = wide(body[0]) | wide(body[1]) << 8 | wide(body[2]) << 16 | wide(body[3]) << 24
     layer, radio = (head >> _LAYER_SHIFT) + 1, radios.each[relay]
@@ -95,13 +99,17 @@ def hear_lacks(radios: Radios, relay: int, link: int, packet: np.void, body: Oct
     end = first + 8 * (len(body) - LACKS_HEAD_BYTES) - (head >> _PADDING_SHIFT & 7)
     if max(track["top"] - first, end - track["top"]) > reach(radios, layer):
         return
+    need = head >> _NEED_SHIFT & _NEED_MASK
+    if overheard and (need == SPARE or not _is_overdue(radios, relay, layer, first, packet["frame"])):
+        return
     if head >> _OPENS_SHIFT & 1:
         kept = first <= child["end"] <= first + reach(radios, layer) and first >= child["first"]
         child["first"], child["end"] = first, child["end"] if kept else first
     elif not child["first"] <= first <= child["end"] or end - child["first"] > reach(radios, layer):
         return
-    child["end"], child["need"] = max(child["end"], end), head >> _NEED_SHIFT & _NEED_MASK
-    child["frame"], child["retries"] = packet["frame"], 0
+    child["end"], child["need"] = max(child["end"], end), need
+    # As a last retry, an overheard request is answered once, and after what this radio owes anyway.
+    child["frame"], child["retries"] = packet["frame"], MOST_RETRIES * overheard
     lacked, owed = radios.lacked[link], radios.owed[link]
     for k in range(end - first):
         place = place_of(radios, layer, first + k)
@@ -112,11 +120,20 @@ def hear_lacks(radios: Radios, relay: int, link: int, packet: np.void, body: Oct
             continue
         lacked[word] |= bit
         if not holds(radios, relay, layer, first + k):
-            if child["need"] != SPARE:
+            if child["need"] != SPARE and not overheard:
                 track["wanted"] = min(track["wanted"], first + k)
         elif not (radios.unsent[word, relay] & bit or _has_just_sent(radios, radio, packet, place)):
             owed[word] |= bit
             child["owed"] = radio["owes"] = True
+
+
+@native_borrowing
+def _is_overdue(radios: Radios, relay: int, layer: int, seq: int, frame: int) -> bool:
+    """Whether this radio holds that packet, and its feeder should long have mended it."""
+    return (
+        holds(radios, relay, layer, seq)
+        and frame - born_of(radios, layer, seq) > RETRY_AGE * radios.delay_frames
+    )
 
 
 @native_borrowing

@@ -138,3 +138,19 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Wards: relays that hold only nearby rows](wards.md)
 - [Repair in a window](windows.md)
 - [Nodes without the emulator](without-the-emulator.md)
+- [An hour of faults, on 6ef35f1e](an-hour-of-faults.md)
+- [Backhaul: fibre, dishes and tunnels](backhaul.md)
+- [Checking the judges of cables and lines](checking-the-judges-of-cables-and-lines.md)
+- [Checking the judges of orders and shares](checking-the-judges-of-orders-and-shares.md)
+- [Checking the judges of unjudged time](checking-the-judges-of-unjudged-time.md)
+- [Checking the last repairs of the judges](checking-the-last-repairs-of-the-judges.md)
+- [Checking the tests that went with the old transport](checking-the-removed-tests.md)
+- [An instrument for judging changes](comparing.md)
+- [Deaf radios, and feeders that cannot help](deaf-radios.md)
+- [Storing what each epoch was for](epoch-reasons.md)
+- [Orders belong to the controllers](orders-in-the-controllers.md)
+- [Paths that are kept up to date, and a vigil beside the head-end](paths-kept-up-to-date.md)
+- [Planning beside the simulation](planning-beside-the-simulation.md)
+- [Making the tests quick](quick-tests.md)
+- [Sparing the audit its searches of the city](sparing-the-audit-its-searches.md)
+- [What the fixes since 7de563e cost](what-the-fixes-cost.md)

@@ -94,6 +94,8 @@ class Faults:
         self.housing = Housing(self.world)
         self._left_off: list[int] = []
         """Roofs that are removed by their keepers' word, which the store has yet to confirm."""
+        self._inherited: set[int] = set()
+        """Roofs that an earlier command has added for good."""
         self._housed: Mesh | None = None
         self.on_new_mesh: Callable[[], None] = lambda: None
         self.on_housing: Callable[[], None] = lambda: None
@@ -250,6 +252,8 @@ class Faults:
                 self._apply(as_in_the_file(self.world.mesh, len(before.links)), _Pending())
                 self._adopt(added := self.relays[len(before.relays) :])
                 self._settle(added, "it was running already")
+                removed = (orders.fallback or orders).goal_in(self.world.mesh).retired
+                self._inherited |= {node.number for node in added} - removed
         if growth := self.roofs.growth():
             self._apply(growth, _Pending())
         self._house_anew()
@@ -261,7 +265,7 @@ class Faults:
             self.on_housing()
 
     def match_mesh(self, running_epoch: int) -> None:
-        """A roof whose machine is away is ordered to start once, and goes on record when it has."""
+        """A roof whose machine is away is ordered to start once. A new one goes on record when it has."""
         if self.desk.applies and not self._awaits_order():
             awaits = self.installer.awaits_a_gateway
             if first := next(steps := self.desk.overdue(running_epoch, self.at, awaits), None):
@@ -273,6 +277,7 @@ class Faults:
                 new = [node for node in away if node.killed]
                 for role, order in self._order("restart", new, by_hand=True) if new else ():
                     self.orders.give(role, order)
+                self._record_as_paused([node for node in away if node.number in self._inherited])
                 action = replace(action, relays=tuple(r for r in action.relays if self.relays[r] not in away))
             works += [action] * (action.do != "restart" or bool(action.relays))
         if works:
@@ -281,6 +286,14 @@ class Faults:
             self._house_anew()
         if self.installer.recabling != recabling:
             self._apply(self.roofs.growth(), _Pending())
+
+    def _record_as_paused(self, away: Iterable[Node]) -> None:
+        """Inherited roofs wait for no `apply`, so they count as those of the mesh file do."""
+        if nodes := [node for node in away if node.number in self.world.unstarted]:
+            actions = action_on(nodes, "restart", self.at), action_on(nodes, "pause", self.at)
+            for action in actions:
+                self.world.apply(action)
+            self._apply([], _Pending([(action, "outside") for action in actions], "its machine is away"))
 
     def lose(self, role: Role, why: str, cause: Cause = "outside") -> None:
         """Its machine may be dead or only cut off. Either way its nodes are not live until it is back."""

@@ -7,4 +7,6 @@
 **Fix.** A roof that an earlier command added for good goes on record as started and paused from outside, in one frame, and resumes when its machine is back. That holds for a command that joins a show too.
 The audit is unchanged. A roof of this run's own `apply`, or of one that could still be taken back, is still not on record until it has started.
 
-**Test.** tests/faults/test_inherited_roofs.py.
+The page called an added roof "starting" until it had run, and left it out of the label's count. One that is paused now counts as down.
+
+**Tests.** tests/faults/test_inherited_roofs.py, and `test_w1154_...` in tests/web/test_plain_words.py.

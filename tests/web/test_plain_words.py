@@ -8,6 +8,7 @@ from urllib.request import Request, urlopen
 import pytest
 
 from lanterncast.cli.main import main
+from lanterncast.model.actions import Action
 from lanterncast.model.world import State
 from lanterncast.record.shows import SourceState
 from lanterncast.web.operator import restoring
@@ -70,6 +71,15 @@ def test_w1010_an_added_roof_is_starting():
         verdict(monitor, monitor.mesh.access_point_index["tent"]).reason
         == "Its roof, n, is new, and is starting."
     )
+
+
+def test_w1154_an_added_roof_that_is_paused_is_down_and_not_starting():
+    run, monitor, log = watched(DIAMOND)
+    run.do("apply", mesh=with_roof(document(DIAMOND, points=[("tent", "n")]), "n", "d"))
+    for verb in ("restart", "pause"):
+        run.world.apply(Action(verb, relays=(run.world.mesh.relay_index["n"],)))
+    wait(monitor, 0.5, log)
+    assert look(monitor, log)["health"]["text"] == f"1 of {len(monitor.homes)} dark"
 
 
 def test_w1008_w1010_the_report_tells_each_guarantee_and_a_new_roofs_start_as_they_were(tmp_path):

@@ -348,6 +348,7 @@ class Monitor:
             relay: min(by_s, due_s) if states[relay] is State.LIVE else by_s
             for relay, by_s in self._installing.items()
             if self.now_s < by_s and not self.served[relay] and relay not in self.mesh.retired
+            if states[relay] is not State.PAUSED
         }
 
     def _follow_asks(self) -> None:

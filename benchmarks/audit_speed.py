@@ -20,12 +20,13 @@ import numpy as np
 import pyarrow.compute as pc
 import pyarrow.dataset as ds
 
-from lanterncast.audit import Audit, examine
-from lanterncast.audit.spans import value_at
 from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Mesh, Radio, Site
-from lanterncast.model.plan import Plan, Row
+from lanterncast.model.plan import Plan
+from lanterncast.model.row import Row
 from lanterncast.record.record import RecordWriter
 from lanterncast.record.tables import COLUMNS, TableWriter
+from lanterncast.tools.audit import Audit, examine
+from lanterncast.tools.audit.spans import value_at
 
 
 def forge(directory: Path, hubs: int = 50, leaves: int = 20, frames: int = 6000, loss: float = 0.1) -> None:

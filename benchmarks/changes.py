@@ -17,8 +17,9 @@ from pathlib import Path
 
 from benchmarks.festival import CITIES
 from benchmarks.room import draw_roof
-from lanterncast.audit import examine
-from lanterncast.model.mesh import link, load_mesh, mesh_json, parse_mesh
+from lanterncast.model.mesh import link
+from lanterncast.model.mesh_file import load_mesh, mesh_json, parse_mesh
+from lanterncast.tools.audit import examine
 
 EVERY_S = 6
 

@@ -15,15 +15,15 @@ from pathlib import Path
 
 from msgspec import structs
 
-from lanterncast.controller.controller import Controller
-from lanterncast.head_end.lookout import Lookout
-from lanterncast.head_end.station import Station
-from lanterncast.model.mesh import load_mesh
+from lanterncast.emulator.simulation.recorded import load_native_code, recorded
+from lanterncast.emulator.simulation.rooftops import cores_worth_using
+from lanterncast.emulator.simulation.simulation import Options
+from lanterncast.model.mesh_file import load_mesh
 from lanterncast.model.scenario import load_scenario
-from lanterncast.simulation.recorded import load_native_code, recorded
-from lanterncast.simulation.rooftops import cores_worth_using
-from lanterncast.simulation.simulation import Options
-from lanterncast.wire.cable import Heartbeat
+from lanterncast.nodes.controller.controller import Controller
+from lanterncast.nodes.head_end.alarm import DarknessAlarm
+from lanterncast.nodes.head_end.station import Station
+from lanterncast.protocol.messages.cable import Heartbeat
 
 spent_s = Counter()
 
@@ -56,8 +56,10 @@ def main():
     for name in ("hear", "tick"):
         meter(Station, name, lambda _: "head-end")
     if args.unled:
-        hear = Lookout.hear
-        Lookout.hear = lambda lookout, message: isinstance(message, Heartbeat) or hear(lookout, message)
+        hear = DarknessAlarm.hear
+        DarknessAlarm.hear = lambda darkness_alarm, message: (
+            isinstance(message, Heartbeat) or hear(darkness_alarm, message)
+        )
     options = Options(cores=cores_worth_using(mesh, args.cores), compiled=True)
     with tempfile.TemporaryDirectory() as out, recorded(mesh, scenario, Path(out), options) as city:
         city.play(lambda seconds: seconds or spent_s.clear())

@@ -17,18 +17,18 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from lanterncast.audit import examine
-from lanterncast.controller.jobs import warm_up
-from lanterncast.controller.recovery import recovery_warning, worst_recovery_s
-from lanterncast.maps.generate import SHAPES, generate_city
-from lanterncast.maps.scenarios import generate_scenario
+from lanterncast.emulator.simulation.random_runs import draw_radio
+from lanterncast.emulator.simulation.simulation import Simulation
+from lanterncast.emulator.simulation.stories import Stories
 from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
 from lanterncast.model.scenario import Event, Scenario
+from lanterncast.nodes.controller.jobs import warm_up
+from lanterncast.nodes.controller.recovery import recovery_warning, worst_recovery_s
 from lanterncast.record.record import RecordWriter
-from lanterncast.simulation.random_runs import draw_radio
-from lanterncast.simulation.simulation import Simulation
-from lanterncast.simulation.stories import Stories
-from lanterncast.stream.picture import DELAY_S
+from lanterncast.tools.audit import examine
+from lanterncast.tools.maps.generate import SHAPES, generate_city
+from lanterncast.tools.maps.scenarios import generate_scenario
+from lanterncast.video.stream.picture import DELAY_S
 
 KINDS = {
     "reboot": "everything reboots, and usually one blow follows",

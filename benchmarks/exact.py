@@ -9,7 +9,8 @@ from ortools.sat.python import cp_model
 
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
-from lanterncast.model.plan import MAX_CYCLE_FRAMES, Plan, Row
+from lanterncast.model.plan import MAX_CYCLE_FRAMES, Plan
+from lanterncast.model.row import Row
 
 
 def exact_plan(mesh: Mesh, *, seconds: float = 60) -> Plan:

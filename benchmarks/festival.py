@@ -25,10 +25,10 @@ from pathlib import Path
 
 import psutil
 
-from lanterncast.maps.generate import generate_city
-from lanterncast.maps.scenarios import generate_scenario
-from lanterncast.model.mesh import load_mesh, mesh_json
+from lanterncast.model.mesh_file import load_mesh, mesh_json
 from lanterncast.model.scenario import load_scenario, scenario_jsonl
+from lanterncast.tools.maps.generate import generate_city
+from lanterncast.tools.maps.scenarios import generate_scenario
 
 CITIES = Path(__file__).parent / "cities"
 CPU_EVERY_S = 2
@@ -96,7 +96,7 @@ def _by_role(used: list[tuple[str, float]]) -> str:
 def _role(name: str) -> str:
     if name.startswith("lc "):
         kind = name[3:].partition(":")[0]
-        return kind if kind in ("shard", "hub", "recorder", "viewers", "front", "vigil") else "keeper"
+        return kind if kind in ("shard", "hub", "recorder", "viewers", "front", "watch") else "keeper"
     return name.split()[0]
 
 

@@ -13,18 +13,19 @@ from pathlib import Path
 import psutil
 from msgspec import structs
 
-from lanterncast.model.mesh import Mesh, mesh_json
+from lanterncast.emulator.trial.builtin_mesh import village
+from lanterncast.emulator.trial.course import Course, Wishes, conduct, log, run_trial
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.mesh_file import mesh_json
 from lanterncast.system.scratch import scratch_folder
-from lanterncast.trial.course import Course, Wishes, conduct, log, run_trial
-from lanterncast.trial.village import village
 
 GATEWAY, HEAD_END, CONTROLLERS = "relay1", "head-end", ("controller0", "controller1", "controller2")
 CABLED = (GATEWAY, HEAD_END, *CONTROLLERS)
 SHIFTED = """
 import os, sys
 from lanterncast.cli.main import main
-from lanterncast.field import interface  # Its timestamps are the kernel's, and are not shifted.
-from lanterncast.net import own_time
+from lanterncast.nodes.standalone import interface  # Its timestamps are the kernel's, and are not shifted.
+from lanterncast.protocol.net import own_time
 true, path = own_time.wall_lead_ns, sys.argv.pop(1)
 own_time.wall_lead_ns = lambda: true() + round(1e9 * float(os.readlink(path)))
 sys.exit(main())

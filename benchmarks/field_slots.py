@@ -8,12 +8,12 @@ import re
 
 from msgspec import structs
 
-from lanterncast.field.setup import lateness_ns
+from lanterncast.emulator.trial.builtin_mesh import RADIO, village
+from lanterncast.emulator.trial.course import Wishes, run_trial
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import mesh_json
+from lanterncast.model.mesh_file import mesh_json
+from lanterncast.nodes.standalone.setup import lateness_ns
 from lanterncast.system.scratch import scratch_folder
-from lanterncast.trial.course import Wishes, run_trial
-from lanterncast.trial.village import RADIO, village
 
 PACKET_US = 1000 * RADIO.frame_ms / RADIO.slots - RADIO.guard_us
 

@@ -15,8 +15,8 @@ import numpy as np
 from playwright.sync_api import sync_playwright
 
 from benchmarks.viewers_thin_link import CLIP_TICKS
-from lanterncast.encoding.studio import open_studio
 from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
+from lanterncast.video.encoding.studio import open_studio
 from tests.viewers.chromium import ARGUMENTS, CHROMIUM
 from tests.viewers.rooftop import Rooftop, shoot_in_a_loop
 

@@ -13,15 +13,16 @@ from pathlib import Path
 
 from msgspec import structs
 
-from lanterncast.audit import examine
-from lanterncast.audit.spans import at_least
-from lanterncast.controller.installation import install
-from lanterncast.model.mesh import load_mesh, mesh_json, parse_mesh
+from lanterncast.emulator.simulation.growth import changes
+from lanterncast.emulator.simulation.simulation import Options, Simulation
+from lanterncast.model.mesh_file import load_mesh, mesh_json, parse_mesh
+from lanterncast.model.resolving import resolve
 from lanterncast.model.scenario import load_scenario
 from lanterncast.model.world import World
+from lanterncast.nodes.controller.installation import install
 from lanterncast.record.record import RecordWriter
-from lanterncast.simulation.growth import changes
-from lanterncast.simulation.simulation import Options, Simulation
+from lanterncast.tools.audit import examine
+from lanterncast.tools.audit.spans import at_least
 
 
 def play(name, mesh, scenario, folder, cores):
@@ -80,7 +81,7 @@ def final_mesh(mesh, applies):
     world = World(mesh)
     world.admit = install(mesh).admit
     for event in applies:
-        world.apply(world.resolve(event))
+        world.apply(resolve(world, event))
     return parse_mesh(mesh_json(world.mesh).decode())
 
 

@@ -11,8 +11,9 @@ from pathlib import Path
 
 import msgspec
 
-from lanterncast.comparison.hindsight import hindsight_mbps, moments_s
-from lanterncast.model.mesh import load_mesh
+from lanterncast.emulator.comparison.hindsight import hindsight_mbps, moments_s
+from lanterncast.model.mesh_file import load_mesh
+from lanterncast.model.resolving import resolve
 from lanterncast.model.scenario import MAX_CONTROLLERS, MAX_HEAD_ENDS, Event
 from lanterncast.model.world import World
 
@@ -23,7 +24,7 @@ def worlds(record, first_frame, last_frame):
     due = [json.loads(line) for line in (record / "events.jsonl").read_text().splitlines()][::-1]
     for seconds in moments_s((last_frame + 1 - first_frame) / mesh.radio.frames(1)):
         while due and due[-1]["frame"] <= first_frame + mesh.radio.frames(seconds):
-            world.apply(world.resolve(msgspec.convert(due.pop(), Event)))
+            world.apply(resolve(world, msgspec.convert(due.pop(), Event)))
         yield world.copy()
 
 

@@ -16,12 +16,12 @@ from pathlib import Path
 
 import psutil
 
-from lanterncast.maps.generate import generate_city
-from lanterncast.maps.scenarios import generate_scenario
-from lanterncast.model.mesh import mesh_json
+from lanterncast.model.mesh_file import mesh_json
 from lanterncast.model.scenario import scenario_jsonl
 from lanterncast.record.record import LINGER_S
 from lanterncast.system.durable import whole_spans
+from lanterncast.tools.maps.generate import generate_city
+from lanterncast.tools.maps.scenarios import generate_scenario
 
 LOOK_S, MEMORY_EVERY = 0.5, 20
 

@@ -19,13 +19,13 @@ from pathlib import Path
 
 import numpy as np
 
-from lanterncast.audit import examine
-from lanterncast.controller.jobs import warm_up
-from lanterncast.maps.generate import SHAPES, generate_city
+from lanterncast.emulator.simulation.simulation import Simulation
 from lanterncast.model.scenario import Scenario
 from lanterncast.model.score import heard_layers
+from lanterncast.nodes.controller.jobs import warm_up
 from lanterncast.record.record import RecordWriter
-from lanterncast.simulation.simulation import Simulation
+from lanterncast.tools.audit import examine
+from lanterncast.tools.maps.generate import SHAPES, generate_city
 
 KINDS, SHARES = ("scattered", "district"), (0.01, 0.03, 0.06, 0.12)
 QUANTILES, FAIR_LOSSES = (0, 0.1, 0.25, 0.5, 0.75, 0.9, 1), (0, 0.003, 0.008, 0.023, 0.052, 0.098, 0.158)

@@ -26,7 +26,7 @@ SEQS = 10**6
 """More than a minute uses."""
 AUDIT = """
 import json, sys
-from lanterncast.audit import run_audit
+from lanterncast.tools.audit import run_audit
 report = run_audit(sys.argv[1])
 peak_kb = int(open("/proc/self/status").read().split("VmHWM:")[1].split()[0])
 print(json.dumps({"peak_mb": peak_kb // 1000, "epochs": report.epochs, "breaches": report.breach_counts}))

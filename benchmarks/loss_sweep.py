@@ -22,10 +22,10 @@ from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
-from lanterncast.maps.generate import SHAPES, generate_city
-from lanterncast.model.mesh import load_mesh, mesh_json
-from lanterncast.net.config import LOOPBACK, Address
-from lanterncast.net.connections import bind
+from lanterncast.model.mesh_file import load_mesh, mesh_json
+from lanterncast.protocol.net.config import LOOPBACK, Address
+from lanterncast.protocol.net.connections import bind
+from lanterncast.tools.maps.generate import SHAPES, generate_city
 
 CITIES = Path(__file__).parent / "cities"
 LOSSES = (0, 0.5, 1, 2, 3, 4, 6, 8, 10, 12, 16, 20)

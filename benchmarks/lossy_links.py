@@ -15,10 +15,10 @@ from pathlib import Path
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from lanterncast.audit import run_audit
+from lanterncast.emulator.simulation.simulation import Options, Simulation
 from lanterncast.model.scenario import Scenario
 from lanterncast.record.record import RecordWriter
-from lanterncast.simulation.simulation import Options, Simulation
+from lanterncast.tools.audit import run_audit
 from tests.simulation.lossy import LAYERS, Line
 
 CASES = {

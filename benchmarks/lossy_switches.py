@@ -15,14 +15,14 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from lanterncast.controller.installation import install
-from lanterncast.controller.jobs import vet
-from lanterncast.maps.generate import SHAPES, generate_city
+from lanterncast.emulator.simulation import simulation
 from lanterncast.model.plan import Conditions, ladder_of
 from lanterncast.model.score import heard_layers
+from lanterncast.nodes.controller.installation import install
+from lanterncast.nodes.controller.jobs import vet
 from lanterncast.planner.search.first_plan import find_plan
-from lanterncast.simulation import simulation
-from lanterncast.stream.picture import DELAY_S
+from lanterncast.tools.maps.generate import SHAPES, generate_city
+from lanterncast.video.stream.picture import DELAY_S
 from tests.simulation.stories import running
 
 WATCHED_S, LARGE_ROWS = 2 + DELAY_S, 60

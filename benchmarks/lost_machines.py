@@ -20,8 +20,8 @@ from pathlib import Path
 import psutil
 
 from benchmarks.viewer_crowd import watch_all
-from lanterncast.model.mesh import load_mesh
-from lanterncast.net.config import load_cluster
+from lanterncast.model.mesh_file import load_mesh
+from lanterncast.protocol.net.config import load_cluster
 
 NET = "192.0.2"
 LANTERNCAST = sys.executable, "-m", "lanterncast"

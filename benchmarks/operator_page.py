@@ -14,9 +14,9 @@ import urllib.request
 
 from playwright.sync_api import sync_playwright
 
-from lanterncast.maps.generate import generate_city
 from lanterncast.model.world import Action
 from lanterncast.planner.search.first_plan import find_plan
+from lanterncast.tools.maps.generate import generate_city
 from tests.web.staged_run import StagedRun, serving
 
 VIEWERS, SECONDS, STEP_S = 100_000, 20, 0.1

@@ -18,12 +18,12 @@ import av
 import av.filter
 import numpy as np
 
-from lanterncast.encoding.studio import open_studio, prepare_studio
 from lanterncast.model.mesh import DEFAULT_LAYERS, Layer, Radio
-from lanterncast.sources.sources import open_source
-from lanterncast.stream import slices, vp9
-from lanterncast.stream.picture import PICTURES_PER_S, budget_bytes_per_s
-from lanterncast.stream.sizes import picture_size
+from lanterncast.video.encoding.studio import open_studio, prepare_studio
+from lanterncast.video.sources.sources import open_source
+from lanterncast.video.stream import slices, vp9
+from lanterncast.video.stream.picture import PICTURES_PER_S, budget_bytes_per_s
+from lanterncast.video.stream.sizes import picture_size
 
 SIZE, TICK = picture_size(DEFAULT_LAYERS), Fraction(1, PICTURES_PER_S)
 X264_KBPS = (250, 500, 1000, 2000, 3500, 5000, 8000)

@@ -12,15 +12,16 @@ import argparse
 import time
 from pathlib import Path
 
-from lanterncast.maps.generate import SHAPES, generate_city
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import Mesh, link, load_mesh
+from lanterncast.model.mesh import Mesh, link
+from lanterncast.model.mesh_file import load_mesh
 from lanterncast.model.plan import Plan
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import control_share, heard_layers, score
 from lanterncast.planner.methods import METHODS
 from lanterncast.planner.search.first_plan import find_plan, warm_up
 from lanterncast.planner.turns import assign_turns
+from lanterncast.tools.maps.generate import SHAPES, generate_city
 
 CITIES = Path(__file__).parent / "cities"
 MOST_RELAYS_FOR_EXPOSURE = 2000

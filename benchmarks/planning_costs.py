@@ -15,16 +15,16 @@ import sys
 import tempfile
 import time
 
-from lanterncast.controller import jobs
-from lanterncast.controller.installation import install
-from lanterncast.controller.planner_worker import PlannerWorker
-from lanterncast.controller.process import NICENESS
-from lanterncast.model.mesh import load_mesh
+from lanterncast.emulator.simulation import costs, simulation
+from lanterncast.emulator.simulation.random_runs import draw_run
+from lanterncast.emulator.simulation.swarm import MOST_RELAYS
+from lanterncast.model.mesh_file import load_mesh
 from lanterncast.model.scenario import load_scenario
+from lanterncast.nodes.controller import jobs
+from lanterncast.nodes.controller.installation import install
+from lanterncast.nodes.controller.planner_worker import PlannerWorker
+from lanterncast.nodes.controller.process import NICENESS
 from lanterncast.record.record import RecordWriter
-from lanterncast.simulation import costs, simulation
-from lanterncast.simulation.random_runs import draw_run
-from lanterncast.simulation.swarm import MOST_RELAYS
 from lanterncast.system.garbage import collect_rarely
 
 timings = {kind: [] for kind in ("first", *costs.JOB_S)}

@@ -18,7 +18,7 @@ from pathlib import Path
 import numpy as np
 
 from tests.cluster.rig import LEAN, Run, write_ladder
-from tests.viewers.browsers import PLAIN_HOSTS, desk, open_browser, running
+from tests.viewers.browsers import PLAIN_HOSTS, open_browser, order_client, running
 from tests.viewers.test_players import NOBODY, PLAYERS
 
 FILM = (
@@ -62,7 +62,7 @@ def describe(screen, speaker, from_s, until_s):
 
 
 def watch(run, name, hls):
-    with desk() as env, ExitStack() as stack:
+    with order_client() as env, ExitStack() as stack:
         url = f"{run.url}/hls/at-b2/index.m3u8" if hls else f"{run.url}/watch/at-b2"
         if name in PLAIN_HOSTS:
             browser = stack.enter_context(open_browser(name, env))

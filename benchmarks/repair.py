@@ -20,9 +20,8 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
-from lanterncast.audit.commits import changed_rows
-from lanterncast.maps.generate import SHAPES, generate_city
-from lanterncast.model.mesh import Link, Mesh, link, load_mesh
+from lanterncast.model.mesh import Link, Mesh, link
+from lanterncast.model.mesh_file import load_mesh
 from lanterncast.model.plan import Conditions, Plan, load_plan
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import heard_layers, received_layers, score
@@ -31,6 +30,8 @@ from lanterncast.planner.local.improve import improve
 from lanterncast.planner.local.repair import repair, warm_up
 from lanterncast.planner.search.first_plan import find_plan
 from lanterncast.system.garbage import collect_rarely
+from lanterncast.tools.audit.commits import changed_rows
+from lanterncast.tools.maps.generate import SHAPES, generate_city
 
 CITIES = Path(__file__).parent / "cities"
 PARTS = ("single", "many", "loss", "night")

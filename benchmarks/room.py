@@ -14,10 +14,11 @@ import statistics
 from contextlib import suppress
 from dataclasses import replace
 
-from lanterncast.controller.installation import install
 from lanterncast.model.alteration import alteration, altered
-from lanterncast.model.mesh import Site, load_mesh
+from lanterncast.model.mesh import Site
+from lanterncast.model.mesh_file import load_mesh
 from lanterncast.model.rules import broken_rules
+from lanterncast.nodes.controller.installation import install
 from lanterncast.planner.room import NoRoom
 
 

@@ -17,17 +17,18 @@ from pathlib import Path
 from rich.console import Console
 from rich.progress import track
 
-from lanterncast.audit import run_audit
-from lanterncast.audit.repairs import REBUILD_S
-from lanterncast.controller.jobs import PlannerOptions
-from lanterncast.model.mesh import link, load_mesh
+from lanterncast.emulator.simulation.simulation import Options, Simulation
+from lanterncast.model.mesh import link
+from lanterncast.model.mesh_file import load_mesh
 from lanterncast.model.plan import Conditions
 from lanterncast.model.scenario import Scenario
 from lanterncast.model.score import score
+from lanterncast.nodes.controller.jobs import PlannerOptions
 from lanterncast.planner.search.first_plan import find_plan
 from lanterncast.record.record import RecordWriter
-from lanterncast.simulation.simulation import Options, Simulation
-from lanterncast.stream.picture import DELAY_S
+from lanterncast.tools.audit import run_audit
+from lanterncast.tools.audit.repairs import REBUILD_S
+from lanterncast.video.stream.picture import DELAY_S
 
 WATCH_S = REBUILD_S + 0.2
 """Long enough that the rows of the rebuilt reserve count."""

@@ -23,7 +23,7 @@ from pathlib import Path
 import av
 import numpy as np
 
-from lanterncast.model.mesh import load_mesh
+from lanterncast.model.mesh_file import load_mesh
 
 KEY = "a-key-for-the-benchmark"
 COLOURS = {"main": "red", "backup": "blue", "slate": "lime"}

@@ -31,8 +31,8 @@ import psutil
 
 from benchmarks.store_reruns import rerun
 from benchmarks.store_rig import PATIENCE_S, Rig, commit_of, running_rig
-from lanterncast.controller.effects import StoreRead, StoreSwapped
-from lanterncast.controller.store.reader import committed
+from lanterncast.nodes.controller.effects import StoreRead, StoreSwapped
+from lanterncast.nodes.controller.store.reader import committed
 
 GAPS_S = (0, 0.005, 0.02, 0.05, 0.1, 0.15, 0.3, 0.6, 1.2)
 WRITER_REST_S = 0.02
@@ -73,20 +73,20 @@ class Torture:
         self._marks = itertools.count(1)
         self._last_commit_began = dict.fromkeys(rig.all, 0.0)
 
-    async def write(self, seat: int) -> None:
+    async def write(self, member_index: int) -> None:
         """A lost commit shows when its epoch is committed again, with another mark."""
         while True:
             await asyncio.sleep(WRITER_REST_S * len(self.rig.all) * random.random())
-            began, seen = time.monotonic(), await self.rig.read(seat)
+            began, seen = time.monotonic(), await self.rig.read(member_index)
             if not isinstance(seen, StoreRead):
                 continue
             if seen.commit:
                 self.witness.shown(seen.commit.plan.epoch, seen.commit.mesh_fingerprint)
             commit = commit_of(seen.head.epoch + 1 if seen.head else 1, next(self._marks), self.rows)
-            if isinstance(await self.rig.swap(seat, seen, commit), StoreSwapped):
+            if isinstance(await self.rig.swap(member_index, seen, commit), StoreSwapped):
                 self.witness.shown(commit.plan.epoch, commit.mesh_fingerprint)
                 self.witness.acknowledged.add(commit.plan.epoch)
-                self._last_commit_began[seat] = began
+                self._last_commit_began[member_index] = began
 
     async def record(self) -> None:
         async for commit, _ in committed(self.rig.cluster):
@@ -102,7 +102,7 @@ class Torture:
         for _ in range(self.random.randint(1, 8)):
             await self._blow(targets, forgetful)
             await asyncio.sleep(self.random.choice(GAPS_S))
-        if spared := [seat for seat in rig.all if seat not in targets]:
+        if spared := [member_index for member_index in rig.all if member_index not in targets]:
             rig.start_head_end()
             await self.until_all_commit(spared)
         elif self.random.random() < 0.4:
@@ -110,7 +110,7 @@ class Torture:
             await asyncio.sleep(TEMPTATION_S)
         elif not (self._reboots and self._head_end_rebooted):
             rig.start_head_end()
-            faithful = [seat for seat in rig.all if seat not in forgetful]
+            faithful = [member_index for member_index in rig.all if member_index not in forgetful]
             await self._heal(faithful, forgetful)
             self.majority_healing_s.append(await self.until_all_commit(faithful))
         await self._heal(rig.all, forgetful)
@@ -127,52 +127,52 @@ class Torture:
         rig.reboot(*struck)
         await asyncio.sleep(self.random.choice(GAPS_S))
         await rig.start(*struck[minority:])
-        self.power_cut_healing_s.append(await self.until_all_commit(list(rig.seats)))
+        self.power_cut_healing_s.append(await self.until_all_commit(list(rig.members)))
         await rig.start(*struck[:minority])
         await self.until_all_commit(rig.all)
 
-    async def _heal(self, seats: Sequence[int], forgetful: list[int]) -> None:
-        self._tell(f"heal {list(seats)}")
-        live = [seat for seat in seats if seat in self.rig.seats]
+    async def _heal(self, members: Sequence[int], forgetful: list[int]) -> None:
+        self._tell(f"heal {list(members)}")
+        live = [member_index for member_index in members if member_index in self.rig.members]
         self.rig.pause(*live, paused=False)
         await self.rig.isolate(*live, isolated=False)
-        await self._restart([seat for seat in seats if seat not in live], forgetful)
+        await self._restart([member_index for member_index in members if member_index not in live], forgetful)
 
-    async def until_all_commit(self, seats: Sequence[int]) -> float:
+    async def until_all_commit(self, members: Sequence[int]) -> float:
         began = time.monotonic()
-        while min(self._last_commit_began[seat] for seat in seats) < began:
+        while min(self._last_commit_began[member_index] for member_index in members) < began:
             if time.monotonic() > began + PATIENCE_S:
-                self.witness.breaches.append(f"one of {list(seats)} has not committed for {PATIENCE_S} s")
+                self.witness.breaches.append(f"one of {list(members)} has not committed for {PATIENCE_S} s")
                 break
             await asyncio.sleep(0.01)
         waited_s = time.monotonic() - began
-        self._tell(f"all commit, after {waited_s:.2f} s: {list(seats)}")
+        self._tell(f"all commit, after {waited_s:.2f} s: {list(members)}")
         return waited_s
 
     async def _blow(self, targets: list[int], forgetful: list[int]) -> None:
         rig, choose = self.rig, self.random
         if choose.random() < 0.15:
             self._strike_head_end()
-        live = [seat for seat in targets if seat in rig.seats]
-        dead = [seat for seat in targets if seat not in rig.seats]
+        live = [member_index for member_index in targets if member_index in rig.members]
+        dead = [member_index for member_index in targets if member_index not in rig.members]
         verbs = ["kill", "kill", "bounce", "bounce", "pause", "isolate", "crash etcd", "remember"]
         verb = choose.choice(verbs + ["restart"] * 4 * bool(dead)) if live else "restart"
         among = dead if verb == "restart" else live
-        seats = choose.sample(among, choose.choice([1, 1, choose.randint(1, len(among)), len(among)]))
-        self._tell(f"{verb} {seats}")
+        members = choose.sample(among, choose.choice([1, 1, choose.randint(1, len(among)), len(among)]))
+        self._tell(f"{verb} {members}")
         if verb in ("kill", "bounce"):
-            rig.kill(*seats)
+            rig.kill(*members)
         if verb in ("restart", "bounce"):
-            await self._restart(seats, forgetful)
+            await self._restart(members, forgetful)
         elif verb == "remember":
-            rig.remember_disks(*seats)
-        for seat in seats:
+            rig.remember_disks(*members)
+        for member_index in members:
             if verb == "pause":
-                rig.pause(seat, paused=not rig.seats[seat].paused)
-            elif verb == "isolate" and not rig.seats[seat].paused:
-                await rig.isolate(seat, isolated=not rig.seats[seat].isolated)
+                rig.pause(member_index, paused=not rig.members[member_index].paused)
+            elif verb == "isolate" and not rig.members[member_index].paused:
+                await rig.isolate(member_index, isolated=not rig.members[member_index].isolated)
             elif verb == "crash etcd":
-                for child in psutil.Process(rig.seats[seat].pid).children():
+                for child in psutil.Process(rig.members[member_index].pid).children():
                     with contextlib.suppress(ProcessLookupError):
                         os.kill(child.pid, signal.SIGKILL)
 
@@ -186,14 +186,17 @@ class Torture:
             self._tell("restart the head-end")
             self.rig.start_head_end()
 
-    async def _restart(self, seats: list[int], forgetful: list[int]) -> None:
+    async def _restart(self, members: list[int], forgetful: list[int]) -> None:
         disks = {
-            seat: self.random.choice(["old", "empty"]) if seat in forgetful else "kept" for seat in seats
+            member_index: self.random.choice(["old", "empty"]) if member_index in forgetful else "kept"
+            for member_index in members
         }
-        rebooted = [seat for seat in seats if self._reboots and self.random.random() < 0.5]
+        rebooted = [member_index for member_index in members if self._reboots and self.random.random() < 0.5]
         self.rig.reboot(*rebooted)
         self._tell(f"  disks {disks}, rebooted {rebooted}")
-        await asyncio.gather(*(self.rig.start(seat, disk=disk) for seat, disk in disks.items()))
+        await asyncio.gather(
+            *(self.rig.start(member_index, disk=disk) for member_index, disk in disks.items())
+        )
 
     def _tell(self, what: str) -> None:
         self.story.append(f"{time.time():.3f} {what}")
@@ -203,7 +206,7 @@ async def torture(folder: Path, args: argparse.Namespace) -> Torture:
     async with running_rig(folder, args.controllers, args.etcd) as rig, asyncio.TaskGroup() as tasks:
         run = Torture(rig, args.seed, args.rows)
         reader = tasks.create_task(run.record())
-        writers = [tasks.create_task(run.write(seat)) for seat in rig.all]
+        writers = [tasks.create_task(run.write(member_index)) for member_index in rig.all]
         await run.until_all_commit(rig.all)
         end = time.monotonic() + args.seconds
         while time.monotonic() < end and not run.witness.breaches:

@@ -7,7 +7,7 @@ members run. Any step may be put off for ever, which covers pauses, partitions a
 Any crash, the head-end's too, may be a power cut, and controller 0 may come back with an empty or damaged
 disk, or any version that was ever written. An announcer never dies, which only gives it more chances to be
 late. A founding is one step, because its founder proves that all its waits were going on as it asked the
-witness. Then `store_seats_model` is run, for changed numbers of seats and damage to most disks.
+witness. Then `store_resizing_model` is run, for changed numbers of members and damage to most disks.
 """
 
 import argparse
@@ -19,15 +19,22 @@ from typing import NamedTuple
 from msgspec import Struct
 from msgspec.structs import replace
 
+from benchmarks.store_resizing_model import ResizingModel
 from benchmarks.store_search import Breach, search
-from benchmarks.store_seats_model import SeatsModel
-from lanterncast.controller.store import rules
-from lanterncast.controller.store.keys import REVISIONS_PER_GENERATION
-from lanterncast.controller.store.statuses import Founding, Running, Salvaged, Statuses, Waiting, majority
-from lanterncast.wire.store import Level
+from lanterncast.nodes.controller.store import rules
+from lanterncast.nodes.controller.store.keys import REVISIONS_PER_GENERATION
+from lanterncast.nodes.controller.store.statuses import (
+    Founding,
+    Running,
+    Salvaged,
+    Statuses,
+    Waiting,
+    majority,
+)
+from lanterncast.protocol.messages.store import Level
 
-SEATS = range(3)
-PAIRS = list(itertools.combinations(SEATS, 2))
+MEMBER_INDICES = range(3)
+PAIRS = list(itertools.combinations(MEMBER_INDICES, 2))
 FORGETFUL = 0
 
 
@@ -53,7 +60,7 @@ class Bequest(NamedTuple):
     head_ends: int
 
 
-class Seat(Struct, frozen=True, cache_hash=True):
+class Controller(Struct, frozen=True, cache_hash=True):
     cluster: int | None
     """Where its member runs. None while it waits."""
     held: Version
@@ -64,7 +71,7 @@ class Seat(Struct, frozen=True, cache_hash=True):
     damage: str = ""
     mark_head_ends: int = 1
     is_copy: bool = False
-    """It was restored with a version that another seat may have written."""
+    """It was restored with a version that another place may have written."""
 
 
 class Cluster(Struct, frozen=True, cache_hash=True):
@@ -83,7 +90,7 @@ class Cluster(Struct, frozen=True, cache_hash=True):
 
 
 class State(Struct, frozen=True):
-    seats: tuple[Seat, ...]
+    members: tuple[Controller, ...]
     clusters: tuple[Cluster, ...]
     witnesses: tuple[Level | None, ...]
     shown: Version
@@ -97,10 +104,14 @@ class State(Struct, frozen=True):
     def running_witnesses(self) -> list[tuple[int, Level | None]]:
         return [each for each in enumerate(self.witnesses) if each[0] not in self.stopped]
 
-    def with_seat(self, seat: int, **changes: object) -> "State":
+    def with_member(self, member_index: int, **changes: object) -> "State":
         changes = ({"damage": "", "is_copy": False} if "held" in changes else {}) | changes
-        seats = (*self.seats[:seat], replace(self.seats[seat], **changes), *self.seats[seat + 1 :])
-        return replace(self, seats=seats)
+        members = (
+            *self.members[:member_index],
+            replace(self.members[member_index], **changes),
+            *self.members[member_index + 1 :],
+        )
+        return replace(self, members=members)
 
     def with_cluster(self, index: int, **changes: object) -> "State":
         changed = replace(self.clusters[index], **changes)
@@ -121,36 +132,38 @@ class Model:
 
     halves = ("vouch", "rise")
     announces_generation = True
-    disks_to_mark = len(SEATS)
+    disks_to_mark = len(MEMBER_INDICES)
     rebooted_watermark: Level | None = None
     rebooted_witness: Level | None = None
 
     def founding(self, statuses: Statuses, witnessed: Level | None, head_ends: int) -> Founding | None:
-        return rules.founding("", statuses, len(SEATS), witnessed, head_ends)
+        return rules.founding("", statuses, len(MEMBER_INDICES), witnessed, head_ends)
 
     def testimony(self, watermarks: Sequence[Level | None]) -> Level | None:
         return rules.testimony(watermarks)
 
-    def may_rise(self, own: Seat, cluster: int) -> bool:
+    def may_rise(self, own: Controller, cluster: int) -> bool:
         return own.cluster == cluster
 
     def _announce(self, state: State, index: int, cluster: Cluster) -> Iterator[Step]:
         level, vouching = cluster.level, self.halves[-cluster.halves_left] == "vouch"
-        needs_marks = cluster.risen or (cluster.founding.reseats and not cluster.written)
+        needs_marks = cluster.risen or (cluster.founding.resizes and not cluster.written)
         for number, witness in state.running_witnesses if vouching and not needs_marks else ():
             told = state.with_witness(number, witness and witness.joined(level))
             yield ("tell witness", number, level), _half_done(told, index)
-        for seat, own in enumerate(state.seats):
-            if seat not in cluster.risen and self.may_rise(own, index):
+        for member_index, own in enumerate(state.members):
+            if member_index not in cluster.risen and self.may_rise(own, index):
                 mark = own.mark.joined(level) if vouching else own.mark
-                after = state.with_seat(
-                    seat, mark=mark, watermark=own.watermark and own.watermark.joined(level)
+                after = state.with_member(
+                    member_index, mark=mark, watermark=own.watermark and own.watermark.joined(level)
                 )
-                if len(cluster.risen) + 1 == (self.disks_to_mark if vouching else majority(len(SEATS))):
+                if len(cluster.risen) + 1 == (
+                    self.disks_to_mark if vouching else majority(len(MEMBER_INDICES))
+                ):
                     after = _half_done(after, index)
                 else:
-                    after = after.with_cluster(index, risen=cluster.risen | {seat})
-                yield ("mark" if vouching else "rise", seat, level), after
+                    after = after.with_cluster(index, risen=cluster.risen | {member_index})
+                yield ("mark" if vouching else "rise", member_index, level), after
 
     def _crash(self, state: State) -> Iterator[Step]:
         if not state.left.crashes:
@@ -159,53 +172,58 @@ class Model:
         for number, _ in state.running_witnesses:
             yield ("cut the power of head-end", number), state.with_witness(number, self.rebooted_witness)
         versions = [Version(), *(version for cluster in state.clusters for version in cluster.written)]
-        for seat, own in enumerate(state.seats):
-            after = ended_wait(state, seat).with_seat(seat, cluster=None, admitted_to=None)
+        for member_index, own in enumerate(state.members):
+            after = ended_wait(state, member_index).with_member(member_index, cluster=None, admitted_to=None)
             for verb, watermark in ("crash", own.watermark), ("cut the power of", self.rebooted_watermark):
-                crashed = after.with_seat(seat, watermark=watermark)
-                yield (verb, seat), crashed
-                for held in versions if seat == FORGETFUL else ():
+                crashed = after.with_member(member_index, watermark=watermark)
+                yield (verb, member_index), crashed
+                for held in versions if member_index == FORGETFUL else ():
                     restored = replace(
-                        crashed.with_seat(
-                            seat, held=held, mark=Level(), is_copy=own.is_copy or held != own.held
+                        crashed.with_member(
+                            member_index, held=held, mark=Level(), is_copy=own.is_copy or held != own.held
                         ),
                         disk_lost=True,
                     )
-                    yield (verb, seat, "and restore", held), restored
+                    yield (verb, member_index, "and restore", held), restored
                     if not held.revision:
-                        yield (verb, seat, "and damage it"), restored.with_seat(seat, damage="garbled")
+                        yield (
+                            (verb, member_index, "and damage it"),
+                            restored.with_member(member_index, damage="garbled"),
+                        )
 
     def _wait(self, state: State) -> Iterator[Step]:
         statuses = {
-            seat: Waiting(
-                str(seat),
+            member_index: Waiting(
+                str(member_index),
                 Salvaged(
                     own.held.revision,
                     own.damage,
                     own.watermark,
                     own.mark,
-                    len(SEATS),
+                    len(MEMBER_INDICES),
                     mark_head_ends=own.mark_head_ends,
                     ancestry=own.held.ancestry,
-                    writer=None if own.is_copy else seat,
+                    writer=None if own.is_copy else member_index,
                 ),
             )
-            for seat, own in enumerate(state.seats)
+            for member_index, own in enumerate(state.members)
             if own.cluster is None
         }
-        running = {own.cluster for own in state.seats if own.cluster is not None}
-        for seat, status in statuses.items():
-            if (admitted_to := state.seats[seat].admitted_to) is not None:
-                yield ("rejoin", seat), _started(state, seat, admitted_to)
+        running = {own.cluster for own in state.members if own.cluster is not None}
+        for member_index, status in statuses.items():
+            if (admitted_to := state.members[member_index].admitted_to) is not None:
+                yield ("rejoin", member_index), _started(state, member_index, admitted_to)
             for index in running:
                 if rules.offered_founding(status, {0: Running(state.clusters[index].founding)}):
-                    yield ("join", seat), _started(state, seat, index)
-        for present in (*PAIRS, SEATS):
+                    yield ("join", member_index), _started(state, member_index, index)
+        for present in (*PAIRS, MEMBER_INDICES):
             if statuses.keys() >= set(present):
-                yield from self._found(state, {seat: statuses[seat] for seat in present})
+                yield from self._found(
+                    state, {member_index: statuses[member_index] for member_index in present}
+                )
 
     def _found(self, state: State, statuses: Statuses) -> Iterator[Step]:
-        held = {state.seats[seat].held for seat in statuses}
+        held = {state.members[member_index].held for member_index in statuses}
         answers = itertools.product(*((None, witness) for witness in state.witnesses))
         for witnessed in dict.fromkeys(map(self.testimony, answers)):
             founding = self.founding(statuses, witnessed, len(state.witnesses))
@@ -224,8 +242,8 @@ class Model:
     def _work(self, state: State, index: int, cluster: Cluster) -> Iterator[Step]:
         if cluster.halves_left:
             yield from self._announce(state, index, cluster)
-        members = [seat for seat, own in enumerate(state.seats) if own.cluster == index]
-        if len(members) < majority(len(SEATS)) or (cluster.halves_left and not cluster.written):
+        running = [member_index for member_index, own in enumerate(state.members) if own.cluster == index]
+        if len(running) < majority(len(MEMBER_INDICES)) or (cluster.halves_left and not cluster.written):
             return
         generation, after = cluster.founding.generation, state
         if cluster.written:
@@ -234,7 +252,7 @@ class Model:
                 Version(head.revision + 1, (*head.history, state.left.commits), head.ancestry),
                 state.spend("commits"),
             )
-            yield from self._settle(state, index, head, members)
+            yield from self._settle(state, index, head, running)
         elif any(other.written and other.founding.generation >= generation for other in state.clusters):
             raise Breach(f"generation {generation} is no newer than one that has written")
         else:
@@ -243,14 +261,14 @@ class Model:
                 generation * REVISIONS_PER_GENERATION, seed.history, (*seed.ancestry, seed.revision)
             )
         # At first only one disk knows that a write is committed.
-        for seat in members if after.left.commits >= 0 else ():
+        for member_index in running if after.left.commits >= 0 else ():
             written = after.with_cluster(index, written=(*cluster.written, version))
-            yield ("write", seat, version), written.with_seat(seat, held=version)
+            yield ("write", member_index, version), written.with_member(member_index, held=version)
 
-    def _settle(self, state: State, index: int, head: Version, members: list[int]) -> Iterator[Step]:
+    def _settle(self, state: State, index: int, head: Version, running: list[int]) -> Iterator[Step]:
         cluster = state.clusters[index]
-        for pair in itertools.combinations(members, 2):
-            settled = state.with_seat(pair[0], held=head).with_seat(pair[1], held=head)
+        for pair in itertools.combinations(running, 2):
+            settled = state.with_member(pair[0], held=head).with_member(pair[1], held=head)
             if cluster.settled != head:
                 begun = settled.with_cluster(
                     index, settled=head, halves_left=len(self.halves), risen=frozenset()
@@ -260,11 +278,14 @@ class Model:
             for number, witness in state.running_witnesses:
                 if witness is None:
                     yield ("trust witness", number, pair), settled.with_witness(number, cluster.level)
-            for seat, own in enumerate(state.seats):
+            for member_index, own in enumerate(state.members):
                 if own.cluster is None:
-                    yield ("admit", seat), settled.with_seat(seat, admitted_to=index)
-                elif seat in pair and own.watermark is None:
-                    yield ("trust", seat), settled.with_seat(seat, watermark=cluster.level)
+                    yield ("admit", member_index), settled.with_member(member_index, admitted_to=index)
+                elif member_index in pair and own.watermark is None:
+                    yield (
+                        ("trust", member_index),
+                        settled.with_member(member_index, watermark=cluster.level),
+                    )
 
     def steps(self, state: State) -> Iterator[Step]:
         clusters = (self._work(state, *each) for each in enumerate(state.clusters))
@@ -273,11 +294,12 @@ class Model:
     def explore(self, bounds: Bounds) -> int:
         """The number of states. Raises `Breach`, with the shortest story that leads to one."""
         first = Version(REVISIONS_PER_GENERATION)
-        cluster = Cluster(Founding("", (None,) * len(SEATS)), first, (first,), first, halves_left=0)
-        seats = tuple(
-            Seat(0, first, Level(0, 1), cluster.level, mark_head_ends=bounds.head_ends) for _ in SEATS
+        cluster = Cluster(Founding("", (None,) * len(MEMBER_INDICES)), first, (first,), first, halves_left=0)
+        members = tuple(
+            Controller(0, first, Level(0, 1), cluster.level, mark_head_ends=bounds.head_ends)
+            for _ in MEMBER_INDICES
         )
-        start = State(seats, (cluster,), (cluster.level,) * bounds.head_ends, first, bounds)
+        start = State(members, (cluster,), (cluster.level,) * bounds.head_ends, first, bounds)
         return search(start, self.steps)
 
 
@@ -296,22 +318,22 @@ def _check_extends(later: Version, shown: Version) -> None:
         raise Breach(f"{later} has lost what was shown in {shown}")
 
 
-def ended_wait(state: State, seat: int) -> State:
-    """Every wait of a seat has one name here, so the foundings forget those that are over."""
+def ended_wait(state: State, member_index: int) -> State:
+    """Every wait of a place has one name here, so the foundings forget those that are over."""
     for index, cluster in enumerate(state.clusters):
-        if cluster.founding.waits[seat]:
+        if cluster.founding.waits[member_index]:
             waits = tuple(
-                None if other == seat else wait for other, wait in enumerate(cluster.founding.waits)
+                None if other == member_index else wait for other, wait in enumerate(cluster.founding.waits)
             )
             state = state.with_cluster(index, founding=replace(cluster.founding, waits=waits))
     return state
 
 
-def _started(state: State, seat: int, index: int) -> State:
-    own, level = state.seats[seat], Level(0, state.clusters[index].founding.generation)
+def _started(state: State, member_index: int, index: int) -> State:
+    own, level = state.members[member_index], Level(0, state.clusters[index].founding.generation)
     watermark = own.watermark and own.watermark.joined(level)
-    return ended_wait(state, seat).with_seat(
-        seat,
+    return ended_wait(state, member_index).with_member(
+        member_index,
         cluster=index,
         mark=own.mark.joined(level),
         watermark=watermark,
@@ -326,7 +348,7 @@ def main() -> int:
         parser.add_argument(f"--{name.replace('_', '-')}", type=int, default=default)
     try:
         print(f"{Model().explore(Bounds(**vars(parser.parse_args()))):,} states, and no breach")
-        print(f"{SeatsModel().explore(runs=3, faults=1):,} states with changed seats, and no breach")
+        print(f"{ResizingModel().explore(runs=3, faults=1):,} states of resizing, and no breach")
     except Breach as breach:
         print(breach)
         return 1

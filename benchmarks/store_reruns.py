@@ -12,9 +12,9 @@ import random
 from pathlib import Path
 
 from benchmarks.store_rig import PATIENCE_S, running_rig
-from lanterncast.wire.cable import Commit
+from lanterncast.protocol.messages.cable import Commit
 
-SEATS = (1, 2, 3, 3, 3, 4, 5)
+MEMBER_COUNT = (1, 2, 3, 3, 3, 4, 5)
 
 
 def harm(path: Path, choose: random.Random) -> str:
@@ -29,31 +29,34 @@ async def rerun(folder: Path, runs: int, seed: int, binary: Path | None) -> tupl
     """The story, and the breaches."""
     choose, story = random.Random(seed), list[str]()
     last: Commit | None = None
-    seats, originals = 0, dict[Path, bytes]()
+    members, originals = 0, dict[Path, bytes]()
     for number in range(1, runs + 1):
-        before, seats = seats, seats if seats and choose.random() < 0.4 else choose.choice(SEATS)
+        before, members = (
+            members,
+            members if members and choose.random() < 0.4 else choose.choice(MEMBER_COUNT),
+        )
         while True:
             for log in folder.glob("*.log"):
                 log.unlink()
-            async with asyncio.timeout(PATIENCE_S), running_rig(folder, seats, binary) as rig:
+            async with asyncio.timeout(PATIENCE_S), running_rig(folder, members, binary) as rig:
                 found = await rig.outcome()
-                story.append(f"run {seats}: {found if isinstance(found, str) else 'goes on'}")
+                story.append(f"run {members}: {found if isinstance(found, str) else 'goes on'}")
                 if found == last:
-                    for seat in rig.all:
-                        await rig.commit(seat, mark=number)
-                    rig.kill(*choose.sample(rig.all, choose.randint(0, (seats - 1) // 2)))
-                    last = await rig.commit(min(rig.seats), mark=number)
+                    for member_index in rig.all:
+                        await rig.commit(member_index, mark=number)
+                    rig.kill(*choose.sample(rig.all, choose.randint(0, (members - 1) // 2)))
+                    last = await rig.commit(min(rig.members), mark=number)
                     break
             if not isinstance(found, str):
                 return story, [f"run {number} has lost the last commit"]
-            if not originals or (len(originals) == 1 and min(before, seats) >= 3):
+            if not originals or (len(originals) == 1 and min(before, members) >= 3):
                 return story, [f"run {number} stopped needlessly: {found}"]
             while originals:
                 path, data = originals.popitem()
                 path.write_bytes(data)
         originals.clear()
-        for seat in choose.sample(range(seats), min(choose.choice([0, 1, 1, 2, 3]), seats)):
-            path = rig.disk(seat) / choose.choice(["salvage", "salvage", "mark"])
+        for member_index in choose.sample(range(members), min(choose.choice([0, 1, 1, 2, 3]), members)):
+            path = rig.disk(member_index) / choose.choice(["salvage", "salvage", "mark"])
             with contextlib.suppress(FileNotFoundError):
                 originals[path] = path.read_bytes()
                 story.append(harm(path, choose))

@@ -1,6 +1,6 @@
 """Real store processes on loopback, to kill, pause, isolate and restart. Shared by the store's tests.
 
-Each seat is a process with its own etcd, as in a controller, but it reads and swaps only when told to.
+Each place is a process with its own etcd, as in a controller, but it reads and swaps only when told to.
 The head-end is only its witness, and runs in the rig's own process.
 """
 
@@ -19,17 +19,32 @@ from pathlib import Path
 
 import msgspec
 
-from lanterncast.controller.effects import Head, ReadStore, StoreFailed, StoreRead, StoreSwapped, SwapStore
-from lanterncast.controller.store.binary import Binary, find_etcd
-from lanterncast.controller.store.store import Store
-from lanterncast.head_end.witness import bear_witness
-from lanterncast.model.plan import Plan, Row
-from lanterncast.net.config import LOOPBACK, Address, Cluster, ControllerPlace, GroupPlace, new_secret
-from lanterncast.net.connections import bind
-from lanterncast.net.processes import fork
-from lanterncast.net.transport import packed, receive
-from lanterncast.net.watermark import Watermark
-from lanterncast.wire.cable import Commit
+from lanterncast.model.plan import Plan
+from lanterncast.model.row import Row
+from lanterncast.nodes.controller.effects import (
+    Head,
+    ReadStore,
+    StoreFailed,
+    StoreRead,
+    StoreSwapped,
+    SwapStore,
+)
+from lanterncast.nodes.controller.store.binary import Binary, find_etcd
+from lanterncast.nodes.controller.store.store import Store
+from lanterncast.nodes.head_end.witness import bear_witness
+from lanterncast.protocol.messages.cable import Commit
+from lanterncast.protocol.net.config import (
+    LOOPBACK,
+    Address,
+    Cluster,
+    ControllerPlace,
+    GroupPlace,
+    new_secret,
+)
+from lanterncast.protocol.net.connections import bind
+from lanterncast.protocol.net.processes import fork
+from lanterncast.protocol.net.transport import packed, receive
+from lanterncast.protocol.net.watermark import Watermark
 
 Answer = StoreRead | StoreSwapped | StoreFailed
 NO_ANSWER = StoreFailed(refused=False)
@@ -68,7 +83,7 @@ def commit_of(epoch: int, mark: int = 0, rows: int = 1) -> Commit:
     return Commit(Plan(epoch, 32, table), str(mark), 60, 60)
 
 
-class Seat:
+class Controller:
     def __init__(self, pid: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         self.pid = pid
         self.paused = self.isolated = False
@@ -91,7 +106,7 @@ class Rig:
     def __init__(self, folder: Path, count: int, binary: Path | None = None) -> None:
         self.folder = folder
         self.binary = Binary(binary) if binary else find_etcd()
-        self.seats: dict[int, Seat] = {}
+        self.members: dict[int, Controller] = {}
         self.ports = [bind(Address(LOOPBACK, 0)) for _ in range(count)]
         self.all = range(count)
         self._watermarks = [Watermark() for _ in self.all]
@@ -105,29 +120,29 @@ class Rig:
         )
         self.cluster = msgspec.structs.replace(self.cluster, secret=new_secret(), run_id="first run")
 
-    def disk(self, seat: int) -> Path:
-        return self.folder / f"controller{seat}"
+    def disk(self, member_index: int) -> Path:
+        return self.folder / f"controller{member_index}"
 
-    async def start(self, *seats: int, disk: str = "kept") -> None:
-        for seat in seats:
+    async def start(self, *members: int, disk: str = "kept") -> None:
+        for member_index in members:
             if disk != "kept":
-                copy_disk(self.folder / f"{disk}{seat}", self.disk(seat))
+                copy_disk(self.folder / f"{disk}{member_index}", self.disk(member_index))
             near, far = socket.socketpair()
             with far:
-                pid = fork(f"seat {seat}", functools.partial(self._be, seat, far), far)
-            self.seats[seat] = Seat(pid, *await asyncio.open_connection(sock=near))
+                pid = fork(f"member {member_index}", functools.partial(self._be, member_index, far), far)
+            self.members[member_index] = Controller(pid, *await asyncio.open_connection(sock=near))
 
-    def kill(self, *seats: int) -> None:
-        self._signal(seats, signal.SIGKILL)
-        for seat in [self.seats.pop(seat) for seat in seats]:
-            os.waitpid(seat.pid, 0)
-            seat.writer.close()
+    def kill(self, *members: int) -> None:
+        self._signal(members, signal.SIGKILL)
+        for member_index in [self.members.pop(member_index) for member_index in members]:
+            os.waitpid(member_index.pid, 0)
+            member_index.writer.close()
 
-    def reboot(self, *seats: int) -> None:
-        """Of the machines of dead seats, which lose all but what was synced to their disks."""
-        for seat in seats:
-            shutil.rmtree(self.disk(seat) / "member", ignore_errors=True)
-            self._watermarks[seat] = Watermark()
+    def reboot(self, *members: int) -> None:
+        """Of the machines of dead members, which lose all but what was synced to their disks."""
+        for member_index in members:
+            shutil.rmtree(self.disk(member_index) / "member", ignore_errors=True)
+            self._watermarks[member_index] = Watermark()
 
     @property
     def head_end_runs(self) -> bool:
@@ -148,44 +163,50 @@ class Rig:
             while self.witnessed.level is None:
                 await asyncio.sleep(0.01)
 
-    def log(self, seat: int) -> Path:
-        return self.folder / f"controller{seat}.log"
+    def log(self, member_index: int) -> Path:
+        return self.folder / f"controller{member_index}.log"
 
-    def pause(self, *seats: int, paused: bool = True) -> None:
-        self._signal(seats, signal.SIGSTOP if paused else signal.SIGCONT)
-        for seat in seats:
-            self.seats[seat].paused = paused
+    def pause(self, *members: int, paused: bool = True) -> None:
+        self._signal(members, signal.SIGSTOP if paused else signal.SIGCONT)
+        for member_index in members:
+            self.members[member_index].paused = paused
 
-    async def isolate(self, *seats: int, isolated: bool = True) -> None:
-        for seat in seats:
-            self.seats[seat].isolated = isolated
-            await self.seats[seat].order(Order(isolated=isolated))
+    async def isolate(self, *members: int, isolated: bool = True) -> None:
+        for member_index in members:
+            self.members[member_index].isolated = isolated
+            await self.members[member_index].order(Order(isolated=isolated))
 
-    def remember_disks(self, *seats: int) -> None:
+    def remember_disks(self, *members: int) -> None:
         """For a later start with `disk="old"`."""
-        running = [seat for seat in seats if seat in self.seats and not self.seats[seat].paused]
+        running = [
+            member_index
+            for member_index in members
+            if member_index in self.members and not self.members[member_index].paused
+        ]
         self.pause(*running)
-        for seat in seats:
-            copy_disk(self.disk(seat), self.folder / f"old{seat}")
+        for member_index in members:
+            copy_disk(self.disk(member_index), self.folder / f"old{member_index}")
         self.pause(*running, paused=False)
 
-    async def read(self, seat: int) -> Answer:
-        return await self.seats[seat].order(Order()) if seat in self.seats else NO_ANSWER
+    async def read(self, member_index: int) -> Answer:
+        return await self.members[member_index].order(Order()) if member_index in self.members else NO_ANSWER
 
-    async def swap(self, seat: int, seen: StoreRead, commit: Commit) -> Answer:
-        swap = SwapStore(seen.revision, Head(self.cluster.run_id, 1, seat, commit.plan.epoch), commit)
-        return await self.seats[seat].order(Order(swap)) if seat in self.seats else NO_ANSWER
+    async def swap(self, member_index: int, seen: StoreRead, commit: Commit) -> Answer:
+        swap = SwapStore(seen.revision, Head(self.cluster.run_id, 1, member_index, commit.plan.epoch), commit)
+        return (
+            await self.members[member_index].order(Order(swap)) if member_index in self.members else NO_ANSWER
+        )
 
-    async def try_commit(self, seat: int, mark: int = 0, rows: int = 1) -> Commit | None:
+    async def try_commit(self, member_index: int, mark: int = 0, rows: int = 1) -> Commit | None:
         """The next epoch, if the store acknowledges it."""
-        if not isinstance(seen := await self.read(seat), StoreRead):
+        if not isinstance(seen := await self.read(member_index), StoreRead):
             return None
         commit = commit_of(seen.head.epoch + 1 if seen.head else 1, mark, rows)
-        return commit if isinstance(await self.swap(seat, seen, commit), StoreSwapped) else None
+        return commit if isinstance(await self.swap(member_index, seen, commit), StoreSwapped) else None
 
-    async def commit(self, seat: int, mark: int = 0, rows: int = 1) -> Commit:
+    async def commit(self, member_index: int, mark: int = 0, rows: int = 1) -> Commit:
         async with asyncio.timeout(PATIENCE_S):
-            while not (commit := await self.try_commit(seat, mark, rows)):
+            while not (commit := await self.try_commit(member_index, mark, rows)):
                 await asyncio.sleep(0.01)
         return commit
 
@@ -199,21 +220,27 @@ class Rig:
                 return read.commit
             await asyncio.sleep(0.01)
 
-    def _be(self, seat: int, connection: socket.socket) -> None:
-        sys.stderr = self.log(seat).open("a", buffering=1)
+    def _be(self, member_index: int, connection: socket.socket) -> None:
+        sys.stderr = self.log(member_index).open("a", buffering=1)
         logging.root.handlers = []
         logging.basicConfig(level=logging.INFO, format="%(created).3f %(message)s")
-        logging.getLogger("lanterncast.controller.store").setLevel(logging.DEBUG)
+        logging.getLogger("lanterncast.nodes.controller.store").setLevel(logging.DEBUG)
         try:
-            store = Store(self.cluster, seat, self.disk(seat), self._watermarks[seat], self.binary)
+            store = Store(
+                self.cluster,
+                member_index,
+                self.disk(member_index),
+                self._watermarks[member_index],
+                self.binary,
+            )
             asyncio.run(_obey(store, connection))
         except Exception:
-            logging.exception("seat %d has failed", seat)
+            logging.exception("member %d has failed", member_index)
 
-    def _signal(self, seats: tuple[int, ...], number: int) -> None:
-        for seat in seats:
+    def _signal(self, members: tuple[int, ...], number: int) -> None:
+        for member_index in members:
             with contextlib.suppress(ProcessLookupError):
-                os.killpg(self.seats[seat].pid, number)
+                os.killpg(self.members[member_index].pid, number)
 
 
 @contextlib.asynccontextmanager
@@ -222,12 +249,12 @@ async def running_rig(
 ) -> AsyncIterator[Rig]:
     rig = Rig(folder, count, binary)
     try:
-        await rig.start(*(seat for seat in rig.all if seat not in absent))
+        await rig.start(*(member_index for member_index in rig.all if member_index not in absent))
         rig.start_head_end()
         yield rig
     finally:
         rig.kill_head_end()
-        rig.kill(*rig.seats)
+        rig.kill(*rig.members)
         for port in rig.ports:
             port.close()
 

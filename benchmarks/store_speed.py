@@ -14,7 +14,7 @@ from pathlib import Path
 import psutil
 
 from benchmarks.store_rig import Rig, commit_of, running_rig
-from lanterncast.controller.effects import StoreRead, StoreSwapped
+from lanterncast.nodes.controller.effects import StoreRead, StoreSwapped
 from lanterncast.system.garbage import collect_rarely
 
 IDLE_S = 5
@@ -35,13 +35,13 @@ def show(what: str, seconds: list[float]) -> None:
 
 
 def processes(rig: Rig) -> list[psutil.Process]:
-    seats = [psutil.Process(seat.pid) for seat in rig.seats.values()]
-    return seats + [etcd for seat in seats for etcd in seat.children()]
+    members = [psutil.Process(member.pid) for member in rig.members.values()]
+    return members + [etcd for member in members for etcd in member.children()]
 
 
 def show_size(rig: Rig, commits: int) -> None:
     disk = sum(path.stat().st_blocks * 512 for path in rig.disk(0).rglob("*"))
-    [etcd] = psutil.Process(rig.seats[0].pid).children()
+    [etcd] = psutil.Process(rig.members[0].pid).children()
     print(f"after {commits} commits: one disk {disk >> 20} MiB, one etcd {etcd.memory_info().rss >> 20} MiB")
 
 
@@ -62,8 +62,8 @@ async def commit_many(rig: Rig, count: int, rows: int) -> None:
 async def measure(folder: Path, args: argparse.Namespace) -> None:
     async with running_rig(folder, args.controllers, args.etcd) as rig:
         show("first start", [await timed(rig.commit(0))])
-        for seat in rig.all:
-            await rig.commit(seat)
+        for member_index in rig.all:
+            await rig.commit(member_index)
         cpu_s = -sum(sum(process.cpu_times()[:2]) for process in processes(rig))
         await asyncio.sleep(IDLE_S)
         cpu_s += sum(sum(process.cpu_times()[:2]) for process in processes(rig))
@@ -72,11 +72,11 @@ async def measure(folder: Path, args: argparse.Namespace) -> None:
 
         failovers, rejoins, restarts = [], [], []
         for turn in range(KILLS if args.controllers >= 3 else 0):
-            seat = turn % args.controllers
-            rig.kill(seat)
-            failovers.append(await timed(rig.commit((seat + 1) % args.controllers, rows=args.rows)))
-            await rig.start(seat, disk="empty")
-            rejoins.append(await timed(rig.commit(seat, rows=args.rows)))
+            member_index = turn % args.controllers
+            rig.kill(member_index)
+            failovers.append(await timed(rig.commit((member_index + 1) % args.controllers, rows=args.rows)))
+            await rig.start(member_index, disk="empty")
+            rejoins.append(await timed(rig.commit(member_index, rows=args.rows)))
         if failovers:
             show("next commit after a kill (each member in turn, leader or not)", failovers)
             show("commit by a member restarted empty", rejoins)

@@ -13,8 +13,8 @@ from collections.abc import Iterator
 
 from msgspec.structs import replace
 
-from benchmarks.store_model import SEATS, Bequest, Bounds, Model, State, Step, ended_wait
-from lanterncast.wire.store import Level
+from benchmarks.store_model import MEMBER_INDICES, Bequest, Bounds, Model, State, Step, ended_wait
+from lanterncast.protocol.messages.store import Level
 
 
 class WitnessModel(Model):
@@ -67,8 +67,10 @@ def _stopped(state: State, number: int) -> State:
 def _set_up_again(state: State) -> State:
     for number in range(len(state.witnesses)):
         state = _stopped(state, number)
-    for seat in SEATS:
-        state = ended_wait(state, seat).with_seat(seat, cluster=None, admitted_to=None, watermark=None)
+    for member_index in MEMBER_INDICES:
+        state = ended_wait(state, member_index).with_member(
+            member_index, cluster=None, admitted_to=None, watermark=None
+        )
     count = 3 - len(state.witnesses)
     clusters = tuple(replace(each, halves_left=0, risen=frozenset()) for each in state.clusters)
     return replace(

@@ -9,11 +9,11 @@ long it takes until every relay has its page, and the rescues until every access
 import argparse
 import tempfile
 
-from lanterncast.head_end.dispatch import Dispatch
-from lanterncast.maps.generate import generate_city
+from lanterncast.emulator.simulation.simulation import WARM_UP_LIMIT_S, Simulation
 from lanterncast.model.scenario import Scenario
+from lanterncast.nodes.head_end.dispatch import Dispatch
 from lanterncast.record.record import RecordWriter
-from lanterncast.simulation.simulation import WARM_UP_LIMIT_S, Simulation
+from lanterncast.tools.maps.generate import generate_city
 
 
 def measure(mesh):

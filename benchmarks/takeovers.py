@@ -13,13 +13,13 @@ import tempfile
 from functools import partial
 from pathlib import Path
 
-from lanterncast.audit import run_audit
-from lanterncast.model.mesh import load_mesh
+from lanterncast.emulator.simulation.simulation import Simulation
+from lanterncast.model.mesh_file import load_mesh
 from lanterncast.model.scenario import Scenario
 from lanterncast.record.record import RecordWriter
-from lanterncast.simulation.simulation import Simulation
-from lanterncast.stream.picture import DELAY_S
-from lanterncast.stream.reassembly import WholePicture
+from lanterncast.tools.audit import run_audit
+from lanterncast.video.stream.picture import DELAY_S
+from lanterncast.video.stream.reassembly import WholePicture
 
 PLANNED_S, UNPLANNED_S = 0.5, 1.5
 WATCH_S = 4 + DELAY_S

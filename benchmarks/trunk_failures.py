@@ -15,10 +15,10 @@ import msgspec
 from msgspec.structs import replace
 
 from benchmarks.repair import Figures, changed
-from lanterncast.controller import jobs
-from lanterncast.controller.effects import PlanJob
-from lanterncast.model.mesh import load_mesh
+from lanterncast.model.mesh_file import load_mesh
 from lanterncast.model.plan import Conditions, load_plan
+from lanterncast.nodes.controller import jobs
+from lanterncast.nodes.controller.effects import PlanJob
 from lanterncast.planner.local.climb import STYLES
 from lanterncast.planner.local.draft import Draft
 from lanterncast.system.garbage import collect_rarely

@@ -11,11 +11,17 @@ from contextlib import closing
 
 import numpy as np
 
-from lanterncast.encoding.studio import open_studio
 from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
-from lanterncast.stream.packets import Packetizer
-from lanterncast.stream.picture import DELAY_S, PICTURES_PER_S, EncodedPicture, budget_bytes_per_s, tick_at
-from lanterncast.stream.reassembly import Reassembler
+from lanterncast.video.encoding.studio import open_studio
+from lanterncast.video.stream.packets import Packetizer
+from lanterncast.video.stream.picture import (
+    DELAY_S,
+    PICTURES_PER_S,
+    EncodedPicture,
+    budget_bytes_per_s,
+    tick_at,
+)
+from lanterncast.video.stream.reassembly import Reassembler
 
 RADIO, LAYERS = Radio(), DEFAULT_LAYERS
 NUMBERS = range(1, len(LAYERS) + 1)

@@ -9,9 +9,9 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 from urllib.parse import unquote, urljoin, urlsplit
 
-from lanterncast.stream import vp9
-from lanterncast.stream.picture import PICTURES_PER_S
 from lanterncast.system.garbage import collect_in_short_pauses
+from lanterncast.video.stream import vp9
+from lanterncast.video.stream.picture import PICTURES_PER_S
 
 CLUSTER = bytes.fromhex("1f43b675")
 CLUSTER_HEAD_BYTES, TIMESTAMP, VIDEO_TRACK = 12, 0xE7, 0x81

@@ -15,9 +15,9 @@ from pathlib import Path
 
 import numpy as np
 
-from lanterncast.model.mesh import load_mesh
+from lanterncast.model.mesh_file import load_mesh
 from lanterncast.model.world import Action, World
-from lanterncast.net.config import MESH_FILE, load_cluster
+from lanterncast.protocol.net.config import MESH_FILE, load_cluster
 
 LIMITS_S = (0.25, 0.5, 1, 2, 3, 5, 8, 15)
 

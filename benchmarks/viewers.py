@@ -35,12 +35,12 @@ import numpy as np
 import psutil
 
 from benchmarks.viewer_crowd import watch_all
-from lanterncast.model.mesh import load_mesh
-from lanterncast.net.config import LOOPBACK, Address, load_cluster
-from lanterncast.net.connections import bind
-from lanterncast.sources.pattern import Pattern, read_tick
-from lanterncast.stream import vp9, webm
-from lanterncast.stream.sizes import picture_size
+from lanterncast.model.mesh_file import load_mesh
+from lanterncast.protocol.net.config import LOOPBACK, Address, load_cluster
+from lanterncast.protocol.net.connections import bind
+from lanterncast.video.sources.pattern import Pattern, read_tick
+from lanterncast.video.stream import vp9, webm
+from lanterncast.video.stream.sizes import picture_size
 
 LEAST_PSNR_DB = 20
 

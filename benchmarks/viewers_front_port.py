@@ -21,7 +21,7 @@ from urllib.parse import quote, urlsplit
 import numpy as np
 
 from benchmarks.viewers import own_run
-from lanterncast.model.mesh import load_mesh
+from lanterncast.model.mesh_file import load_mesh
 
 PATIENCE_S = 5
 

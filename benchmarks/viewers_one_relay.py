@@ -25,17 +25,17 @@ import psutil
 
 from benchmarks.viewer_crowd import watch_all
 from benchmarks.viewers import compare_with_source
-from lanterncast.encoding.studio import open_studio
-from lanterncast.mac.radio import MAX_ORDER_FRAMES
 from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
-from lanterncast.net.config import Address
-from lanterncast.net.connections import connect_near
-from lanterncast.relay.viewers.line import Poller, ViewerLine
-from lanterncast.relay.viewers.process import Post, serve_viewers
-from lanterncast.stream.packets import Packetizer
-from lanterncast.stream.picture import EncodedPicture, tick_at
-from lanterncast.stream.reassembly import Reassembler
+from lanterncast.nodes.relay.viewers.line import Poller, ViewerLine
+from lanterncast.nodes.relay.viewers.process import Post, serve_viewers
+from lanterncast.protocol.mac.radio import MAX_ORDER_FRAMES
+from lanterncast.protocol.net.config import Address
+from lanterncast.protocol.net.connections import connect_near
 from lanterncast.system.garbage import collect_in_short_pauses
+from lanterncast.video.encoding.studio import open_studio
+from lanterncast.video.stream.packets import Packetizer
+from lanterncast.video.stream.picture import EncodedPicture, tick_at
+from lanterncast.video.stream.reassembly import Reassembler
 
 RADIO, RAMP_S, GENERATORS = Radio(), 2, 4
 DELAY_S = 1

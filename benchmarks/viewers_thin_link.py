@@ -13,9 +13,9 @@ from collections import Counter
 
 import numpy as np
 
-from lanterncast.encoding.studio import open_studio
 from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
-from tests.viewers.browsers import PLAIN_HOSTS, PROGRAMS, desk, open_browser
+from lanterncast.video.encoding.studio import open_studio
+from tests.viewers.browsers import PLAIN_HOSTS, PROGRAMS, open_browser, order_client
 from tests.viewers.rooftop import Rooftop, ThinLink, shoot_in_a_loop
 
 FROZEN_S = 0.2
@@ -43,7 +43,7 @@ def measure(args, clip, mbps):
     roof = Rooftop(args.air_speed, Radio(), DEFAULT_LAYERS, shoot)
     link = ThinLink(roof.port, mbps, args.burst_kb * 1000, args.delay_ms / 1000)
     try:
-        with link, desk() as env, open_browser(args.browser, env) as browser:
+        with link, order_client() as env, open_browser(args.browser, env) as browser:
             if args.canvas:
                 browser.execute_cdp_cmd(
                     "Page.addScriptToEvaluateOnNewDocument", {"source": "delete MediaSource"}

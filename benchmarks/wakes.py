@@ -22,20 +22,20 @@ from pathlib import Path
 import psutil
 
 from benchmarks.roofline import cpu_s
-from lanterncast.net.transport import LENGTH, framed
-from lanterncast.relay.compiled import compiling, shell_class
-from lanterncast.relay.relay import Relay
-from lanterncast.relay.viewers.line import Poller
+from lanterncast.nodes.relay.compiled import compiling, shell_class
+from lanterncast.nodes.relay.relay import Relay
+from lanterncast.nodes.relay.viewers.line import Poller
+from lanterncast.protocol.net.transport import LENGTH, framed
 
 CITIES = Path(__file__).parent / "cities"
 FRAMES, COUNTED_FRAMES, RELAYS, EVERY = 900, 400, 900, 15
 
 
 def tape(file, mesh=CITIES / "lantern-bay.json", scenario=CITIES / "lantern-bay.festival.jsonl"):
-    from lanterncast.model.mesh import load_mesh
+    from lanterncast.emulator.simulation.simulation import Simulation
+    from lanterncast.model.mesh_file import load_mesh
     from lanterncast.model.scenario import load_scenario
     from lanterncast.record.record import RecordWriter
-    from lanterncast.simulation.simulation import Simulation
 
     mesh, wakes, configs, step = load_mesh(mesh), [], {}, Relay.step
 

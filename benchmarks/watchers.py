@@ -24,10 +24,11 @@ import numpy as np
 
 from benchmarks.viewer_crowd import FREEZE_S, watch_all
 from benchmarks.viewers import compare_with_source, status
-from lanterncast.controller.installation import install
-from lanterncast.model.mesh import load_mesh
+from lanterncast.model.mesh_file import load_mesh
+from lanterncast.model.resolving import resolve
 from lanterncast.model.scenario import load_scenario, parse_action
 from lanterncast.model.world import World
+from lanterncast.nodes.controller.installation import install
 
 RAMP_S, LEAVE_EARLY_S = 3, 1
 VIEWERS_PER_PROCESS = 1200
@@ -51,7 +52,7 @@ def always_reachable(mesh, scenario, record):
             and any(value for key, value in fields.items() if key not in ("at", "do"))
         ):
             world.apply(
-                world.resolve(parse_action(fields, world.mesh, scenario.controllers, scenario.head_ends))
+                resolve(world, parse_action(fields, world.mesh, scenario.controllers, scenario.head_ends))
             )
             relays &= world.reachable()
     return {point.id for point in mesh.access_points if point.relay in relays}

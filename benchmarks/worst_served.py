@@ -11,8 +11,8 @@ import argparse
 from bisect import bisect_right
 from itertools import groupby
 
-from lanterncast.audit.quality import mean_rate_mbps
-from lanterncast.audit.run import examine
+from lanterncast.tools.audit.quality import mean_rate_mbps
+from lanterncast.tools.audit.run import examine
 
 
 def timeline(stretches, frames):

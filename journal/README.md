@@ -2,7 +2,7 @@
 
 Each file here records one design decision: the problem, the options with their numbers, and what failed. `bugs/` has a file for each bug, and `paths/` has the
 designs that lost a trade-off, as patches. Files name packages as they were at the time: `testbed` has since become `cluster`, `air`, `faults`, `machines` and `simulation`,
-`video` has become `sources`, `encoding` and `stream`, and `record` and `system` have left `model`.
+`video` has become `sources`, `encoding` and `stream`, and `record` and `system` have left `model`. [The layout](layout.md) has the later moves.
 
 - [What to buy or mend](advice.md)
 - [Recovering the fixes that CI refused](recovering-the-refused-fixes.md)

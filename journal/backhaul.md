@@ -125,10 +125,10 @@ Districts are cut by position, and `list_slots` skips an order whose start is ha
 - A relay with only backhaul takes the frame from headers: the newest heard, plus one, plus the link's delay. It may be behind by what the delay was understated, and never ahead of a frame that has happened.
   So it could use a lease for too long. That cannot collide, but promises 1 and 3 speak of each frame, so it must give up the last frames of each lease: its delay and one. `lease_length.py` adds that to its hop.
 - `_order` falls silent when `turn` is None or the clock is unsure. For outlets only the epoch matters. `_speak`, `_report` and `_listen` wait for a turn, and must count an outlet as speaking `soon`.
-- `wire/tables.py`: a row gains its layers for each backhaul link, by place. A row with backhaul and no slots is not `EMPTY_ROW`, and needs its parent. `Timetable.layers_of` answers for a backhaul neighbour from that, and with 1 in a rescue.
+- `messages/tables.py`: a row gains its layers for each backhaul link, by place. A row with backhaul and no slots is not `EMPTY_ROW`, and needs its parent. `Timetable.layers_of` answers for a backhaul neighbour from that, and with 1 in a rescue.
 - `streams.py`: `use` takes the most layers of any outlet, for `PASSED_ON`. `Shedding` is by outlet, which needs a `FLOW`'s `waiting` for each. That is also the answer to a link that is thinner than its file: its queue ages, and it stops its top layer.
   But a queue ages only if the radio sends less. So a far end that sees standing loss must lower the bucket, by its link report or its LACKS.
-- `wire/wards.py`: `_add_centres`, `path_to` and `pages_of` follow only links; `path_to` would not end where `hops` has crossed backhaul. `head_end/dispatch.py` routes floods by `neighbours` too.
+- `messages/wards.py`: `_add_centres`, `path_to` and `pages_of` follow only links; `path_to` would not end where `hops` has crossed backhaul. `head_end/dispatch.py` routes floods by `neighbours` too.
 
 ### 5. The controller
 

@@ -48,7 +48,7 @@ Paths are under `tests/`.
 - Starvation is judged to the last counted frame, since the air runs on for 1.2 s. A killed relay loses what it heard. An XOR gives one packet at once, or none.
 - Long bursts no longer suspend the rule on layer changes for other paths. A viewer server's darkness now counts.
 - record/blame.py decides who is charged, and no verdict. simulation/costs.py charges more. simulation/random_runs.py is unchanged.
-- In tests/store, tests/wire, tests/cluster and tests/faults no limit was widened, and no seed changed. T1 and T18 became plain tests of waits; they were expected failures.
+- In tests/store, tests/messages, tests/cluster and tests/faults no limit was widened, and no seed changed. T1 and T18 became plain tests of waits; they were expected failures.
 - The outside checker has no excuse for slow lines. The plants that it now runs only on a record of 0.3.0 have successors by name in tests/outside/test_delay.py, or are outdated by the clause on bursts.
 
 ## The authors' lists

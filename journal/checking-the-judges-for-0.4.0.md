@@ -63,7 +63,7 @@ The outside checker's false alarms (cb9153b2) were these. It expected losses at 
 | F15's three expected failures, now limits | The contract allows all three waits. The successors are audited, and demand light within 3 s of a majority. Nothing was cured. |
 | Districts of 500 relays | The contract allows any size, but the change made two fault tests easier. Both are also run with 320, and both now pass there. |
 | `test_a_revision_only_appends` | **It had no whole successor**: nothing tested that another radio is refused. `tests/model/test_alteration.py` now covers all of it. |
-| The roof that is switched on early | The story that replaced it has no rescue, and passes a roof that speaks in one (planted). `tests/wire/test_growth_model.py` catches that, so together they are as strict. |
+| The roof that is switched on early | The story that replaced it has no rescue, and passes a roof that speaks in one (planted). `tests/messages/test_growth_model.py` catches that, so together they are as strict. |
 
 ## Expected failures
 

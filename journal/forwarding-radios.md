@@ -21,7 +21,7 @@ planned on.
 
 - The pulse, its depth field, the short cuts and the per-slot transmitter all went. The way to a gateway is the neighbour that
   is first with new stamps.
-- The slot table became one object with one form of chunk (`wire/tables.py`). Seats, offers of whole tables, checkpoints and the two
+- The slot table became one object with one form of chunk (`messages/tables.py`). Seats, offers of whole tables, checkpoints and the two
   forms of snapshot went. It is about 5 kB for 900 relays, uncompressed, so a sender of 12 slots passes it on in one frame.
 - A reboot needs no special plan. Lantern-bay's 900 relays all had the table and the time 65 frames after the gateway first spoke.
 

@@ -18,7 +18,7 @@ A founder that reboots may hear only neighbours that it does not know, so a stra
 ## Gateways are arbiters, so adding one changes the quorums
 
 "All the gateways" and "most controllers and one gateway" meet only if both head-ends know the same gateways. One that has restarted knows the founders, while the other may hold the controllers and the new one.
-Letting only founders arbitrate is safe, but the show would stop with the standby once the founders had been removed. So there are four rules, and `tests/wire/test_growth_model.py` breaks the last three in turn:
+Letting only founders arbitrate is safe, but the show would stop with the standby once the founders had been removed. So there are four rules, and `tests/messages/test_growth_model.py` breaks the last three in turn:
 
 1. An added gateway is started only once its epoch has been on the air.
 2. The active head-end counts it from the first frame of that epoch. Counting from the commit would deadlock if the majority and the standby were lost in between.

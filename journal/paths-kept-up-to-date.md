@@ -65,3 +65,24 @@ After the first change the replay showed 0.17 s a second in `Policy.job`. That w
 - Each review goes through the links that are reported down, about a hundred here. Each commit has one search, and each change of asks copies them all.
 - Hearing is now most of a leader's work. It keeps a dozen dictionaries and sets by way, which arrays could replace.
 - The store's traffic still passes through the controller's loop, so a leader that is busy for another reason can still cost a majority.
+
+## On real processes
+
+`python -m benchmarks.festival` ran on a 32-core AMD EPYC that ran nothing else. The commits took turns, and every run is here.
+
+| lantern-bay-real's festival | db982211 | 36b83a23 |
+|---|---|---|
+| Worst-served Mbps | 2.51, 2.28, 2.48 | 2.54, 2.86, 2.72 |
+| Promises | The first run broke promise 4, starving for 4.16 s | All kept |
+| Factor | 0.995, 0.999, 0.981 | 0.998, 0.997, 0.999 |
+| Longest outage, s | 2.06, 0.86, 0.95 | 1.08, 1.15, 0.88 |
+| Base-only share, % | Not reported | 0.02, 0.2, 0.06 |
+| Cores | 10.3, 9.9, 11.0 | 9.8, 9.3, 10.8 |
+
+| metropolis-2k's festival, one-way real links from seed 7701 | db982211 | a99b34db, which lacks F1022's fix | 36b83a23, on another machine and not in turns |
+|---|---|---|---|
+| Factor | 0.47, 0.70, 0.67 | 0.961, 0.976, 0.994 | 0.965, 0.984 |
+| Worst-served Mbps | 2.29, 2.64, 2.35 | 2.40, 2.58, 2.18 | 2.76, 2.40 |
+| Promise 4 | Not shown | Broken twice, starving for 3.64 and 3.68 s. Not traced. | Kept |
+
+The last column took about 13.6 cores: relays 4.2, shards 4.1, the head-end 1.9, controllers 1.8 (the busiest 0.85), the conductor 0.6, the recorder 0.4 and the hub 0.3.

@@ -2,7 +2,7 @@
 
 import pytest
 
-from lanterncast.cluster.viewer_ports import VIEWER_PORTS
+from lanterncast.emulator.cluster.viewer_ports import VIEWER_PORTS
 from tests.encoding import clips
 from tests.outside import launch
 

@@ -6,7 +6,7 @@
 
 **Fix.** `controller/turnover.py`. While the store's newest commit is another set-up's, no controller stands until every head-end and every gateway that stays is on the new cables, no old one dials, and their relays have had time to fall silent. The first commit records that, so later restarts do not wait.
 
-**Test.** `tests/field/test_turnover.py` has the rule. Only the tester's script runs it on real processes.
+**Test.** `tests/standalone/test_turnover.py` has the rule. Only the tester's script runs it on real processes.
 
 **Cost.** A change of mesh is dark for 11 s more, and a lost head-end or gateway holds it up until `setup` is run without it.
 

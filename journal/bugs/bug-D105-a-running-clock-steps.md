@@ -6,7 +6,7 @@
 
 **Cause.** The oscillators, and the note of which process had booted each, were part of the air. The returning shard threw its air away for the deputy's, which had never seen those processes.
 
-**Fix.** An oscillator now belongs to its relay's machine (`air/past.py`). In each frame a shard leaves its relays' clocks in its launcher's memory. It hands them to any hub that it joins, which puts them into every replica before the shard's snapshot is taken.
+**Fix.** An oscillator now belongs to its relay's machine (`air/relay_history.py`). In each frame a shard leaves its relays' clocks in its launcher's memory. It hands them to any hub that it joins, which puts them into every replica before the shard's snapshot is taken.
 
 **Tests.** Those named `test_d105_` in `tests/air/test_who_runs_the_air.py`, where every relay checks its own clock at each wake. The tester's script now shows no collision.
 

@@ -6,4 +6,4 @@
 
 **Fix.** Until its claim is stored ([D107](bug-D107-orders-before-the-store-is-read.md)), a desk makes the world equal to each commit that it reads, and orders nothing. It starts and stops no roof by a commit that is older than the epoch on the air.
 
-**Tests.** Those named D108 in tests/faults/ and tests/simulation/test_restarted_desks.py.
+**Tests.** Those named D108 in tests/faults/ and tests/simulation/test_restarted_order_clients.py.

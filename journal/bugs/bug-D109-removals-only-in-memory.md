@@ -6,6 +6,6 @@
 
 **Fix.** The same commit holds both (`StandingOrders.goal`), and any later desk finishes the change.
 
-**Test.** The one named D109 in tests/faults/test_desk.py.
+**Test.** The one named D109 in tests/faults/test_order_client.py.
 
 **Cost.** For those seconds a commit holds two alterations.

@@ -6,4 +6,4 @@
 
 **Fix.** An alteration lists them in the altered mesh's order. A bridged mesh that equals the installed one had two forms as well, and now has one.
 
-**Test.** The one named D110 in tests/faults/test_desk.py.
+**Test.** The one named D110 in tests/faults/test_order_client.py.

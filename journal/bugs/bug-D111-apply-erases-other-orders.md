@@ -7,4 +7,4 @@
 **Fix.** The world keeps what was ordered apart, and only that is stored. A desk drops another mesh's alteration as soon as it opens.
 A guarantee that was withdrawn with 0 gives way to a file that sets another rate, since whoever writes that file expects it to hold.
 
-**Tests.** Those named D111 in tests/faults/test_desk.py.
+**Tests.** Those named D111 in tests/faults/test_order_client.py.

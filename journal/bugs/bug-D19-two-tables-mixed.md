@@ -11,6 +11,6 @@ arbiters hear of it, so its successor could inherit an older epoch and never see
 
 **Another cure** was built too: to hold an epoch's rows back until the arbiters know of it. It passed on real processes, and was taken out again, since it adds state to the head-end and makes fewer takeovers seamless.
 
-**Tests.** tests/wire/test_tables_across_tenures.py, in three orders, and `test_d19_…` in tests/head_end/test_takeover.py.
+**Tests.** tests/messages/test_tables_across_tenures.py, in three orders, and `test_d19_…` in tests/head_end/test_takeover.py.
 
 **Cost.** A head-end that misses a commit floods a whole table once. Rows that a skipped commit moved and the next moved back are flooded too.

@@ -9,7 +9,7 @@ run with three erased the newer commits.
 every controller. Controller 0 also reads the folders beside its own of those left out, so `run` simply goes on. If they are not there, the store stops and
 names them. Refusing every change would have been simpler, but the documents allow it.
 
-**What the model found.** `benchmarks/store_seats_model.py` runs the rules through sequences of runs that may end at any point. Thinking out its steps
+**What the model found.** `benchmarks/store_resizing_model.py` runs the rules through sequences of runs that may end at any point. Thinking out its steps
 showed the first of these mistakes, and running it the other two:
 
 - After growing from one to three, two disks could commit while the first still said "one". So on a change every mark must say the new number before
@@ -22,6 +22,6 @@ The faults on real processes then found the opposite mistake: a long-retired fol
 The model finds no breach in 32,505 states (three runs of 1, 2, 3 or 5 seats, one fault). It leaves out damage to most disks of a store that is halfway
 through growing: if the only disk of a store of one is ruined just then, the stale folders beside it can win.
 
-**Tests.** `tests/store/test_changed_seats.py`, `test_released_stores.py` and `test_founding_model.py`.
+**Tests.** `tests/store/test_resizing.py`, `test_released_stores.py` and `test_founding_model.py`.
 
 **Cost.** The first start with another number needs every controller, and every disk writable.

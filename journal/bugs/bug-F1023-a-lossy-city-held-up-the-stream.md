@@ -7,6 +7,6 @@ The head-end then missed its heartbeats, and ran the same searches on the thread
 
 **Fix.** [Paths are kept up to date, and a large city's head-end keeps watch in another process](../paths-kept-up-to-date.md). The record's missing frames at 4,000 relays were not looked into.
 
-**Tests.** tests/controller/test_paths.py checks the paths against a plain search, and that a watcher makes none. tests/head_end/test_vigil_process.py kills and stops the process.
+**Tests.** tests/controller/test_paths.py checks the paths against a plain search, and that a watcher makes none. tests/head_end/test_watch_process.py kills and stops the process.
 
 **Cost.** A head-end of 250 relays or more has one more process, and its own alarm comes a frame later.

@@ -6,4 +6,4 @@
 
 **Fix.** `lanterncast relay` raises it in the same way.
 
-**Test.** `test_t103_f104_` in `tests/field/test_keeping.py`.
+**Test.** `test_t103_f104_` in `tests/standalone/test_keeping.py`.

@@ -38,7 +38,7 @@ It needs no controller. The first proven commit goes on from the stopgap's stamp
 - **A first design was unsafe**, and was dropped on paper: to take a surviving controller's commit of the vouched epoch. The predecessor may have settled on a later epoch that no gateway took,
   so that later commits forget the older lease. The stopgap uses only the installation's lease, which every commit allows for.
 
-**Tests.** tests/wire/test_stopgap_model.py tries every history of 5 frames (once of 6) and 1,500 random ones of 25, and catches six planted bugs. `test_f15_the_only_head_end_restarts_with_no_majority` was a strict expected failure.
+**Tests.** tests/messages/test_fallback_rescue_model.py tries every history of 5 frames (once of 6) and 1,500 random ones of 25, and catches six planted bugs. `test_f15_the_only_head_end_restarts_with_no_majority` was a strict expected failure.
 
 **Cost.** Two new messages, 5 bytes in each feed, and a field in each commit. The city has only the base layer until a majority returns.
 The audit and the outside checker no longer excuse this wait (W63).

@@ -10,7 +10,7 @@ A line's delay grew by 0.3 s. At the switch that brought a longer lease, three r
 While that lease is too short for every gateway, the commit and its rescue wait for one that has a longer. At 0.6 s that also cut the starvation from 3.24 to 2.38 s.
 
 **A first version was unsafe.** It let a rescue too start as far ahead as its commit's longest lease, which the next commit may have forgotten. A rescue now keeps within its own.
-tests/wire/test_rescue_model.py spells that history out, and searches all short ones with every switch as late as it can be.
+tests/messages/test_rescue_model.py spells that history out, and searches all short ones with every switch as late as it can be.
 
 **Not built.** Always waiting for the longer of the two leases would delay every rescue on healthy lines.
 

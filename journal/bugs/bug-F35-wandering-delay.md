@@ -16,6 +16,6 @@ One swing teaches nothing, since it may have been a cut, and nor does one [longe
 ## Wide wander
 
 The limit of 0.17 s was there to keep [spikes](bug-F43-spikes-hide-a-thin-line.md) from hiding a queue. What tells them apart is not height but length. Of a higher swing, the part that stood for three reports now counts.
-The measure moved to wire/lag.py, and the controllers use it too, so leases allow for the wander. In the simulator a line that wanders between 0.04 and 0.34 s has all its layers after 16 s, and then needs no commit.
+The measure moved to messages/lag.py, and the controllers use it too, so leases allow for the wander. In the simulator a line that wanders between 0.04 and 0.34 s has all its layers after 16 s, and then needs no commit.
 
 **Cost.** A line that wanders past 0.1 s lengthens every switch by as much.

@@ -16,6 +16,6 @@ Logging the alarm showed nothing, since the alarm was rare. Logging its ingredie
 
 ## Wrong guesses
 
-- That a head-end which begins to watch did not know of the last rescue. That gap was real and is closed (`tests/head_end/test_lookout_after_a_rescue.py`), but it was not the cause. It was inferred from the record's timing, and 38 quiet runs were taken for a cure.
+- That a head-end which begins to watch did not know of the last rescue. That gap was real and is closed (`tests/head_end/test_alarm_after_a_rescue.py`), but it was not the cause. It was inferred from the record's timing, and 38 quiet runs were taken for a cure.
 - That a gateway's reboot still counted as a failure of most of the city.
 - That the new head-end's jump in packet numbers left a hole which made relays call themselves dark.

@@ -4,7 +4,7 @@
 
 **Cause.** A relay with no clock had only its saved frame to go by, and a recording from while it was off is newer.
 
-**Fix.** `field/challenge.py`. The relay runs as ever on what it hears, but its slots carry only a challenge, and its viewers get nothing, until a neighbour that is sure of the time answers.
+**Fix.** `standalone/challenge.py`. The relay runs as ever on what it hears, but its slots carry only a challenge, and its viewers get nothing, until a neighbour that is sure of the time answers.
 
 **Test.** `test_g101_a_recording_draws_nothing_from_a_booting_relay_but_challenges`.
 

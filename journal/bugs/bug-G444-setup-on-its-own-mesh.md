@@ -6,4 +6,4 @@
 
 **Fix.** It is also compared with the site files that the last `setup` wrote. The fixes of D100 and W104 would have had the same hole.
 
-**Test.** The two `test_g444_` tests in `tests/field/test_setup_again.py`.
+**Test.** The two `test_g444_` tests in `tests/standalone/test_setup_again.py`.

@@ -17,4 +17,4 @@ So the added roofs stay lit, and drains and guarantees survive too.
 
 **Cost.** A few bytes in each heartbeat and status. Controllers with real radios ignore a status that names orders, since a stolen gateway could forge one.
 
-**Tests.** Those named L105 in `tests/simulation/test_removals.py` and `tests/faults/test_understudy.py`.
+**Tests.** Those named L105 in `tests/simulation/test_removals.py` and `tests/faults/test_deputy_conductor.py`.

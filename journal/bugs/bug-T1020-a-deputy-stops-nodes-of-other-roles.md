@@ -6,4 +6,4 @@
 
 **Fix.** Only the relays' keeper reads that list. The other users of the ledger's numbers, `posts.py` and `news_in`, already belong to relays alone.
 
-**Test.** `test_t1020_...` in tests/faults/test_understudy.py.
+**Test.** `test_t1020_...` in tests/faults/test_deputy_conductor.py.

@@ -6,4 +6,4 @@
 
 **Fix.** The viewer server is *spare*: its failure is logged once, and it is tried again each second.
 
-**Test.** `test_t103_f104_` in `tests/field/test_keeping.py`.
+**Test.** `test_t103_f104_` in `tests/standalone/test_keeping.py`.

@@ -14,7 +14,7 @@ For a lone head-end, each feed names the removed gateways, which refuse it. So t
 **A wrong turn.** With the only gateway replaced while both head-ends were down, the next head-end rightly counted the old one no more, and the new one waited for an epoch to air. If only unstarted gateways are left 2 s after a stored change, the desk now stops the old ones and starts the new.
 The swarm (`--growth --relays 25`, seed 23) then showed a removed gateway that was the only live one. So it is left out only once a gateway that stays has run that epoch.
 
-**Tests.** tests/simulation/test_removals.py. tests/wire/test_removal_model.py draws 400 histories of 40 claims with cuts, and fails if either step is left out. It restarts no node, so the rule for a head-end with no legacy rests on argument and on those stories.
+**Tests.** tests/simulation/test_removals.py. tests/messages/test_removal_model.py draws 400 histories of 40 claims with cuts, and fails if either step is left out. It restarts no node, so the rule for a head-end with no legacy rests on argument and on those stories.
 
 That test once failed in a rehearsal of CI. It built its first state before it emptied the model's caches, and so got head-ends from test_growth_model.py that knew only one gateway.
 

@@ -6,4 +6,4 @@
 
 **Fix.** A command issues them also for the roofs that it finds running.
 
-**Test.** The one named T201 in tests/faults/test_desk.py.
+**Test.** The one named T201 in tests/faults/test_order_client.py.

@@ -7,7 +7,7 @@
 **Cause.** Only a conductor issues the site configurations, and the machine has no `.show` file.
 
 **Fix.** All that a machine must be told follows from the cluster's folder and the store. So each deputy reads the store, and keepers, launchers and front ports follow its *ledger* (`net/ledger.py`).
-The deputy that runs the air works it out with the conductor's own `Desk` and `Roofs` (`faults/understudy.py`). This replaces the keeper's search for a show after a reboot.
+The deputy that runs the air works it out with the conductor's own `Desk` and `Roofs` (`faults/deputy_conductor.py`). This replaces the keeper's search for a show after a reboot.
 
 If the only relay machine is replaced, no shard remembers the air. Ticks now carry the air's parameters, and head-ends and controllers hand them to the new deputy with their votes.
 
@@ -17,4 +17,4 @@ If the only relay machine is replaced, no shard remembers the air. Ticks now car
 
 **Cost.** Up to four more readers of the store, and a line from each keeper, launcher and front port to each deputy. A deputy works out the installation as it starts, which took 0.3 s of CPU for lantern-bay and 1.1 s for metropolis-4k, once each.
 
-**Tests.** Those named T224 in `tests/air/test_who_runs_the_air.py` and `tests/faults/test_understudy.py`.
+**Tests.** Those named T224 in `tests/air/test_who_runs_the_air.py` and `tests/faults/test_deputy_conductor.py`.

@@ -7,7 +7,7 @@
 **Fix.** The head-end passes the reports of gateways that are on the air to those that are not. A relay that has just joined shows in them, since it has a neighbour that it has not judged.
 Once none has joined for eight cycles, and one more for each hop that the news might cross, the air has stopped and the gateway begins. If reports are missing, or relays keep turning dark, the full wait stands.
 
-**Test.** `test_t482_` in `tests/field/test_precedence.py` has the rule, and in `tests/field/test_rooftop.py` real relays' reports.
+**Test.** `test_t482_` in `tests/standalone/test_precedence.py` has the rule, and in `tests/standalone/test_rooftop.py` real relays' reports.
 
 **Cost.** Roofs between the gateways that boot later than that count as dead, so the two clocks are not compared. That was already so for roofs later than the full wait.
 

@@ -11,4 +11,4 @@ Even such a network waits for no gateway if a head-end remembers that this set-u
 
 **Cost.** It still waits for every head-end and 11 s, as after a move of the controllers, which it cannot tell from this. If the head-ends' disks are lost too, it waits for the gateways.
 
-**Test.** `test_t484_` in `tests/field/test_turnover.py`.
+**Test.** `test_t484_` in `tests/standalone/test_turnover.py`.

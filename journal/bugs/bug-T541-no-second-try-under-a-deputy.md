@@ -6,4 +6,4 @@
 
 **Fix.** Both are deaths, and the keeper's own restart checks the disk as an ordered one does.
 
-**Test.** The one named T541 in `tests/faults/test_understudy.py`.
+**Test.** The one named T541 in `tests/faults/test_deputy_conductor.py`.

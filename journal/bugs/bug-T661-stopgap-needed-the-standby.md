@@ -10,7 +10,7 @@ The second is also shown by the grants of every gateway that the vouchers count.
 
 **Remembering alone is unsafe.** With no legacy, a head-end's "all the gateways" may lack an added one. The other can be active through that one and most controllers, and run newer epochs.
 
-**Tests.** `test_t661_their_stopgap_outlasts_the_standby` failed without the fix. tests/wire/test_paired_stopgap_model.py walks 1,500 random histories of 60 frames, with an added gateway.
+**Tests.** `test_t661_their_stopgap_outlasts_the_standby` failed without the fix. tests/messages/test_paired_fallback_rescue_model.py walks 1,500 random histories of 60 frames, with an added gateway.
 It checks that nobody stamps within a stopgap or inherits from before it, and catches two planted bugs, of which one is remembering alone. It is not exhaustive, and takes the vouchers as given.
 
 **Cost.** A stopgap that has lost both proofs starts afresh, which adds its wait of 0.5 s.

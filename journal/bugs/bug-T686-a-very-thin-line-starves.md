@@ -8,7 +8,7 @@ With one and 0.55 Mbps, outages were 3.1 to 4.1 s. `audit` often added `ragged-s
 **Cause.** The head-end answered every queue by dropping video, and too late. It sent whole feeds until they were 12 frames late, which is seconds of such a line. It then dropped the base layer while that drained.
 The first step back up added a copy of every feed at once, which flooded the line again. Switches were stamped into the queue. With two head-ends, the late grants also caused a hand-over.
 
-**Fix.** The queue is kept at the head-end (head_end/valve.py), where stamps pass it. [W685](bug-W685-a-dip-freezes-viewers.md), [F684](bug-F684-two-dips-hold-back-a-guarantee.md) and [F280](bug-F280-layers-flap-on-a-thin-line.md) share this.
+**Fix.** The queue is kept at the head-end (head_end/rate_limiter.py), where stamps pass it. [W685](bug-W685-a-dip-freezes-viewers.md), [F684](bug-F684-two-dips-hold-back-a-guarantee.md) and [F280](bug-F280-layers-flap-on-a-thin-line.md) share this.
 
 - The upper layers wait from the first overdue feed, and the base layer once a queue stands. Both are owed, and follow at a pace that doubles.
 - A lag that stands with no video in the line is its length. The tester was right to doubt the old test for that, which was 3 s at the base layer.

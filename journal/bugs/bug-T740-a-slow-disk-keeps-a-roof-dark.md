@@ -6,6 +6,6 @@
 
 **Fix.** The mark passes through the keeper's memory. A process of its own, `lc state`, writes it down.
 
-**Test.** `test_t740_` in `tests/field/test_keeping.py`.
+**Test.** `test_t740_` in `tests/standalone/test_keeping.py`.
 
 **Cost.** One more process a roof. After SIGTERM the file is up to 0.6 s old, as it already was after a kill.

@@ -6,7 +6,7 @@
 
 **Fix.** A file that moves the cable from every gateway to a running roof is taken. No old path is kept while no gateway runs, since that wait made the change late.
 
-**Still refused**, with the way out. Both rest on reading `wire.tenure` and `wire.vouching`.
+**Still refused**, with the way out. Both rest on reading `messages.tenure` and `messages.vouching`.
 
 - A file that keeps a lost gateway beside the new one. If that one were only paused, it could vouch alone to a restarted head-end, for an older epoch than the new gateway has aired. A second `apply` can give it its cable again.
 - With two head-ends, a move while they are cut from each other, since each could have a quorum. Also a move to a former gateway while just one works, which could never count that gateway again.

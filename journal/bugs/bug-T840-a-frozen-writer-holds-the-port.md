@@ -6,4 +6,4 @@
 
 **Fix.** It closes them before it writes anything.
 
-**Test.** `test_t740_` in `tests/field/test_keeping.py`.
+**Test.** `test_t740_` in `tests/standalone/test_keeping.py`.

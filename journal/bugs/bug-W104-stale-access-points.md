@@ -6,6 +6,6 @@
 
 **Fix.** `setup` mixes a salt from the whole mesh's digest into the seal. A released folder keeps a salt of 0 until its mesh changes, so its site files stay valid.
 
-**Test.** The two `test_w104_` tests in `tests/field`.
+**Test.** The two `test_w104_` tests in `tests/standalone`.
 
 **Cost.** Every roof needs its new file after any change of the mesh, as the manual already said.

@@ -6,4 +6,4 @@
 
 **Fix.** model/stranding.py judges both. It compares paths before and after with nothing down, with all that is down, and with that but the gateways. The commands and the page send `may_strand` with the order, and the conductor judges again as it takes it, against all earlier orders. An action or a scenario without that field goes ahead as before.
 
-**Tests.** tests/model/test_stranding.py, and the one named W107 in tests/faults/test_desk.py.
+**Tests.** tests/model/test_stranding.py, and the one named W107 in tests/faults/test_order_client.py.

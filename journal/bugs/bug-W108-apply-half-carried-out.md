@@ -6,6 +6,6 @@
 
 **Fix.** Both ask one function. Relays and front ports go only by a mesh that is stored, which also covers a majority that is lost just after the order.
 
-**Test.** The one named W108 in tests/faults/test_desk.py.
+**Test.** The one named W108 in tests/faults/test_order_client.py.
 
 **Cost.** A new access point is served one commit later.

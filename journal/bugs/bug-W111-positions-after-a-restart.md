@@ -6,4 +6,4 @@
 
 **Fix.** Each keeper's roster says what its relays were last told, and faults/housing.py goes on from that. Storing the positions would have made each commit grow with every access point that ever was. All counts are taken again with each new mesh.
 
-**Test.** The one named W111 in tests/faults/test_desk.py.
+**Test.** The one named W111 in tests/faults/test_order_client.py.

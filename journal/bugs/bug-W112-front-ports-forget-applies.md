@@ -6,4 +6,4 @@
 
 **Fix.** A front port keeps the last access points that were surely stored until it is told others that are. On a relay machine it keeps them in its launcher's memory, and in a file for a reboot.
 
-**Tests.** Those named W112 in tests/faults/test_desk.py and tests/web/test_changed_mesh.py.
+**Tests.** Those named W112 in tests/faults/test_order_client.py and tests/web/test_changed_mesh.py.

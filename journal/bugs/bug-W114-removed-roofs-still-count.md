@@ -7,4 +7,4 @@
 **Fix.** Keepers are told which roofs are removed, and say so in their rosters. A launch stops removed roofs as it reads the first commit, while the air is still held. The metrics leave them out, and `page` takes no roof as unstarted.
 A relay machine that has rebooted along with the air's knows nothing, and runs a removed roof until the store has been read. Waiting for the store would keep its other roofs dark, and the plan gives that roof no video.
 
-**Tests.** Those named W114 in tests/faults/test_desk.py and tests/web/test_changed_mesh.py.
+**Tests.** Those named W114 in tests/faults/test_order_client.py and tests/web/test_changed_mesh.py.

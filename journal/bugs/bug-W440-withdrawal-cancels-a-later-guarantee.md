@@ -6,4 +6,4 @@
 
 **Fix.** The orders also say which rate was withdrawn, and the 0 holds only for that. One in an older store holds for the mesh with which it is first run.
 
-**Test.** The one named W440 in tests/faults/test_desk.py.
+**Test.** The one named W440 in tests/faults/test_order_client.py.

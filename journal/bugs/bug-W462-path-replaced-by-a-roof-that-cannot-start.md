@@ -6,6 +6,6 @@
 
 **Fix.** It stands until 0.8 s after that roof has.
 
-**Test.** The one named W462 in tests/faults/test_desk.py.
+**Test.** The one named W462 in tests/faults/test_order_client.py.
 
 **Cost.** Such an `apply` is stored and confirmed, but its removals wait for the machine, and so can miss the promised 3 s.

@@ -6,4 +6,4 @@
 
 **Fix.** It withdraws the order, and the desk keeps the roof drained for as long as it is removed.
 
-**Test.** The one named W463 in tests/faults/test_desk.py.
+**Test.** The one named W463 in tests/faults/test_order_client.py.

@@ -9,4 +9,4 @@
 **Fix.** In the audit and in the product, a file that changes to a rate above the order replaces it. An unchanged file or a lower one still does not, which is D111.
 For a `setup` between two runs, each stored order now says which rate of the file it replaced, as a withdrawal has since W440.
 
-**Tests.** Those named W521 in tests/simulation/test_judges_excuses.py and tests/faults/test_desk.py.
+**Tests.** Those named W521 in tests/simulation/test_judges_excuses.py and tests/faults/test_order_client.py.

@@ -6,4 +6,4 @@
 
 **Fix.** The encoder follows the commit at once, and the pace changes with the next epoch, which already waits for the queue.
 
-**Test.** tests/simulation/test_ladder_after_a_stopgap.py.
+**Test.** tests/simulation/test_ladder_after_a_fallback_rescue.py.

@@ -6,4 +6,4 @@
 
 **Fix.** The air's has the same, and follows the deputy's ledger too, since its machine may be an empty one.
 
-**Test.** The one named W607 in `tests/faults/test_understudy.py`.
+**Test.** The one named W607 in `tests/faults/test_deputy_conductor.py`.

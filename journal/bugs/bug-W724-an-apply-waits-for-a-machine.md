@@ -8,4 +8,4 @@
 
 **Cost.** The `apply` must be given again.
 
-**Tests.** `test_w724_...` in tests/faults/test_desk.py, tests/simulation/test_rollouts.py and tests/cluster/test_growth.py.
+**Tests.** `test_w724_...` in tests/faults/test_order_client.py, tests/simulation/test_rollouts.py and tests/cluster/test_growth.py.

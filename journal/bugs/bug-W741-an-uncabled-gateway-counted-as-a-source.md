@@ -8,4 +8,4 @@
 
 **The same elsewhere.** The audit's excuse for an outage that needs a new plan also begins at every gateway. That can only make it stricter, and no run was found that it blames, so it stays.
 
-**Test.** `test_w741_...` in tests/web/test_lookout.py. **Cost.** None.
+**Test.** `test_w741_...` in tests/web/test_reported_view.py. **Cost.** None.

@@ -11,4 +11,4 @@ If the doubtful commit turns up later, the sender or the leader goes back to the
 
 **Cost.** One more commit for each `apply`. A refused mesh that turns up late may be on the air for a moment.
 
-**Tests.** `test_w780_...` in tests/faults/test_orders_model.py, which tries every interleaving, and in tests/faults/test_desk.py and tests/simulation/test_rollouts.py.
+**Tests.** `test_w780_...` in tests/faults/test_orders_model.py, which tries every interleaving, and in tests/faults/test_order_client.py and tests/simulation/test_rollouts.py.

@@ -6,6 +6,6 @@
 
 **Fix.** There it takes only the first frame from them, and counts on by its own steady clock whenever one is heard.
 
-**Test.** `test_w841_...` in tests/web/test_lookout.py.
+**Test.** `test_w841_...` in tests/web/test_reported_view.py.
 
 **Cost.** After a step, `frame` in `/status` differs from the air's until the page is restarted.

@@ -6,6 +6,6 @@
 
 **Fix.** The relay has one too, below the transmitter's, and logs a refusal. Ten trials in a row then passed on four cores, some beside tests and compilation. On two cores, one of two passed without it, and two of two with it.
 
-**Test.** `test_z502_` in `tests/field/test_rooftop.py`.
+**Test.** `test_z502_` in `tests/standalone/test_rooftop.py`.
 
 **Cost.** Twelve relays and their transmitters take about 1.5 cores before anything else runs. On two cores that also had other work, a trial's controllers starved once. A flood of packets now takes a roof's core from its viewer server.

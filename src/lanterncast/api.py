@@ -18,20 +18,17 @@ from typing import Any, cast
 import numpy as np
 from msgspec import structs
 
-from lanterncast.audit.report import Report
-from lanterncast.maps.generate import generate_city
-from lanterncast.maps.nights.nights import Night, generate_night
-from lanterncast.maps.scenarios import generate_scenario
 from lanterncast.model import checks, rules
 from lanterncast.model import score as scoring
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import Link, Mesh, link, mesh_json
-from lanterncast.model.mesh import load_mesh as load
-from lanterncast.model.plan import Conditions, Plan, Row, load_plan, plan_json
+from lanterncast.model.mesh import WEAK_LOSS, Link, Mesh, link
+from lanterncast.model.mesh_file import load_mesh as load
+from lanterncast.model.mesh_file import mesh_json
+from lanterncast.model.plan import Conditions, Plan, load_plan, plan_json
+from lanterncast.model.row import Row
 from lanterncast.model.scenario import Event, Scenario, load_scenario, parse_scenario, scenario_jsonl
 from lanterncast.model.score import Score, unusable_links
 from lanterncast.model.stand_ins import as_built, for_file, plan_to_run, to_run
-from lanterncast.model.world import WEAK_LOSS
 from lanterncast.planner.backhaul.planning import changed, planned
 from lanterncast.planner.best_plan import best_plan
 from lanterncast.planner.bound import floor as bounding
@@ -45,7 +42,11 @@ from lanterncast.planner.own_scheduler import BrokenRule, Scheduler, own_plan
 from lanterncast.planner.price import price
 from lanterncast.planner.utility import Utility, plan_for_utility
 from lanterncast.planner.what_if import as_carried, conditions_of, on_real_network
-from lanterncast.stream.picture import DELAY_S, LEAST_DELAY_S, MOST_DELAY_S
+from lanterncast.tools.audit.report import Report
+from lanterncast.tools.maps.generate import generate_city
+from lanterncast.tools.maps.nights.nights import Night, generate_night
+from lanterncast.tools.maps.scenarios import generate_scenario
+from lanterncast.video.stream.picture import DELAY_S, LEAST_DELAY_S, MOST_DELAY_S
 
 __all__ = [
     "Bound", "BrokenRule", "Conditions", "Event", "Mesh", "Night", "Plan", "Report", "Row", "Scenario",
@@ -176,11 +177,11 @@ def simulate(
 ) -> Report:
     """Does what `lanterncast simulate` does, on one core. The record is kept only if `out` names a folder."""
     # A controller imports this module with a user's scheduler, and has no use for the simulator.
-    from lanterncast.audit.run import examine, save_report
-    from lanterncast.controller.jobs import PlannerOptions
-    from lanterncast.simulation.recorded import check_first_plan, recorded
-    from lanterncast.simulation.simulation import Options
+    from lanterncast.emulator.simulation.recorded import check_first_plan, recorded
+    from lanterncast.emulator.simulation.simulation import Options
+    from lanterncast.nodes.controller.jobs import PlannerOptions
     from lanterncast.system.scratch import scratch_folder
+    from lanterncast.tools.audit.run import examine, save_report
 
     _check(mesh, None, {"steps": steps}, *[plan] if plan is not None else [])
     if not (callable(method) or method in METHODS or re.fullmatch(OWN_METHOD, str(method))):

@@ -6,10 +6,11 @@ import pytest
 from msgspec import structs
 
 from lanterncast import api
-from lanterncast.advice import trials
 from lanterncast.cli.main import main
-from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Mesh, Radio, Site, mesh_json
+from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Mesh, Radio, Site
+from lanterncast.model.mesh_file import mesh_json
 from lanterncast.planner.what_if import score_under_loss
+from lanterncast.tools.advice import trials
 from tests.advice.test_sifting import by_trying_it
 
 ODD = "<b>[red]é"

@@ -6,14 +6,14 @@ from itertools import combinations
 
 import pytest
 
-from lanterncast.advice import shopping, shortlist
-from lanterncast.advice.changes import KINDS, Change, changed, length_m
-from lanterncast.advice.market import Market
-from lanterncast.advice.paths import Paths
-from lanterncast.maps.generate import generate_city
-from lanterncast.model.mesh import mesh_json, parse_mesh
+from lanterncast.model.mesh_file import mesh_json, parse_mesh
 from lanterncast.model.plan import Conditions
 from lanterncast.model.score import unusable_links
+from lanterncast.tools.advice import shopping, shortlist
+from lanterncast.tools.advice.changes import KINDS, Change, changed, length_m
+from lanterncast.tools.advice.market import Market
+from lanterncast.tools.advice.paths import Paths
+from lanterncast.tools.maps.generate import generate_city
 from tests.simulation.stories import sketch
 
 RANGE_M = 400

@@ -3,7 +3,16 @@
 import numpy as np
 import pytest
 
-from lanterncast.mac.radio import ALERT, EVERY_WARD, EVERYONE, FACT_HEAD, FLOOD, FLOOD_HEAD, NOBODY, item
+from lanterncast.protocol.mac.radio import (
+    ALERT,
+    EVERY_WARD,
+    EVERYONE,
+    FACT_HEAD,
+    FLOOD,
+    FLOOD_HEAD,
+    NOBODY,
+    item,
+)
 from tests.air.rig import FRAME_NS, FULL, line, order, play, receivers, unpack, video
 
 

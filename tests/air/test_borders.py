@@ -7,11 +7,11 @@ from operator import attrgetter
 import numpy as np
 import pytest
 
-from lanterncast.air.air_messages import join_borders
-from lanterncast.mac.radio import ALERT, CALL, EVERYONE, FACT_HEAD, FILL, NOBODY, item
-from lanterncast.maps.generate import generate_city
+from lanterncast.emulator.air.air_messages import join_borders
 from lanterncast.model import districts
 from lanterncast.model.districts import districts_of, share_out
+from lanterncast.protocol.mac.radio import ALERT, CALL, EVERYONE, FACT_HEAD, FILL, NOBODY, item
+from lanterncast.tools.maps.generate import generate_city
 from tests.air.rig import FRAME_NS, Tree, covers, line, linked, order, play, receivers, video
 from tests.air.test_air import busy_orders
 

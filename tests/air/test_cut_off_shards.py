@@ -11,18 +11,18 @@ import struct
 import pytest
 from msgspec.structs import replace
 
-from lanterncast.air import air_messages as air
-from lanterncast.air.air import warm_up
-from lanterncast.air.hub import run_hub
-from lanterncast.air.recorder import run_recorder
-from lanterncast.air.shard import run_shard
-from lanterncast.cluster.layout import on_this_machine
-from lanterncast.model.mesh import load_mesh
-from lanterncast.net.braid import Braid
-from lanterncast.net.config import LOOPBACK, Address, Settings
-from lanterncast.net.connections import bind, dial
-from lanterncast.net.processes import first_of
-from lanterncast.net.transport import Channel
+from lanterncast.emulator.air import air_messages as air
+from lanterncast.emulator.air.air import warm_up
+from lanterncast.emulator.air.hub import run_hub
+from lanterncast.emulator.air.recorder import run_recorder
+from lanterncast.emulator.air.shard import run_shard
+from lanterncast.emulator.cluster.layout import on_this_machine
+from lanterncast.model.mesh_file import load_mesh
+from lanterncast.protocol.net.config import LOOPBACK, Address, Settings
+from lanterncast.protocol.net.connections import bind, dial
+from lanterncast.protocol.net.fec_channel import FecChannel
+from lanterncast.protocol.net.processes import first_of
+from lanterncast.protocol.net.transport import Channel
 from tests.cluster.rig import PATIENCE_S
 
 pytestmark = pytest.mark.real_time
@@ -83,17 +83,17 @@ def play(ladder, tmp_path):
 def test_t74_a_relay_that_is_cut_off_from_its_shard_is_not_taken_for_hung(play, is_cut):
     async def story(cluster):
         conductor, shard = await Conductor().dial(cluster), cluster.groups[0].shard
-        with await dial(shard, cluster.secret, "tether") as tether:
+        with await dial(shard, cluster.secret, "heartbeat") as heartbeat:
             assert await conductor.next() == air.ShardNews(0, "joined")
             with await dial(shard, cluster.secret, "relay 3 1@run") as radio:
                 assert await conductor.next() == air.RadioNews(3, 1, "attached")
                 if is_cut:
-                    deafen(tether), deafen(radio)
+                    deafen(heartbeat), deafen(radio)
                 conductor.release(air.Switch(3, "boot", 1))
                 news = await conductor.next()
         assert news == (air.ShardNews(0, "left") if is_cut else air.RadioNews(3, 1, "stalled"))
         if is_cut:
-            with await dial(shard, cluster.secret, "tether"):
+            with await dial(shard, cluster.secret, "heartbeat"):
                 assert await conductor.next() == air.ShardNews(0, "joined")
 
     play(story, with_shard=True)
@@ -108,7 +108,7 @@ def test_t74_a_shard_whose_connection_alone_is_cut_is_not_taken_for_hung(play, i
             elif isinstance(message, air.Snapshot):
                 shard.send(air.Batch(1, b""))
 
-        conductor, shard = await Conductor().dial(cluster), Braid(air.ToReplica, hear)
+        conductor, shard = await Conductor().dial(cluster), FecChannel(air.ToReplica, hear)
         by_network = replace(cluster.hub, host="localhost")
         await shard.open(connection := await dial(by_network, cluster.secret, "shard 0"))
         assert await conductor.next() == air.ShardNews(0, "joined")

@@ -10,19 +10,19 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 from msgspec.structs import astuple, replace
 
-from lanterncast.air.deputy import seats_beside
-from lanterncast.air.seat import Seat
-from lanterncast.cluster import conductor
-from lanterncast.cluster.layout import on_machines
-from lanterncast.model.mesh import load_mesh
-from lanterncast.net.allegiance import LOST_BEATS, Allegiance, Reach, Reign, Vote
-from lanterncast.net.config import Settings
-from lanterncast.net.inquiries import Show
-from lanterncast.web.front.entrance import Ways
-from lanterncast.web.front.process import _Line
+from lanterncast.emulator.air.deputy import hubs_beside
+from lanterncast.emulator.air.election import HubCandidate
+from lanterncast.emulator.cluster import conductor
+from lanterncast.emulator.cluster.layout import on_machines
+from lanterncast.model.mesh_file import load_mesh
+from lanterncast.protocol.net.config import Settings
+from lanterncast.protocol.net.hub_voting import LOST_BEATS, HubTerm, HubVoter, Reach, Vote
+from lanterncast.protocol.net.inquiries import Show
+from lanterncast.tools.web.front.entrance import Ways
+from lanterncast.tools.web.front.process import _Line
 
 VOTERS = "shard 0", "shard 1", "shard 2", "shard 3", "head-end 0", "controller 0"
-FIRST = Reign("run").succeeded_by(0)
+FIRST = HubTerm("run").succeeded_by(0)
 
 
 @pytest.fixture
@@ -33,18 +33,18 @@ def cluster(ladder):
 
 def vote_after(voter, beats, claims):
     for _ in range(beats):
-        for seat, claim in claims.items():
-            voter.hear(seat, claim)
+        for hub_index, claim in claims.items():
+            voter.hear(hub_index, claim)
         vote = voter.vote()
     return vote
 
 
 def test_each_other_machine_with_shards_has_one_deputy(cluster):
-    assert [seats_beside(cluster, [shard]) for shard in range(4)] == [[], [1], [], [2]]
+    assert [hubs_beside(cluster, [shard]) for shard in range(4)] == [[], [1], [], [2]]
 
 
 def test_a_voter_wishes_for_the_first_deputy_that_it_hears_and_only_once_its_hub_is_lost(cluster):
-    voter = Allegiance(cluster, "shard 0")
+    voter = HubVoter(cluster, "shard 0")
     assert vote_after(voter, 3 * LOST_BEATS, {0: FIRST, 1: None, 2: None}) == Vote(FIRST)
     assert vote_after(voter, LOST_BEATS - 1, {1: None, 2: None}) == Vote(FIRST)
     assert vote_after(voter, 1, {1: None, 2: None}) == Vote(FIRST, 1)
@@ -52,70 +52,74 @@ def test_a_voter_wishes_for_the_first_deputy_that_it_hears_and_only_once_its_hub
 
 
 def test_no_deputy_is_wished_for_before_the_air_has_begun(cluster):
-    assert vote_after(Allegiance(cluster, "shard 0"), 3 * LOST_BEATS, {1: None}).wish is None
+    assert vote_after(HubVoter(cluster, "shard 0"), 3 * LOST_BEATS, {1: None}).wish is None
 
 
 def test_a_hub_that_comes_back_wins_no_voter_and_learns_that_it_is_deposed(cluster):
-    voter, old, second = Allegiance(cluster, "shard 0"), Seat(cluster, 0), FIRST.succeeded_by(2)
+    voter, old, second = HubVoter(cluster, "shard 0"), HubCandidate(cluster, 0), FIRST.succeeded_by(2)
     old.claim(FIRST)
     old.hear("shard 0", vote := vote_after(voter, 1, {2: second, 0: FIRST}))
     assert vote == Vote(second) and old.deposed.is_set()
 
 
 def test_only_the_airs_command_begins_another_run(cluster):
-    voter = Allegiance(cluster, "shard 0")
-    assert vote_after(voter, 1, {0: FIRST, 1: Reign("old", 11)}).follows == FIRST
-    assert vote_after(voter, 1, {0: Reign("new"), 1: FIRST.succeeded_by(1)}).follows == Reign("new")
+    voter = HubVoter(cluster, "shard 0")
+    assert vote_after(voter, 1, {0: FIRST, 1: HubTerm("old", 11)}).follows == FIRST
+    assert vote_after(voter, 1, {0: HubTerm("new"), 1: FIRST.succeeded_by(1)}).follows == HubTerm("new")
 
 
 def test_a_deputy_needs_over_half_of_the_voters_and_is_elected_once(cluster):
-    seat = Seat(cluster, 2)
+    hub_index = HubCandidate(cluster, 2)
     for voter in VOTERS[:3]:
-        seat.hear(voter, Vote(FIRST, 2))
-    seat.hear(VOTERS[4], Vote(FIRST, 1))
-    seat.hear(VOTERS[5], Vote(Reign("old"), 2))
-    assert seat.elected() is None
-    seat.hear(VOTERS[3], Vote(FIRST, 2))
-    reign = seat.elected()
-    assert reign.seat == 2 and reign.is_after(FIRST)
-    seat.claim(reign)
-    assert seat.elected() is None
+        hub_index.hear(voter, Vote(FIRST, 2))
+    hub_index.hear(VOTERS[4], Vote(FIRST, 1))
+    hub_index.hear(VOTERS[5], Vote(HubTerm("old"), 2))
+    assert hub_index.elected() is None
+    hub_index.hear(VOTERS[3], Vote(FIRST, 2))
+    hub_term = hub_index.elected()
+    assert hub_term.hub_index == 2 and hub_term.is_after(FIRST)
+    hub_index.claim(hub_term)
+    assert hub_index.elected() is None
 
 
 def test_t791_wishes_of_slow_voters_elect_no_deputy_a_second_time(cluster):
     """They had wished for the first and then for the second, and have yet to answer either's claim."""
-    seats, quick, claims = [Seat(cluster, 1), Seat(cluster, 2)], Allegiance(cluster, VOTERS[5]), []
-    for seat, voter in product(seats, VOTERS[:4]):
-        seat.hear(voter, Vote(FIRST, seat.number))
-    for seat in seats * 10:
-        if seat.deposed.is_set():
-            seat.claim(None)
-        if reign := seat.elected():
-            seat.claim(reign)
-            claims.append(reign)
-            for each in seats:
-                each.hear(VOTERS[5], vote_after(quick, 1, {seat.number: reign}))
-    assert [reign.seat for reign in claims] == [1, 2]
+    hubs, quick, claims = (
+        [HubCandidate(cluster, 1), HubCandidate(cluster, 2)],
+        HubVoter(cluster, VOTERS[5]),
+        [],
+    )
+    for hub_index, voter in product(hubs, VOTERS[:4]):
+        hub_index.hear(voter, Vote(FIRST, hub_index.number))
+    for hub_index in hubs * 10:
+        if hub_index.deposed.is_set():
+            hub_index.claim(None)
+        if hub_term := hub_index.elected():
+            hub_index.claim(hub_term)
+            claims.append(hub_term)
+            for each in hubs:
+                each.hear(VOTERS[5], vote_after(quick, 1, {hub_index.number: hub_term}))
+    assert [hub_term.hub_index for hub_term in claims] == [1, 2]
 
 
-def settle(seats, voters, lines):
+def settle(hubs, voters, lines):
     """Returns the claims of each beat."""
     beats = []
     for _ in range(8 * LOST_BEATS):
         for name, voter in voters.items():
-            for seat in lines[name]:
-                voter.hear(seat.number, *astuple(seat._as_told()))
+            for hub_index in lines[name]:
+                voter.hear(hub_index.number, *astuple(hub_index._as_told()))
             vote = voter.vote()
-            for seat in lines[name]:
-                seat.hear(name, vote)
+            for hub_index in lines[name]:
+                hub_index.hear(name, vote)
         beats.append([])
-        for seat in seats:
-            seat.beat()
-            if seat.deposed.is_set():
-                seat.claim(None)
-            if seat.number and (reign := seat.elected()):
-                seat.claim(reign)
-                beats[-1].append(reign)
+        for hub_index in hubs:
+            hub_index.beat()
+            if hub_index.deposed.is_set():
+                hub_index.claim(None)
+            if hub_index.number and (hub_term := hub_index.elected()):
+                hub_index.claim(hub_term)
+                beats[-1].append(hub_term)
     return beats
 
 
@@ -126,22 +130,20 @@ def test_t790_whoever_hears_whom_the_air_comes_to_rest(ladder):
         counts = {"head_ends": (1, 2), "controllers": (3, 5, 9), "groups": (2, 3, 4)}
         places = {kind: [f"{kind}{n}" for n in range(chance.choice(some))] for kind, some in counts.items()}
         cluster = replace(on_machines(mesh, Settings(), air="air", **places, first_port=9000), run_id="run")
-        seats = [Seat(cluster, number) for number in range(1 + len(cluster.groups))]
-        voters = {
-            n: Allegiance(cluster, n, "", partial(n.startswith, "shard")) for n in sorted(seats[0].heard)
-        }
-        seats[0].claim(FIRST)
+        hubs = [HubCandidate(cluster, number) for number in range(1 + len(cluster.groups))]
+        voters = {n: HubVoter(cluster, n, "", partial(n.startswith, "shard")) for n in sorted(hubs[0].heard)}
+        hubs[0].claim(FIRST)
         for voter in voters.values():
             voter.hear(0, FIRST)
-        shares = {seat: chance.random() for seat in seats}
-        beats = settle(seats, voters, {n: [s for s in seats if chance.random() < shares[s]] for n in voters})
+        shares = {hub_index: chance.random() for hub_index in hubs}
+        beats = settle(hubs, voters, {n: [s for s in hubs if chance.random() < shares[s]] for n in voters})
         assert not any(beats[-2 * LOST_BEATS :]), seed
         assert len(claims := [*chain(*beats)]) == len(set(claims)), seed
 
 
-@pytest.mark.parametrize("reign", [FIRST, Reign("run")], ids=["begun", "launching"])
-def test_t790_a_voter_vouches_for_a_hub_only_while_it_hears_it(cluster, reign):
-    (voter := Allegiance(cluster, "controller 0")).hear(0, reign, Reach.MOST)
+@pytest.mark.parametrize("hub_term", [FIRST, HubTerm("run")], ids=["begun", "launching"])
+def test_t790_a_voter_vouches_for_a_hub_only_while_it_hears_it(cluster, hub_term):
+    (voter := HubVoter(cluster, "controller 0")).hear(0, hub_term, Reach.MOST)
     assert vote_after(voter, LOST_BEATS, {1: None}).hub_serves is Reach.MOST
     assert vote_after(voter, 1, {1: None}).hub_serves is Reach.NO_HEAD_END
 

@@ -2,9 +2,9 @@
 
 import pytest
 
-from lanterncast.air import air_messages as air
-from lanterncast.air.district import District
-from lanterncast.air.exchange import Exchange
+from lanterncast.emulator.air import air_messages as air
+from lanterncast.emulator.air.district import District
+from lanterncast.emulator.air.exchange import Exchange
 from lanterncast.model import districts
 from tests.air.test_rejoining import play
 from tests.cluster.rig import Command, eventually
@@ -15,7 +15,7 @@ pytestmark = pytest.mark.real_time
 
 SLOW_BORDERS_THEN_A_HUNG_COPY = """
 import asyncio, os, time
-from lanterncast.air import air_messages as air, deputy, shard
+from lanterncast.emulator.air import air_messages as air, deputy, shard
 from lanterncast.model import districts
 districts.DISTRICT_RELAYS = 3
 tell, played = shard.Shard.tell, deputy._Copy.played

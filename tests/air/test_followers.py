@@ -4,20 +4,20 @@ from unittest.mock import Mock
 
 import pytest
 
-from lanterncast.air.followers import LEFT_BEHIND_S, Followers, _Follower
-from lanterncast.net.ticks import Pictures
+from lanterncast.emulator.air.followers import LEFT_BEHIND_S, Followers, _Follower
+from lanterncast.protocol.net.ticks import Pictures
 
 
 def pair(sending, late):
     """Both answer every tick, but one is ten frames behind in frame 110."""
     followers = Followers(Mock(), Mock(), head_ends=2)
-    for seat in range(2):
-        name = f"head-end {seat}"
+    for head_end_index in range(2):
+        name = f"head-end {head_end_index}"
         followers._followers[name] = follower = _Follower(Mock(round_trip_s=0))
-        followers._hear(name, follower, 100 if seat == late else 110)
-    for number, seat in enumerate(sending, 1):
-        name = f"head-end {seat}"
-        followers._hear(name, followers._followers[name], Pictures([], seat, number))
+        followers._hear(name, follower, 100 if head_end_index == late else 110)
+    for number, head_end_index in enumerate(sending, 1):
+        name = f"head-end {head_end_index}"
+        followers._hear(name, followers._followers[name], Pictures([], head_end_index, number))
     return followers
 
 

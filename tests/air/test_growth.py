@@ -4,12 +4,11 @@ from unittest.mock import Mock
 
 import pytest
 
-from lanterncast.air.air_messages import ShardNews
-from lanterncast.air.deputy import _Steward
-from lanterncast.air.replica import Replica
+from lanterncast.emulator.air.air_messages import ShardNews
+from lanterncast.emulator.air.deputy import _Steward
+from lanterncast.emulator.air.replica import Replica
 from lanterncast.model import districts
-from lanterncast.model.lineage import Revision
-from lanterncast.model.mesh import Site
+from lanterncast.model.mesh import Revision, Site
 from tests.air.rig import line, order, play, receivers, video
 from tests.air.test_air import busy_orders
 

@@ -14,7 +14,7 @@ pytestmark = pytest.mark.real_time
 DIES_AS_IT_SENDS = """
 import os, pathlib, signal
 from lanterncast.model import districts
-from lanterncast.air import air_messages as air, hub
+from lanterncast.emulator.air import air_messages as air, hub
 districts.DISTRICT_RELAYS = 3
 advance, sent = hub.Hub._advance, []
 def advance_or_die(self, feed, handout, **named):

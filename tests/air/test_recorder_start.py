@@ -5,9 +5,9 @@ import sys
 
 FIRST_FRAME = """
 import pathlib, sys
-from lanterncast.model.mesh import load_mesh
-from lanterncast.air.air_messages import Physics
-from lanterncast.air.recorder import _Recorder
+from lanterncast.model.mesh_file import load_mesh
+from lanterncast.emulator.air.air_messages import Physics
+from lanterncast.emulator.air.recorder import _Recorder
 import pytest
 
 pytestmark = pytest.mark.real_time

@@ -3,9 +3,9 @@
 import asyncio
 from unittest.mock import Mock
 
-from lanterncast.air import air_messages as air
-from lanterncast.air.feeds import Feed
-from lanterncast.air.takeover import Takeover
+from lanterncast.emulator.air import air_messages as air
+from lanterncast.emulator.air.feeds import Feed
+from lanterncast.emulator.air.takeover import Takeover
 from tests.air.rig import line
 
 PHYSICS = air.Physics("run", "", 1, 2, 20)

@@ -6,18 +6,18 @@ import os
 import pytest
 from msgspec.structs import replace
 
-from lanterncast.air import air_messages as air
-from lanterncast.air.air import Air, warm_up
-from lanterncast.air.hub import run_hub
-from lanterncast.air.recorder import run_recorder
-from lanterncast.air.replica import Replica
-from lanterncast.cluster.layout import on_this_machine
+from lanterncast.emulator.air import air_messages as air
+from lanterncast.emulator.air.air import Air, warm_up
+from lanterncast.emulator.air.hub import run_hub
+from lanterncast.emulator.air.recorder import run_recorder
+from lanterncast.emulator.air.replica import Replica
+from lanterncast.emulator.cluster.layout import on_this_machine
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import load_mesh
-from lanterncast.net.config import LOOPBACK, Address, Settings
-from lanterncast.net.connections import dial
-from lanterncast.net.processes import first_of
-from lanterncast.net.transport import MAX_UNSENT_BYTES, Channel
+from lanterncast.model.mesh_file import load_mesh
+from lanterncast.protocol.net.config import LOOPBACK, Address, Settings
+from lanterncast.protocol.net.connections import dial
+from lanterncast.protocol.net.processes import first_of
+from lanterncast.protocol.net.transport import MAX_UNSENT_BYTES, Channel
 from lanterncast.system.durable import whole_spans
 from tests.cluster.rig import LEAN, PATIENCE_S, eventually
 
@@ -209,7 +209,7 @@ def test_a_recorder_that_is_stopped_from_outside_holds_up_nothing(start, ladder)
 
 HANGS = """
 import time
-from lanterncast.air import recorder
+from lanterncast.emulator.air import recorder
 played = recorder._Recorder.played
 def hang_once(self):
     played(self)

@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 
-from lanterncast.air.air import Air
-from lanterncast.mac.buffer import LATE_SHARE
-from lanterncast.simulation.crews import Crew
+from lanterncast.emulator.air.air import Air
+from lanterncast.emulator.simulation.relay_groups import RelayGroup
+from lanterncast.protocol.mac.buffer import LATE_SHARE
 from tests.air.rig import DELAY_FRAMES, line, order, video
 from tests.simulation.stories import sketch, unaudited
 
@@ -22,7 +22,7 @@ def assert_alike(air, other):
         assert np.array_equal(own, others), f"{name} differ in frame {air.frame}"
 
 
-class Recorded(Crew):
+class Recorded(RelayGroup):
     """Its air is followed by a recorder, which is now and then joined by a new one."""
 
     def __init__(self, *arguments):
@@ -65,7 +65,7 @@ def test_w1001_a_queue_that_grows_late_as_its_relay_wakes_is_skipped_in_every_re
 
 
 def test_w1001_a_jammed_city_is_recorded_as_its_relays_hear_it(tmp_path, monkeypatch):
-    monkeypatch.setattr("lanterncast.simulation.rooftops.Crew", Recorded)
+    monkeypatch.setattr("lanterncast.emulator.simulation.rooftops.RelayGroup", Recorded)
     with unaudited(CITY, tmp_path) as city:
         city.do("loss", rate=0.5, burst_ms=300, links=[list(ends) for ends in ("bc", "cd", "hc", "di", "hi")])
         city.wait(6)

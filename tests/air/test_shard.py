@@ -5,18 +5,18 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from lanterncast.air import air_messages as air
-from lanterncast.air.air import warm_up
-from lanterncast.air.hub import run_hub
-from lanterncast.air.recorder import run_recorder
-from lanterncast.air.shard import run_shard
-from lanterncast.cluster.layout import on_this_machine
-from lanterncast.model.mesh import load_mesh
-from lanterncast.net.braid import Braid
-from lanterncast.net.config import LOOPBACK, Address, Settings
-from lanterncast.net.connections import dial
-from lanterncast.net.processes import first_of
-from lanterncast.net.transport import Channel, framed
+from lanterncast.emulator.air import air_messages as air
+from lanterncast.emulator.air.air import warm_up
+from lanterncast.emulator.air.hub import run_hub
+from lanterncast.emulator.air.recorder import run_recorder
+from lanterncast.emulator.air.shard import run_shard
+from lanterncast.emulator.cluster.layout import on_this_machine
+from lanterncast.model.mesh_file import load_mesh
+from lanterncast.protocol.net.config import LOOPBACK, Address, Settings
+from lanterncast.protocol.net.connections import dial
+from lanterncast.protocol.net.fec_channel import FecChannel
+from lanterncast.protocol.net.processes import first_of
+from lanterncast.protocol.net.transport import Channel, framed
 from tests.cluster.rig import PATIENCE_S
 
 pytestmark = pytest.mark.real_time
@@ -80,7 +80,7 @@ def test_a_far_shard_that_holds_the_air_up_is_given_a_lead_and_a_near_one_is_not
             elif isinstance(message, air.Advance):
                 loop.call_later(0.03 * (1 + number), hub.send, air.Batch(message.frame + 1, b""))
 
-        hub = Braid(air.ToReplica, hear)
+        hub = FecChannel(air.ToReplica, hear)
         await hub.open(await dial(cluster.hub, cluster.secret, f"shard {number}"))
         await hub.until_closed()
 

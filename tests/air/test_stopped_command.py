@@ -6,26 +6,26 @@ from unittest.mock import Mock, call
 
 import pytest
 
-from lanterncast.air import hub
-from lanterncast.air.seat import Seat
-from lanterncast.cluster.layout import on_machines
-from lanterncast.machines import watchdog
-from lanterncast.model.mesh import load_mesh
-from lanterncast.net.config import Settings
+from lanterncast.emulator.air import hub
+from lanterncast.emulator.air.election import HubCandidate
+from lanterncast.emulator.cluster.layout import on_machines
+from lanterncast.model.mesh_file import load_mesh
+from lanterncast.nodes.hosting import watchdog
+from lanterncast.protocol.net.config import Settings
 
 
 def signals_within(beats, ladder, monkeypatch, relays_on, is_deposed=False):
     places = {"air": "air", "head_ends": ["air"], "controllers": ["air"], "groups": [relays_on]}
-    seat = Seat(on_machines(load_mesh(ladder), Settings(), **places, first_port=9000), 0)
+    hub_index = HubCandidate(on_machines(load_mesh(ladder), Settings(), **places, first_port=9000), 0)
     if is_deposed:
-        seat.deposed.set()
+        hub_index.deposed.set()
     monkeypatch.setattr(watchdog, "os", system := Mock(getppid=lambda: 7))
     monkeypatch.setattr(hub, "BEAT_S", 0)
     monkeypatch.setattr(hub, "is_busy", lambda _: False)
     monkeypatch.setattr(watchdog, "state_of", lambda _: ("S" if system.kill.called else "T", 0))
 
     async def story():
-        watching = asyncio.create_task(hub._watch_the_command(Mock(awaits_conductor=True), seat))
+        watching = asyncio.create_task(hub._watch_the_command(Mock(awaits_conductor=True), hub_index))
         for _ in range(beats):
             await asyncio.sleep(0)
         watching.cancel()

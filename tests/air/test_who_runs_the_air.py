@@ -9,19 +9,19 @@ from contextlib import ExitStack, closing
 import pytest
 from msgspec.structs import replace
 
-from lanterncast.air.air import Air
-from lanterncast.air.air_messages import Cut, Grow, Loss
-from lanterncast.air.deputy import Deputy
-from lanterncast.air.past import Past
-from lanterncast.air.seat import Seat
-from lanterncast.air.shard import run_shard
-from lanterncast.machines.tether import stay_tethered
+from lanterncast.emulator.air.air import Air
+from lanterncast.emulator.air.air_messages import Cut, Grow, Loss
+from lanterncast.emulator.air.deputy import Deputy
+from lanterncast.emulator.air.election import HubCandidate
+from lanterncast.emulator.air.relay_history import RelayHistory
+from lanterncast.emulator.air.shard import run_shard
+from lanterncast.emulator.machines.heartbeat import keep_heartbeat
 from lanterncast.model import districts
-from lanterncast.model.lineage import Revision
-from lanterncast.model.mesh import Site, load_mesh
-from lanterncast.net.config import Address
-from lanterncast.net.connections import CONNECT_S
-from lanterncast.net.inquiries import running_show
+from lanterncast.model.mesh import Revision, Site
+from lanterncast.model.mesh_file import load_mesh
+from lanterncast.protocol.net.config import Address
+from lanterncast.protocol.net.connections import CONNECT_S
+from lanterncast.protocol.net.inquiries import running_show
 from tests.air.virtual_city import CONTROLLERS, City, Conductor
 from tests.air.virtual_machines import STEP_S
 
@@ -41,13 +41,13 @@ def launch(ladder, tmp_path, monkeypatch):
 @pytest.fixture
 def claims(monkeypatch):
     """The deputies'."""
-    made, claim = set(), Seat.claim
+    made, claim = set(), HubCandidate.claim
 
-    def note(seat, reign):
-        made.update([reign] if reign and seat.number else [])
-        claim(seat, reign)
+    def note(hub_index, hub_term):
+        made.update([hub_term] if hub_term and hub_index.number else [])
+        claim(hub_index, hub_term)
 
-    monkeypatch.setattr(Seat, "claim", note)
+    monkeypatch.setattr(HubCandidate, "claim", note)
     return made
 
 
@@ -143,7 +143,7 @@ def miss_two_frames(city):
 
 def end_a_pause(city):
     """The keeper has yet to tell the shard."""
-    city.start("g0", "keeper", stay_tethered(city.cluster, 0, lambda: frozenset([3])))
+    city.start("g0", "keeper", keep_heartbeat(city.cluster, 0, lambda: frozenset([3])))
     city.wait(0.5)
 
 
@@ -229,7 +229,7 @@ def test_t790_two_deputies_that_each_have_a_quorum_do_not_depose_each_other(laun
 
 def test_t792_deputies_that_are_too_slow_while_they_rule_stop_deposing_each_other(launch, claims):
     def ruler():
-        return max(claims, key=lambda reign: reign.term).seat - 1
+        return max(claims, key=lambda hub_term: hub_term.term).hub_index - 1
 
     def starve(seconds):
         for _ in range(seconds):
@@ -297,7 +297,7 @@ def test_d223_the_only_shards_own_machine_reboots_under_its_deputy(launch, tmp_p
     city.restart("relay 1")
     city.wait(1)
     city.restart("deputy 0")
-    city.start("g0", "shard 0", run_shard(city.cluster, city.mesh, 0, Past(tmp_path / "g0")))
+    city.start("g0", "shard 0", run_shard(city.cluster, city.mesh, 0, RelayHistory(tmp_path / "g0")))
     is_back(city)
 
 

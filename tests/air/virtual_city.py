@@ -11,24 +11,24 @@ from itertools import combinations, count
 
 from msgspec.structs import replace
 
-from lanterncast.air import air_messages as air
-from lanterncast.air.air import warm_up
-from lanterncast.air.deputy import Deputy, _Copy, _Steward, run_copy
-from lanterncast.air.hub import run_hub
-from lanterncast.air.past import Past
-from lanterncast.air.shard import run_shard
-from lanterncast.cluster.launcher import _TERMS_AHEAD
-from lanterncast.cluster.layout import on_machines
-from lanterncast.mac.inboxes import CLOCK_GRAIN_NS
-from lanterncast.mac.radio import INBOX
+from lanterncast.emulator.air import air_messages as air
+from lanterncast.emulator.air.air import warm_up
+from lanterncast.emulator.air.deputy import Deputy, _Copy, _Steward, run_copy
+from lanterncast.emulator.air.hub import run_hub
+from lanterncast.emulator.air.relay_history import RelayHistory
+from lanterncast.emulator.air.shard import run_shard
+from lanterncast.emulator.cluster.launcher import _TERMS_AHEAD
+from lanterncast.emulator.cluster.layout import on_machines
 from lanterncast.model.districts import district_count
-from lanterncast.net.config import Settings
-from lanterncast.net.connections import REDIAL_S
-from lanterncast.net.inquiries import running_show
-from lanterncast.net.processes import first_of
-from lanterncast.net.ticks import LastTick, ticks
-from lanterncast.net.transport import Deframer, framed
-from lanterncast.relay.shell import POWER_CUT, WOKEN
+from lanterncast.nodes.relay.shell import POWER_CUT, WOKEN
+from lanterncast.protocol.mac.inboxes import CLOCK_GRAIN_NS
+from lanterncast.protocol.mac.radio import INBOX
+from lanterncast.protocol.net.config import Settings
+from lanterncast.protocol.net.connections import REDIAL_S
+from lanterncast.protocol.net.inquiries import running_show
+from lanterncast.protocol.net.processes import first_of
+from lanterncast.protocol.net.ticks import LastTick, ticks
+from lanterncast.protocol.net.transport import Deframer, framed
 from tests.air.virtual_machines import Machines
 from tests.cluster.rig import eventually
 
@@ -62,8 +62,8 @@ class Conductor(_Steward):
 class City(Machines):
     def __init__(self, monkeypatch, mesh, folder, groups=2):
         super().__init__(monkeypatch)
-        monkeypatch.setattr("lanterncast.air.hub.is_busy", lambda pid: False)
-        monkeypatch.setattr("lanterncast.net.keepsake.DISK_S", 60)
+        monkeypatch.setattr("lanterncast.emulator.air.hub.is_busy", lambda pid: False)
+        monkeypatch.setattr("lanterncast.protocol.net.restart_memory.DISK_S", 60)
         self.mesh = mesh = dataclasses.replace(mesh, radio=replace(mesh.radio, frame_ms=50))
         self.groups, self._folder = [f"g{n}" for n in range(groups)], folder
         self.hosts = ["air", "he", *CONTROLLERS, *self.groups]
@@ -90,7 +90,7 @@ class City(Machines):
         elif host in CONTROLLERS:
             mains = {(name := f"controller {host[1]}"): lambda: self._follow(name, None)}
         else:
-            group, past = int(host[1]), Past(self._folder / host)
+            group, past = int(host[1]), RelayHistory(self._folder / host)
             mains = {f"shard {group}": lambda: run_shard(self._idle, mesh, group, past)}
             mains[f"deputy {group}"] = lambda: Deputy(self._idle, mesh, group + 1, None).run()
             if district_count(mesh) > 1:
@@ -149,7 +149,7 @@ class City(Machines):
             show = None
             while self._has_launched and not (show := await running_show(cluster, mesh)):
                 await asyncio.sleep(0.5)
-            self._has_launched, term = True, show.reign.succeeded_by(0, _TERMS_AHEAD).term if show else 0
+            self._has_launched, term = True, show.hub_term.succeeded_by(0, _TERMS_AHEAD).term if show else 0
             physics = air.Physics(RUN, mesh.digest, 1, OFFSET_MS, DRIFT_PPM, cluster.settings.delay_s)
             self.start("air", "hub", run_hub(cluster, mesh, physics, term))
             self.start("air", "recorder", self.record())

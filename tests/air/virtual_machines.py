@@ -10,10 +10,11 @@ import socket
 from contextlib import suppress
 from types import SimpleNamespace
 
-from lanterncast.net.connections import CONNECT_S, DEAD_PEER_S, REDIAL_S
+from lanterncast.protocol.net.connections import CONNECT_S, DEAD_PEER_S, REDIAL_S
 
 STEP_S = 0.025
-MODULES = "air.hub", "air.deputy", "air.shard", "machines.tether", "net.allegiance", "net.inquiries"
+MODULES = [f"emulator.{name}" for name in ("air.hub", "air.deputy", "air.shard", "machines.heartbeat")]
+MODULES += ["protocol.net.hub_voting", "protocol.net.inquiries"]
 
 
 class Process(asyncio.SelectorEventLoop):
@@ -48,7 +49,7 @@ class Machines:
         self._listeners, self._others, self._dead = {}, {}, []
         stand_ins = {"dial": self.dial, "dial_once": self.dial_once, "serve": self.serve}
         stand_ins |= {"listen": lambda address: address, "time": SimpleNamespace(monotonic=lambda: self.now)}
-        monkeypatch.setattr("lanterncast.air.takeover._LOOK_S", STEP_S)
+        monkeypatch.setattr("lanterncast.emulator.air.takeover._LOOK_S", STEP_S)
         for module in (importlib.import_module(f"lanterncast.{name}") for name in MODULES):
             for name in stand_ins.keys() & vars(module):
                 monkeypatch.setattr(module, name, stand_ins[name])

@@ -12,12 +12,14 @@ from dataclasses import dataclass, replace
 
 from msgspec import structs
 
-from lanterncast.audit import run_audit
-from lanterncast.model.mesh import parse_mesh
-from lanterncast.model.plan import Plan, Row
+from lanterncast.model.mesh_file import parse_mesh
+from lanterncast.model.plan import Plan
+from lanterncast.model.resolving import resolve
+from lanterncast.model.row import Row
 from lanterncast.model.scenario import parse_event
 from lanterncast.model.world import State, World
 from lanterncast.record.record import RecordWriter
+from lanterncast.tools.audit import run_audit
 
 FIRST_FRAME = 100
 LAST_FRAME = 1599
@@ -114,7 +116,7 @@ class Stage:
     def play(self):
         world, plan, lost = World(self.mesh), FIRST_PLAN, set(self.lost)
         for frame in range(END):
-            for action in (world.resolve(event) for when, event in self.events if when == frame):
+            for action in (resolve(world, event) for when, event in self.events if when == frame):
                 world.apply(action)
                 self.actions.append((frame, action))
             plan = self.starts.get(frame, plan)

@@ -5,9 +5,9 @@ from datetime import UTC, datetime
 
 import pytest
 
-from lanterncast.audit import audience, examine
 from lanterncast.record.record import RecordWriter
 from lanterncast.record.tables import FORGOTTEN, TRIMMED
+from lanterncast.tools.audit import audience, examine
 from tests.audit.stage import END, Stage, city
 
 

@@ -4,9 +4,9 @@ import random
 
 import pytest
 
-from lanterncast.audit import history
-from lanterncast.audit.backbone import Backbone
-from lanterncast.audit.run import examine
+from lanterncast.tools.audit import history
+from lanterncast.tools.audit.backbone import Backbone
+from lanterncast.tools.audit.run import examine
 from tests.simulation.stories import sketch, unaudited
 
 PATHS = "gabcdh", "geifh", "aebic", "fd", "cxy"

@@ -4,8 +4,8 @@ import json
 
 import pytest
 
-from lanterncast.audit import run_audit
 from lanterncast.model.errors import UserError
+from lanterncast.tools.audit import run_audit
 
 
 def audit_with(stage, name, *lines):

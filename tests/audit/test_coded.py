@@ -5,9 +5,9 @@ import random
 import numpy as np
 import pytest
 
-from lanterncast.audit import tables
-from lanterncast.audit.delivery import Holdings, deliver
-from lanterncast.audit.spans import FOREVER
+from lanterncast.tools.audit import tables
+from lanterncast.tools.audit.delivery import Holdings, deliver
+from lanterncast.tools.audit.spans import FOREVER
 from tests.audit.stage import FIRST_PLAN, WITH_SPARE_SLOT, revised
 
 PRIME = 2**31 - 1

@@ -8,10 +8,10 @@ from pathlib import Path
 
 import pytest
 
-from lanterncast.audit import run_audit
 from lanterncast.cli.main import main
 from lanterncast.record.record import AirWriter, RecordWriter
 from lanterncast.system import durable
+from lanterncast.tools.audit import run_audit
 from tests.audit.stage import END, FIRST_FRAME, LAST_FRAME, city
 
 

@@ -4,9 +4,9 @@ import json
 
 import pytest
 
-from lanterncast.audit import run_audit
 from lanterncast.cli.main import main
 from lanterncast.record.record import VERSION
+from lanterncast.tools.audit import run_audit
 from tests.audit.stage import FIRST_PLAN, revised
 
 

@@ -3,7 +3,7 @@
 import pyarrow.parquet as pq
 import pytest
 
-from lanterncast.audit import examine, tables
+from lanterncast.tools.audit import examine, tables
 from tests.audit.stage import WITH_SPARE_SLOT, Stage
 
 UNHEARD = {"served-unheard-video": 1}

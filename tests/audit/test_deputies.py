@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from lanterncast.audit import run_audit
+from lanterncast.tools.audit import run_audit
 from tests.audit.test_delay import UNHEARD, delayed, rows_of_r3
 from tests.audit.test_pacing import in_time
 from tests.audit.test_verdicts import set_info

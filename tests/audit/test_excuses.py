@@ -5,8 +5,8 @@ from pathlib import Path
 
 import pytest
 
-from lanterncast.audit import run_audit
 from lanterncast.cli.main import main
+from lanterncast.tools.audit import run_audit
 from tests.audit.stage import LAST_FRAME, WITH_SPARE_SLOT, revised
 from tests.audit.test_delay import UNHEARD, delayed, lose, rows_of_r3
 from tests.audit.test_deputies import audit

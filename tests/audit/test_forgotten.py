@@ -4,10 +4,10 @@ import random
 
 import pytest
 
-from lanterncast.audit import run_audit
 from lanterncast.record import history_cap, tables
 from lanterncast.record.breach_mark import breach_mark
 from lanterncast.record.record import RecordWriter
+from lanterncast.tools.audit import run_audit
 from tests.audit.stage import END, FIRST_FRAME, FIRST_PLAN, LAST_FRAME, Stage, revised
 
 FORGOTTEN_FRAME = 1150

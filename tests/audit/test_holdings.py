@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from lanterncast.audit.delivery import Holdings
+from lanterncast.tools.audit.delivery import Holdings
 
 
 def test_lines_that_move_both_ways_while_the_table_grows_and_shrinks_keep_what_they_held():

@@ -5,9 +5,9 @@ from dataclasses import replace
 import pytest
 from msgspec import structs
 
-from lanterncast.audit import examine
 from lanterncast.model.mesh import Layer
-from lanterncast.web.report.night_page import Chapter
+from lanterncast.tools.audit import examine
+from lanterncast.tools.web.report.night_page import Chapter
 from tests.audit.stage import FIRST_PLAN, revised
 
 WHOLE = revised(

@@ -7,11 +7,11 @@ from functools import partial
 
 import pytest
 
-from lanterncast.audit import claims, examine, shelf, spool, tables, timing
 from lanterncast.model import files
 from lanterncast.record.record import RecordWriter
 from lanterncast.record.tables import TRIMMED, TRIMMED_PLANS, TableWriter
-from lanterncast.web.report.night_page import Chapter
+from lanterncast.tools.audit import claims, examine, shelf, spool, tables, timing
+from lanterncast.tools.web.report.night_page import Chapter
 from tests.audit.stage import FIRST_FRAME, FIRST_PLAN, Stage, revised
 
 AIR_FRAMES = 300

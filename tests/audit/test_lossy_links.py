@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from lanterncast.audit import tables
+from lanterncast.tools.audit import tables
 from tests.audit.stage import FIRST_PLAN, revised
 
 LAST_LINK = [["r2", "r3"]]

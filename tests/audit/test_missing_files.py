@@ -8,12 +8,13 @@ import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
-from lanterncast.audit import extent, run_audit
-from lanterncast.audit.spans import covers
 from lanterncast.cli.main import main
 from lanterncast.model.errors import UserError
+from lanterncast.model.resolving import resolve
 from lanterncast.model.world import World
 from lanterncast.record import tables
+from lanterncast.tools.audit import extent, run_audit
+from lanterncast.tools.audit.spans import covers
 from tests.audit.stage import FIRST_PLAN, LAST_FRAME, revised
 from tests.audit.test_cut_short import Recording
 
@@ -152,7 +153,7 @@ def test_a_backup_during_which_the_run_ended_is_not_whole(recording, tmp_path):
 def test_a_log_that_has_been_cut_or_removed_shows_nothing(recording):
     """W29."""
     recording.stage.event(300, "kill", controllers=[2])
-    recording.main.event(300, World(recording.stage.mesh).resolve(recording.stage.events[0][1]), "crash")
+    recording.main.event(300, resolve(World(recording.stage.mesh), recording.stage.events[0][1]), "crash")
     record = play(recording, 0, 1700)
     recording.close()
     assert not run_audit(record).ok
@@ -290,7 +291,7 @@ def test_a_short_part_of_a_copy_without_times_hides_no_breach_that_rests_on_othe
     for frame, do in ((300, "kill"), (1400, "restart")):
         stage.event(frame, do, controllers=[2])
     stage.actions += [
-        (frame, World(stage.mesh).resolve(replace(event, do="kill"))) for frame, event in stage.events
+        (frame, resolve(World(stage.mesh), replace(event, do="kill"))) for frame, event in stage.events
     ]
     stage.serve([1], (1580, 2))
     record = play(recording, 0, 1700)

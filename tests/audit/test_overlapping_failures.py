@@ -5,7 +5,7 @@ from dataclasses import replace
 import pytest
 from msgspec import structs
 
-from lanterncast.audit import examine
+from lanterncast.tools.audit import examine
 from tests.audit.stage import FIRST_PLAN, revised
 
 RESCUE = revised(FIRST_PLAN, 0, **{f"r{i}": {"slots": ((30 + i,),)} for i in (0, 1, 2, 4)})

@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from lanterncast.audit import run_audit
+from lanterncast.tools.audit import run_audit
 from tests.audit.stage import END, FIRST_FRAME
 from tests.audit.test_verdicts import set_info
 

@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from lanterncast.audit import run_audit, tables
+from lanterncast.tools.audit import run_audit, tables
 from tests.audit.stage import END, FIRST_PLAN, WITH_SPARE_SLOT, revised
 
 SECOND_PLAN = revised(FIRST_PLAN, 2)
@@ -96,7 +96,7 @@ class TestOneEpochNoCollision:
         for frame in range(500, 900):
             stage.also_send(stage.packet(frame, relay=2), slot=0, seq=-1)
         alone = run_audit(folder := stage.write())
-        monkeypatch.setattr("lanterncast.audit.collisions.RELAYS_PER_THREAD", relays_per_thread)
+        monkeypatch.setattr("lanterncast.tools.audit.collisions.RELAYS_PER_THREAD", relays_per_thread)
         assert alone.collisions == 400 and run_audit(folder) == alone
 
     def test_a_committed_plan_has_a_clash_though_it_never_runs(self, stage):

@@ -9,10 +9,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from lanterncast.audit import run_audit, tables
 from lanterncast.cli.main import main
 from lanterncast.model.errors import UserError
 from lanterncast.record.tables import trim
+from lanterncast.tools.audit import run_audit, tables
 from tests.audit.stage import FIRST_PLAN, revised
 
 

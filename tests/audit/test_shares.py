@@ -4,8 +4,8 @@ import json
 
 import pytest
 
-from lanterncast.audit.quality import Tally, frozen_share_p99
 from lanterncast.cli.main import main
+from lanterncast.tools.audit.quality import Tally, frozen_share_p99
 
 
 def shares_of(stage):

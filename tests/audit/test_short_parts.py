@@ -8,7 +8,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
 
-from lanterncast.audit import run_audit
+from lanterncast.tools.audit import run_audit
 from tests.audit.stage import FIRST_PLAN, revised
 from tests.simulation.stories import running, sketch
 

@@ -8,7 +8,7 @@ from tests.cluster.rig import eventually
 
 SCRIPT = """
 import os, pathlib, sys
-from lanterncast.audit.snapshot import snapshot
+from lanterncast.tools.audit.snapshot import snapshot
 
 with snapshot(pathlib.Path(sys.argv[1])) as copy:
     assert (copy / "mesh.json").exists()

@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from lanterncast.audit import run_audit
+from lanterncast.tools.audit import run_audit
 
 LOST_FRAME = 800
 

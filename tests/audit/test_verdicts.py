@@ -4,11 +4,11 @@ import json
 
 import pytest
 
-from lanterncast.audit import run_audit
 from lanterncast.cli.main import main
 from lanterncast.model.plan import LOST_EPOCHS
 from lanterncast.record.shows import Shows
 from lanterncast.record.tables import trim
+from lanterncast.tools.audit import run_audit
 from tests.audit.stage import FIRST_PLAN, revised
 
 

@@ -2,8 +2,8 @@ from types import SimpleNamespace
 
 import numpy as np
 
-from lanterncast.audit.ladders import worth_over_time
-from lanterncast.maps.generate import generate_city
+from lanterncast.tools.audit.ladders import worth_over_time
+from lanterncast.tools.maps.generate import generate_city
 
 
 def test_a_layer_that_the_encoder_left_out_keeps_the_worth_of_its_last_picture():

@@ -2,8 +2,8 @@
 
 from pathlib import Path
 
-from lanterncast.cluster.folders import make_way_for_record
-from lanterncast.model.mesh import load_mesh
+from lanterncast.emulator.cluster.folders import make_way_for_record
+from lanterncast.model.mesh_file import load_mesh
 from lanterncast.record.record import RecordWriter
 
 RELEASED = Path(__file__).parent.parent / "released"

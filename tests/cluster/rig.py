@@ -13,7 +13,7 @@ from pathlib import Path
 
 import psutil
 
-from lanterncast.model.mesh import load_mesh
+from lanterncast.model.mesh_file import load_mesh
 from lanterncast.model.plan import load_plan
 
 PATIENCE_S = 400

@@ -6,8 +6,8 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from lanterncast.cluster import backlog
-from lanterncast.cluster.folders import is_audited
+from lanterncast.emulator.cluster import backlog
+from lanterncast.emulator.cluster.folders import is_audited
 
 NO_ROOM = (2, "cannot copy record.1, which is still being written: No space left on device")
 EMPTY = (2, "record.1 cannot be judged: it holds no transmissions from a counted run")

@@ -3,7 +3,7 @@
 import pytest
 
 from lanterncast.cli import demo_command
-from lanterncast.model.world import USABLE_LOSS
+from lanterncast.model.mesh import USABLE_LOSS
 
 
 @pytest.mark.parametrize(

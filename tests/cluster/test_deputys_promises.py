@@ -5,14 +5,14 @@ from pathlib import Path
 
 import psutil
 
-from lanterncast.net.config import load_cluster
+from lanterncast.protocol.net.config import load_cluster
 from tests.cluster.rig import Command, eventually, still_running
 from tests.cluster.test_lost_air import Viewer
 from tests.cluster.test_machines import MACHINES, folder, start_air  # noqa: F401
 
 ROLES = " ".join(MACHINES).split()
 FINDS_NOBODY_AT_FIRST = """
-from lanterncast.cluster import launcher
+from lanterncast.emulator.cluster import launcher
 running_show = launcher.running_show
 async def hear_nothing(*_):
     launcher.running_show = running_show
@@ -20,13 +20,13 @@ launcher.running_show = hear_nothing
 import lanterncast.__main__
 """
 STAYS_STOPPED = """
-from lanterncast.air import hub
+from lanterncast.emulator.air import hub
 hub._DEPUTY_BEATS = float("inf")
 """
 """The hub leaves its command alone, as it must when a debugger holds that or it hangs."""
 HEARS_THE_INTERRUPT_FIRST = """
 import asyncio
-from lanterncast.cluster.conductor import Conductor
+from lanterncast.emulator.cluster.conductor import Conductor
 Conductor._until_deposed = lambda _: asyncio.Event().wait()
 import lanterncast.__main__
 """

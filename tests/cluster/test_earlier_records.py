@@ -9,8 +9,8 @@ from pathlib import Path
 
 import pytest
 
-from lanterncast.cluster import backlog, folders, record_place
-from lanterncast.cluster.job import Job
+from lanterncast.emulator.cluster import backlog, folders, record_place
+from lanterncast.emulator.cluster.job import Job
 from lanterncast.model.scenario import MAX_SECONDS, Scenario
 from tests.cluster.record_rig import RELEASED, begin_record
 

@@ -49,7 +49,7 @@ def test_a_result_that_the_disk_has_no_room_for_is_an_error():
 def test_a_signal_inside_a_callback_from_the_compiler_still_interrupts(number, then):
     """W12."""
     lines = (
-        "from lanterncast.cluster.launcher import _forked",
+        "from lanterncast.emulator.cluster.launcher import _forked",
         "def mains():",
         f"    ctypes.CFUNCTYPE(None)(lambda: signal.raise_signal(signal.{number}))()",
         f"    {then}",
@@ -106,7 +106,7 @@ def test_a_log_that_nobody_takes_holds_up_no_process_and_says_that_it_lost_lines
     """T8."""
     lines = (
         "import logging",
-        "from lanterncast.cluster import launcher",
+        "from lanterncast.emulator.cluster import launcher",
         "def mains(*_):",
         "    child = os.fork()",
         "    for _ in range(3000):",

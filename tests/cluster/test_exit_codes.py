@@ -7,16 +7,16 @@ from unittest.mock import Mock
 
 import pytest
 
-from lanterncast.air.air_messages import Began, Recorded
 from lanterncast.cli.cluster_options import audit_and_report, report_without_an_audit
 from lanterncast.cli.main import main
-from lanterncast.cluster import backlog
-from lanterncast.cluster.launcher import Ending
-from lanterncast.cluster.layout import on_this_machine
-from lanterncast.cluster.live_run import LiveRun
-from lanterncast.model.mesh import load_mesh
+from lanterncast.emulator.air.air_messages import Began, Recorded
+from lanterncast.emulator.cluster import backlog
+from lanterncast.emulator.cluster.launcher import Ending
+from lanterncast.emulator.cluster.layout import on_this_machine
+from lanterncast.emulator.cluster.live_run import LiveRun
+from lanterncast.model.mesh_file import load_mesh
 from lanterncast.model.world import Action
-from lanterncast.net.config import LOOPBACK, Settings
+from lanterncast.protocol.net.config import LOOPBACK, Settings
 from lanterncast.system.durable import FOREVER
 from tests.cluster.rig import QUICK
 

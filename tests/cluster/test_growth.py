@@ -5,7 +5,7 @@ import threading
 import urllib.request
 from contextlib import contextmanager
 
-from lanterncast.net.config import load_cluster
+from lanterncast.protocol.net.config import load_cluster
 from tests.cluster.rig import LEAN, Command, eventually, still_running
 from tests.cluster.test_machines import folder, start_air, start_all  # noqa: F401
 from tests.cluster.test_maintenance import watch

@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
-from lanterncast.machines.roles import Role
-from lanterncast.net.reporting import Served
+from lanterncast.nodes.hosting.roles import Role
+from lanterncast.protocol.net.reporting import Served
 from tests.faults.test_real_cuts import Staged
 
 INTERRUPT, LINGER = 1000, 120
@@ -17,7 +17,7 @@ INTERRUPT, LINGER = 1000, 120
     ids=["goes on", "has just ended", "ended earlier", "is short"],
 )
 def test_w74_an_interrupt_cuts_no_long_outage_short(ladder, monkeypatch, changes, counts_all):
-    monkeypatch.setattr("lanterncast.cluster.conductor._LINGER_WALL_S", None)
+    monkeypatch.setattr("lanterncast.emulator.cluster.conductor._LINGER_WALL_S", None)
     run = Staged(ladder, monkeypatch)
     run.run_for(INTERRUPT)
     run.live._hear_keeper(Role("relays"), Served(1, [(*change, -1) for change in ((50, 1), *changes)]))
@@ -28,7 +28,7 @@ def test_w74_an_interrupt_cuts_no_long_outage_short(ladder, monkeypatch, changes
 
 @pytest.mark.parametrize(("counted_s", "counts_all"), [(9, True), (0.5, False)])
 def test_w74_nor_that_of_a_latecomer_but_a_launch_is_no_outage(ladder, monkeypatch, counted_s, counts_all):
-    monkeypatch.setattr("lanterncast.cluster.conductor._LINGER_WALL_S", None)
+    monkeypatch.setattr("lanterncast.emulator.cluster.conductor._LINGER_WALL_S", None)
     run = Staged(ladder, monkeypatch)
     run.run_for(INTERRUPT)
     run.live.faults.at = counted_s

@@ -4,7 +4,7 @@ import signal
 
 import pytest
 
-from lanterncast.cluster.launcher import _forked
+from lanterncast.emulator.cluster.launcher import _forked
 
 
 @pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM], ids=lambda n: n.name)

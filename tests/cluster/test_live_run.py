@@ -7,14 +7,14 @@ from unittest.mock import Mock
 
 import pytest
 
-from lanterncast.air.air_messages import Began, Recorded
-from lanterncast.cluster.live_run import LiveRun
-from lanterncast.machines.keeper_messages import Changed, Died, Obeyed, Roster, Trouble
+from lanterncast.emulator.air.air_messages import Began, Recorded
+from lanterncast.emulator.cluster.live_run import LiveRun
+from lanterncast.emulator.machines.keeper_messages import Changed, Died, Obeyed, Roster, Trouble
 from lanterncast.model.scenario import Event
 from lanterncast.model.world import State
-from lanterncast.net.reporting import Served, Watching
+from lanterncast.protocol.net.reporting import Served, Watching
 from lanterncast.record.record import RecordWriter
-from lanterncast.web.operator.run import Ailment
+from lanterncast.tools.web.operator.run import Ailment
 from tests.faults.test_faults import KEEPER
 from tests.faults.test_orders import city, counting  # noqa: F401
 

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import psutil
 
-from lanterncast.net.config import load_cluster
+from lanterncast.protocol.net.config import load_cluster
 from tests.air.test_real_districts import DIVIDED
 from tests.cluster.rig import PATIENCE_S, Command, eventually, still_running
 from tests.cluster.test_machines import MACHINES, folder, start_air, start_all  # noqa: F401
@@ -132,7 +132,10 @@ def test_x1_keepers_that_die_under_a_deputy_start_their_nodes_again(start, folde
 
 
 def test_x3_a_deputy_waits_for_no_stopped_relay_and_x4_only_an_ordered_pause_is_undone(start, folder):  # noqa: F811
-    for_ever = "-c", "import lanterncast.air.shard as s; s.STALL_S = 1e9; import lanterncast.__main__"
+    for_ever = (
+        "-c",
+        "import lanterncast.emulator.air.shard as s; s.STALL_S = 1e9; import lanterncast.__main__",
+    )
     machines = start("node", folder, *" ".join(MACHINES).split(), kind=Command, program=for_ever)
     first = start_air(start, folder).until_ready()
     ordered, signalled = machines.named("relay a1"), machines.named("relay a2")

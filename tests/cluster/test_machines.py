@@ -15,11 +15,11 @@ import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
-from lanterncast.model.mesh import load_mesh
-from lanterncast.net.config import load_cluster
-from lanterncast.net.connections import dial
-from lanterncast.net.transport import framed, packed
-from lanterncast.wire.cable import AskFact, Feed, Light, LinksFact, Report, Stamp
+from lanterncast.model.mesh_file import load_mesh
+from lanterncast.protocol.messages.cable import AskFact, Feed, Light, LinksFact, Report, Stamp
+from lanterncast.protocol.net.config import load_cluster
+from lanterncast.protocol.net.connections import dial
+from lanterncast.protocol.net.transport import framed, packed
 from tests.cluster.rig import QUICK, Command, eventually, still_running, write_scenario
 
 MACHINES = (
@@ -31,7 +31,7 @@ MACHINES = (
     "shard:1 relays:1",
 )
 A_FAR_LATER_RELEASE = """
-from lanterncast.net import releases
+from lanterncast.protocol.net import releases
 releases.own_release = lambda: releases.Release("9.0.0", 900, 901)
 import lanterncast.__main__
 """
@@ -136,7 +136,9 @@ def test_every_role_joins_a_scenarios_run_when_the_airs_machine_has_lost_power(s
 def test_a_run_without_a_scenario_starts_without_a_machine_that_it_can_spare(start, folder):
     for names in MACHINES[:-1]:
         start("node", folder, *names.split(), kind=Command)
-    script = "import lanterncast.cluster.conductor as c; c.LATECOMERS_S = 0; import lanterncast.__main__"
+    script = (
+        "import lanterncast.emulator.cluster.conductor as c; c.LATECOMERS_S = 0; import lanterncast.__main__"
+    )
     air = start_air(start, folder, program=("-c", script)).until_ready()
 
     start("node", folder, *MACHINES[-1].split(), kind=Command)

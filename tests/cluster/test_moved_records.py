@@ -9,14 +9,14 @@ import pytest
 
 from lanterncast.cli import node_command
 from lanterncast.cli.main import main
-from lanterncast.cluster.folders import make_way_for_record
+from lanterncast.emulator.cluster.folders import make_way_for_record
 from tests.cluster.record_rig import begin_record, with_patch
 from tests.cluster.rig import LEAN, Command, eventually, write_scenario
 
 NEXT_RUN_COMES = """
 import sys, pathlib
 from lanterncast.cli import cluster_options as options
-from lanterncast.cluster.folders import make_way_for_record
+from lanterncast.emulator.cluster.folders import make_way_for_record
 audit = options.audit_and_report
 def audit_late(*args, **kwargs):
     make_way_for_record(pathlib.Path(sys.argv[-1]))
@@ -34,7 +34,7 @@ def test_a_run_audits_its_record_though_the_next_has_moved_it(start, ladder, tmp
 
 
 FIRST_RUN_IS_SHORT = """
-from lanterncast.cluster import conductor
+from lanterncast.emulator.cluster import conductor
 ends = iter([300])
 conductor.last_frame_of_any_run = lambda radio: next(ends, 10**9)
 """
@@ -64,8 +64,8 @@ def test_a_record_that_is_renamed_while_its_run_goes_on_stays_whole(start, ladde
 AS_AFTER_SETCAP = """
 import contextlib, ctypes, os, pathlib, tempfile
 from lanterncast.model.scenario import Scenario
-from lanterncast.cluster.job import Job
-from lanterncast.cluster.record_place import RecordPlace
+from lanterncast.emulator.cluster.job import Job
+from lanterncast.emulator.cluster.record_place import RecordPlace
 if not os.getuid():
     with contextlib.suppress(OSError):
         os.setuid(65534)

@@ -1,11 +1,13 @@
 """The store's proof across an orderly stop of every role."""
 
-from lanterncast.net.config import load_cluster
-from lanterncast.net.connections import listen
+from lanterncast.protocol.net.config import load_cluster
+from lanterncast.protocol.net.connections import listen
 from tests.cluster.rig import Command
 from tests.cluster.test_machines import MACHINES, folder, start_air, start_all  # noqa: F401
 
-AT_ONCE = "import lanterncast.cluster.conductor as c; c.LATECOMERS_S = 0; import lanterncast.__main__"
+AT_ONCE = (
+    "import lanterncast.emulator.cluster.conductor as c; c.LATECOMERS_S = 0; import lanterncast.__main__"
+)
 
 
 def test_two_of_three_controllers_go_on_after_every_role_has_ended_with_the_run(start, folder):  # noqa: F811

@@ -5,7 +5,7 @@ import urllib.request
 
 from msgspec.structs import replace
 
-from lanterncast.net.config import Address, load_cluster, save_cluster
+from lanterncast.protocol.net.config import Address, load_cluster, save_cluster
 from tests.cluster.rig import PATIENCE_S, Command, Run, eventually, write_scenario
 from tests.cluster.test_machines import folder, start_air, start_all  # noqa: F401
 

@@ -11,10 +11,10 @@ import pytest
 from msgspec.structs import replace
 
 from lanterncast.cli.main import main
-from lanterncast.cluster.viewer_ports import claim_viewer_ports
+from lanterncast.emulator.cluster.viewer_ports import claim_viewer_ports
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import load_mesh
-from lanterncast.net.config import LOOPBACK, Address, load_cluster, page_credential_in
+from lanterncast.model.mesh_file import load_mesh
+from lanterncast.protocol.net.config import LOOPBACK, Address, load_cluster, page_credential_in
 from tests.cluster.rig import Command
 from tests.cluster.test_machines import folder, start_air  # noqa: F401
 
@@ -26,7 +26,7 @@ NAMES = [f"r{n}" for n in range(150)]
 def claim(tmp_path, monkeypatch):
     """As a run does, on a machine with a memory of its own, and with blocks that no real run takes."""
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
-    monkeypatch.setattr("lanterncast.cluster.viewer_ports.VIEWER_PORTS", range(15_000, 16_000))
+    monkeypatch.setattr("lanterncast.emulator.cluster.viewer_ports.VIEWER_PORTS", range(15_000, 16_000))
 
     def claim(front, names=NAMES, held=None):
         with ExitStack() as briefly:
@@ -51,7 +51,9 @@ def test_a_runs_ports_outlast_a_changed_mesh_and_other_runs_and_two_runs_never_s
 
     assert all(all(claim(front).values()) for front in range(4, 12))  # The oldest make way.
 
-    monkeypatch.setattr("lanterncast.cluster.viewer_ports.passing_ports", lambda: range(1000, 15_800))
+    monkeypatch.setattr(
+        "lanterncast.emulator.cluster.viewer_ports.passing_ports", lambda: range(1000, 15_800)
+    )
     assert min(claim(11).values()) >= 15_800
 
 

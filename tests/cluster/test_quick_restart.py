@@ -6,7 +6,7 @@ from tests.cluster.test_machines import MACHINES, folder, start_air  # noqa: F40
 
 SLOW_TO_NOTICE = (
     "-c",
-    "import lanterncast.net.allegiance as a; a.LOST_BEATS = 50; import lanterncast.__main__",
+    "import lanterncast.protocol.net.hub_voting as a; a.LOST_BEATS = 50; import lanterncast.__main__",
 )
 
 

@@ -14,10 +14,10 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from lanterncast.cluster import folders, record_place
-from lanterncast.cluster.job import Job
+from lanterncast.emulator.cluster import folders, record_place
+from lanterncast.emulator.cluster.job import Job
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import load_mesh
+from lanterncast.model.mesh_file import load_mesh
 from lanterncast.model.scenario import MAX_SECONDS, Scenario
 from lanterncast.record.record import AirWriter, RecordWriter
 from tests.cluster.record_rig import RELEASED, begin_record, with_patch
@@ -40,8 +40,8 @@ def test_a_record_is_begun_without_waiting_for_its_disk(ladder, tmp_path, monkey
 
 FROZEN_UNTIL_READY = """
 import pathlib, threading
-from lanterncast.cluster import conductor
-from lanterncast.cluster import record_place
+from lanterncast.emulator.cluster import conductor
+from lanterncast.emulator.cluster import record_place
 thawed, touch, count = threading.Event(), pathlib.Path.touch, conductor.Conductor._count
 def held_up(path, *args):
     if path.name.startswith("numbered-"):
@@ -171,7 +171,7 @@ def test_a_run_that_lost_the_folder_to_another_that_waited_too_gets_it_afterward
 
 TURNS_READ_ONLY = """
 import errno, os, sys
-from lanterncast.cluster import conductor
+from lanterncast.emulator.cluster import conductor
 out, count, real = sys.argv[-1], conductor.Conductor._count, {"mkdir": os.mkdir, "rename": os.rename}
 def refusing(call):
     def refuse(path, *args, **kwargs):
@@ -281,6 +281,8 @@ def test_d38_a_run_that_waited_for_the_folder_is_not_refused_once_it_is_full(tmp
         job = Job(Scenario(1), tmp_path / "record")
         first, second = (record_place.RecordPlace(job, afterwards) for _ in range(2))
         first.claim(), first.leave(), second.leave()
-        monkeypatch.setattr("lanterncast.cluster.folder_lock.time", SimpleNamespace(sleep=first_run_ends))
+        monkeypatch.setattr(
+            "lanterncast.emulator.cluster.folder_lock.time", SimpleNamespace(sleep=first_run_ends)
+        )
         second.claim(), second.await_claim(), second.release()
         assert (first.path.resolve().name, second.path.resolve().name) == ("record.1", "record")

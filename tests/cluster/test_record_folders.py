@@ -6,10 +6,10 @@ import shutil
 
 import pytest
 
-from lanterncast.cluster import folders
-from lanterncast.cluster.folders import make_way_for_record
+from lanterncast.emulator.cluster import folders
+from lanterncast.emulator.cluster.folders import make_way_for_record
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import load_mesh
+from lanterncast.model.mesh_file import load_mesh
 from lanterncast.record.record import RecordWriter, check_unused
 from tests.cluster.record_rig import RELEASED, begin_record
 

@@ -3,8 +3,8 @@
 import asyncio
 from unittest.mock import Mock
 
-from lanterncast.air.air_messages import RECORDER, Began, Recorded
-from lanterncast.machines.keeper_messages import Replace
+from lanterncast.emulator.air.air_messages import RECORDER, Began, Recorded
+from lanterncast.emulator.machines.keeper_messages import Replace
 from tests.faults.test_orders import city, counting  # noqa: F401
 
 

@@ -9,8 +9,8 @@ from unittest.mock import Mock
 import pytest
 
 from lanterncast.cli.main import main
-from lanterncast.machines.machine import check_memory
 from lanterncast.model.errors import UserError
+from lanterncast.nodes.hosting.machine import check_memory
 from tests.cluster.rig import LEAN, Command, write_scenario
 
 

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from lanterncast.model.mesh import load_mesh
+from lanterncast.model.mesh_file import load_mesh
 from lanterncast.model.plan import load_plan
 from tests.cluster.rig import QUICK, Command, eventually
 from tests.cluster.test_machines import MACHINES, start_air

@@ -9,7 +9,7 @@ from pathlib import Path
 import psutil
 import pyarrow.parquet as pq
 
-from lanterncast.stream.picture import DELAY_S
+from lanterncast.video.stream.picture import DELAY_S
 from tests.cluster.rig import LEAN, PATIENCE_S, QUICK, Command, eventually, still_running, write_scenario
 
 CITIES = Path(__file__).parents[2] / "benchmarks" / "cities"
@@ -155,7 +155,7 @@ def test_the_demo_prints_where_to_watch(start):
 def test_a_commit_is_not_dated_late_by_a_conductor_that_is_busy_when_it_comes(start, ladder, tmp_path):
     script = """
 import asyncio, time
-import lanterncast.controller.store.reader as reader
+import lanterncast.nodes.controller.store.reader as reader
 
 async def receive(*line, receive=reader.receive):
     message = await receive(*line)

@@ -4,13 +4,14 @@ import json
 
 import pytest
 
-from lanterncast.controller.installation import install
 from lanterncast.model.alteration import alteration, altered
 from lanterncast.model.lineage import file_for_setup
-from lanterncast.model.mesh import load_mesh, mesh_json, parse_mesh
+from lanterncast.model.mesh_file import load_mesh, mesh_json, parse_mesh
+from lanterncast.model.resolving import resolve
 from lanterncast.model.scenario import Event
 from lanterncast.model.world import World
-from lanterncast.web.front.entrance import Ways
+from lanterncast.nodes.controller.installation import install
+from lanterncast.tools.web.front.entrance import Ways
 from tests.cluster.test_setup_again import setup  # noqa: F401
 
 
@@ -21,7 +22,7 @@ def applied(ladder, *editions):
         roofs = [{"id": f"by-{host}", "x": 900, "y": 100} for host in hosts]
         links = [[f"by-{host}", host] for host in hosts]
         new = file | {"relays": file["relays"] + roofs, "links": file["links"] + links}
-        world.apply(world.resolve(Event(0, "apply", mesh=new)))
+        world.apply(resolve(world, Event(0, "apply", mesh=new)))
     return world.mesh
 
 

@@ -8,13 +8,14 @@ import pytest
 from msgspec.structs import replace
 
 from lanterncast.cli.main import main
-from lanterncast.cluster.launcher import _side_front_hosts
-from lanterncast.machines.keeper_messages import Welcome
-from lanterncast.machines.roles import Role, _RelayKeeper
-from lanterncast.maps.generate import generate_city
+from lanterncast.emulator.cluster.launcher import _side_front_hosts
+from lanterncast.emulator.machines.keeper_messages import Welcome
+from lanterncast.emulator.machines.role_keepers import _RelayKeeper
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import load_mesh, mesh_json
-from lanterncast.net.config import load_cluster
+from lanterncast.model.mesh_file import load_mesh, mesh_json
+from lanterncast.nodes.hosting.roles import Role
+from lanterncast.protocol.net.config import load_cluster
+from lanterncast.tools.maps.generate import generate_city
 
 
 @pytest.fixture
@@ -33,11 +34,11 @@ def addresses(cluster):
     }
 
 
-@pytest.mark.parametrize(("given", "seated"), [("bcd", "dbc"), ("cba", "abc"), ("edcba", "abced")])
-def test_a_controller_keeps_its_seat_and_so_its_store(setup, tmp_path, given, seated):
+@pytest.mark.parametrize(("given", "in_store"), [("bcd", "dbc"), ("cba", "abc"), ("edcba", "abced")])
+def test_a_controller_keeps_its_seat_and_so_its_store(setup, tmp_path, given, in_store):
     """D16."""
     setup("abc")
-    assert "".join(place.host for place in setup(given).controllers) == seated
+    assert "".join(place.host for place in setup(given).controllers) == in_store
     assert "controller:2" in (tmp_path / "cluster/systemd/lanterncast-c.service").read_text()
 
 

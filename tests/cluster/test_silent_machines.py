@@ -6,13 +6,13 @@ from unittest.mock import Mock
 
 import pytest
 
-from lanterncast.air.followers import Followers, _Follower
-from lanterncast.cluster.launchers import Launchers, _Launcher
-from lanterncast.cluster.layout import on_this_machine
-from lanterncast.machines.keeper_messages import Beat, ToLauncher
-from lanterncast.model.mesh import load_mesh
-from lanterncast.net.braid import Braid
-from lanterncast.net.config import LOOPBACK, Settings
+from lanterncast.emulator.air.followers import Followers, _Follower
+from lanterncast.emulator.cluster.launchers import Launchers, _Launcher
+from lanterncast.emulator.cluster.layout import on_this_machine
+from lanterncast.emulator.machines.keeper_messages import Beat, ToLauncher
+from lanterncast.model.mesh_file import load_mesh
+from lanterncast.protocol.net.config import LOOPBACK, Settings
+from lanterncast.protocol.net.fec_channel import FecChannel
 
 
 def test_a_machines_beat_is_heard_while_its_connection_waits_for_a_lost_packet(ladder):
@@ -20,7 +20,7 @@ def test_a_machines_beat_is_heard_while_its_connection_waits_for_a_lost_packet(l
 
     async def story(launchers, ours, theirs):
         admitting = asyncio.create_task(launchers.admit(ours))
-        await (machine := Braid(ToLauncher, Mock())).open(theirs)
+        await (machine := FecChannel(ToLauncher, Mock())).open(theirs)
 
         async def until_heard(*roles):
             while not any(each.roles == roles for each in launchers._launchers):
@@ -69,7 +69,7 @@ def test_t67_the_air_waits_for_a_head_ends_work_and_not_for_its_cable(round_trip
 
 def test_t67_a_line_knows_its_round_trip():
     async def measured(connection):
-        await (line := Braid(int, Mock())).open(connection)
+        await (line := FecChannel(int, Mock())).open(connection)
         round_trip_s = line.round_trip_s
         line.close()
         return round_trip_s

@@ -9,15 +9,15 @@ import urllib.error
 
 import pytest
 
-from lanterncast.air.followers import Followers
-from lanterncast.cluster.layout import on_machines
-from lanterncast.faults.cable_watch import CableWatch
-from lanterncast.faults.faults import Faults
-from lanterncast.model.mesh import load_mesh
+from lanterncast.emulator.air.followers import Followers
+from lanterncast.emulator.cluster.layout import on_machines
+from lanterncast.emulator.faults.cable_watch import CableWatch
+from lanterncast.emulator.faults.faults import Faults
+from lanterncast.model.mesh_file import load_mesh
 from lanterncast.model.world import Cable, State
-from lanterncast.net.braid import Braid
-from lanterncast.net.config import Settings
-from lanterncast.net.ticks import Tick
+from lanterncast.protocol.net.config import Settings
+from lanterncast.protocol.net.fec_channel import FecChannel
+from lanterncast.protocol.net.ticks import Tick
 from tests.cluster.rig import QUICK, Command, eventually
 from tests.cluster.test_machines import start_air
 
@@ -166,10 +166,10 @@ async def air_goes_on_when_one_hangs(head_ends):
     followers = Followers(lambda news: None, changed.set, head_ends)
     async with asyncio.TaskGroup() as tasks:
         running, lines = [tasks.create_task(followers.watch())], []
-        for seat in range(head_ends):
+        for head_end_index in range(head_ends):
             ours, theirs = socket.socketpair()
-            running.append(tasks.create_task(followers.serve(f"head-end {seat}", theirs)))
-            lines.append(Braid(Tick, lambda tick: None))
+            running.append(tasks.create_task(followers.serve(f"head-end {head_end_index}", theirs)))
+            lines.append(FecChannel(Tick, lambda tick: None))
             await lines[-1].open(ours)
             lines[-1].send(0)
         while not followers.may_start:

@@ -8,7 +8,7 @@ import pytest
 from tests.cluster.rig import LEAN, Command, eventually
 
 HUB_STAYS_STOPPED = (
-    "import lanterncast.cluster.launcher as l; del l._PAUSES_S[l.HUB]; import lanterncast.__main__"
+    "import lanterncast.emulator.cluster.launcher as l; del l._PAUSES_S[l.HUB]; import lanterncast.__main__"
 )
 
 

@@ -11,13 +11,13 @@ import pytest
 from msgspec.structs import replace
 
 from lanterncast.cli.main import main
-from lanterncast.cluster import job, layout
-from lanterncast.cluster.units import unit_text
-from lanterncast.machines import machine
+from lanterncast.emulator.cluster import job, layout
+from lanterncast.emulator.cluster.units import unit_text
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import load_mesh
-from lanterncast.net.config import LOOPBACK, Settings
-from lanterncast.net.connections import listen
+from lanterncast.model.mesh_file import load_mesh
+from lanterncast.nodes.hosting import machine
+from lanterncast.protocol.net.config import LOOPBACK, Settings
+from lanterncast.protocol.net.connections import listen
 from tests.cluster.rig import LEAN, PATIENCE_S, write_scenario
 
 UNIT = "system.slice/lanterncast.service"
@@ -128,7 +128,7 @@ def test_g9_the_pages_credential_is_shown_to_a_terminal_and_kept_out_of_a_log(la
 BEFORE_THE_RELAYS_KEEPER = """
 import sys
 from lanterncast.cli.main import main
-from lanterncast.machines.supervisor import Supervisor
+from lanterncast.emulator.machines.supervisor import Supervisor
 def start(self, name, *_, **__):
     if name == "relays:0":
         print(*sys.modules.keys() & {"numba", "av", "pyarrow", "aiohttp"}, end="")

@@ -13,20 +13,20 @@ import pytest
 
 from lanterncast.cli import cluster_options
 from lanterncast.cli.main import main
-from lanterncast.cluster.folders import (
+from lanterncast.emulator.cluster.folders import (
     AUDITED,
     OPEN_ENDED,
     cap_earlier_records,
     make_way_for_record,
     restarts_before,
 )
-from lanterncast.cluster.layout import on_machines
-from lanterncast.cluster.units import unit_text
-from lanterncast.maps.generate import generate_city
+from lanterncast.emulator.cluster.layout import on_machines
+from lanterncast.emulator.cluster.units import unit_text
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import load_mesh
-from lanterncast.net.config import Settings, load_cluster
+from lanterncast.model.mesh_file import load_mesh
+from lanterncast.protocol.net.config import Settings, load_cluster
 from lanterncast.system.scratch import held, scratch_folder
+from lanterncast.tools.maps.generate import generate_city
 from tests.cluster.rig import LEAN, PATIENCE_S, eventually, still_running, write_scenario
 
 

@@ -5,10 +5,10 @@ import asyncio
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from lanterncast.cluster.waiting_viewers import count_waiting_viewers
-from lanterncast.machines.keeper_messages import Obeyed
+from lanterncast.emulator.cluster.waiting_viewers import count_waiting_viewers
+from lanterncast.emulator.machines.keeper_messages import Obeyed
 from lanterncast.model.scenario import Event
-from lanterncast.net.reporting import Watching
+from lanterncast.protocol.net.reporting import Watching
 from tests.cluster.test_live_run import recording
 from tests.faults.test_faults import KEEPER
 from tests.faults.test_orders import city  # noqa: F401

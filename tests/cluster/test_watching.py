@@ -15,10 +15,10 @@ import av
 import psutil
 import pytest
 
-from lanterncast.model.mesh import load_mesh
+from lanterncast.model.mesh_file import load_mesh
 from lanterncast.model.score import received_layers
-from lanterncast.sources.pattern import Pattern, read_tick
-from lanterncast.stream.sizes import picture_size
+from lanterncast.video.sources.pattern import Pattern, read_tick
+from lanterncast.video.stream.sizes import picture_size
 from tests.cluster.rig import LEAN, PATIENCE_S, eventually, still_running
 from tests.encoding.clips import luma, psnr
 
@@ -138,7 +138,7 @@ def test_the_crash_of_a_process_that_serves_viewers_is_healed_and_fails_the_run(
 def test_a_process_that_serves_viewers_may_be_busy_but_not_stuck(turn, exit_code):
     script = f"""if True:
         import asyncio, time
-        from lanterncast.net import processes
+        from lanterncast.protocol.net import processes
         async def main():
             processes.STUCK_S, until_s = 0.3, time.process_time() + 1
             processes.die_if_stuck()

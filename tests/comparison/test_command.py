@@ -16,9 +16,9 @@ from msgspec import structs
 
 from lanterncast import api
 from lanterncast.cli.main import main
-from lanterncast.comparison import provenance, workers
+from lanterncast.emulator.comparison import provenance, workers
+from lanterncast.emulator.simulation.recorded import recorded
 from lanterncast.planner.own_scheduler import load_scheduler
-from lanterncast.simulation.recorded import recorded
 from lanterncast.system.scratch import held
 
 EXAMPLE = (Path(__file__).parents[2] / "examples" / "own_scheduler.py").read_text()
@@ -171,7 +171,7 @@ def test_a_broken_promise_is_shown_and_only_the_records_asked_for_are_kept(compa
     def with_wild_clocks_in_seed_2(mesh, scenario, directory, options):
         return recorded(mesh, scenario, directory, structs.replace(options, discipline=scenario.seed != 2))
 
-    monkeypatch.setattr("lanterncast.comparison.playing.recorded", with_wild_clocks_in_seed_2)
+    monkeypatch.setattr("lanterncast.emulator.comparison.playing.recorded", with_wild_clocks_in_seed_2)
     usual = [*USUAL, "--seeds", "2", *scheduler([])]
     code, said, _ = compare(*usual)
     assert code == 1 and "promise 1" in said["failed"][0]["problem"] and not Path("out/records").exists()

@@ -7,11 +7,11 @@ import pytest
 from msgspec import structs
 from scipy import stats
 
-from lanterncast.comparison import tables
-from lanterncast.comparison.estimates import FIGURES, panels
-from lanterncast.comparison.plots import comparison_page
-from lanterncast.comparison.results import Comparison, Result
-from lanterncast.comparison.runs import Settings
+from lanterncast.emulator.comparison import tables
+from lanterncast.emulator.comparison.estimates import FIGURES, panels
+from lanterncast.emulator.comparison.plots import comparison_page
+from lanterncast.emulator.comparison.results import Comparison, Result
+from lanterncast.emulator.comparison.runs import Settings
 
 RATE = FIGURES[0]
 OLD, NEW = [1.0, 5.0, 3.0, 2.0, 4.5], [1.2, 5.1, 3.3, 2.2, 4.6]

@@ -4,16 +4,17 @@ import random
 
 from msgspec.structs import replace
 
-from lanterncast.controller.effects import PlanFailed
-from lanterncast.controller.installation import install
-from lanterncast.controller.jobs import PlannerOptions, run_job
-from lanterncast.maps.generate import generate_city
+from lanterncast.emulator.simulation.agenda import Agenda
+from lanterncast.emulator.simulation.controllers import Controllers
+from lanterncast.emulator.simulation.store import EMPTY, Store
+from lanterncast.model.resolving import resolve
 from lanterncast.model.scenario import Event
 from lanterncast.model.world import World
-from lanterncast.simulation.agenda import Agenda
-from lanterncast.simulation.controllers import Controllers
-from lanterncast.simulation.store import EMPTY, Store
-from lanterncast.wire.cable import Alarm, HeadEndStatus, Heartbeat, Report
+from lanterncast.nodes.controller.effects import PlanFailed
+from lanterncast.nodes.controller.installation import install
+from lanterncast.nodes.controller.jobs import PlannerOptions, run_job
+from lanterncast.protocol.messages.cable import Alarm, HeadEndStatus, Heartbeat, Report
+from lanterncast.tools.maps.generate import generate_city
 from tests.controller.facts import DOWN, about, page
 
 GRID = generate_city(36, seed=1, shape="grid")
@@ -61,7 +62,7 @@ class ControlRoom:
             self._tick()
 
     def do(self, verb, *who):
-        action = self.world.resolve(Event(0, verb, controllers=who), leader=self.controllers.leader)
+        action = resolve(self.world, Event(0, verb, controllers=who), leader=self.controllers.leader)
         self.world.apply(action)
         self.controllers.carry_out(action)
 

@@ -1,6 +1,6 @@
 """What relays say, written by hand."""
 
-from lanterncast.wire.cable import LinksFact, LinkState
+from lanterncast.protocol.messages.cable import LinksFact, LinkState
 
 CLEAR, DOWN = LinkState(0, 200), LinkState(1, 0)
 

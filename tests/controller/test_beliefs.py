@@ -5,11 +5,11 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from lanterncast.controller.beliefs import Beliefs
-from lanterncast.controller.losses import DRIFT_S, STANDING_S
 from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Mesh, Radio, Site
-from lanterncast.relay.neighbours import PATIENCE_S
-from lanterncast.wire.cable import AskFact, LinksFact, LinkState, Report
+from lanterncast.nodes.controller.beliefs import Beliefs
+from lanterncast.nodes.controller.losses import DRIFT_S, STANDING_S
+from lanterncast.nodes.relay.neighbours import PATIENCE_S
+from lanterncast.protocol.messages.cable import AskFact, LinksFact, LinkState, Report
 from tests.controller.facts import CLEAR, DOWN, about, page
 
 #   0 -- 1 -- 4 -- 5 -- 6      0 is the gateway; it also links to 3, and 4 to each of 1, 2 and 3.

@@ -4,10 +4,10 @@ from functools import partial
 
 import pytest
 
-from lanterncast.controller.controller import Controller
-from lanterncast.maps.generate import generate_city
-from lanterncast.net.config import Settings
-from lanterncast.simulation import controllers
+from lanterncast.emulator.simulation import controllers
+from lanterncast.nodes.controller.controller import Controller
+from lanterncast.protocol.net.config import Settings
+from lanterncast.tools.maps.generate import generate_city
 from tests.controller.control_room import ControlRoom
 
 MESH = generate_city(4)

@@ -5,13 +5,13 @@ import pytest
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from lanterncast.controller.effects import Head, StoreRead
-from lanterncast.controller.jobs import run_job, vet
-from lanterncast.maps.generate import generate_city
+from lanterncast.emulator.simulation.costs import JOB_S
 from lanterncast.model.mesh import Radio, link
 from lanterncast.model.score import score, stranded
-from lanterncast.simulation.costs import JOB_S
-from lanterncast.wire.cable import AskFact, Commit, HeadEndStatus, Light, LinksFact, LinkState
+from lanterncast.nodes.controller.effects import Head, StoreRead
+from lanterncast.nodes.controller.jobs import run_job, vet
+from lanterncast.protocol.messages.cable import AskFact, Commit, HeadEndStatus, Light, LinksFact, LinkState
+from lanterncast.tools.maps.generate import generate_city
 from tests.controller.control_room import GRID, ControlRoom
 from tests.controller.facts import CLEAR, DOWN, about, page
 from tests.simulation.stories import sketch

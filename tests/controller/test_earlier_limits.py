@@ -5,8 +5,8 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from lanterncast.controller.beliefs import Beliefs
-from lanterncast.wire.cable import Light, LinksFact, LinkState
+from lanterncast.nodes.controller.beliefs import Beliefs
+from lanterncast.protocol.messages.cable import Light, LinksFact, LinkState
 from tests.controller.test_beliefs import CITY, down_after, loses, losses_after, lost
 from tests.controller.test_controller import GRID, settled
 from tests.controller.test_rescue import cut_in_bursts

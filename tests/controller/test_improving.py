@@ -2,11 +2,11 @@
 
 from msgspec.structs import replace
 
-from lanterncast.controller.effects import PlanDone
-from lanterncast.controller.improving import Improving
 from lanterncast.model.plan import Conditions, Plan
+from lanterncast.nodes.controller.effects import PlanDone
+from lanterncast.nodes.controller.improving import Improving
 from lanterncast.planner.local.climb import STYLES
-from lanterncast.wire.cable import Commit
+from lanterncast.protocol.messages.cable import Commit
 from tests.controller.control_room import GRID
 
 CALM = Conditions.of(GRID)

@@ -3,12 +3,12 @@ import math
 import pytest
 from msgspec import structs
 
-from lanterncast.controller import jobs
-from lanterncast.controller.effects import PlanJob
-from lanterncast.controller.jobs import BrokenPlan, PlannerOptions, run_job, vet
 from lanterncast.model.mesh import link
 from lanterncast.model.plan import Conditions
 from lanterncast.model.score import score
+from lanterncast.nodes.controller import jobs
+from lanterncast.nodes.controller.effects import PlanJob
+from lanterncast.nodes.controller.jobs import BrokenPlan, PlannerOptions, run_job, vet
 from tests.controller.control_room import GRID
 
 CALM = Conditions.of(GRID)

@@ -2,8 +2,8 @@
 
 import pytest
 
-from lanterncast.controller.downpour import Downpour
-from lanterncast.maps.generate import generate_city
+from lanterncast.nodes.controller.downpour import Downpour
+from lanterncast.tools.maps.generate import generate_city
 
 
 @pytest.mark.parametrize(

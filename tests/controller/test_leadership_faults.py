@@ -2,9 +2,9 @@
 
 import pytest
 
-from lanterncast.controller.effects import Head, ReadStore, StoreRead, SwapStore
-from lanterncast.controller.leadership import Leadership
-from lanterncast.wire.cable import HeadEndStatus, Heartbeat, Report
+from lanterncast.nodes.controller.effects import Head, ReadStore, StoreRead, SwapStore
+from lanterncast.nodes.controller.leadership import Leadership
+from lanterncast.protocol.messages.cable import HeadEndStatus, Heartbeat, Report
 from tests.controller.control_room import GRID, ControlRoom
 
 
@@ -48,8 +48,8 @@ def test_after_most_disks_are_lost_repairs_go_on_above_every_epoch_that_there_ha
     room.do("kill", 1, 2)
     lost = len(room.commits)
     room.do("restart", 0, 1, 2)
-    for seat, disk in enumerate([third_disk, "empty", "empty"]):
-        room.store.swap_disk(seat, disk)
+    for head_end_index, disk in enumerate([third_disk, "empty", "empty"]):
+        room.store.swap_disk(head_end_index, disk)
     room.wait(300)
     child, parent = room.cut_a_tree_link(first=5)
     room.wait(100)

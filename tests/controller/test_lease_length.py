@@ -5,12 +5,13 @@ import random
 
 import pytest
 
-from lanterncast.controller.lease_length import REPEATS_PER_HOP, lease_frames
-from lanterncast.maps.generate import SHAPES, generate_city
 from lanterncast.model import districts
 from lanterncast.model.mesh import link
-from lanterncast.model.plan import Plan, Row
-from lanterncast.wire.leases import SLACK_FRAMES
+from lanterncast.model.plan import Plan
+from lanterncast.model.row import Row
+from lanterncast.nodes.controller.lease_length import REPEATS_PER_HOP, lease_frames
+from lanterncast.protocol.messages.leases import SLACK_FRAMES
+from lanterncast.tools.maps.generate import SHAPES, generate_city
 
 
 def slowest_slots(mesh, plan, down_links, down_relay):
@@ -50,5 +51,5 @@ def test_the_lease_covers_the_worst_single_failure_and_no_more(seed, loss, monke
     if loss:
         assert worst <= lease_frames(mesh, plan, down) <= worst + math.ceil(REPEATS_PER_HOP * 40)
     else:
-        monkeypatch.setattr("lanterncast.controller.lease_length.REPEATS_PER_HOP", 0)
+        monkeypatch.setattr("lanterncast.nodes.controller.lease_length.REPEATS_PER_HOP", 0)
         assert lease_frames(mesh, plan, down) == worst

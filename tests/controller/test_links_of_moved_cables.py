@@ -1,6 +1,6 @@
 """Which doubtful links are needed depends on where the gateways are."""
 
-from lanterncast.controller.links import Links
+from lanterncast.nodes.controller.links import Links
 from tests.simulation.stories import sketch
 
 

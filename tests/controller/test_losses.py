@@ -5,12 +5,13 @@ from random import Random
 
 import pytest
 
-from lanterncast.controller.links import Links
-from lanterncast.controller.losses import ANSWER_S, DRIFT_S, STANDING_S, LinkLosses
-from lanterncast.maps.generate import generate_city
 from lanterncast.model.mesh import link
-from lanterncast.model.plan import Plan, Row
-from lanterncast.wire.cable import LinkState
+from lanterncast.model.plan import Plan
+from lanterncast.model.row import Row
+from lanterncast.nodes.controller.links import Links
+from lanterncast.nodes.controller.losses import ANSWER_S, DRIFT_S, STANDING_S, LinkLosses
+from lanterncast.protocol.messages.cable import LinkState
+from lanterncast.tools.maps.generate import generate_city
 
 MESH = generate_city(60)
 LINK, OTHER = MESH.links[0], MESH.links[-1]

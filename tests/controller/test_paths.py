@@ -6,12 +6,12 @@ from dataclasses import replace
 
 import pytest
 
-from lanterncast.controller.cables import cable, video_hops
-from lanterncast.controller.lifelines import lifelines
-from lanterncast.controller.paths import APART, Barred, Paths
 from lanterncast.model.backhaul import Backhaul
 from lanterncast.model.mesh import Layer, Mesh, Radio, Site, link
-from lanterncast.wire.cable import LinkState
+from lanterncast.nodes.controller.cables import cable, video_hops
+from lanterncast.nodes.controller.lifelines import lifelines
+from lanterncast.nodes.controller.paths import APART, Barred, Paths
+from lanterncast.protocol.messages.cable import LinkState
 from tests.controller.facts import CLEAR, DOWN, about
 from tests.controller.test_rescue import MESH, A, B, G, Watch, X
 

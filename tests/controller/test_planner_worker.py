@@ -5,11 +5,11 @@ import time
 
 import pytest
 
-from lanterncast.controller import planner_worker
-from lanterncast.controller.effects import PlanDone, PlanFailed, PlanJob
-from lanterncast.controller.planner_worker import PlannerWorker
 from lanterncast.model.errors import UserError
 from lanterncast.model.plan import Conditions, Plan
+from lanterncast.nodes.controller import planner_worker
+from lanterncast.nodes.controller.effects import PlanDone, PlanFailed, PlanJob
+from lanterncast.nodes.controller.planner_worker import PlannerWorker
 
 pytestmark = pytest.mark.real_time
 

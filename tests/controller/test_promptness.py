@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from lanterncast.controller.jobs import run_job
+from lanterncast.nodes.controller.jobs import run_job
 from tests.controller.control_room import GRID, ControlRoom
 from tests.controller.facts import CLEAR, DOWN, about
 

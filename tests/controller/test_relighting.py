@@ -6,10 +6,10 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 
-from lanterncast.controller.installation import install
-from lanterncast.controller.jobs import PlannerOptions, run_job
-from lanterncast.controller.watch import Watch
-from lanterncast.wire.cable import Light, LinksFact, LinkState
+from lanterncast.nodes.controller.installation import install
+from lanterncast.nodes.controller.jobs import PlannerOptions, run_job
+from lanterncast.nodes.controller.watch import Watch
+from lanterncast.protocol.messages.cable import Light, LinksFact, LinkState
 from tests.controller import control_room
 from tests.controller.facts import DOWN, about, page
 from tests.controller.test_controller import settled

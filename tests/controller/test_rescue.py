@@ -5,15 +5,16 @@ import dataclasses
 import pytest
 from msgspec.structs import replace
 
-from lanterncast.controller import rescue
-from lanterncast.controller.beliefs import Beliefs
-from lanterncast.controller.darkness import Darkness
-from lanterncast.controller.installation import install
-from lanterncast.controller.losses import REVIEW_S, STANDING_S
-from lanterncast.controller.reach import Reach
-from lanterncast.controller.rescue import Rescue
-from lanterncast.model.plan import Plan, Row
-from lanterncast.wire.cable import Light, LinksFact, LinkState, Report
+from lanterncast.model.plan import Plan
+from lanterncast.model.row import Row
+from lanterncast.nodes.controller import rescue
+from lanterncast.nodes.controller.beliefs import Beliefs
+from lanterncast.nodes.controller.darkness import Darkness
+from lanterncast.nodes.controller.installation import install
+from lanterncast.nodes.controller.losses import REVIEW_S, STANDING_S
+from lanterncast.nodes.controller.reach import Reach
+from lanterncast.nodes.controller.rescue import Rescue
+from lanterncast.protocol.messages.cable import Light, LinksFact, LinkState, Report
 from tests.controller.facts import DOWN, about, page
 from tests.simulation.stories import sketch
 

@@ -4,11 +4,13 @@ import json
 
 import pytest
 
-from lanterncast.controller.installation import install
-from lanterncast.model.mesh import Radio, mesh_json
+from lanterncast.model.mesh import Radio
+from lanterncast.model.mesh_file import mesh_json
+from lanterncast.model.resolving import resolve
 from lanterncast.model.scenario import Event
 from lanterncast.model.world import World
-from tests.faults.test_desk import with_roof
+from lanterncast.nodes.controller.installation import install
+from tests.faults.test_order_client import with_roof
 from tests.simulation.stories import sketch
 
 
@@ -19,7 +21,7 @@ def crowded(slots):
 
 
 def apply(world, file):
-    world.apply(action := world.resolve(Event(0, "apply", mesh=file)))
+    world.apply(action := resolve(world, Event(0, "apply", mesh=file)))
     return action.refusal and action.refusal[1]
 
 

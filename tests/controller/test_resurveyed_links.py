@@ -2,8 +2,8 @@
 
 import pytest
 
-from lanterncast.controller.beliefs import Beliefs
-from lanterncast.wire.cable import LinkState
+from lanterncast.nodes.controller.beliefs import Beliefs
+from lanterncast.protocol.messages.cable import LinkState
 from tests.simulation.test_maintenance import DIAMOND
 
 

@@ -7,13 +7,14 @@ from pathlib import Path
 import pytest
 
 from benchmarks.room import admitted, grown
-from lanterncast.controller.installation import install
-from lanterncast.maps.generate import generate_city
-from lanterncast.model.mesh import Layer, Mesh, Radio, Site, link, load_mesh
+from lanterncast.model.mesh import Layer, Mesh, Radio, Site, link
+from lanterncast.model.mesh_file import load_mesh
 from lanterncast.model.rules import broken_rules
+from lanterncast.nodes.controller.installation import install
 from lanterncast.planner.room import NoRoom
-from lanterncast.wire.cable import Commit
-from lanterncast.wire.site import MOST_ADDED_SLOTS, SITE_BYTES, SiteConfig
+from lanterncast.protocol.messages.cable import Commit
+from lanterncast.protocol.messages.site import MOST_ADDED_SLOTS, SITE_BYTES, SiteConfig
+from lanterncast.tools.maps.generate import generate_city
 
 
 def sites(installation, count):

@@ -4,11 +4,11 @@ from dataclasses import replace
 
 import pytest
 
-from lanterncast.controller.effects import PlanJob
-from lanterncast.controller.jobs import PlannerOptions, run_job
-from lanterncast.controller.recovery import delay_warning
 from lanterncast.model.mesh import Layer
 from lanterncast.model.plan import Conditions
+from lanterncast.nodes.controller.effects import PlanJob
+from lanterncast.nodes.controller.jobs import PlannerOptions, run_job
+from lanterncast.nodes.controller.recovery import delay_warning
 from lanterncast.planner.search.first_plan import find_plan
 from tests.simulation.test_recovery import chain, ring
 

@@ -11,13 +11,13 @@ from functools import cache
 import av
 import numpy as np
 
-from lanterncast.encoding.encoder import Encoder
-from lanterncast.encoding.layer import Job
-from lanterncast.encoding.sound import SoundEncoder
 from lanterncast.model.mesh import Layer, Radio
-from lanterncast.sources.pattern import Pattern
-from lanterncast.stream.sizes import picture_size
-from lanterncast.stream.slices import pack_base, playable
+from lanterncast.video.encoding.encoder import Encoder
+from lanterncast.video.encoding.layer import Job
+from lanterncast.video.encoding.sound import SoundEncoder
+from lanterncast.video.sources.pattern import Pattern
+from lanterncast.video.stream.sizes import picture_size
+from lanterncast.video.stream.slices import pack_base, playable
 
 SLOW_RADIO = Radio(slot_bytes=165)
 """0.1 Mbps a slot."""

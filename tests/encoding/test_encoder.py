@@ -8,19 +8,19 @@ import av
 import numpy as np
 import pytest
 
-from lanterncast.encoding.encoder import Encoder
-from lanterncast.encoding.layer import Job
-from lanterncast.encoding.rate import COARSER_STEPS
-from lanterncast.encoding.studio import REPEAT_PICTURES_BEHIND, open_studio, prepare_studio
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import DEFAULT_LAYERS, Layer, Radio
-from lanterncast.sources.pattern import Pattern, read_tick, slate
-from lanterncast.stream import slices, vp9, webm
-from lanterncast.stream.chains import touches_up
-from lanterncast.stream.keyframes import KeyframeRequest
-from lanterncast.stream.packets import Packetizer
-from lanterncast.stream.picture import EncodedPicture, budget_bytes_per_s
-from lanterncast.stream.sizes import Size, picture_size
+from lanterncast.video.encoding.encoder import Encoder
+from lanterncast.video.encoding.layer import Job
+from lanterncast.video.encoding.rate import COARSER_STEPS
+from lanterncast.video.encoding.studio import REPEAT_PICTURES_BEHIND, open_studio, prepare_studio
+from lanterncast.video.sources.pattern import Pattern, read_tick, slate
+from lanterncast.video.stream import slices, vp9, webm
+from lanterncast.video.stream.chains import touches_up
+from lanterncast.video.stream.keyframes import KeyframeRequest
+from lanterncast.video.stream.packets import Packetizer
+from lanterncast.video.stream.picture import EncodedPicture, budget_bytes_per_s
+from lanterncast.video.stream.sizes import Size, picture_size
 from tests.encoding.clips import (
     SLOW_RADIO,
     SMALL_LAYERS,
@@ -85,7 +85,7 @@ def test_each_slot_of_a_thinned_layer_buys_picture():
 @pytest.mark.parametrize("replay", [False, True])
 def test_the_base_shows_a_fine_grid_that_a_quick_keyframe_cannot_hold(replay, tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
-    monkeypatch.setattr("lanterncast.encoding.clip.CLIP_SECONDS", 1)
+    monkeypatch.setattr("lanterncast.video.encoding.clip.CLIP_SECONDS", 1)
     rows, columns = np.mgrid[:360, :640]
     grid = np.full((540, 640), 128, np.uint8)
     grid[:360] = np.where(((rows + columns // 160) % 37 < 2) | ((columns + rows // 160) % 37 < 2), 200, 40)
@@ -271,7 +271,7 @@ def test_an_urgent_keyframe_comes_at_once_and_is_quick_to_send(replay, tmp_path,
 
 def test_a_keyframe_that_someone_waits_for_does_not_wait_for_its_draft(monkeypatch):
     drafts = []
-    monkeypatch.setattr("lanterncast.encoding.studio.CAREFUL_CORES", 1)
+    monkeypatch.setattr("lanterncast.video.encoding.studio.CAREFUL_CORES", 1)
     monkeypatch.setattr(Encoder, "draft", lambda *_: drafts.append(Future()) or drafts[-1])
     with closing(open_studio(SLOW_RADIO, SMALL_LAYERS[:1], None, replay=False)) as studio:
         studio.request_keyframe(KeyframeRequest(12, urgent=True))

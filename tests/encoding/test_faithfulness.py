@@ -8,12 +8,12 @@ import av
 import numpy as np
 import pytest
 
-from lanterncast.encoding.encoder import Encoder
-from lanterncast.encoding.layer import Job
 from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
-from lanterncast.stream.picture import PICTURES_PER_S
-from lanterncast.stream.sizes import picture_size
-from lanterncast.stream.slices import pack_base
+from lanterncast.video.encoding.encoder import Encoder
+from lanterncast.video.encoding.layer import Job
+from lanterncast.video.stream.picture import PICTURES_PER_S
+from lanterncast.video.stream.sizes import picture_size
+from lanterncast.video.stream.slices import pack_base
 from tests.encoding.clips import decode, encode
 
 LEVELS = {"31": 36_864_000, "40": 83_558_400, "41": 160_432_128}
@@ -78,6 +78,6 @@ def test_e5_nor_is_the_quick_keyframe_itself_tinted():
 
 
 def test_e6_the_level_that_the_page_declares_allows_a_picture_of_every_layer_in_each_tick():
-    script = (files("lanterncast.web") / "static/viewer-codecs.js").read_text()
+    script = (files("lanterncast.tools.web") / "static/viewer-codecs.js").read_text()
     (level,), (width, height) = re.findall(r"vp09\.00\.(\d\d)", script), picture_size(DEFAULT_LAYERS)
     assert len(DEFAULT_LAYERS) * width * height * PICTURES_PER_S <= LEVELS[level]

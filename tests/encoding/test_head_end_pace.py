@@ -5,8 +5,8 @@ from types import SimpleNamespace
 
 import av
 
-from lanterncast.head_end.paced_studio import MAX_PICTURES_BEHIND, PacedStudio
-from lanterncast.stream import slices
+from lanterncast.nodes.head_end.paced_studio import MAX_PICTURES_BEHIND, PacedStudio
+from lanterncast.video.stream import slices
 from tests.encoding.clips import SLOW_RADIO, SMALL_LAYERS
 
 MESH = SimpleNamespace(radio=SLOW_RADIO, layers=SMALL_LAYERS[:2])

@@ -7,15 +7,15 @@ from contextlib import closing
 import av
 import pytest
 
-from lanterncast.encoding.encoder import Encoder
-from lanterncast.encoding.studio import REPEAT_PICTURES_BEHIND, open_studio
 from lanterncast.record.shows import Shows
-from lanterncast.sources.pattern import read_tick
-from lanterncast.stream import slices
-from lanterncast.stream.packets import Packetizer
-from lanterncast.stream.picture import EncodedPicture, tick_at
-from lanterncast.stream.reassembly import Reassembler
-from lanterncast.stream.vp9 import is_repeat
+from lanterncast.video.encoding.encoder import Encoder
+from lanterncast.video.encoding.studio import REPEAT_PICTURES_BEHIND, open_studio
+from lanterncast.video.sources.pattern import read_tick
+from lanterncast.video.stream import slices
+from lanterncast.video.stream.packets import Packetizer
+from lanterncast.video.stream.picture import EncodedPicture, tick_at
+from lanterncast.video.stream.reassembly import Reassembler
+from lanterncast.video.stream.vp9 import is_repeat
 from tests.encoding.clips import SLOW_RADIO, SMALL_LAYERS, decode, luma
 
 WHOLE, THIN, THINNEST = (1, 2, 4), (1, 2, 3), (1, 1, 1)
@@ -83,8 +83,8 @@ def test_a_replay_encodes_each_ladder_once(monkeypatch):
 
 def test_a_replay_replaces_its_repeats_even_if_it_can_never_encode_in_real_time(monkeypatch):
     """W15."""
-    monkeypatch.setattr("lanterncast.encoding.clip.CLIP_SECONDS", 1)
-    monkeypatch.setattr("lanterncast.encoding.studio.REPEAT_PICTURES_BEHIND", 0)
+    monkeypatch.setattr("lanterncast.video.encoding.clip.CLIP_SECONDS", 1)
+    monkeypatch.setattr("lanterncast.video.encoding.studio.REPEAT_PICTURES_BEHIND", 0)
 
     def lap(number, behind=0):
         shots = [studio.shoot(tick, THIN, behind) for tick in range(30 * number, 30 * number + 30)]
@@ -104,10 +104,10 @@ def test_a_replay_replaces_its_repeats_even_if_it_can_never_encode_in_real_time(
 
 
 def test_t65_no_picture_of_a_replay_waits_for_the_caches_disk(monkeypatch):
-    monkeypatch.setattr("lanterncast.encoding.clip.CLIP_SECONDS", 1)
+    monkeypatch.setattr("lanterncast.video.encoding.clip.CLIP_SECONDS", 1)
     thaw = threading.Event()
     with closing(open_studio(SLOW_RADIO, SMALL_LAYERS, None, replay=True)) as studio:
-        monkeypatch.setattr("lanterncast.encoding.clip._save", lambda *_: thaw.wait())
+        monkeypatch.setattr("lanterncast.video.encoding.clip._save", lambda *_: thaw.wait())
         try:
             shots = [studio.begin(tick, THIN, 0).result(60) for tick in range(70)]
         finally:

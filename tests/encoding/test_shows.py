@@ -4,12 +4,12 @@ from contextlib import closing
 
 import pytest
 
-from lanterncast.cluster.source_watch import SourceWatch
-from lanterncast.encoding.studio import REPEAT_PICTURES_BEHIND, open_studio
+from lanterncast.emulator.cluster.source_watch import SourceWatch
 from lanterncast.model.mesh import Radio
 from lanterncast.record.shows import Shows
-from lanterncast.stream.packets import Packetizer
-from lanterncast.stream.picture import EncodedPicture, tick_at
+from lanterncast.video.encoding.studio import REPEAT_PICTURES_BEHIND, open_studio
+from lanterncast.video.stream.packets import Packetizer
+from lanterncast.video.stream.picture import EncodedPicture, tick_at
 from tests.encoding.clips import SLOW_RADIO, SMALL_LAYERS, free_port, write_video
 
 

@@ -4,8 +4,8 @@ from contextlib import closing
 
 import pytest
 
-from lanterncast.encoding.studio import open_studio
-from lanterncast.stream.slices import playable
+from lanterncast.video.encoding.studio import open_studio
+from lanterncast.video.stream.slices import playable
 from tests.encoding.clips import SLOW_RADIO, SMALL_LAYERS, write_video
 
 

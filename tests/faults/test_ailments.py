@@ -11,12 +11,13 @@ import psutil
 import pyarrow.parquet as pq
 import pytest
 
-from lanterncast.machines.roles import Role
-from lanterncast.model.mesh import load_mesh
+from lanterncast.model.mesh_file import load_mesh
+from lanterncast.model.resolving import resolve
 from lanterncast.model.scenario import Event
 from lanterncast.model.world import World
-from lanterncast.net.reporting import Cabled, HeadEndWaits, Seated
-from lanterncast.web.operator.ailments import Ailments
+from lanterncast.nodes.hosting.roles import Role
+from lanterncast.protocol.net.reporting import Cabled, HeadEndWaits, MemberState
+from lanterncast.tools.web.operator.ailments import Ailments
 from tests.cluster.rig import LEAN, QUICK, Command, eventually
 from tests.cluster.test_machines import MACHINES, folder, start_air  # noqa: F401
 
@@ -33,7 +34,7 @@ def ailments(world):
     well = Ailments(world)
     well.hear(HEAD_END, Cabled(frozenset({"gateway 0", "controller 0"})))
     well.hear(CONTROLLER, Cabled(frozenset({"gateway 0", "head-end 0"})))
-    well.hear(CONTROLLER, Seated(None))
+    well.hear(CONTROLLER, MemberState(None))
     return well
 
 
@@ -55,18 +56,18 @@ def test_a_cable_is_broken_only_once_it_has_had_time_to_be_dialled_and_both_ends
     assert names(ailments, 0, 1000) == [[], []]
     ailments.hear(HEAD_END, Cabled(frozenset({"controller 0"})))
     assert names(ailments, 1010, 1200, 1210) == [[], [], ["head-end to gateway a0"]]
-    world.apply(world.resolve(Event(0, "kill", relays=["a0"])))
+    world.apply(resolve(world, Event(0, "kill", relays=["a0"])))
     assert names(ailments, 1220) == [[]]
 
 
 def test_a_controller_that_keeps_restarting_does_not_hide_its_member(world, ailments):
-    ailments.hear(CONTROLLER, Seated("no space"))
+    ailments.hear(CONTROLLER, MemberState("no space"))
     for life in range(3):
         assert names(ailments, 200 * life, 200 * life + 90)[-1] == ["0"] * (life == 2)
-        world.apply(world.resolve(Event(0, "kill", controllers=[0])))
+        world.apply(resolve(world, Event(0, "kill", controllers=[0])))
         assert names(ailments, 200 * life + 190) == [[]]
-        world.apply(world.resolve(Event(0, "restart", controllers=[0])))
-    ailments.hear(CONTROLLER, Seated(None))
+        world.apply(resolve(world, Event(0, "restart", controllers=[0])))
+    ailments.hear(CONTROLLER, MemberState(None))
     assert names(ailments, 600) == [[]]
 
 
@@ -79,7 +80,7 @@ def test_a_member_that_fails_again_soon_after_each_return_is_not_forgiven(ailmen
         (1300, None, 0),
         (1400, "full", 0),
     ]:
-        ailments.hear(CONTROLLER, Seated(trouble))
+        ailments.hear(CONTROLLER, MemberState(trouble))
         assert names(ailments, frame) == [["0"] * shown]
 
 
@@ -93,11 +94,11 @@ def test_w82_a_member_is_not_blamed_for_the_loss_of_the_others_unless_it_stays_o
         return [found.name for look in looks for found in look if found.kind == "store member"]
 
     for number in range(3):
-        ailments.hear(Role("controller", number), Seated(None))
-    world.apply(world.resolve(Event(0, verb, controllers=[0, 1])))
-    ailments.hear(Role("controller", 2), Seated("most members are gone"))
+        ailments.hear(Role("controller", number), MemberState(None))
+    world.apply(resolve(world, Event(0, verb, controllers=[0, 1])))
+    ailments.hear(Role("controller", 2), MemberState("most members are gone"))
     assert out(0, 150) == []
-    world.apply(world.resolve(Event(0, undo, controllers=[0, 1])))
+    world.apply(resolve(world, Event(0, undo, controllers=[0, 1])))
     assert out(*range(160, 1100, 10)) == []
     assert out(1150, 1400) == ["2"]
 

@@ -2,15 +2,15 @@
 
 import pytest
 
-from lanterncast.air.air_messages import FollowerNews, RadioNews, Switch
-from lanterncast.cluster.layout import on_this_machine
-from lanterncast.faults.faults import Faults
-from lanterncast.machines.keeper_messages import Changed, Roster
-from lanterncast.machines.restarts import LONGEST_WAIT_S
-from lanterncast.machines.roles import Role
-from lanterncast.model.mesh import load_mesh
+from lanterncast.emulator.air.air_messages import FollowerNews, RadioNews, Switch
+from lanterncast.emulator.cluster.layout import on_this_machine
+from lanterncast.emulator.faults.faults import Faults
+from lanterncast.emulator.machines.keeper_messages import Changed, Roster
+from lanterncast.model.mesh_file import load_mesh
 from lanterncast.model.world import Action, State
-from lanterncast.net.config import LOOPBACK, Settings
+from lanterncast.nodes.hosting.restarts import LONGEST_WAIT_S
+from lanterncast.nodes.hosting.roles import Role
+from lanterncast.protocol.net.config import LOOPBACK, Settings
 
 KEEPER, SHARD = Role("relays", 1), Role("shard", 1)
 """Of relay 1, and no other."""

@@ -4,9 +4,9 @@ import asyncio
 
 import pytest
 
-from lanterncast.machines.keeper_messages import Roster
+from lanterncast.emulator.machines.keeper_messages import Roster
 from lanterncast.model.world import State, Why
-from tests.faults.test_desk import KEEPER, Show, no_wall_clock, story, with_roof  # noqa: F401
+from tests.faults.test_order_client import KEEPER, Show, no_wall_clock, story, with_roof  # noqa: F401
 from tests.simulation.test_maintenance import DIAMOND, document
 
 FILE, NEW = with_roof(document(DIAMOND), "n", "d"), len(DIAMOND.relays)

@@ -7,14 +7,14 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 from msgspec.structs import replace
 
-from lanterncast.cluster.conductor import Conductor
-from lanterncast.controller.store import reader
-from lanterncast.controller.store.keys import Entry
-from lanterncast.faults.understudy import Stored, _Understudy
+from lanterncast.emulator.cluster.conductor import Conductor
+from lanterncast.emulator.faults.deputy_conductor import Stored, _DeputyConductor
 from lanterncast.model.world import State
-from lanterncast.net.keepsake import Keepsake
-from lanterncast.net.transport import packed
-from tests.faults.test_desk import KEEPER, Show, no_wall_clock, story, with_roof  # noqa: F401
+from lanterncast.nodes.controller.store import reader
+from lanterncast.nodes.controller.store.keys import Entry
+from lanterncast.protocol.net.restart_memory import RestartMemory
+from lanterncast.protocol.net.transport import packed
+from tests.faults.test_order_client import KEEPER, Show, no_wall_clock, story, with_roof  # noqa: F401
 from tests.head_end.test_head_end import committed
 from tests.simulation.test_maintenance import DIAMOND, document
 
@@ -42,7 +42,7 @@ async def test_t662_a_command_that_joins_with_no_store_to_read_looks_after_added
                 theirs.sendall(store.pop())
         return ours
 
-    show, served, kept = Show(), [], Keepsake(Stored)
+    show, served, kept = Show(), [], RestartMemory(Stored)
     await show.order("apply", mesh=with_roof(document(DIAMOND), "n", "d"))
     await show.play()
     commits = [
@@ -50,8 +50,8 @@ async def test_t662_a_command_that_joins_with_no_store_to_read_looks_after_added
     ]
     store = [b"".join(packed(reader.Sighting(Entry.of(each, deputys_run), None)) for each in commits)]
     monkeypatch.setattr(reader, "dial", dial)
-    await until_idle(_Understudy(cluster := show.live._cluster, DIAMOND, 1, kept)._read(deputys_run))
-    restarted = _Understudy(cluster, DIAMOND, 1, kept)
+    await until_idle(_DeputyConductor(cluster := show.live._cluster, DIAMOND, 1, kept)._read(deputys_run))
+    restarted = _DeputyConductor(cluster, DIAMOND, 1, kept)
 
     show.restart()
     live = Mock(running_epoch=commits[-1].plan.epoch, faults=Mock(kept={}))

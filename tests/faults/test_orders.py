@@ -5,15 +5,15 @@ from unittest.mock import Mock
 
 import pytest
 
-from lanterncast.cluster.layout import on_this_machine
-from lanterncast.cluster.live_run import LiveRun
-from lanterncast.machines.keeper_messages import Changed, Obeyed, Roster
-from lanterncast.machines.roles import Role
+from lanterncast.emulator.cluster.layout import on_this_machine
+from lanterncast.emulator.cluster.live_run import LiveRun
+from lanterncast.emulator.machines.keeper_messages import Changed, Obeyed, Roster
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import load_mesh
+from lanterncast.model.mesh_file import load_mesh
 from lanterncast.model.scenario import Event
 from lanterncast.model.world import Action, State
-from lanterncast.net.config import LOOPBACK, Settings
+from lanterncast.nodes.hosting.roles import Role
+from lanterncast.protocol.net.config import LOOPBACK, Settings
 from tests.faults.test_faults import KEEPER, SHARD, Stage
 
 CONTROLLER = Role("controller", 0)
@@ -164,7 +164,7 @@ def test_a_disk_that_cannot_be_emptied_is_neither_used_nor_said_to_be_empty(city
 
 
 def test_t73_a_disk_that_cannot_be_replaced_does_not_hold_up_the_next_action(city, monkeypatch):
-    monkeypatch.setattr("lanterncast.faults.acting.DISK_S", 0, raising=False)
+    monkeypatch.setattr("lanterncast.emulator.faults.acting.DISK_S", 0, raising=False)
 
     async def story():
         live, _ = await counting(city)
@@ -196,7 +196,7 @@ def test_t73_only_an_action_that_may_name_the_same_controller_waits_for_its_disk
 
 
 def test_d37_a_kill_is_not_undone_by_a_restart_that_came_before_it(city, monkeypatch):
-    monkeypatch.setattr("lanterncast.faults.acting.DISK_S", 0.5)
+    monkeypatch.setattr("lanterncast.emulator.faults.acting.DISK_S", 0.5)
 
     async def failing_disk(live, orders):
         while True:

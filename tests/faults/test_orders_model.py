@@ -1,9 +1,9 @@
-"""Every interleaving of orders, commits and restarts, on the product's own `Desk`, `Inbox` and `rollout`.
+"""Every interleaving of orders, commits and restarts, on the real `OrderClient`, `Inbox` and `rollout`.
 
-The store is a list that grows by compare-and-swap, which benchmarks/store_model.py shows it to be. A desk
-that restarts may read from any commit on, as from a member that has fallen behind. A request may reach a
-controller at any later time, and a swap may outlive its controller. A desk may give up on an `apply` at any
-moment, and so may a leader.
+The store is a list that grows by compare-and-swap, which benchmarks/store_model.py shows it to be. A order
+client that restarts may read from any commit on, as from a member that has fallen behind. A request may reach
+a controller at any later time, and a swap may outlive its controller. A order client may give up on an
+`apply` at any moment, and so may a leader.
 """
 
 import copy
@@ -13,12 +13,13 @@ from dataclasses import dataclass, replace
 import pytest
 from msgspec import structs
 
-from lanterncast.controller import rollout
-from lanterncast.controller.inbox import Inbox
-from lanterncast.faults.desk import Desk
+from lanterncast.emulator.faults.order_client import OrderClient
+from lanterncast.model.resolving import resolve
 from lanterncast.model.scenario import Event
 from lanterncast.model.standing_orders import Request, StandingOrders
 from lanterncast.model.world import World
+from lanterncast.nodes.controller import rollout
+from lanterncast.nodes.controller.inbox import Inbox
 from tests.simulation.stories import sketch
 from tests.simulation.test_maintenance import document
 
@@ -31,7 +32,7 @@ NONE = StandingOrders()
 @dataclass(frozen=True, eq=False)
 class State:
     orders: tuple
-    desk: Desk
+    order_client: OrderClient
     inboxes: tuple
     swaps: tuple
     """For each controller, the orders that it is about to commit. Any commit fails the other swaps."""
@@ -43,30 +44,33 @@ class State:
     is_refused: bool = False
     is_abandoned: bool = False
     left: Request | None = None
-    """What the last desk had on the way when it ended."""
+    """What the last order client had on the way when it ended."""
 
     def key(self):
-        desk = self.desk
-        world, applies = desk._world, tuple(bool(each.epoch) for each in desk.applies)
+        order_client = self.order_client
+        world, applies = order_client._world, tuple(bool(each.epoch) for each in order_client.applies)
         own = (
-            desk.stored,
-            desk._last,
-            desk.request,
-            desk.is_open,
-            desk.term,
+            order_client.stored,
+            order_client._last,
+            order_client.request,
+            order_client.is_open,
+            order_client.term,
             frozenset(world.drained),
             world.mesh,
         )
         heard = ((each.stored, each._next, *each._requests.values()) for each in self.inboxes)
-        rest = (value for name, value in vars(self).items() if name not in ("desk", "inboxes"))
+        rest = (value for name, value in vars(self).items() if name not in ("order_client", "inboxes"))
         return own, applies, *heard, *rest
 
-    def with_desk(self, change, **fields):
-        desk = copy.copy(self.desk)
-        desk._world, desk.applies = desk._world.copy(), [copy.copy(each) for each in desk.applies]
-        change(desk, desk._world)
-        after = replace(self, desk=desk, **fields)
-        if desk.is_stored:
+    def with_order_client(self, change, **fields):
+        order_client = copy.copy(self.order_client)
+        order_client._world, order_client.applies = (
+            order_client._world.copy(),
+            [copy.copy(each) for each in order_client.applies],
+        )
+        change(order_client, order_client._world)
+        after = replace(self, order_client=order_client, **fields)
+        if order_client.is_stored:
             return replace(after, waiting=frozenset(), confirmed=after.confirmed | after.waiting)
         return after
 
@@ -76,46 +80,46 @@ class State:
         )
 
 
-def new_desk(term):
-    desk = Desk(World(MESH), lambda _: None)
-    desk.term = term
-    return desk
+def new_order_client(term):
+    order_client = OrderClient(World(MESH), lambda _: None)
+    order_client.term = term
+    return order_client
 
 
-def steps_of_the_desk(now, restarts):
-    def read(desk, world):
-        desk.hear_stored(now.read + 1, now.store[now.read])
-        for action in desk.inherited():
+def steps_of_the_order_client(now, restarts):
+    def read(order_client, world):
+        order_client.hear_stored(now.read + 1, now.store[now.read])
+        for action in order_client.inherited():
             world.apply(action)
 
-    def order(desk, world):
+    def order(order_client, world):
         verb, name = now.orders[now.given]
         fields = {"mesh": document(MESH, points=[(name, "c")])} if verb == "apply" else {"relays": (name,)}
-        world.apply(action := world.resolve(Event(0, verb, **fields)))
-        desk.follow_world([(0, action)])
+        world.apply(action := resolve(world, Event(0, verb, **fields)))
+        order_client.follow_world([(0, action)])
 
-    def give_up(desk, world):
+    def give_up(order_client, world):
         taken = []
-        for action in (action for at in (0, 3) for action in desk.overdue(0, at)):
+        for action in (action for at in (0, 3) for action in order_client.overdue(0, at)):
             world.apply(action)
             taken.append((0, action))
-        desk.follow_world(taken)
+        order_client.follow_world(taken)
 
     if now.read < len(now.store):
-        yield now.with_desk(read, read=now.read + 1)
-    if now.desk.is_open and now.given < len(now.orders):
-        yield now.with_desk(order, given=now.given + 1, waiting=now.waiting | {now.given})
-    if any(not applied.epoch for applied in now.desk.applies):
+        yield now.with_order_client(read, read=now.read + 1)
+    if now.order_client.is_open and now.given < len(now.orders):
+        yield now.with_order_client(order, given=now.given + 1, waiting=now.waiting | {now.given})
+    if any(not applied.epoch for applied in now.order_client.applies):
         waiting = frozenset(number for number in now.waiting if now.orders[number] != TENT)
-        yield now.with_desk(give_up, is_refused=True, waiting=waiting)
-    for first in range(len(now.store)) if now.desk.term < restarts else ():
-        desk, left = new_desk(now.desk.term + 1), now.desk.request or now.left
-        yield replace(now, desk=desk, read=first, waiting=frozenset(), left=left)
+        yield now.with_order_client(give_up, is_refused=True, waiting=waiting)
+    for first in range(len(now.store)) if now.order_client.term < restarts else ():
+        order_client, left = new_order_client(now.order_client.term + 1), now.order_client.request or now.left
+        yield replace(now, order_client=order_client, read=first, waiting=frozenset(), left=left)
 
 
 def steps_of_a_controller(now, n):
     inbox = now.inboxes[n]
-    for request in filter(None, (now.desk.request, now.left)):
+    for request in filter(None, (now.order_client.request, now.left)):
         (told := copy.copy(inbox)).hear_request(request)
         yield now.with_controller(n, inboxes=told)
     yield now.with_controller(n, inboxes=Inbox())  # Its last swap may still be on the way.
@@ -147,27 +151,27 @@ def breach(now):
             return f"{verb} {name} was confirmed, and does not stand"
     if now.is_refused and has_tent(stored.fallback or stored):
         return "an apply was refused, and is final"
-    world = now.desk._world
+    world = now.order_client._world
     shown = {MESH.relays[relay].id for relay in world.drained}, world.mesh
-    if now.desk.is_stored and shown != (set(stored.drained), stored.mesh_in(MESH)):
+    if now.order_client.is_stored and shown != (set(stored.drained), stored.mesh_in(MESH)):
         return "the desk shows other orders than the store has"
     return None
 
 
 def explore(controllers, restarts, orders=TWO_DRAINS):
-    """The first breach, and whether the last desk ever had an order confirmed."""
-    todo = deque([State(orders, new_desk(0), (Inbox(),) * controllers, (None,) * controllers)])
+    """The first breach, and whether the last order client ever had an order confirmed."""
+    todo = deque([State(orders, new_order_client(0), (Inbox(),) * controllers, (None,) * controllers)])
     seen, got_through = set(), False
     while todo:
         now = todo.popleft()
         others = (state for n in range(controllers) for state in steps_of_a_controller(now, n))
-        for state in (*steps_of_the_desk(now, restarts), *others):
+        for state in (*steps_of_the_order_client(now, restarts), *others):
             if (key := state.key()) not in seen:
                 if found := breach(state):
                     return found, got_through
                 seen.add(key)
                 todo.append(state)
-                is_last = state.desk.term == restarts and state.desk.is_stored
+                is_last = state.order_client.term == restarts and state.order_client.is_stored
                 got_through |= is_last and len(state.confirmed) == len(orders)
     return None, got_through
 
@@ -198,12 +202,12 @@ def test_the_model_finds_a_request_that_may_follow_anything(monkeypatch):
 
 
 def test_the_model_finds_a_desk_that_opens_with_no_receipt(monkeypatch):
-    def open_at_once(desk, inherited=Desk.inherited):
-        term, desk.term = desk.term, 0
-        yield from inherited(desk)
-        desk.term = term
+    def open_at_once(order_client, inherited=OrderClient.inherited):
+        term, order_client.term = order_client.term, 0
+        yield from inherited(order_client)
+        order_client.term = term
 
-    monkeypatch.setattr(Desk, "inherited", open_at_once)
+    monkeypatch.setattr(OrderClient, "inherited", open_at_once)
     assert explore(1, 1)[0]
 
 

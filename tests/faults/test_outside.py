@@ -129,7 +129,7 @@ def test_a_fault_planted_in_a_relay_is_recorded_as_its_own(relay, fault, story, 
     script = f"""
 import os, sys, time
 from lanterncast.cli.main import main
-from lanterncast.relay.relay import Relay
+from lanterncast.nodes.relay.relay import Relay
 
 def step(self, inbox, step=Relay.step):
     if os.path.exists({str(trigger)!r}) and open("/proc/self/comm").read() == "relay {relay}\\n":

@@ -5,16 +5,16 @@ from unittest.mock import Mock
 
 import pytest
 
-from lanterncast.air.air_messages import Apply
-from lanterncast.cluster.conductor import Conductor
-from lanterncast.cluster.job import Job
-from lanterncast.cluster.layout import on_machines
-from lanterncast.cluster.live_run import LiveRun
+from lanterncast.emulator.air.air_messages import Apply
+from lanterncast.emulator.cluster.conductor import Conductor
+from lanterncast.emulator.cluster.job import Job
+from lanterncast.emulator.cluster.layout import on_machines
+from lanterncast.emulator.cluster.live_run import LiveRun
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import load_mesh
+from lanterncast.model.mesh_file import load_mesh
 from lanterncast.model.scenario import MAX_SECONDS, Event, Scenario
 from lanterncast.model.world import Cable
-from lanterncast.net.config import Settings
+from lanterncast.protocol.net.config import Settings
 
 CABLE = Cable(0, 0)
 
@@ -27,7 +27,7 @@ class Staged:
         places = {"air": "air", "head_ends": ["studio"], "controllers": ["air"], "groups": [host]}
         cluster = on_machines(self.mesh, Settings(), **places, first_port=9000)
         monkeypatch.setattr(LiveRun, "_later", self.later)
-        monkeypatch.setattr("lanterncast.cluster.live_run.HubLine.send", self.to_hub)
+        monkeypatch.setattr("lanterncast.emulator.cluster.live_run.HubLine.send", self.to_hub)
         self.conductor = Conductor(cluster, self.mesh, Job(Scenario(seconds=seconds), ladder), Mock())
         self.conductor._next_frame = self.next_frame
         self.live = self.conductor.live

@@ -8,7 +8,7 @@ import pytest
 from lanterncast.model.alteration import Alteration
 from lanterncast.model.mesh import AccessPoint
 from lanterncast.model.standing_orders import Phase, StandingOrders
-from tests.faults.test_desk import Show, story
+from tests.faults.test_order_client import Show, story
 from tests.simulation.stories import sketch
 
 

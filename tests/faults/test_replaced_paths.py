@@ -4,13 +4,13 @@ from types import SimpleNamespace
 
 import pytest
 
-from lanterncast.cluster.conductor import Conductor
-from lanterncast.controller import rollout
-from lanterncast.faults.faults import Faults
-from lanterncast.machines.roles import Role
+from lanterncast.emulator.cluster.conductor import Conductor
+from lanterncast.emulator.faults.faults import Faults
 from lanterncast.model.errors import UserError
 from lanterncast.model.world import Action, State
-from tests.faults.test_desk import Show, no_wall_clock, story, with_roof  # noqa: F401
+from lanterncast.nodes.controller import rollout
+from lanterncast.nodes.hosting.roles import Role
+from tests.faults.test_order_client import Show, no_wall_clock, story, with_roof  # noqa: F401
 from tests.simulation.stories import sketch
 from tests.simulation.test_maintenance import DIAMOND, document
 
@@ -152,7 +152,7 @@ async def test_t820_with_nothing_on_the_air_the_cables_follow_the_stored_mesh():
     show, d = Show(), DIAMOND.relay_index["d"]
     show.world.apply(Action("kill", relays=(0,)))
     await show.ask("apply", mesh=document(DIAMOND.with_gateways([d])))
-    show.inbox.hear_request(request := show.faults.desk.request)
+    show.inbox.hear_request(request := show.faults.order_client.request)
     show.store.append(
         rollout.answered(show.store[-1], request, DIAMOND, trusted=None)
     )  # It hears no gateway.

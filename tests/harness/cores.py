@@ -5,7 +5,7 @@ import os
 import psutil
 import pytest
 
-from lanterncast.machines.machine import usable_cores
+from lanterncast.nodes.hosting.machine import usable_cores
 
 _holders: dict[int, object] = {}
 """The worker that has each share."""

@@ -20,9 +20,10 @@ WAITING = """
     time.thread_time time.clock_gettime time.clock_gettime_ns _signal.alarm _signal.setitimer
 """.split()  # noqa: SIM905
 TIMELESS = """
-    lanterncast.simulation lanterncast.planner lanterncast.advice lanterncast.audit lanterncast.record
-    lanterncast.maps lanterncast.system lanterncast.api lanterncast.comparison lanterncast.cli.main
-    tests.outside.trial.simulate tests.air.virtual_city tests.air.virtual_machines benchmarks.loss_sweep
+    lanterncast.emulator.simulation lanterncast.planner lanterncast.tools.advice lanterncast.tools.audit
+    lanterncast.record lanterncast.tools.maps lanterncast.system lanterncast.api
+    lanterncast.emulator.comparison lanterncast.cli.main tests.outside.trial.simulate tests.air.virtual_city
+    tests.air.virtual_machines benchmarks.loss_sweep
 """.split()  # noqa: SIM905
 """These use workers, read the clock or stand in for it, but a busy machine only makes them slower."""
 

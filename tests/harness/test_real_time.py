@@ -8,8 +8,8 @@ from unittest.mock import MagicMock
 
 import pytest
 
-from lanterncast.simulation.swarm import run_seed
-from lanterncast.sources.inlets import Inlet
+from lanterncast.emulator.simulation.swarm import run_seed
+from lanterncast.video.sources.inlets import Inlet
 from tests.cluster import rig
 from tests.harness.reach import Search
 from tests.harness.real_time import TIMELESS, WAITING

@@ -5,7 +5,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from lanterncast.controller.store.binary import find_etcd
+from lanterncast.nodes.controller.store.binary import find_etcd
 from tests.cluster.rig import write_ladder, write_scenario
 
 if __name__ == "__main__":

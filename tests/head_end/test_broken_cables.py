@@ -22,7 +22,7 @@ def fewest_layers(city, seconds):
 
 
 def break_cable(city, seconds):
-    cables = [[seat, "g"] for seat in range(city.scenario.head_ends)]
+    cables = [[head_end_index, "g"] for head_end_index in range(city.scenario.head_ends)]
     city.do("cut", cables=cables)
     fewest = fewest_layers(city, seconds)
     city.do("mend", cables=cables)

@@ -7,7 +7,7 @@ import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
-from lanterncast.relay.collector import KEPT_GAPS, Collector
+from lanterncast.nodes.relay.collector import KEPT_GAPS, Collector
 from tests.head_end.test_slow_lines import feed_of, lengthen
 from tests.head_end.test_steadiness_on_slow_lines import FIVE_LAYERS
 from tests.head_end.wires import Wires

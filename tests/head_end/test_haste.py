@@ -2,8 +2,8 @@
 
 import pytest
 
-from lanterncast.head_end.haste import HEEDED_S, Haste
-from lanterncast.wire.cable import LinkState, Report
+from lanterncast.nodes.head_end.haste import HEEDED_S, Haste
+from lanterncast.protocol.messages.cable import LinkState, Report
 from tests.controller.facts import about
 from tests.simulation.stories import sketch
 

@@ -3,14 +3,15 @@ from itertools import pairwise
 import pytest
 from msgspec.structs import replace
 
-from lanterncast.encoding.synthetic import SyntheticSource
-from lanterncast.head_end.head_end import HeadEnd
-from lanterncast.maps.generate import generate_city
-from lanterncast.model.plan import Plan, Row
-from lanterncast.stream.picture import EncodedPicture
-from lanterncast.wire.cable import Commit, Committed
-from lanterncast.wire.leases import Leases, Lessor
-from tests.wire.pages import asking, page_of, take
+from lanterncast.model.plan import Plan
+from lanterncast.model.row import Row
+from lanterncast.nodes.head_end.head_end import HeadEnd
+from lanterncast.protocol.messages.cable import Commit, Committed
+from lanterncast.protocol.messages.leases import Leases, Lessor
+from lanterncast.tools.maps.generate import generate_city
+from lanterncast.video.encoding.synthetic import SyntheticSource
+from lanterncast.video.stream.picture import EncodedPicture
+from tests.messages.pages import asking, page_of, take
 
 MESH = generate_city(2)
 NONCE = 7

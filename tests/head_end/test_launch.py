@@ -8,11 +8,9 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from lanterncast.encoding.clip import Clip
-from lanterncast.encoding.studio import open_studio
-from lanterncast.head_end.launch import _check_ports, prepare
 from lanterncast.model.errors import UserError
-from lanterncast.net.config import (
+from lanterncast.nodes.head_end.launch import _check_ports, prepare
+from lanterncast.protocol.net.config import (
     LOOPBACK,
     Address,
     Cluster,
@@ -22,7 +20,9 @@ from lanterncast.net.config import (
     Settings,
 )
 from lanterncast.record.shows import Shows
-from lanterncast.stream.slices import playable
+from lanterncast.video.encoding.clip import Clip
+from lanterncast.video.encoding.studio import open_studio
+from lanterncast.video.stream.slices import playable
 from tests.encoding.clips import SLOW_RADIO, SMALL_LAYERS, decode, free_port, write_video
 
 MESH = SimpleNamespace(radio=SLOW_RADIO, layers=SMALL_LAYERS[:1])
@@ -122,7 +122,7 @@ def test_e51_nor_on_any_other_of_the_clusters_on_its_machine(which, is_beside):
 
 
 def test_e75_nor_once_the_source_has_worked_and_the_cluster_has_changed(tmp_path, monkeypatch):
-    monkeypatch.setattr("lanterncast.head_end.launch.prepare_studio", lambda *_: None)
+    monkeypatch.setattr("lanterncast.nodes.head_end.launch.prepare_studio", lambda *_: None)
     cluster = cluster_of(f"listen:tcp://{LOOPBACK}:7000", "live")
     prepare(cluster, MESH, 0, tmp_path)
     with pytest.raises(UserError, match="the cluster itself uses port"):

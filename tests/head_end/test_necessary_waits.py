@@ -5,7 +5,7 @@ Each waits, says for whom, and goes on by itself. journal/bugs/ has the reasons,
 
 import pytest
 
-from lanterncast.head_end.wait_watch import WaitWatch
+from lanterncast.nodes.head_end.wait_watch import WaitWatch
 from tests.simulation.stories import flap, running, sketch
 from tests.simulation.test_known_breaches import open_bug, raise_if_late
 from tests.simulation.watching import dark, layers_of, longest_break_s
@@ -13,10 +13,10 @@ from tests.simulation.watching import dark, layers_of, longest_break_s
 BEYOND_THE_SPLIT = frozenset({"head-end", "gateway 1"}), frozenset({"head-end", "gateway 0", "controller"})
 
 
-def listen_to(city, seat, monkeypatch):
+def listen_to(city, head_end_index, monkeypatch):
     """Feeds a watch as the head-end's process does. The last of the list is what it says now."""
-    station, said = city.head_ends[seat], []
-    watch = WaitWatch(city.mesh, seat, controllers=3, paired=city.scenario.head_ends == 2)
+    station, said = city.head_ends[head_end_index], []
+    watch = WaitWatch(city.mesh, head_end_index, controllers=3, paired=city.scenario.head_ends == 2)
     hear, tick = station.hear, station.tick
 
     def hearing(message, **how):
@@ -66,7 +66,7 @@ def test_y6_video_returns_once_a_head_end_lasts_long_enough_to_make_a_picture(tm
 
 def test_f19_after_a_split_the_site_with_no_quorum_waits_for_the_other(tmp_path, monkeypatch):
     with running(sketch("g", "h", gateways="gh"), tmp_path, head_ends=2, clean=False) as city:
-        active, standby = (listen_to(city, seat, monkeypatch) for seat in (0, 1))
+        active, standby = (listen_to(city, head_end_index, monkeypatch) for head_end_index in (0, 1))
         with monkeypatch.context() as split:
             split.setattr(city.world, "cut_off_from", BEYOND_THE_SPLIT.__getitem__)
             city.wait(3.5)

@@ -3,9 +3,9 @@
 import asyncio
 import socket
 
-from lanterncast.air.followers import Followers
-from lanterncast.net.braid import Braid
-from lanterncast.net.ticks import PictureLine, Tick
+from lanterncast.emulator.air.followers import Followers
+from lanterncast.protocol.net.fec_channel import FecChannel
+from lanterncast.protocol.net.ticks import PictureLine, Tick
 
 
 def row(picture):
@@ -19,7 +19,7 @@ def test_w4_rows_that_were_lost_with_the_line_to_the_air_arrive_once_on_the_next
     async def connect(line):
         ours, theirs = socket.socketpair()
         serving = asyncio.create_task(hub.serve("head-end 0", theirs))
-        await (channel := Braid(Tick, print)).open(ours)
+        await (channel := FecChannel(Tick, print)).open(ours)
         line.use(channel)
         return channel, serving
 

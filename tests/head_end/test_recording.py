@@ -12,13 +12,13 @@ import av
 import psutil
 import pytest
 
-from lanterncast.head_end import recording
-from lanterncast.head_end.recording import Recording
-from lanterncast.head_end.recording_files import RecordingFiles
-from lanterncast.sources.pattern import read_tick
-from lanterncast.stream import slices, webm_file
-from lanterncast.stream.picture import EncodedPicture
-from lanterncast.stream.sizes import picture_size
+from lanterncast.nodes.head_end import recording
+from lanterncast.nodes.head_end.recording import Recording
+from lanterncast.nodes.head_end.recording_files import RecordingFiles
+from lanterncast.video.sources.pattern import read_tick
+from lanterncast.video.stream import slices, webm_file
+from lanterncast.video.stream.picture import EncodedPicture
+from lanterncast.video.stream.sizes import picture_size
 from tests.encoding.clips import SMALL_LAYERS, decode, luma, small_clip
 from tests.viewers.rooftop import shoot_in_a_loop
 

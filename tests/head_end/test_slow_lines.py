@@ -7,13 +7,12 @@ from functools import partial
 import msgspec
 import pytest
 
-from lanterncast.head_end.lines import RETRY_S, Lines
-from lanterncast.head_end.peer import Peer
-from lanterncast.head_end.station import PairedStation, Station
 from lanterncast.model.mesh import DEFAULT_LAYERS
-from lanterncast.relay.collector import Collector
-from lanterncast.stream.picture import DELAY_S
-from lanterncast.wire.cable import (
+from lanterncast.nodes.head_end.lines import RETRY_S, Lines
+from lanterncast.nodes.head_end.peer import Peer
+from lanterncast.nodes.head_end.station import PairedStation, Station
+from lanterncast.nodes.relay.collector import Collector
+from lanterncast.protocol.messages.cable import (
     DRAINING,
     GATEWAY,
     LEAN,
@@ -26,7 +25,8 @@ from lanterncast.wire.cable import (
     Stamp,
     Word,
 )
-from lanterncast.wire.tenure import Arbiters
+from lanterncast.protocol.messages.tenure import Arbiters
+from lanterncast.video.stream.picture import DELAY_S
 from tests.simulation.stories import running, sketch
 from tests.simulation.watching import dark, layers_at, longest_break_s, starved
 
@@ -143,10 +143,10 @@ def test_f24_the_standby_forwards_no_more_than_the_active_one_sends(tmp_path, mo
     with running(sketch("ga", "hb", gateways="gh"), tmp_path, head_ends=2, clean=False) as city:
         arrive, sent = city.head_ends._arrive, ([], [])
 
-        def note(seat, to, message):
+        def note(head_end_index, to, message):
             if isinstance(message, Feed) and to in (GATEWAY, "gateway 0"):
-                sent[seat].append(message)
-            arrive(seat, to, message)
+                sent[head_end_index].append(message)
+            arrive(head_end_index, to, message)
 
         monkeypatch.setattr(city.head_ends, "_arrive", note)
         city.do("cut", cables=[[0, "g"]])
@@ -197,7 +197,9 @@ def test_t50_leases_grow_for_a_lone_head_end_that_is_far_from_its_gateway(tmp_pa
 
 def move_the_standby(city, monkeypatch, one_way_s):
     def far(deliver):
-        return lambda seat, *rest: city._agenda.after(one_way_s * seat, partial(deliver, seat, *rest))
+        return lambda head_end_index, *rest: city._agenda.after(
+            one_way_s * head_end_index, partial(deliver, head_end_index, *rest)
+        )
 
     for way in ("_arrive", "_hear"):
         monkeypatch.setattr(city.head_ends, way, far(getattr(city.head_ends, way)))
@@ -272,7 +274,7 @@ def test_f15_the_stopgap_allows_for_a_slow_line(tmp_path, monkeypatch):
 
 
 def test_f15_a_lone_head_end_calls_an_epoch_settled_only_once_a_gateway_runs_it(tmp_path):
-    """Or commits would forget a lease that a stopgap may still use."""
+    """Or commits would forget a lease that a fallback rescue may still use."""
     with running(MESH, tmp_path) as city:
         commit = city.commits[max(city.commits)]
     station = Station(MESH, 7, 0)
@@ -294,9 +296,9 @@ def with_a_far_standby(directory, monkeypatch):
         behind = iter(range(1, 11))
 
         def tick_late(station, frame, pictures):
-            if station._seat and next(behind, None):
+            if station._head_end_index and next(behind, None):
                 return []
-            return tick(station, frame - 10 * station._seat, pictures)
+            return tick(station, frame - 10 * station._head_end_index, pictures)
 
         monkeypatch.setattr(PairedStation, "tick", tick_late)
         city.wait(3)
@@ -307,7 +309,9 @@ def test_f36_a_far_standby_helps_when_the_active_ones_cable_is_cut(tmp_path, mon
     with with_a_far_standby(tmp_path, monkeypatch) as city:
         cut_off_from = city.head_ends._world.cut_off_from
         monkeypatch.setattr(
-            city.head_ends._world, "cut_off_from", lambda seat: cut_off_from(seat) if seat else {"gateway 0"}
+            city.head_ends._world,
+            "cut_off_from",
+            lambda head_end_index: cut_off_from(head_end_index) if head_end_index else {"gateway 0"},
         )
         city.wait(6)
         assert not dark(city)
@@ -383,14 +387,22 @@ def test_f42_the_base_layer_goes_round_a_cut_by_a_standby_on_a_thin_line(mbps, t
     with running(sketch("ga", "hb", gateways="gh"), tmp_path, head_ends=2, clean=False) as city:
         hear, free_s = city.head_ends._hear, 0
 
-        def queue(seat, station, message):
+        def queue(head_end_index, station, message):
             nonlocal free_s
             now_s = city.frame * city.mesh.radio.frame_ms / 1000
-            free_s = max(free_s, now_s) + len(msgspec.msgpack.encode(message)) * 8 / mbps / 1e6 * seat
-            city._agenda.after((free_s - now_s) * seat, partial(hear, seat, station, message))
+            free_s = (
+                max(free_s, now_s) + len(msgspec.msgpack.encode(message)) * 8 / mbps / 1e6 * head_end_index
+            )
+            city._agenda.after(
+                (free_s - now_s) * head_end_index, partial(hear, head_end_index, station, message)
+            )
 
         monkeypatch.setattr(city.head_ends, "_hear", queue)
-        monkeypatch.setattr(city.head_ends._world, "cut_off_from", lambda seat: () if seat else {"gateway 0"})
+        monkeypatch.setattr(
+            city.head_ends._world,
+            "cut_off_from",
+            lambda head_end_index: () if head_end_index else {"gateway 0"},
+        )
         city.wait(8)
     assert longest_break_s(city.report) < 3
 
@@ -425,9 +437,9 @@ def test_f45_a_thin_line_settles_though_its_video_goes_round_by_the_standby(tmp_
     with running(mesh, tmp_path, head_ends=2, clean=False) as city:
         arrive = city.head_ends._arrive
 
-        def cut(seat, to, message):
-            if seat or to != "gateway 0":
-                arrive(seat, "gateway 2" if (seat, to) == (0, GATEWAY) else to, message)
+        def cut(head_end_index, to, message):
+            if head_end_index or to != "gateway 0":
+                arrive(head_end_index, "gateway 2" if (head_end_index, to) == (0, GATEWAY) else to, message)
 
         monkeypatch.setattr(city.head_ends, "_arrive", cut)
         city.wait(4)
@@ -440,9 +452,9 @@ def test_f45_a_thin_line_settles_though_its_video_goes_round_by_the_standby(tmp_
 
 def test_f41_a_standby_whose_delay_wanders_widely_causes_few_commits(tmp_path, monkeypatch):
     def wandering(deliver):
-        def send(seat, *rest):
+        def send(head_end_index, *rest):
             one_way_s = 0.075 + 0.225 * abs(city.frame % 400 - 200) / 200
-            city._agenda.after(one_way_s * seat, partial(deliver, seat, *rest))
+            city._agenda.after(one_way_s * head_end_index, partial(deliver, head_end_index, *rest))
 
         return send
 

@@ -8,8 +8,8 @@ from unittest.mock import Mock
 
 import pytest
 
-from lanterncast.encoding import encoder
 from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
+from lanterncast.video.encoding import encoder
 from tests.cluster.rig import PATIENCE_S
 
 SHARE_OF_A_CORE, ALLOWED_S = 0.1, 2
@@ -17,7 +17,7 @@ SHARE_OF_A_CORE, ALLOWED_S = 0.1, 2
 MOST_BYTES = 800e6
 FIRST_PICTURE = """
 import time, psutil
-from lanterncast.encoding.studio import open_studio
+from lanterncast.video.encoding.studio import open_studio
 from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
 cpu_s, size = time.process_time(), psutil.Process().memory_info().rss
 (studio := open_studio(Radio(), DEFAULT_LAYERS, None, False)).shoot(0)

@@ -6,9 +6,9 @@ import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
-from lanterncast.head_end.offering import Offering
 from lanterncast.model.mesh import DEFAULT_LAYERS
-from lanterncast.wire.leases import Lessor
+from lanterncast.nodes.head_end.offering import Offering
+from lanterncast.protocol.messages.leases import Lessor
 from tests.head_end.test_slow_lines import MESH, lengthen, throttle
 from tests.simulation.stories import running, sketch
 

@@ -2,14 +2,15 @@
 
 from msgspec.structs import replace
 
-from lanterncast.head_end.head_end import HeadEnd
-from lanterncast.head_end.station import PairedStation
-from lanterncast.maps.generate import generate_city
-from lanterncast.model.plan import Plan, Row
-from lanterncast.wire.cable import Commit, Committed, Detour, Grant, Word
+from lanterncast.model.plan import Plan
+from lanterncast.model.row import Row
+from lanterncast.nodes.head_end.head_end import HeadEnd
+from lanterncast.nodes.head_end.station import PairedStation
+from lanterncast.protocol.messages.cable import Commit, Committed, Detour, Grant, Word
+from lanterncast.tools.maps.generate import generate_city
+from tests.messages.pages import asking, page_of, take
 from tests.simulation.stories import running, sketch
 from tests.simulation.watching import dark
-from tests.wire.pages import asking, page_of, take
 
 CITY = generate_city(200, seed=1)
 
@@ -60,7 +61,7 @@ def test_t29_a_standby_that_missed_a_commit_gets_it_from_the_one_controller_that
 
 
 def test_t33_head_ends_that_cannot_reach_each_other_find_a_controller_that_reaches_both():
-    station = PairedStation(sketch("ga"), 7, 0, seat=0, controllers=3)
+    station = PairedStation(sketch("ga"), 7, 0, head_end_index=0, controllers=3)
 
     def go_betweens(frame):
         for number in range(3):

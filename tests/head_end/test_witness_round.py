@@ -4,14 +4,14 @@ import asyncio
 
 import pytest
 
-from lanterncast.controller.store.witness import Witnesses
-from lanterncast.head_end import process
-from lanterncast.head_end.witness import testify as answer
-from lanterncast.net.config import LOOPBACK, Address, Cluster
-from lanterncast.net.watermark import Watermark
-from lanterncast.wire import store
-from lanterncast.wire.cable import HEAD_END, Rise
-from lanterncast.wire.store import Level
+from lanterncast.nodes.controller.store.witness import Witnesses
+from lanterncast.nodes.head_end import process
+from lanterncast.nodes.head_end.witness import testify as answer
+from lanterncast.protocol.messages import store
+from lanterncast.protocol.messages.cable import HEAD_END, Rise
+from lanterncast.protocol.messages.store import Level
+from lanterncast.protocol.net.config import LOOPBACK, Address, Cluster
+from lanterncast.protocol.net.watermark import Watermark
 from tests.net.test_routes import CONTROLLERS, HEAD, LEADER, NOTICED_BEATS, Wiring
 from tests.simulation.stories import sketch
 
@@ -48,15 +48,15 @@ def test_t37_a_controller_with_no_line_to_the_witness_is_answered_once_it_has_ri
 
 @pytest.fixture
 def patient(monkeypatch):
-    monkeypatch.setattr("lanterncast.controller.store.witness.HEARD_S", 60)
+    monkeypatch.setattr("lanterncast.nodes.controller.store.witness.HEARD_S", 60)
 
 
 def without_lines(*watermarks):
     witnesses = Witnesses(None, len(watermarks))
 
     def send_round(nonce, question):
-        for seat, watermark in enumerate(watermarks):
-            witnesses.hear_round(nonce, seat, answer(watermark, question))
+        for head_end_index, watermark in enumerate(watermarks):
+            witnesses.hear_round(nonce, head_end_index, answer(watermark, question))
 
     witnesses.send_round = send_round
     return witnesses

@@ -14,9 +14,9 @@ import numpy as np
 import psutil
 import pytest
 
-from lanterncast.net.config import Address
-from lanterncast.relay.hls import channel, transcoder, window
-from lanterncast.sources.pattern import read_tick
+from lanterncast.nodes.relay.hls import channel, transcoder, window
+from lanterncast.protocol.net.config import Address
+from lanterncast.video.sources.pattern import read_tick
 from tests.encoding.clips import TONE_HZ, free_port, loudest_hz
 from tests.viewers.chromium import browser, needs_chromium  # noqa: F401
 from tests.viewers.rooftop import ACCESS_POINTS, Rooftop, eventually

@@ -12,10 +12,10 @@ from urllib.parse import urlsplit
 import av
 import pytest
 
-from lanterncast.relay.hls import transcoder, transcoding, window
-from lanterncast.relay.hls.window import Segment, Window
-from lanterncast.relay.viewers import server
-from lanterncast.relay.viewers.vault import Memory, Vault
+from lanterncast.nodes.relay.hls import transcoder, transcoding, window
+from lanterncast.nodes.relay.hls.window import Segment, Window
+from lanterncast.nodes.relay.viewers import server
+from lanterncast.nodes.relay.viewers.socket_store import Memory, SocketStore
 from tests.hls.test_channel import PATIENCE_S, Player, roof, transcoders  # noqa: F401
 from tests.viewers.rooftop import Rooftop, eventually
 from tests.viewers.test_links import front  # noqa: F401
@@ -42,10 +42,10 @@ def eras_of(roof):  # noqa: F811
 
 
 @pytest.fixture
-def vault(monkeypatch):
-    monkeypatch.setattr(Rooftop, "vault", vault := Vault())
-    yield vault
-    vault.close()
+def socket_store(monkeypatch):
+    monkeypatch.setattr(Rooftop, "socket_store", socket_store := SocketStore())
+    yield socket_store
+    socket_store.close()
 
 
 def test_w120_a_dead_relay_refuses_new_players_and_keeps_its_own(roof, monkeypatch):  # noqa: F811
@@ -60,11 +60,11 @@ def test_w120_a_dead_relay_refuses_new_players_and_keeps_its_own(roof, monkeypat
     player.until_it_holds()
 
 
-def test_t101_l112_the_next_server_goes_on_with_the_same_playlist(vault, roof):  # noqa: F811
+def test_t101_l112_the_next_server_goes_on_with_the_same_playlist(socket_store, roof):  # noqa: F811
     Player(roof)
     before = eras_of(roof)
     roof.stop()
-    for listener in vault.take_all().values():
+    for listener in socket_store.take_all().values():
         listener.close()
     roof.start()
     assert eras_of(roof).get(max(before)) == 0
@@ -76,9 +76,9 @@ def test_t101_l112_the_next_server_goes_on_with_the_same_playlist(vault, roof): 
         player.second()
 
 
-def test_t101_a_copy_that_a_kill_tore_is_passed_over_and_so_are_stale_ones(vault, monkeypatch):
+def test_t101_a_copy_that_a_kill_tore_is_passed_over_and_so_are_stale_ones(socket_store, monkeypatch):
     monkeypatch.setattr(window, "time", SimpleNamespace(monotonic=lambda: 100))
-    first = Window(memory := Memory(vault, 80), 10)
+    first = Window(memory := Memory(socket_store, 80), 10)
     for number in range(50):
         first.add(Segment(number, 0, bytes([number]) * 99, 46 + number, None))
     window.os.pwrite(memory.open(), b"torn", 50 % window.COPIES * window.COPY_BYTES + 30)
@@ -88,10 +88,12 @@ def test_t101_a_copy_that_a_kill_tore_is_passed_over_and_so_are_stale_ones(vault
 
 
 @pytest.mark.parametrize("late_s", [0, 3, 10])
-def test_e1032_a_segment_outlasts_its_listing_by_its_own_length_and_the_playlists(vault, monkeypatch, late_s):
+def test_e1032_a_segment_outlasts_its_listing_by_its_own_length_and_the_playlists(
+    socket_store, monkeypatch, late_s
+):
     """Also when the transcoder makes up for lost time at once, and the server is replaced at each segment."""
     monkeypatch.setattr(window, "time", SimpleNamespace(monotonic=lambda: now_s))
-    listed_s, memory, steady = {}, Memory(vault, 80), Window(None, 20)
+    listed_s, memory, steady = {}, Memory(socket_store, 80), Window(None, 20)
     for number in range(90):
         now_s = 50 + late_s if 50 <= number < 50 + late_s else number
         listed_s |= dict.fromkeys((each.number for each in steady.listed), now_s)
@@ -129,7 +131,7 @@ def test_f105_any_site_may_ask_first_and_read_redirects_and_refusals(roof, front
 
 def test_t117_an_access_point_that_moves_frees_its_transcoder_at_once(roof):  # noqa: F811
     Player(roof)
-    roof.line.reseat((None, "other"))
+    roof.line.set_point_ids((None, "other"))
     eventually(lambda: not transcoders())
 
 

@@ -4,8 +4,8 @@ import numpy as np
 from hypothesis import given
 from hypothesis import strategies as st
 
-from lanterncast.relay.hls.steadying import EARLY_TICKS, LATE_TICKS, SAMPLES_PER_TICK, Sound, Steadier
-from lanterncast.stream.slices import first_sound_packet
+from lanterncast.nodes.relay.hls.steadying import EARLY_TICKS, LATE_TICKS, SAMPLES_PER_TICK, Sound, Steadier
+from lanterncast.video.stream.slices import first_sound_packet
 
 PACKET_SAMPLES = 960
 BLANK = -1

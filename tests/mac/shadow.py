@@ -7,13 +7,13 @@ from collections import Counter
 
 import pytest
 
-from lanterncast.air.air import Air
-from lanterncast.controller.installation import install
-from lanterncast.mac.codec import decode
-from lanterncast.mac.layout import SEQ_BITS, TAG_BYTES
-from lanterncast.mac.one_radio import OneRadio
-from lanterncast.mac.radio import BACKLOG, ENVELOPE, FLOW, HEARD, INBOX, READING, RUN
-from lanterncast.relay.config import RelayConfig
+from lanterncast.emulator.air.air import Air
+from lanterncast.nodes.controller.installation import install
+from lanterncast.nodes.relay.config import RelayConfig
+from lanterncast.protocol.mac.codec import decode
+from lanterncast.protocol.mac.layout import SEQ_BITS, TAG_BYTES
+from lanterncast.protocol.mac.one_radio import OneRadio
+from lanterncast.protocol.mac.radio import BACKLOG, ENVELOPE, FLOW, HEARD, INBOX, READING, RUN
 from tests.air.rig import covers
 
 KEY = bytes(range(32))

@@ -4,9 +4,9 @@ from dataclasses import replace
 
 import pytest
 
-from lanterncast.mac import radio as mac
-from lanterncast.mac.layout import stamp_bytes
 from lanterncast.model.mesh import Layer, Radio
+from lanterncast.protocol.mac import radio as mac
+from lanterncast.protocol.mac.layout import stamp_bytes
 from tests.mac.shadow import Shadow
 from tests.simulation.stories import running, sketch
 

@@ -2,9 +2,9 @@
 
 import pytest
 
-from lanterncast.mac.layout import SEQ_BITS
-from lanterncast.mac.radio import ALERT, FACT_HEAD, HEADER_BYTES, NOBODY, STAMP_BYTES, item
-from lanterncast.stream.packets import BEGINS_KEYFRAME, SEQ_GRAIN
+from lanterncast.protocol.mac.layout import SEQ_BITS
+from lanterncast.protocol.mac.radio import ALERT, FACT_HEAD, HEADER_BYTES, NOBODY, STAMP_BYTES, item
+from lanterncast.video.stream.packets import BEGINS_KEYFRAME, SEQ_GRAIN
 from tests.air.rig import DELAY_FRAMES, Tree, linked
 
 

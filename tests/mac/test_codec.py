@@ -4,13 +4,13 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from lanterncast.mac import layout
-from lanterncast.mac import radio as mac
-from lanterncast.mac.codec import BadPacketError, Note, Packet, Stamped, Video, decode, encode
 from lanterncast.model.mesh import HEADER_BYTES, MAX_LAYERS, MAX_RELAYS, Radio
-from lanterncast.stream.packets import PREFIX_BYTES
-from lanterncast.wire.cable import Stamp
-from lanterncast.wire.stamps import pack_stamp
+from lanterncast.protocol.mac import layout
+from lanterncast.protocol.mac import radio as mac
+from lanterncast.protocol.mac.codec import BadPacketError, Note, Packet, Stamped, Video, decode, encode
+from lanterncast.protocol.messages.cable import Stamp
+from lanterncast.protocol.messages.stamps import pack_stamp
+from lanterncast.video.stream.packets import PREFIX_BYTES
 
 WIDEST = Radio(slots=4096, slot_bytes=9000)
 BARE = Packet(

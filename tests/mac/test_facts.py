@@ -2,8 +2,8 @@
 
 import pytest
 
-from lanterncast.mac.radio import ALERT, FACT, FACT_HEAD, FOREMOST, NOBODY, item
-from lanterncast.wire.facts import head
+from lanterncast.protocol.mac.radio import ALERT, FACT, FACT_HEAD, FOREMOST, NOBODY, item
+from lanterncast.protocol.messages.facts import head
 from tests.air.rig import Tree, line, order, play
 
 

@@ -1,7 +1,15 @@
 """Bug Y4: radios make good a lost piece of a flood by themselves, in the frame after the burst."""
 
-from lanterncast.mac.radio import EVERY_WARD, EVERYONE, FLOOD, FLOOD_HEAD, HEADER_BYTES, STAMP_BYTES, item
-from lanterncast.wire.notes import CHUNK
+from lanterncast.protocol.mac.radio import (
+    EVERY_WARD,
+    EVERYONE,
+    FLOOD,
+    FLOOD_HEAD,
+    HEADER_BYTES,
+    STAMP_BYTES,
+    item,
+)
+from lanterncast.protocol.messages.notes import CHUNK
 from tests.air.rig import Tree, line, order, play
 
 SLOTS = [10, 11, 12]

@@ -4,7 +4,7 @@ from random import Random
 
 import pytest
 
-from lanterncast.mac.radio import NOBODY, SEEK
+from lanterncast.protocol.mac.radio import NOBODY, SEEK
 from tests.air.rig import FULL, Tree
 
 

@@ -2,7 +2,15 @@
 
 import pytest
 
-from lanterncast.mac.radio import HEADER_BYTES, NO_TURN, NOBODY, SPARE, STAMP_BYTES, STRAINED, WATCHED
+from lanterncast.protocol.mac.radio import (
+    HEADER_BYTES,
+    NO_TURN,
+    NOBODY,
+    SPARE,
+    STAMP_BYTES,
+    STRAINED,
+    WATCHED,
+)
 from tests.air.rig import DELAY_FRAMES, Tree
 
 

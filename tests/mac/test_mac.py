@@ -4,10 +4,10 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from lanterncast.mac import radio as mac
-from lanterncast.mac.radio import EVERYONE, FLOOD_HEAD, item
-from lanterncast.wire.cable import Stamp
-from lanterncast.wire.stamps import pack_horizon, pack_stamp
+from lanterncast.protocol.mac import radio as mac
+from lanterncast.protocol.mac.radio import EVERYONE, FLOOD_HEAD, item
+from lanterncast.protocol.messages.cable import Stamp
+from lanterncast.protocol.messages.stamps import pack_horizon, pack_stamp
 from tests.air.rig import FULL, line, order, play, seqs_sent, video
 
 

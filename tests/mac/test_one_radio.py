@@ -9,15 +9,15 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from lanterncast.mac.authentication import tagged_words
-from lanterncast.mac.codec import Stamped, Video, encode
-from lanterncast.mac.keyring import mac_of
-from lanterncast.mac.layout import EPOCH_BITS, FRAME_BITS, SEQ_BITS
-from lanterncast.mac.one_radio import ADDED_LINKS, OneRadio
-from lanterncast.mac.radio import INBOX
-from lanterncast.mac.state import state_of
 from lanterncast.model.mesh import DEFAULT_LAYERS
-from lanterncast.stream.packets import NO_RECORD, PREFIX
+from lanterncast.protocol.mac.authentication import tagged_words
+from lanterncast.protocol.mac.codec import Stamped, Video, encode
+from lanterncast.protocol.mac.keyring import mac_of
+from lanterncast.protocol.mac.layout import EPOCH_BITS, FRAME_BITS, SEQ_BITS
+from lanterncast.protocol.mac.one_radio import ADDED_LINKS, OneRadio
+from lanterncast.protocol.mac.radio import INBOX
+from lanterncast.protocol.mac.state import state_of
+from lanterncast.video.stream.packets import NO_RECORD, PREFIX
 from tests.air.rig import FRAME_NS, order, unpack
 from tests.mac.shadow import KEY, config_of
 from tests.mac.test_codec import BARE, packets

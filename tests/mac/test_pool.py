@@ -2,7 +2,7 @@
 
 import pytest
 
-from lanterncast.mac.radio import PASSED_ON, SPARE, WATCHED
+from lanterncast.protocol.mac.radio import PASSED_ON, SPARE, WATCHED
 from tests.air.rig import DELAY_FRAMES, Tree, line, order, play, seqs_sent, video
 
 

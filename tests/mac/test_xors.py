@@ -5,8 +5,8 @@ from random import Random
 
 import pytest
 
-from lanterncast.mac.layout import MOST_COVERED, XOR_BYTES
-from lanterncast.mac.radio import HEADER_BYTES, NOBODY
+from lanterncast.protocol.mac.layout import MOST_COVERED, XOR_BYTES
+from lanterncast.protocol.mac.radio import HEADER_BYTES, NOBODY
 from tests.air.rig import FULL, RADIO, Tree, covers
 
 

@@ -6,14 +6,14 @@ from unittest.mock import AsyncMock
 
 import psutil
 
-from lanterncast.cluster.layout import on_this_machine
-from lanterncast.machines import supervisor as supervisor_module
-from lanterncast.machines.keeper_messages import Posts
-from lanterncast.machines.posts import AddedServers
-from lanterncast.model.mesh import load_mesh
-from lanterncast.net.config import LOOPBACK, Address, Settings
-from lanterncast.net.connections import bind
-from lanterncast.net.processes import first_of
+from lanterncast.emulator.cluster.layout import on_this_machine
+from lanterncast.emulator.machines import supervisor as supervisor_module
+from lanterncast.emulator.machines.keeper_messages import Posts
+from lanterncast.emulator.machines.posts import AddedServers
+from lanterncast.model.mesh_file import load_mesh
+from lanterncast.protocol.net.config import LOOPBACK, Address, Settings
+from lanterncast.protocol.net.connections import bind
+from lanterncast.protocol.net.processes import first_of
 from tests.cluster.rig import eventually
 
 

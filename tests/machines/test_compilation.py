@@ -6,7 +6,7 @@ import sys
 
 PROGRAM = """
 import logging, os, sys
-from lanterncast.machines import compilation
+from lanterncast.emulator.machines import compilation
 from lanterncast.system.native import native
 
 @native

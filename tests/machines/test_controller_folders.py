@@ -8,15 +8,16 @@ from contextlib import closing
 import msgspec
 import pytest
 
-from lanterncast.cluster.layout import on_this_machine
-from lanterncast.machines import controller_folder
-from lanterncast.machines.keeper_messages import Changed, FromKeeper, Order
-from lanterncast.machines.roles import Role, _ControllerKeeper
-from lanterncast.model.mesh import load_mesh
+from lanterncast.emulator.cluster.layout import on_this_machine
+from lanterncast.emulator.machines.keeper_messages import Changed, FromKeeper, Order
+from lanterncast.emulator.machines.role_keepers import _ControllerKeeper
+from lanterncast.model.mesh_file import load_mesh
 from lanterncast.model.world import State
-from lanterncast.net.config import LOOPBACK, Settings
-from lanterncast.net.reporting import Failed
-from lanterncast.net.transport import LENGTH
+from lanterncast.nodes.hosting import controller_folder
+from lanterncast.nodes.hosting.roles import Role
+from lanterncast.protocol.net.config import LOOPBACK, Settings
+from lanterncast.protocol.net.reporting import Failed
+from lanterncast.protocol.net.transport import LENGTH
 from tests.cluster.rig import LEAN, QUICK, eventually, write_scenario
 
 AT_MOST_S = 20

@@ -4,10 +4,11 @@ from contextlib import closing
 
 import pytest
 
-from lanterncast.cluster.layout import on_this_machine
-from lanterncast.machines.roles import Role, _ControllerKeeper
-from lanterncast.model.mesh import load_mesh
-from lanterncast.net.config import LOOPBACK, Settings
+from lanterncast.emulator.cluster.layout import on_this_machine
+from lanterncast.emulator.machines.role_keepers import _ControllerKeeper
+from lanterncast.model.mesh_file import load_mesh
+from lanterncast.nodes.hosting.roles import Role
+from lanterncast.protocol.net.config import LOOPBACK, Settings
 
 
 @pytest.mark.parametrize("is_link", [False, True], ids=["folder", "link"])

@@ -16,14 +16,14 @@ from types import SimpleNamespace
 
 import pytest
 
-from lanterncast.cluster import keepers as keepers_module
-from lanterncast.cluster.keepers import Keepers
-from lanterncast.cluster.layout import on_this_machine
-from lanterncast.machines import brood as brood_module
-from lanterncast.machines import supervisor as supervisor_module
-from lanterncast.machines.briefing import Briefing
-from lanterncast.machines.keeper import Keeper
-from lanterncast.machines.keeper_messages import (
+from lanterncast.emulator.cluster import keepers as keepers_module
+from lanterncast.emulator.cluster.keepers import Keepers
+from lanterncast.emulator.cluster.layout import on_this_machine
+from lanterncast.emulator.machines import children as children_module
+from lanterncast.emulator.machines import supervisor as supervisor_module
+from lanterncast.emulator.machines.briefing import Briefing
+from lanterncast.emulator.machines.keeper import Keeper
+from lanterncast.emulator.machines.keeper_messages import (
     Added,
     Changed,
     Obeyed,
@@ -34,16 +34,16 @@ from lanterncast.machines.keeper_messages import (
     ToKeeper,
     Welcome,
 )
-from lanterncast.machines.roles import Role
-from lanterncast.machines.supervisor import Supervisor
+from lanterncast.emulator.machines.supervisor import Supervisor
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import load_mesh
+from lanterncast.model.mesh_file import load_mesh
 from lanterncast.model.world import State
-from lanterncast.net import processes
-from lanterncast.net.config import LOOPBACK, Settings
-from lanterncast.net.connections import listen, serve
-from lanterncast.net.processes import adopt_orphans, first_of
-from lanterncast.net.transport import Channel
+from lanterncast.nodes.hosting.roles import Role
+from lanterncast.protocol.net import processes
+from lanterncast.protocol.net.config import LOOPBACK, Settings
+from lanterncast.protocol.net.connections import listen, serve
+from lanterncast.protocol.net.processes import adopt_orphans, first_of
+from lanterncast.protocol.net.transport import Channel
 from tests.cluster.rig import eventually
 
 RELAYS = Role("relays", 0)
@@ -101,10 +101,10 @@ def test_a_node_that_cannot_be_forked_is_reported_dead_and_the_others_live(city,
     async def story(give, hear):
         give(Order("restart", (0,), life=1, number=1))
         await hear(Obeyed)
-        monkeypatch.setattr(brood_module, "fork", no_fork)
+        monkeypatch.setattr(children_module, "fork", no_fork)
         give(Order("restart", (1,), life=2, number=2))
         assert await hear(Changed) == Changed(1, 2, State.DEAD)
-        os.kill(keeper._brood.children[0].pid, 0)
+        os.kill(keeper._processes.children[0].pid, 0)
 
     conduct(city, keeper.run(), story)
 
@@ -112,8 +112,11 @@ def test_a_node_that_cannot_be_forked_is_reported_dead_and_the_others_live(city,
 def test_an_order_does_not_wait_behind_a_crowd_of_forks(city):
     """T16."""
     keeper, alive_at_resume = Sleepers(city, 30), []
-    resume = keeper._brood.resume
-    keeper._brood.resume = lambda nodes: (alive_at_resume.append(len(keeper._brood.children)), resume(nodes))
+    resume = keeper._processes.resume
+    keeper._processes.resume = lambda nodes: (
+        alive_at_resume.append(len(keeper._processes.children)),
+        resume(nodes),
+    )
 
     async def story(give, hear):
         give(Order("restart", (0,), life=1, number=1))
@@ -122,12 +125,12 @@ def test_an_order_does_not_wait_behind_a_crowd_of_forks(city):
         give(Order("resume", (0,), number=4))
         give(Order("kill", (29,), number=5))
         give(Order("pause", (28,), number=6))
-        while (await hear(Obeyed)).number < 6 or keeper._brood._unborn:
+        while (await hear(Obeyed)).number < 6 or keeper._processes._unborn:
             give(Order("kill", (), number=7))
         assert alive_at_resume[0] < 10
         assert (
-            sorted(keeper._brood.children) == list(range(29))
-            and keeper._brood.children[28].state is State.PAUSED
+            sorted(keeper._processes.children) == list(range(29))
+            and keeper._processes.children[28].state is State.PAUSED
         )
 
     conduct(city, keeper.run(), story)
@@ -135,7 +138,7 @@ def test_an_order_does_not_wait_behind_a_crowd_of_forks(city):
 
 def test_a_mass_kill_does_not_flood_the_keeper_with_signals(city, monkeypatch):
     """Y7: past a few hundred, each gave a traceback, and a SIGTERM was lost."""
-    keeper, faults, end_groups = Sleepers(city, 1), [], brood_module.end_groups
+    keeper, faults, end_groups = Sleepers(city, 1), [], children_module.end_groups
 
     def end_very_many(*args):
         for _ in range(5000):
@@ -147,7 +150,7 @@ def test_a_mass_kill_does_not_flood_the_keeper_with_signals(city, monkeypatch):
         await hear(Obeyed)
 
     monkeypatch.setattr(sys, "unraisablehook", faults.append)
-    monkeypatch.setattr(brood_module, "end_groups", end_very_many)
+    monkeypatch.setattr(children_module, "end_groups", end_very_many)
     conduct(city, keeper.run(), story)
     assert not faults
 
@@ -234,9 +237,9 @@ def test_a_node_that_is_stuck_in_a_disk_holds_up_only_its_own_next_life(city, di
         give(Order(do, (0,), life=2, number=2))
         give(Order("restart", (0, 1), life=3, number=3))
         await hear(Obeyed), await hear(Obeyed)
-        assert disk.hangs and list(keeper._brood.children) == [1]
+        assert disk.hangs and list(keeper._processes.children) == [1]
         disk.thaw()
-        while 0 not in keeper._brood.children:
+        while 0 not in keeper._processes.children:
             await asyncio.sleep(0.01)
 
     conduct(city, keeper.run(), story)
@@ -289,13 +292,13 @@ def test_a_part_is_started_again_though_one_of_its_threads_cannot_end(city, tmp_
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug Y3 is open")
 def test_a_crowd_of_restarts_is_forked_within_the_3_s(city, monkeypatch):
     """These 32 forks take as long in all as those of a few hundred relays on a busy machine."""
-    keeper, fork = Sleepers(city, 32), brood_module.fork
-    monkeypatch.setattr(brood_module, "fork", lambda *args: time.sleep(0.1) or fork(*args))
+    keeper, fork = Sleepers(city, 32), children_module.fork
+    monkeypatch.setattr(children_module, "fork", lambda *args: time.sleep(0.1) or fork(*args))
 
     async def story(give, hear):
         began_s = time.monotonic()
         give(Order("restart", tuple(range(32)), life=1, number=1))
-        while len(keeper._brood.children) < 32:
+        while len(keeper._processes.children) < 32:
             await asyncio.sleep(0.01)
         assert time.monotonic() - began_s < 3
 
@@ -313,13 +316,13 @@ def test_a_node_that_waits_for_its_stuck_forerunner_is_not_started_by_a_pause(ci
         give(Order("restart", (0,), life=2, number=2))
         give(Order("pause", (0,), number=3))
         await hear(Obeyed), await hear(Obeyed)
-        assert not keeper._brood.children
+        assert not keeper._processes.children
         disk.thaw()
-        while keeper._brood._remains:
+        while keeper._processes._remains:
             await asyncio.sleep(0.01)
-        assert not keeper._brood.children
+        assert not keeper._processes.children
         give(Order("resume", (0,), number=4))
-        while not keeper._brood.children:
+        while not keeper._processes.children:
             await asyncio.sleep(0.01)
 
     conduct(city, keeper.run(), story)
@@ -340,7 +343,7 @@ def test_a_signal_from_outside_is_known_though_the_node_is_stuck_in_a_disk(city,
     async def story(give, hear):
         give(Order("restart", (0,), life=1, number=1))
         await hear(Obeyed)
-        os.kill(keeper._brood.children[0].pid, number)
+        os.kill(keeper._processes.children[0].pid, number)
         changed = await asyncio.wait_for(hear(Changed), 20)
         assert (changed.state, changed.cause) == (state, "outside")
 

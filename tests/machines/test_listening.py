@@ -5,12 +5,13 @@ import socket
 
 import pytest
 
-from lanterncast.machines.roles import Role, run_keeper
-from lanterncast.maps.generate import generate_city
+from lanterncast.emulator.machines.role_keepers import run_keeper
 from lanterncast.model.errors import UserError
-from lanterncast.net.config import LOOPBACK, Address, Cluster, Settings
-from lanterncast.net.connections import bind, dial_once, listen, serve
-from lanterncast.net.processes import adopt_orphans, run_loop
+from lanterncast.nodes.hosting.roles import Role
+from lanterncast.protocol.net.config import LOOPBACK, Address, Cluster, Settings
+from lanterncast.protocol.net.connections import bind, dial_once, listen, serve
+from lanterncast.protocol.net.processes import adopt_orphans, run_loop
+from lanterncast.tools.maps.generate import generate_city
 
 FAR = "127.0.0.2"
 

@@ -6,15 +6,15 @@ import socket
 
 import pytest
 
-from lanterncast.cluster.layout import on_this_machine
-from lanterncast.controller.installation import install
-from lanterncast.model.mesh import load_mesh
-from lanterncast.net.config import LOOPBACK, Address, Settings
-from lanterncast.net.processes import fork
-from lanterncast.net.transport import framed
-from lanterncast.relay import process
-from lanterncast.relay.config import RelayConfig
-from lanterncast.relay.shell import POWER_CUT, Shell
+from lanterncast.emulator.cluster.layout import on_this_machine
+from lanterncast.model.mesh_file import load_mesh
+from lanterncast.nodes.controller.installation import install
+from lanterncast.nodes.relay import process
+from lanterncast.nodes.relay.config import RelayConfig
+from lanterncast.nodes.relay.shell import POWER_CUT, Shell
+from lanterncast.protocol.net.config import LOOPBACK, Address, Settings
+from lanterncast.protocol.net.processes import fork
+from lanterncast.protocol.net.transport import framed
 
 
 class Thoughtless(Shell):

@@ -8,18 +8,19 @@ from unittest.mock import Mock
 
 import pytest
 
-from lanterncast.faults.service import Service
-from lanterncast.machines import servers
-from lanterncast.machines.keeper_messages import BEAT_S, Died, Trouble
-from lanterncast.machines.restarts import BackOff
-from lanterncast.machines.roles import Role
-from lanterncast.machines.servers import Server
-from lanterncast.machines.supervisor import Supervisor
-from lanterncast.model.mesh import load_mesh
+from lanterncast.emulator.faults.service import Service
+from lanterncast.emulator.machines import servers
+from lanterncast.emulator.machines.keeper_messages import BEAT_S, Died, Trouble
+from lanterncast.emulator.machines.servers import Server
+from lanterncast.emulator.machines.supervisor import Supervisor
+from lanterncast.model.mesh_file import load_mesh
+from lanterncast.model.resolving import resolve
 from lanterncast.model.scenario import Event
 from lanterncast.model.world import World
-from lanterncast.net.reporting import Cabled, Seated, Serving
-from lanterncast.web.operator.ailments import Ailments
+from lanterncast.nodes.hosting.restarts import BackOff
+from lanterncast.nodes.hosting.roles import Role
+from lanterncast.protocol.net.reporting import Cabled, MemberState, Serving
+from lanterncast.tools.web.operator.ailments import Ailments
 
 
 def after(server, seconds, *, pulsing=False, is_stopped=False):
@@ -94,7 +95,7 @@ def test_w77_a_real_server_that_hangs_is_replaced_with_the_true_cause(hang, caus
         watching.cancel()
         return sent
 
-    monkeypatch.setattr("lanterncast.machines.supervisor.end_groups", Mock())
+    monkeypatch.setattr("lanterncast.emulator.machines.supervisor.end_groups", Mock())
     (supervisor := Supervisor()).start("viewers:0.0", Server(main))
     assert asyncio.run(story()) == [Died("viewers:0.0", cause)]
 
@@ -138,12 +139,12 @@ def test_w5_every_missing_cable_between_live_nodes_is_named(ladder):
     ailments.hear(Role("head-end"), Cabled(frozenset({"gateway 0", "controller 1"})))
     for number, peers in enumerate([{"gateway 0"}, {"head-end 0"}]):
         ailments.hear(Role("controller", number), Cabled(frozenset(peers)))
-        ailments.hear(Role("controller", number), Seated(None))
+        ailments.hear(Role("controller", number), MemberState(None))
     ailments.look(0, store_waits=False)
     assert {found.name for found in ailments.look(200, store_waits=False)} == {
         "head-end to controller 0",
         "controller 0 to controller 1",
         "controller 1 to gateway a0",
     }
-    world.apply(world.resolve(Event(0, "kill", controllers=[1])))
+    world.apply(resolve(world, Event(0, "kill", controllers=[1])))
     assert [found.name for found in ailments.look(210, store_waits=False)] == ["head-end to controller 0"]

@@ -2,8 +2,8 @@ import json
 
 import pytest
 
-from lanterncast.maps.importing import ImportOptions, import_mesh
-from lanterncast.model.mesh import mesh_json, parse_mesh
+from lanterncast.model.mesh_file import mesh_json, parse_mesh
+from lanterncast.tools.maps.importing import ImportOptions, import_mesh
 
 
 @pytest.fixture

@@ -5,11 +5,12 @@ import json
 import pytest
 
 from lanterncast.cli.main import main
-from lanterncast.maps.exports import geojson
 from lanterncast.model.backhaul import Backhaul
 from lanterncast.model.errors import UserError
-from lanterncast.model.plan import Plan, Row
+from lanterncast.model.plan import Plan
+from lanterncast.model.row import Row
 from lanterncast.model.stand_ins import as_built
+from lanterncast.tools.maps.exports import geojson
 from tests.maps.test_importing import gateways, noted
 
 SITES = "id,lat,lon,gateway\noak,10,20,yes\nelm,10.002,20,\nash,10.02,20,\nfir,10.022,20,\n"

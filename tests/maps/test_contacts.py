@@ -2,7 +2,7 @@
 
 import pytest
 
-from lanterncast.model.mesh import mesh_json
+from lanterncast.model.mesh_file import mesh_json
 
 CONTACTS = [
     *("212-555-0142", "212.555.0142", "(212)555-0143", "+1.212.555.0100", "1 (212) 555 0142", "555-0142"),

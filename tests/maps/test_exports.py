@@ -8,14 +8,16 @@ import numpy as np
 import pytest
 
 from lanterncast.cli.main import main
-from lanterncast.maps.emane import emane_curve, emane_events, emane_schedule
-from lanterncast.maps.exports import geojson
-from lanterncast.maps.generate import generate_city
-from lanterncast.maps.importing import import_mesh
-from lanterncast.maps.roles import roles
-from lanterncast.model.mesh import Origin, mesh_json
-from lanterncast.model.plan import Plan, Row, plan_json
+from lanterncast.model.mesh import Origin
+from lanterncast.model.mesh_file import mesh_json
+from lanterncast.model.plan import Plan, plan_json
+from lanterncast.model.row import Row
 from lanterncast.planner.search.first_plan import find_plan
+from lanterncast.tools.maps.emane import emane_curve, emane_events, emane_schedule
+from lanterncast.tools.maps.exports import geojson
+from lanterncast.tools.maps.generate import generate_city
+from lanterncast.tools.maps.importing import import_mesh
+from lanterncast.tools.maps.roles import roles
 
 MESH = generate_city(40, seed=3, gateways=2)
 LOSSY = MESH.with_way_loss(

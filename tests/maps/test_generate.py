@@ -3,9 +3,9 @@ import math
 
 import pytest
 
-from lanterncast.maps.generate import RANGE_M, SHAPES, generate_city
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import mesh_json, parse_mesh
+from lanterncast.model.mesh_file import mesh_json, parse_mesh
+from lanterncast.tools.maps.generate import RANGE_M, SHAPES, generate_city
 
 
 @pytest.mark.parametrize("shape", SHAPES)

@@ -8,9 +8,9 @@ from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
 from lanterncast.cli.main import main
-from lanterncast.maps.importing import ImportOptions, import_mesh
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import mesh_json, parse_mesh
+from lanterncast.model.mesh_file import mesh_json, parse_mesh
+from lanterncast.tools.maps.importing import ImportOptions, import_mesh
 
 SITES = """id,lat,lon,role
 mill,52.5000,13.4000,gateway

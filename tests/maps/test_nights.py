@@ -4,10 +4,11 @@ import json
 import pytest
 
 from lanterncast.cli.main import main
-from lanterncast.maps.nights.nights import FEWEST_RELAYS, NIGHTS, generate_night
-from lanterncast.model.mesh import load_mesh
+from lanterncast.model.mesh_file import load_mesh
+from lanterncast.model.resolving import resolve
 from lanterncast.model.scenario import load_scenario, parse_scenario, scenario_jsonl
 from lanterncast.model.world import World
+from lanterncast.tools.maps.nights.nights import FEWEST_RELAYS, NIGHTS, generate_night
 
 
 def digest(night):
@@ -45,7 +46,7 @@ def test_the_weather_alone_cuts_nobody_off(seed):
     world = World(mesh)
     assert any(loss > 0.1 for _, loss in mesh.link_loss)
     for event in scenario.events:
-        world.apply(world.resolve(event))
+        world.apply(resolve(world, event))
         assert world.reachable() == mesh.hops().keys()
 
 

@@ -8,9 +8,9 @@ from pathlib import Path
 import pytest
 
 from lanterncast.cli.main import main
-from lanterncast.maps.importing import ImportOptions, import_mesh
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import load_mesh
+from lanterncast.model.mesh_file import load_mesh
+from lanterncast.tools.maps.importing import ImportOptions, import_mesh
 
 FAULTS = Path(__file__).parent / "faults"
 SITES = (FAULTS / "weak.sites.csv").read_text()

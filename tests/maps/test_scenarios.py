@@ -1,12 +1,14 @@
 import pytest
 
 from lanterncast.cli.main import main
-from lanterncast.maps.generate import generate_city
-from lanterncast.maps.scenarios import KINDS, generate_scenario
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import DEFAULT_LAYERS, load_mesh
+from lanterncast.model.mesh import DEFAULT_LAYERS
+from lanterncast.model.mesh_file import load_mesh
+from lanterncast.model.resolving import resolve
 from lanterncast.model.scenario import load_scenario, parse_scenario, scenario_jsonl
 from lanterncast.model.world import World
+from lanterncast.tools.maps.generate import generate_city
+from lanterncast.tools.maps.scenarios import KINDS, generate_scenario
 
 
 @pytest.mark.parametrize("kind", KINDS)
@@ -17,7 +19,7 @@ def test_a_scenario_fits_any_mesh_and_length_and_leaves_nothing_broken(kind, rel
     assert parse_scenario(scenario_jsonl(scenario).decode(), mesh) == scenario
     world = World(mesh, scenario.controllers)
     for event in scenario.events:
-        world.apply(world.resolve(event, leader=0))
+        world.apply(resolve(world, event, leader=0))
         assert event.do == "viewers" or world.has_majority()
     assert len(world.reachable()) == relays
     assert len(world.viewers) == len(mesh.access_points)

@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from lanterncast.model.mesh import mesh_json
+from lanterncast.model.mesh_file import mesh_json
 from tests.maps.test_contacts import sites
 from tests.maps.test_importing import gateways, links
 from tests.maps.test_words import CHAIN, PLACES, SITES, line, sites_with, third_line, third_link

@@ -3,7 +3,7 @@
 import pytest
 
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import mesh_json
+from lanterncast.model.mesh_file import mesh_json
 from tests.maps.test_importing import gateways, links
 from tests.maps.test_real_maps import fault
 

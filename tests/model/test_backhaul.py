@@ -7,8 +7,9 @@ from msgspec.structs import replace
 
 from lanterncast.model.backhaul import Backhaul
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import mesh_json, parse_mesh
-from lanterncast.model.plan import Conditions, Plan, Row, load_plan, plan_json
+from lanterncast.model.mesh_file import mesh_json, parse_mesh
+from lanterncast.model.plan import Conditions, Plan, load_plan, plan_json
+from lanterncast.model.row import Row
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.scenario import parse_action, parse_scenario
 from lanterncast.model.score import score

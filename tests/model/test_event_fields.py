@@ -6,7 +6,7 @@ import pytest
 
 from lanterncast.cli.main import main
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import load_mesh
+from lanterncast.model.mesh_file import load_mesh
 from lanterncast.model.scenario import MAX_VIEWERS, parse_action, parse_scenario
 from tests.cluster.rig import write_ladder, write_scenario
 

@@ -3,7 +3,7 @@ import json
 import pytest
 
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import parse_mesh
+from lanterncast.model.mesh_file import parse_mesh
 
 
 def mesh_file(radio, layers):

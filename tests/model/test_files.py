@@ -7,7 +7,8 @@ import pytest
 
 from lanterncast.model import files
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import Radio, load_mesh, mesh_json, parse_mesh
+from lanterncast.model.mesh import Radio
+from lanterncast.model.mesh_file import load_mesh, mesh_json, parse_mesh
 from lanterncast.model.plan import load_plan, plan_json
 from tests.audit.stage import FIRST_PLAN
 from tests.audit.stage import city as stage_city

@@ -6,7 +6,7 @@ from dataclasses import replace
 import pytest
 
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import mesh_json, parse_mesh
+from lanterncast.model.mesh_file import mesh_json, parse_mesh
 from lanterncast.model.world import World
 from tests.air.rig import line, order, play, receivers, video
 from tests.audit.stage import city

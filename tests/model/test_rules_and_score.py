@@ -4,7 +4,8 @@ import pytest
 from msgspec import structs
 
 from lanterncast.model.mesh import AccessPoint, Layer, Mesh, Radio, Site
-from lanterncast.model.plan import Conditions, Plan, Row, ladder_within
+from lanterncast.model.plan import Conditions, Plan, ladder_within
+from lanterncast.model.row import Row
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import control_share, heard_layers, received_layers, score
 

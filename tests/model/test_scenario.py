@@ -1,7 +1,7 @@
 import pytest
 
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import load_mesh
+from lanterncast.model.mesh_file import load_mesh
 from lanterncast.model.scenario import load_scenario, parse_scenario, scenario_jsonl
 from tests.audit.stage import city
 

@@ -2,10 +2,11 @@
 
 import pytest
 
-from lanterncast.controller.installation import install
+from lanterncast.model.resolving import resolve
 from lanterncast.model.scenario import Event
 from lanterncast.model.world import World
-from tests.faults.test_desk import with_roof
+from lanterncast.nodes.controller.installation import install
+from tests.faults.test_order_client import with_roof
 from tests.simulation.test_maintenance import DIAMOND, document
 
 
@@ -45,6 +46,6 @@ def test_w107_an_order_is_refused_with_the_names_of_those_that_it_would_strand(c
     (earlier, order, stranded), world = CASES[case], World(DIAMOND)
     world.admit = install(DIAMOND).admit
     for fields in earlier:
-        world.apply(world.resolve(Event(0, **fields)))
-    refusal = world.resolve(Event(0, **order, may_strand=())).refusal
+        world.apply(resolve(world, Event(0, **fields)))
+    refusal = resolve(world, Event(0, **order, may_strand=())).refusal
     assert (refusal[1].rpartition(": ")[2] if refusal else "") == stranded

@@ -1,11 +1,12 @@
+from lanterncast.model.resolving import resolve
 from lanterncast.model.scenario import Event
 from lanterncast.model.world import Why, World
 from tests.audit.stage import FIRST_PLAN, city
 
 
 def do(world, verb, leader=1, **fields):
-    action = world.resolve(Event(0, verb, **fields), FIRST_PLAN, leader)
-    assert world.resolve(action.named(world.mesh)) == action
+    action = resolve(world, Event(0, verb, **fields), FIRST_PLAN, leader)
+    assert resolve(world, action.named(world.mesh)) == action
     world.apply(action)
     return action
 

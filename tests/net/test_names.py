@@ -7,10 +7,10 @@ from types import SimpleNamespace
 
 import pytest
 
-from lanterncast.machines import keeper
-from lanterncast.net import names
-from lanterncast.net.config import LOOPBACK, Address
-from lanterncast.net.connections import dial_blocking, dial_once, listen, serve
+from lanterncast.emulator.machines import keeper
+from lanterncast.protocol.net import names
+from lanterncast.protocol.net.config import LOOPBACK, Address
+from lanterncast.protocol.net.connections import dial_blocking, dial_once, listen, serve
 
 
 @pytest.fixture

@@ -1,5 +1,5 @@
 from lanterncast.model.standing_orders import StandingOrders
-from lanterncast.net import orders_line
+from lanterncast.protocol.net import orders_line
 
 
 def test_long_orders_are_read_only_once_whole_and_never_mixed(monkeypatch):

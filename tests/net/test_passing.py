@@ -4,13 +4,13 @@ import asyncio
 import socket
 from unittest.mock import Mock
 
-from lanterncast.controller.installation import install
 from lanterncast.model.standing_orders import StandingOrders
-from lanterncast.net import reporting
-from lanterncast.net.orders_line import OrdersLine, in_parts
-from lanterncast.net.passing import Outbox
-from lanterncast.relay.config import RelayConfig
-from lanterncast.relay.shell import Shell
+from lanterncast.nodes.controller.installation import install
+from lanterncast.nodes.relay.config import RelayConfig
+from lanterncast.nodes.relay.shell import Shell
+from lanterncast.protocol.net import reporting
+from lanterncast.protocol.net.orders_line import OrdersLine, in_parts
+from lanterncast.protocol.net.passing import Outbox
 from tests.simulation.stories import sketch
 
 NAMES = tuple(f"harbour-lamp-post-{number}" for number in range(100_000))
@@ -48,4 +48,4 @@ def test_t114_a_relay_takes_more_access_points_than_fit_one_note():
     mesh = sketch("ga")
     shell = Shell(RelayConfig.of(mesh, install(mesh).site(1)), "run", lambda: None, Mock())
     passed_on([reporting.Housed(1, NAMES[:5000], (1,) * 5000)], shell.read_scripted)
-    assert shell.viewers._seats == NAMES[:5000]
+    assert shell.viewers._point_ids == NAMES[:5000]

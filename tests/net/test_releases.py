@@ -4,10 +4,10 @@ import asyncio
 
 import pytest
 
-from lanterncast.net import connections, releases, tls
-from lanterncast.net.config import Address
-from lanterncast.net.connections import dial_once, listen, serve
-from lanterncast.net.releases import GREETING_BYTES, Release, WrongRelease, release_in
+from lanterncast.protocol.net import connections, releases, tls
+from lanterncast.protocol.net.config import Address
+from lanterncast.protocol.net.connections import dial_once, listen, serve
+from lanterncast.protocol.net.releases import GREETING_BYTES, Release, WrongRelease, release_in
 
 HOST = "127.0.0.2"
 OURS = Release("1.0.0", 3, 4)

@@ -8,14 +8,9 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 
-from lanterncast.controller.beliefs import GATEWAY_SILENCE_FRAMES
 from lanterncast.model.plan import Plan
-from lanterncast.net.cables import Cables, Carried
-from lanterncast.net.config import LOOPBACK, Address, Cluster, ControllerPlace
-from lanterncast.net.connections import bind
-from lanterncast.net.routes import BEAT_S, MISSED_BEATS
-from lanterncast.net.transport import LENGTH, Channel
-from lanterncast.wire.cable import (
+from lanterncast.nodes.controller.beliefs import GATEWAY_SILENCE_FRAMES
+from lanterncast.protocol.messages.cable import (
     CONTROLLER,
     DRAINING,
     GATEWAY,
@@ -30,6 +25,11 @@ from lanterncast.wire.cable import (
     Report,
     kind_of,
 )
+from lanterncast.protocol.net.cables import Cables, Carried
+from lanterncast.protocol.net.config import LOOPBACK, Address, Cluster, ControllerPlace
+from lanterncast.protocol.net.connections import bind
+from lanterncast.protocol.net.routes import BEAT_S, MISSED_BEATS
+from lanterncast.protocol.net.transport import LENGTH, Channel
 
 HEAD, LEADER = "head-end 0", "controller 0"
 CONTROLLERS, GATEWAYS = [f"controller {n}" for n in range(3)], ["gateway 4", "gateway 7"]

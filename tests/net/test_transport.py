@@ -10,13 +10,13 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from lanterncast.air import air_messages
-from lanterncast.machines import keeper_messages
-from lanterncast.net import connections
-from lanterncast.net.config import LOOPBACK, Address
-from lanterncast.net.connections import dial, dial_once, listen, serve
-from lanterncast.net.transport import LENGTH, Channel, Deframer, framed, packed
-from lanterncast.wire.cable import Heartbeat, Message
+from lanterncast.emulator.air import air_messages
+from lanterncast.emulator.machines import keeper_messages
+from lanterncast.protocol.messages.cable import Heartbeat, Message
+from lanterncast.protocol.net import connections
+from lanterncast.protocol.net.config import LOOPBACK, Address
+from lanterncast.protocol.net.connections import dial, dial_once, listen, serve
+from lanterncast.protocol.net.transport import LENGTH, Channel, Deframer, framed, packed
 
 FAR = "127.0.0.2"
 """Only 127.0.0.1 is taken to be this machine."""
@@ -105,7 +105,7 @@ def test_only_a_holder_of_the_secret_is_admitted(host):
 
 
 def test_a_dialler_does_not_wait_out_a_connection_that_never_speaks(monkeypatch):
-    monkeypatch.setattr("lanterncast.net.connections.HANDSHAKE_S", 3600)
+    monkeypatch.setattr("lanterncast.protocol.net.connections.HANDSHAKE_S", 3600)
 
     async def welcome(name, connection):
         connection.close()
@@ -123,8 +123,8 @@ def test_a_dialler_does_not_wait_out_a_connection_that_never_speaks(monkeypatch)
 
 
 def test_a_dialler_waits_for_a_slow_listener_on_its_own_machine(monkeypatch):
-    monkeypatch.setattr("lanterncast.net.connections.FIRST_HANDSHAKE_S", 0.001)
-    monkeypatch.setattr("lanterncast.net.connections.HANDSHAKE_S", 60)
+    monkeypatch.setattr("lanterncast.protocol.net.connections.FIRST_HANDSHAKE_S", 0.001)
+    monkeypatch.setattr("lanterncast.protocol.net.connections.HANDSHAKE_S", 60)
     accepted = []
     admit = connections._admit
 

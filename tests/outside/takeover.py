@@ -72,8 +72,13 @@ def _losses_of_the_active(record, world):
     active = np.zeros(record.frames, int)
     for line in record.takeovers:
         active[line["frame"] :] = line["head_end"]
-    seats = enumerate(world.head_end_up) if record.head_ends > 1 else ()
-    return sorted((a, b) for seat, up in seats for a, b in stretches(~up) if active[a] == seat)
+    head_end_indices = enumerate(world.head_end_up) if record.head_ends > 1 else ()
+    return sorted(
+        (a, b)
+        for head_end_index, up in head_end_indices
+        for a, b in stretches(~up)
+        if active[a] == head_end_index
+    )
 
 
 def _freeze_s(record, takeover, frozen):

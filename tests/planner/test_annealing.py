@@ -2,7 +2,6 @@ import numpy as np
 import pytest
 from scipy import sparse
 
-from lanterncast.maps.generate import generate_city
 from lanterncast.model.plan import Conditions
 from lanterncast.planner.crowds import CrowdPool
 from lanterncast.planner.graphs import Graph, new_dice
@@ -12,6 +11,7 @@ from lanterncast.planner.search.backbone import HEAT, Costs, anneal
 from lanterncast.planner.search.problem import Problem
 from lanterncast.planner.slots import fill_slots
 from lanterncast.planner.turns import assign_turns
+from lanterncast.tools.maps.generate import generate_city
 
 
 def problem_of(mesh):

@@ -7,7 +7,8 @@ import pytest
 from msgspec import structs
 
 from lanterncast import api
-from lanterncast.model.mesh import AccessPoint, Layer, Radio, mesh_json, parse_mesh
+from lanterncast.model.mesh import AccessPoint, Layer, Radio
+from lanterncast.model.mesh_file import mesh_json, parse_mesh
 from tests.planner.test_true_answers import street
 
 MESH = street(9, losses=[((relay, relay + 1), 0.02) for relay in range(8)])

@@ -10,8 +10,9 @@ from msgspec import structs
 
 from lanterncast import api
 from lanterncast.cli.main import main
-from lanterncast.maps.generate import generate_city
-from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Mesh, Radio, Site, mesh_json, parse_mesh
+from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Mesh, Radio, Site
+from lanterncast.model.mesh_file import mesh_json, parse_mesh
+from lanterncast.tools.maps.generate import generate_city
 
 EXAMPLE = Path(__file__).parents[2] / "examples" / "own_scheduler.py"
 first_fit = runpy.run_path(str(EXAMPLE))["first_fit"]

@@ -5,15 +5,16 @@ import pytest
 from hypothesis import given, settings
 
 from benchmarks.exact import exact_plan
-from lanterncast.maps.generate import generate_city
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Radio
-from lanterncast.model.plan import Plan, Row
+from lanterncast.model.plan import Plan
+from lanterncast.model.row import Row
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import score
 from lanterncast.planner.bound.floor import floor_bound
 from lanterncast.planner.bound.relaxation import Relaxation
 from lanterncast.planner.search.first_plan import find_plan
+from lanterncast.tools.maps.generate import generate_city
 from tests.planner.test_repair import down
 from tests.planner.test_search import any_mesh, drawn
 

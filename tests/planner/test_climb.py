@@ -6,7 +6,6 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from lanterncast.maps.generate import generate_city
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Radio
 from lanterncast.model.plan import Conditions
@@ -16,6 +15,7 @@ from lanterncast.planner.local.draft import Draft
 from lanterncast.planner.local.improve import search
 from lanterncast.planner.local.judge import Judge
 from lanterncast.planner.search.first_plan import find_plan
+from lanterncast.tools.maps.generate import generate_city
 from tests.planner.test_improve import BASE_ONLY_FORK, FORK, with_raises
 from tests.planner.test_repair import checked, down, planned, repaired
 from tests.planner.test_search import any_mesh, drawn

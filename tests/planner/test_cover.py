@@ -6,7 +6,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from lanterncast.model.mesh import load_mesh
+from lanterncast.model.mesh_file import load_mesh
 from lanterncast.model.plan import load_plan
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import score

@@ -7,13 +7,13 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lanterncast.maps.generate import generate_city
 from lanterncast.model.plan import Conditions
 from lanterncast.model.score import received_layers, score
 from lanterncast.planner.local.draft import Draft
 from lanterncast.planner.price import LOSS_POWER, VIDEO_SHARE, price_by_layer
 from lanterncast.planner.search.first_plan import find_plan
 from lanterncast.planner.turns import assign_turns
+from lanterncast.tools.maps.generate import generate_city
 from tests.planner.test_improve import settled
 from tests.planner.test_repair import SQUARE, planned, repaired, square
 from tests.planner.test_search import drawn

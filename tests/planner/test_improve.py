@@ -10,18 +10,18 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from benchmarks.repair import senders
-from lanterncast.controller.installation import install
-from lanterncast.maps.generate import SHAPES, generate_city
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Radio
 from lanterncast.model.plan import Conditions
 from lanterncast.model.score import heard_layers, received_layers, score
+from lanterncast.nodes.controller.installation import install
 from lanterncast.planner.local.draft import Draft
 from lanterncast.planner.local.improve import improve
 from lanterncast.planner.local.judge import Judge
 from lanterncast.planner.local.repair import repair
 from lanterncast.planner.search.first_plan import find_plan
 from lanterncast.planner.turns import Turns
+from lanterncast.tools.maps.generate import SHAPES, generate_city
 from tests.planner.test_repair import (
     SQUARE,
     changed,

@@ -2,12 +2,12 @@
 
 import pytest
 
-from lanterncast.maps.generate import generate_city
-from lanterncast.model.mesh import load_mesh
+from lanterncast.model.mesh_file import load_mesh
 from lanterncast.model.plan import Conditions
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import received_layers, score
 from lanterncast.planner.search.first_plan import find_plan
+from lanterncast.tools.maps.generate import generate_city
 from tests.planner.test_search import CITIES, drawn
 
 CHAIN = [(0, 1), (1, 2), (2, 3)]

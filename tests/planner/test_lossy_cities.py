@@ -10,9 +10,9 @@ import pytest
 from msgspec.structs import replace
 
 from lanterncast import api
-from lanterncast.maps.generate import SHAPES, generate_city
 from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Mesh, Radio, Site, link
-from lanterncast.model.plan import Conditions, Row, ladder_of
+from lanterncast.model.plan import Conditions, ladder_of
+from lanterncast.model.row import Row
 from lanterncast.model.score import reachable, received_layers, score, tree_links, unusable_links
 from lanterncast.planner.local.draft import Draft
 from lanterncast.planner.local.improve import improve
@@ -21,6 +21,7 @@ from lanterncast.planner.methods import METHODS
 from lanterncast.planner.search import first_plan
 from lanterncast.planner.search.first_plan import find_plan
 from lanterncast.planner.what_if import score_under_loss
+from lanterncast.tools.maps.generate import SHAPES, generate_city
 from tests.planner.test_headroom import held, price
 from tests.planner.test_improve import settled, unguarded
 from tests.planner.test_lossy_search import lossy

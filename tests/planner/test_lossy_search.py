@@ -7,7 +7,8 @@ from pathlib import Path
 from lanterncast import api
 from lanterncast.cli.main import main
 from lanterncast.model.mesh import Radio
-from lanterncast.model.plan import Conditions, Plan, Row
+from lanterncast.model.plan import Conditions, Plan
+from lanterncast.model.row import Row
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import received_layers, score
 from lanterncast.planner.search.first_plan import find_plan

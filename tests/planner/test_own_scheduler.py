@@ -14,10 +14,11 @@ from msgspec import structs
 
 from lanterncast import api
 from lanterncast.cli.main import main
-from lanterncast.maps.generate import generate_city
-from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Mesh, Radio, Site, mesh_json
+from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Mesh, Radio, Site
+from lanterncast.model.mesh_file import mesh_json
 from lanterncast.model.score import received_layers
 from lanterncast.planner.utility import total_utility
+from lanterncast.tools.maps.generate import generate_city
 
 EXAMPLE = Path(__file__).parents[2] / "examples" / "own_scheduler.py"
 first_fit = runpy.run_path(str(EXAMPLE))["first_fit"]

@@ -5,7 +5,6 @@ from functools import cache
 import pytest
 from msgspec.structs import replace
 
-from lanterncast.maps.generate import SHAPES, generate_city
 from lanterncast.model.mesh import Layer, Radio
 from lanterncast.model.plan import Conditions
 from lanterncast.model.rules import broken_rules
@@ -14,6 +13,7 @@ from lanterncast.planner.local.repair import repair
 from lanterncast.planner.patch import patch
 from lanterncast.planner.search.first_plan import find_plan
 from lanterncast.planner.turns import Turns
+from lanterncast.tools.maps.generate import SHAPES, generate_city
 
 
 @cache

@@ -7,13 +7,14 @@ from msgspec.structs import replace
 
 from benchmarks.repair import changed as rows_changed
 from benchmarks.repair import senders
-from lanterncast.maps.generate import SHAPES, generate_city
 from lanterncast.model.errors import UserError
-from lanterncast.model.plan import Conditions, Plan, Row
+from lanterncast.model.plan import Conditions, Plan
+from lanterncast.model.row import Row
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import heard_layers, received_layers, score
 from lanterncast.planner.local.repair import repair
 from lanterncast.planner.search.first_plan import find_plan
+from lanterncast.tools.maps.generate import SHAPES, generate_city
 from tests.planner.test_search import any_mesh, drawn
 
 SQUARE = [(0, 1), (0, 2), (1, 3), (2, 3)]

@@ -2,17 +2,17 @@ import random
 
 import pytest
 
-from lanterncast.controller.effects import PlanJob
-from lanterncast.controller.installation import install
-from lanterncast.controller.jobs import PlannerOptions, run_job
-from lanterncast.maps.generate import SHAPES, generate_city
 from lanterncast.model.mesh import Layer, Radio
 from lanterncast.model.plan import Conditions
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import stranded
+from lanterncast.nodes.controller.effects import PlanJob
+from lanterncast.nodes.controller.installation import install
+from lanterncast.nodes.controller.jobs import PlannerOptions, run_job
 from lanterncast.planner.search.first_plan import find_plan
 from lanterncast.planner.turns import Turns
-from lanterncast.wire.site import SITE_BYTES, SiteConfig
+from lanterncast.protocol.messages.site import SITE_BYTES, SiteConfig
+from lanterncast.tools.maps.generate import SHAPES, generate_city
 
 
 def disasters(mesh, dead):

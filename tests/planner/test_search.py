@@ -9,14 +9,15 @@ from hypothesis import strategies as st
 
 from benchmarks.exact import exact_plan
 from benchmarks.exactness import small_mesh
-from lanterncast.maps.generate import generate_city
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import AccessPoint, Layer, Mesh, Radio, Site, link, load_mesh
+from lanterncast.model.mesh import AccessPoint, Layer, Mesh, Radio, Site, link
+from lanterncast.model.mesh_file import load_mesh
 from lanterncast.model.plan import Conditions
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import control_share, heard_layers, received_layers, score
 from lanterncast.planner.methods import METHODS
 from lanterncast.planner.search.first_plan import find_plan
+from lanterncast.tools.maps.generate import generate_city
 
 CITIES = Path(__file__).parents[2] / "benchmarks" / "cities"
 

@@ -11,7 +11,8 @@ from msgspec.structs import replace
 
 from lanterncast import api
 from lanterncast.cli.main import main
-from lanterncast.model.mesh import Radio, mesh_json
+from lanterncast.model.mesh import Radio
+from lanterncast.model.mesh_file import mesh_json
 from lanterncast.model.plan import Conditions, ladder_of, relays_below
 from lanterncast.model.rules import left_dark
 from lanterncast.model.score import received_layers

@@ -3,10 +3,10 @@
 import pytest
 
 from benchmarks.repair import changed, senders
-from lanterncast.maps.generate import generate_city
 from lanterncast.model.score import score
 from lanterncast.planner.local.repair import repair
 from lanterncast.planner.search.first_plan import find_plan
+from lanterncast.tools.maps.generate import generate_city
 from tests.planner.test_repair import down, repaired
 
 CITY = generate_city(400, seed=3)

@@ -9,11 +9,12 @@ import pytest
 
 from lanterncast import api
 from lanterncast.cli.main import main
-from lanterncast.maps.generate import generate_city
-from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Layer, Mesh, Radio, Site, mesh_json
+from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Layer, Mesh, Radio, Site
+from lanterncast.model.mesh_file import mesh_json
 from lanterncast.planner.bound import floor
 from lanterncast.planner.search.first_plan import find_plan
 from lanterncast.planner.search.schedule import Schedule
+from lanterncast.tools.maps.generate import generate_city
 from tests.simulation.stories import running
 
 PLAN = ["plan", "mesh.json", "--out", "plan.json", "--steps", "10", "--bound-seconds", "0"]

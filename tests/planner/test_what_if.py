@@ -3,16 +3,16 @@ from dataclasses import replace
 import pyarrow.parquet as pq
 import pytest
 
-from lanterncast.audit import run_audit
-from lanterncast.controller.jobs import PlannerOptions
-from lanterncast.maps.generate import generate_city
+from lanterncast.emulator.simulation.simulation import Options, Simulation
 from lanterncast.model.mesh import Site, link
 from lanterncast.model.scenario import Scenario
 from lanterncast.model.score import heard_layers
+from lanterncast.nodes.controller.jobs import PlannerOptions
 from lanterncast.planner.search.first_plan import find_plan
 from lanterncast.planner.what_if import prospect, worst_losses
 from lanterncast.record.record import RecordWriter
-from lanterncast.simulation.simulation import Options, Simulation
+from lanterncast.tools.audit import run_audit
+from lanterncast.tools.maps.generate import generate_city
 from tests.audit.stage import city
 from tests.simulation.stories import sketch
 

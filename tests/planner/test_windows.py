@@ -9,9 +9,9 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from benchmarks.repair import senders
-from lanterncast.maps.generate import generate_city
 from lanterncast.model.errors import UserError
-from lanterncast.model.plan import Conditions, Plan, Row
+from lanterncast.model.plan import Conditions, Plan
+from lanterncast.model.row import Row
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import heard_layers, received_layers, score
 from lanterncast.planner import work
@@ -20,6 +20,7 @@ from lanterncast.planner.local.improve import improve
 from lanterncast.planner.local.outcome import base_wraps, outcome
 from lanterncast.planner.local.rearrange import Width, rearrange
 from lanterncast.planner.search.first_plan import find_plan
+from lanterncast.tools.maps.generate import generate_city
 from tests.planner.test_repair import changed, checked, down, repaired
 from tests.planner.test_search import any_mesh, drawn
 

@@ -3,16 +3,16 @@
 from collections import deque
 from dataclasses import replace
 
-from lanterncast.controller.installation import install
-from lanterncast.encoding.synthetic import SyntheticSource
-from lanterncast.head_end.head_end import HeadEnd
-from lanterncast.mac.authentication import tagged_words
-from lanterncast.mac.codec import Packet, Stamped, encode
-from lanterncast.mac.keyring import mac_of
-from lanterncast.mac.one_radio import OneRadio
-from lanterncast.relay.relay import Relay
-from lanterncast.wire.cable import Commit, Committed
-from lanterncast.wire.signing import public_key
+from lanterncast.nodes.controller.installation import install
+from lanterncast.nodes.head_end.head_end import HeadEnd
+from lanterncast.nodes.relay.relay import Relay
+from lanterncast.protocol.mac.authentication import tagged_words
+from lanterncast.protocol.mac.codec import Packet, Stamped, encode
+from lanterncast.protocol.mac.keyring import mac_of
+from lanterncast.protocol.mac.one_radio import OneRadio
+from lanterncast.protocol.messages.cable import Commit, Committed
+from lanterncast.protocol.messages.signing import public_key
+from lanterncast.video.encoding.synthetic import SyntheticSource
 from tests.mac.shadow import KEY, config_of
 from tests.simulation.stories import sketch
 

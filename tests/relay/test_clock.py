@@ -6,8 +6,8 @@ import random
 import pytest
 
 from lanterncast.model.mesh import Radio
-from lanterncast.relay.clock import BOUND_STEPS, Clock
-from lanterncast.relay.clock_rate import RateFit, pack_rate
+from lanterncast.nodes.relay.clock import BOUND_STEPS, Clock
+from lanterncast.nodes.relay.clock_rate import RateFit, pack_rate
 
 RADIO = Radio()
 HALF_GUARD_NS = 4000

@@ -2,12 +2,12 @@
 
 import pytest
 
+from lanterncast.emulator.simulation.simulation import Simulation
 from lanterncast.model.mesh import Radio
 from lanterncast.model.scenario import Scenario
+from lanterncast.nodes.relay.clock import Clock
+from lanterncast.nodes.relay.clock_rate import RateFit, pack_rate
 from lanterncast.record.record import RecordWriter
-from lanterncast.relay.clock import Clock
-from lanterncast.relay.clock_rate import RateFit, pack_rate
-from lanterncast.simulation.simulation import Simulation
 from tests.simulation.stories import sketch
 
 RADIO = Radio()

@@ -4,11 +4,11 @@ from contextlib import suppress
 
 import pytest
 
-from lanterncast.maps.generate import generate_city
-from lanterncast.relay.compiled import MANY_RELAYS, _load, compiling, relay_class
-from lanterncast.relay.relay import Relay
+from lanterncast.nodes.relay.compiled import MANY_RELAYS, _load, compiling, relay_class
+from lanterncast.nodes.relay.relay import Relay
+from lanterncast.protocol.messages import wards
 from lanterncast.system.translation import Translation, has_compiler
-from lanterncast.wire import wards
+from lanterncast.tools.maps.generate import generate_city
 from tests.simulation.stories import running
 
 needs_compiler = pytest.mark.skipif(not has_compiler(), reason="needs a C compiler and Python's headers")
@@ -67,7 +67,9 @@ def test_the_compiled_relay_does_exactly_what_the_plain_one_does(tmp_path, monke
 def test_without_a_compiler_that_works_nothing_is_loaded(tmp_path, monkeypatch, compiler):
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
     monkeypatch.setenv("CC", compiler)
-    with (translation := Translation(["lanterncast.wire.notes", "lanterncast.model.errors"])).making():
+    with (
+        translation := Translation(["lanterncast.protocol.messages.notes", "lanterncast.model.errors"])
+    ).making():
         assert relay_class(MANY_RELAYS) is Relay
     assert translation.load() is None
 

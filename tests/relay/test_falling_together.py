@@ -1,10 +1,10 @@
 """Layers that one plan takes away fall in one change."""
 
-from lanterncast.encoding.synthetic import SyntheticSource
-from lanterncast.mac.radio import NOBODY, VIDEO, item
 from lanterncast.model.mesh import DEFAULT_LAYERS
-from lanterncast.relay.streams import Flow, Streams
-from lanterncast.stream.packets import Packetizer
+from lanterncast.nodes.relay.streams import Flow, Streams
+from lanterncast.protocol.mac.radio import NOBODY, VIDEO, item
+from lanterncast.video.encoding.synthetic import SyntheticSource
+from lanterncast.video.stream.packets import Packetizer
 from tests.air.rig import RADIO, Tree
 from tests.relay.test_streams import CONFIG, PARENT
 

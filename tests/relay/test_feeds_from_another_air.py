@@ -3,9 +3,9 @@
 from unittest.mock import Mock
 
 from lanterncast.model.mesh import Radio
-from lanterncast.relay import uplink
-from lanterncast.relay.gateway import CLOCK_LAG_FRAMES
-from lanterncast.wire.cable import Feed, Stamp
+from lanterncast.nodes.relay import uplink
+from lanterncast.nodes.relay.gateway import CLOCK_LAG_FRAMES
+from lanterncast.protocol.messages.cable import Feed, Stamp
 
 
 def test_d104_a_gateway_takes_no_feed_from_a_frame_that_its_air_has_not_reached(monkeypatch):

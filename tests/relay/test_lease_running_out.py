@@ -1,6 +1,6 @@
-from lanterncast.mac.radio import HEARD
 from lanterncast.model.mesh import Radio
-from lanterncast.relay.neighbours import Neighbours
+from lanterncast.nodes.relay.neighbours import Neighbours
+from lanterncast.protocol.mac.radio import HEARD
 
 
 def test_a_sender_whose_lease_runs_out_raises_no_alarm():

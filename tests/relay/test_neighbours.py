@@ -5,18 +5,17 @@ from itertools import pairwise
 
 import pytest
 
-from lanterncast.controller.losses import LinkLosses
-from lanterncast.mac.radio import ALERT, FACT, FACT_HEAD, FOREMOST, HEARD, NOBODY
-from lanterncast.maps.generate import generate_city
-from lanterncast.model.mesh import Radio
-from lanterncast.model.world import USABLE_LOSS
-from lanterncast.relay.collector import Collector
-from lanterncast.relay.link_loss import SILENT_BEATS
-from lanterncast.relay.neighbours import Neighbours
-from lanterncast.relay.reports import Reports
-from lanterncast.wire.cable import AskFact, Light
-from lanterncast.wire.facts import head, link_byte, read_fact
-from lanterncast.wire.notes import LINKS
+from lanterncast.model.mesh import USABLE_LOSS, Radio
+from lanterncast.nodes.controller.losses import LinkLosses
+from lanterncast.nodes.relay.collector import Collector
+from lanterncast.nodes.relay.link_loss import SILENT_BEATS
+from lanterncast.nodes.relay.neighbours import Neighbours
+from lanterncast.nodes.relay.reports import Reports
+from lanterncast.protocol.mac.radio import ALERT, FACT, FACT_HEAD, FOREMOST, HEARD, NOBODY
+from lanterncast.protocol.messages.cable import AskFact, Light
+from lanterncast.protocol.messages.facts import head, link_byte, read_fact
+from lanterncast.protocol.messages.notes import LINKS
+from lanterncast.tools.maps.generate import generate_city
 
 CYCLE = 8
 

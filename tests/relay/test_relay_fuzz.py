@@ -5,9 +5,15 @@ import numpy as np
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from lanterncast.air.air import Air
-from lanterncast.mac import fields
-from lanterncast.mac.radio import (
+from lanterncast.emulator.air.air import Air
+from lanterncast.model.mesh import DEFAULT_LAYERS, Mesh, Radio, Site
+from lanterncast.model.plan import Plan
+from lanterncast.model.row import Row
+from lanterncast.nodes.relay.config import RelayConfig
+from lanterncast.nodes.relay.relay import Relay
+from lanterncast.nodes.relay.table_sync import WANT
+from lanterncast.protocol.mac import fields
+from lanterncast.protocol.mac.radio import (
     BACKLOG,
     CALL,
     FLOOD_HEAD,
@@ -20,19 +26,14 @@ from lanterncast.mac.radio import (
     TABLE,
     VIDEO,
 )
-from lanterncast.model.mesh import DEFAULT_LAYERS, Mesh, Radio, Site
-from lanterncast.model.plan import Plan, Row
-from lanterncast.relay.config import RelayConfig
-from lanterncast.relay.relay import Relay
-from lanterncast.relay.table_sync import WANT
-from lanterncast.stream.packets import PREFIX_BYTES, RECORD
-from lanterncast.wire.cable import Stamp
-from lanterncast.wire.notes import CHUNK, WANT_ROWS
-from lanterncast.wire.signing import signature_of
-from lanterncast.wire.site import SiteConfig
-from lanterncast.wire.stamps import pack_stamp
-from lanterncast.wire.tables import HEAD, PAGE_KEYS, _words
-from tests.wire.pages import announced
+from lanterncast.protocol.messages.cable import Stamp
+from lanterncast.protocol.messages.notes import CHUNK, WANT_ROWS
+from lanterncast.protocol.messages.signing import signature_of
+from lanterncast.protocol.messages.site import SiteConfig
+from lanterncast.protocol.messages.stamps import pack_stamp
+from lanterncast.protocol.messages.tables import HEAD, PAGE_KEYS, _words
+from lanterncast.video.stream.packets import PREFIX_BYTES, RECORD
+from tests.messages.pages import announced
 
 RADIO = Radio()
 MESH = Mesh("pair", RADIO, DEFAULT_LAYERS, (Site("a", 0, 0, True), Site("b", 1, 0)), ((0, 1),), ())

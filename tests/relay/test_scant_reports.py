@@ -2,12 +2,12 @@
 
 import pytest
 
-from lanterncast.mac.radio import MAX_FACT_BYTES
 from lanterncast.model.mesh import MAX_LAYERS, Radio
-from lanterncast.relay.neighbours import Neighbours
-from lanterncast.wire.cable import Light
-from lanterncast.wire.facts import ask_summary, head, read_fact
-from lanterncast.wire.notes import ASKS
+from lanterncast.nodes.relay.neighbours import Neighbours
+from lanterncast.protocol.mac.radio import MAX_FACT_BYTES
+from lanterncast.protocol.messages.cable import Light
+from lanterncast.protocol.messages.facts import ask_summary, head, read_fact
+from lanterncast.protocol.messages.notes import ASKS
 from tests.relay.test_neighbours import CYCLE, listen
 
 

@@ -6,7 +6,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from lanterncast.model.mesh import Radio
-from lanterncast.relay.shedding import Shedding
+from lanterncast.nodes.relay.shedding import Shedding
 
 SLOTS, LAYERS = 10, 4
 CLEAR, SWAMPED = ([0] * LAYERS, [0] * LAYERS), ([1, 100, 100, 300], [1, 140, 150, 160])

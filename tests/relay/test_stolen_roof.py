@@ -3,14 +3,14 @@
 import pytest
 from msgspec.structs import replace
 
-from lanterncast.mac.codec import Note, Stamped
-from lanterncast.mac.radio import CALL, EVERYONE, FLOOD, OFFER, TABLE
-from lanterncast.wire.cable import Stamp
-from lanterncast.wire.notes import CHUNK
-from lanterncast.wire.stamps import pack_stamp
+from lanterncast.protocol.mac.codec import Note, Stamped
+from lanterncast.protocol.mac.radio import CALL, EVERYONE, FLOOD, OFFER, TABLE
+from lanterncast.protocol.messages.cable import Stamp
+from lanterncast.protocol.messages.notes import CHUNK
+from lanterncast.protocol.messages.stamps import pack_stamp
 from tests.mac.shadow import KEY
+from tests.messages.pages import announced
 from tests.relay.street import MESH, PLAN_KEY, Street
-from tests.wire.pages import announced
 
 
 @pytest.mark.parametrize("key", [None, KEY, PLAN_KEY], ids=["no key", "the network's", "the plan key"])

@@ -2,8 +2,10 @@
 
 import pytest
 
-from lanterncast.encoding.synthetic import SyntheticSource
-from lanterncast.mac.radio import (
+from lanterncast.model.mesh import DEFAULT_LAYERS
+from lanterncast.nodes.relay.config import RelayConfig
+from lanterncast.nodes.relay.streams import Flow, Streams
+from lanterncast.protocol.mac.radio import (
     FEEDERS,
     NEED_BITS,
     NOBODY,
@@ -15,12 +17,10 @@ from lanterncast.mac.radio import (
     WATCHED,
     item,
 )
-from lanterncast.model.mesh import DEFAULT_LAYERS
-from lanterncast.relay.config import RelayConfig
-from lanterncast.relay.streams import Flow, Streams
-from lanterncast.stream.packets import Packetizer
-from lanterncast.wire.cable import DARK_S
-from lanterncast.wire.site import SiteConfig
+from lanterncast.protocol.messages.cable import DARK_S
+from lanterncast.protocol.messages.site import SiteConfig
+from lanterncast.video.encoding.synthetic import SyntheticSource
+from lanterncast.video.stream.packets import Packetizer
 from tests.air.rig import RADIO, Tree
 
 CONFIG = RelayConfig(

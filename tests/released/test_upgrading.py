@@ -7,7 +7,7 @@ import tomllib
 from pathlib import Path
 
 from lanterncast.cli.main import main
-from lanterncast.field.network import load_site
+from lanterncast.nodes.standalone.network import load_site
 
 ROOT = Path(__file__).parents[2]
 

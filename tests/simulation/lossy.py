@@ -4,7 +4,8 @@ from ast import literal_eval
 from dataclasses import dataclass
 
 from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Mesh, Radio, Site
-from lanterncast.model.plan import Plan, Row
+from lanterncast.model.plan import Plan
+from lanterncast.model.row import Row
 
 LAYERS = 3
 CYCLE_FRAMES = 16

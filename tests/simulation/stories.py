@@ -4,13 +4,14 @@ from contextlib import contextmanager
 from dataclasses import replace
 from itertools import pairwise
 
-from lanterncast.audit import run_audit
-from lanterncast.controller.jobs import PlannerOptions
+from lanterncast.emulator.simulation.simulation import Options, Simulation
 from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Mesh, Radio, Site, link
-from lanterncast.model.plan import Plan, Row
+from lanterncast.model.plan import Plan
+from lanterncast.model.row import Row
 from lanterncast.model.scenario import Scenario
+from lanterncast.nodes.controller.jobs import PlannerOptions
 from lanterncast.record.record import RecordWriter
-from lanterncast.simulation.simulation import Options, Simulation
+from lanterncast.tools.audit import run_audit
 
 
 def sketch(*paths, gateways="g", asks=3, radio=None):

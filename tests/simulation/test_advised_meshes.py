@@ -5,11 +5,11 @@ import json
 
 import pytest
 
-from lanterncast.advice.market import Market
-from lanterncast.advice.paths import Paths
-from lanterncast.advice.shortlist import for_paths
-from lanterncast.model.mesh import mesh_json
+from lanterncast.model.mesh_file import mesh_json
 from lanterncast.planner.room import NoRoom
+from lanterncast.tools.advice.market import Market
+from lanterncast.tools.advice.paths import Paths
+from lanterncast.tools.advice.shortlist import for_paths
 from tests.simulation.stories import running, sketch
 from tests.simulation.test_growth import layers
 from tests.simulation.test_maintenance import clauses

@@ -1,7 +1,7 @@
 import pytest
 
 from lanterncast.model.mesh import Radio
-from lanterncast.stream.picture import DELAY_S
+from lanterncast.video.stream.picture import DELAY_S
 from tests.simulation.stories import running, sketch
 from tests.simulation.watching import layers_at
 

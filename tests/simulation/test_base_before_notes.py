@@ -1,8 +1,8 @@
 """Notes may take a few slots from the base layer at each hop, and along a path that adds up."""
 
-from lanterncast.mac.radio import ALERT
-from lanterncast.wire.facts import head
-from lanterncast.wire.notes import ASKS
+from lanterncast.protocol.mac.radio import ALERT
+from lanterncast.protocol.messages.facts import head
+from lanterncast.protocol.messages.notes import ASKS
 from tests.simulation.stories import quick_line, running
 from tests.simulation.watching import play_out
 

@@ -4,14 +4,14 @@ import json
 
 import pyarrow.parquet as pq
 
-from lanterncast.audit.run import run_audit
 from lanterncast.cli.main import main
-from lanterncast.model.mesh import load_mesh
+from lanterncast.emulator.simulation.simulation import Simulation
+from lanterncast.model.mesh_file import load_mesh
 from lanterncast.model.scenario import load_scenario
 from lanterncast.record import history_cap, tables
 from lanterncast.record.record import RecordWriter
-from lanterncast.simulation.simulation import Simulation
 from lanterncast.system import durable
+from lanterncast.tools.audit.run import run_audit
 from tests.cluster.rig import write_ladder, write_scenario
 
 CAP_BYTES = 120_000

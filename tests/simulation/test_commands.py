@@ -7,15 +7,15 @@ import pytest
 from msgspec import structs
 
 from lanterncast.cli.main import main
-from lanterncast.maps.generate import generate_city
-from lanterncast.model.mesh import mesh_json
+from lanterncast.emulator.simulation.maintenance import with_maintenance
+from lanterncast.emulator.simulation.random_runs import draw_run
+from lanterncast.emulator.simulation.swarm import run_seed
+from lanterncast.model.mesh_file import mesh_json
 from lanterncast.model.plan import plan_json
 from lanterncast.model.scenario import FIELDS, parse_scenario, scenario_jsonl
+from lanterncast.nodes.relay.relay import Relay
 from lanterncast.planner.search.first_plan import find_plan
-from lanterncast.relay.relay import Relay
-from lanterncast.simulation.maintenance import with_maintenance
-from lanterncast.simulation.random_runs import draw_run
-from lanterncast.simulation.swarm import run_seed
+from lanterncast.tools.maps.generate import generate_city
 
 CITY = generate_city(14, seed=3)
 SCENARIO = """{"seconds": 3, "seed": 5}

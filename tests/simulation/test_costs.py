@@ -2,10 +2,10 @@
 
 import pytest
 
-from lanterncast.head_end.line_watch import LineWatch
-from lanterncast.maps.generate import generate_city
-from lanterncast.simulation.costs import JOB_S
-from lanterncast.wire.cable import Report
+from lanterncast.emulator.simulation.costs import JOB_S
+from lanterncast.nodes.head_end.line_watch import LineWatch
+from lanterncast.protocol.messages.cable import Report
+from lanterncast.tools.maps.generate import generate_city
 from tests.simulation.stories import sketch, unaudited
 
 

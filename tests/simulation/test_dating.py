@@ -3,7 +3,7 @@
 import pyarrow.parquet as pq
 import pytest
 
-from lanterncast.stream.picture import DELAY_S
+from lanterncast.video.stream.picture import DELAY_S
 from tests.simulation.stories import running, sketch
 from tests.simulation.watching import play_out
 

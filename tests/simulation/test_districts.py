@@ -4,10 +4,10 @@ import multiprocessing
 
 import pytest
 
-from lanterncast.audit import run_audit
-from lanterncast.maps.generate import generate_city
 from lanterncast.model import districts
 from lanterncast.model.errors import UserError
+from lanterncast.tools.audit import run_audit
+from lanterncast.tools.maps.generate import generate_city
 from tests.outside.verdict import judge_folder
 from tests.simulation.stories import unaudited
 

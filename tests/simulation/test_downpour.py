@@ -6,7 +6,7 @@ from random import Random
 import pytest
 
 from benchmarks import disasters
-from lanterncast.model.mesh import load_mesh
+from lanterncast.model.mesh_file import load_mesh
 from tests.simulation.stories import running
 
 OLD_TOWN = Path(disasters.__file__).with_name("cities") / "old-town.json"

@@ -1,13 +1,13 @@
 """What the judges make of the first and last seconds of a run."""
 
-from lanterncast.audit import run_audit
-from lanterncast.controller.jobs import PlannerOptions
+from lanterncast.emulator.simulation import swarm
+from lanterncast.emulator.simulation.simulation import Simulation
+from lanterncast.emulator.simulation.stories import AFTERMATH_S
 from lanterncast.model.scenario import Event, Scenario
+from lanterncast.nodes.controller.jobs import PlannerOptions
 from lanterncast.record.record import RecordWriter
-from lanterncast.simulation import swarm
-from lanterncast.simulation.simulation import Simulation
-from lanterncast.simulation.stories import AFTERMATH_S
-from lanterncast.stream.playout import Playout
+from lanterncast.tools.audit import run_audit
+from lanterncast.video.stream.playout import Playout
 from tests.outside.verdict import judge_folder
 from tests.simulation.stories import sketch
 

@@ -4,7 +4,8 @@ from dataclasses import replace
 
 import pytest
 
-from lanterncast.model.plan import Plan, Row
+from lanterncast.model.plan import Plan
+from lanterncast.model.row import Row
 from tests.simulation.stories import running, sketch
 
 G, STANDBY, X, PARENT = range(4)

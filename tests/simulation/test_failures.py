@@ -1,7 +1,7 @@
 import pytest
 
-from lanterncast.relay.relay import Relay
-from lanterncast.wire.leases import SENDER_ORDER_FRAMES
+from lanterncast.nodes.relay.relay import Relay
+from lanterncast.protocol.messages.leases import SENDER_ORDER_FRAMES
 from tests.simulation.stories import parent_of, running, sketch
 from tests.simulation.watching import dark, layers_at, longest_break_s, play_out, starved
 

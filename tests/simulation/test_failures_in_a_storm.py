@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from lanterncast.trial.village import RADIO, village
+from lanterncast.emulator.trial.builtin_mesh import RADIO, village
 from tests.simulation.stories import unaudited
 from tests.simulation.watching import layers_at
 

@@ -3,10 +3,10 @@
 import pytest
 
 from benchmarks.disasters import play
-from lanterncast.mac.radio import OFFER
-from lanterncast.maps.generate import generate_city
-from lanterncast.relay.table_sync import TableSync
-from lanterncast.simulation.swarm import run_seed
+from lanterncast.emulator.simulation.swarm import run_seed
+from lanterncast.nodes.relay.table_sync import TableSync
+from lanterncast.protocol.mac.radio import OFFER
+from lanterncast.tools.maps.generate import generate_city
 from tests.simulation.stories import parent_of, running, sketch
 from tests.simulation.watching import dark, layers_at, play_out
 

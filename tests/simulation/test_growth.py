@@ -6,18 +6,18 @@ import shutil
 import pyarrow.parquet as pq
 import pytest
 
-from lanterncast.air import air
-from lanterncast.audit import examine
-from lanterncast.controller import jobs
-from lanterncast.controller.installation import Installation
-from lanterncast.controller.rescue import Rescue
-from lanterncast.faults.desk import Desk
-from lanterncast.faults.installer import Installer
+from lanterncast.emulator.air import air
+from lanterncast.emulator.faults.installer import Installer
+from lanterncast.emulator.faults.order_client import OrderClient
 from lanterncast.model import districts
 from lanterncast.model.actions import Action
-from lanterncast.model.mesh import load_mesh, mesh_json
+from lanterncast.model.mesh_file import load_mesh, mesh_json
 from lanterncast.model.standing_orders import StandingOrders
-from lanterncast.wire import wards
+from lanterncast.nodes.controller import jobs
+from lanterncast.nodes.controller.installation import Installation
+from lanterncast.nodes.controller.rescue import Rescue
+from lanterncast.protocol.messages import wards
+from lanterncast.tools.audit import examine
 from tests.simulation.stories import running, sketch
 from tests.simulation.test_maintenance import DIAMOND, clauses
 
@@ -215,7 +215,7 @@ def test_both_judges_catch_that_link_from_its_epoch_on_if_it_is_let_in(tmp_path,
 
 
 def test_both_judges_catch_a_roof_that_is_never_switched_on(tmp_path, monkeypatch):
-    monkeypatch.setattr(Desk, "overdue", lambda *_: [])
+    monkeypatch.setattr(OrderClient, "overdue", lambda *_: [])
     monkeypatch.setattr(Installer, "works_due", lambda *_: [])
     with running(DIAMOND, tmp_path, clean=False) as city:
         add(city, "an")
@@ -225,7 +225,7 @@ def test_both_judges_catch_a_roof_that_is_never_switched_on(tmp_path, monkeypatc
 
 
 def test_both_judges_catch_it_after_3_s_though_more_changes_follow(tmp_path, monkeypatch):
-    monkeypatch.setattr(Desk, "overdue", lambda *_: [])
+    monkeypatch.setattr(OrderClient, "overdue", lambda *_: [])
     monkeypatch.setattr(Installer, "works_due", lambda *_: [])
     with running(DIAMOND, tmp_path, clean=False) as city:
         for path in ("an", "bo"):
@@ -306,7 +306,7 @@ def test_a_drain_is_not_blamed_for_roofs_that_have_yet_to_start(tmp_path):
 
 @pytest.mark.parametrize("start_s", [0.1, 0.11, 0.12])
 def test_a_new_gateway_is_fed_every_layer_at_once(tmp_path, monkeypatch, start_s):
-    monkeypatch.setattr("lanterncast.simulation.costs.RELAY_START_S", start_s)
+    monkeypatch.setattr("lanterncast.emulator.simulation.costs.RELAY_START_S", start_s)
     with running(DIAMOND, tmp_path) as city:
         add(city, "h", gateways="h")
         city.wait(1.5)

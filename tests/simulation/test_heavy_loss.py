@@ -4,13 +4,13 @@ from dataclasses import replace
 
 import pytest
 
-from lanterncast.controller.recovery import recovery_warning
-from lanterncast.maps.generate import generate_city
+from lanterncast.emulator.simulation.random_runs import draw_run
+from lanterncast.emulator.simulation.swarm import run_seed
 from lanterncast.model.mesh import DEFAULT_LAYERS
+from lanterncast.nodes.controller.recovery import recovery_warning
 from lanterncast.planner.search.first_plan import find_plan
-from lanterncast.simulation.random_runs import draw_run
-from lanterncast.simulation.swarm import run_seed
-from lanterncast.stream.picture import DELAY_S
+from lanterncast.tools.maps.generate import generate_city
+from lanterncast.video.stream.picture import DELAY_S
 from tests.simulation.lossy import Line
 from tests.simulation.stories import quick_line, running, sketch, unaudited
 from tests.simulation.test_known_breaches import open_bug, raise_if_late

@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import numpy as np
 
-from lanterncast.simulation.swarm import run_seed
+from lanterncast.emulator.simulation.swarm import run_seed
 from tests.outside.figures import _slowest_picture
 from tests.simulation.stories import running
 from tests.simulation.test_maintenance import DIAMOND, clauses, document

@@ -4,19 +4,19 @@ from unittest.mock import MagicMock
 
 import pytest
 
-from lanterncast.audit import shortfalls
-from lanterncast.controller.obeying import Obeying
-from lanterncast.controller.rescue import Rescue
-from lanterncast.faults.desk import Desk
-from lanterncast.faults.notes import Notes
-from lanterncast.machines.roles import Role
+from lanterncast.emulator.faults.notes import Notes
+from lanterncast.emulator.faults.order_client import OrderClient
 from lanterncast.model.mesh import Radio
 from lanterncast.model.resolving import NO_WITNESS
 from lanterncast.model.world import Action, World
-from lanterncast.net.reporting import Seated
+from lanterncast.nodes.controller.obeying import Obeying
+from lanterncast.nodes.controller.rescue import Rescue
+from lanterncast.nodes.hosting.roles import Role
+from lanterncast.protocol.messages.cable import Committed
+from lanterncast.protocol.net.reporting import MemberState
 from lanterncast.record.blame import Amiss, Blame
 from lanterncast.record.record import VERSION
-from lanterncast.wire.cable import Committed
+from lanterncast.tools.audit import shortfalls
 from tests.simulation.stories import parent_of, running, sketch
 from tests.simulation.test_maintenance import DIAMOND, clauses, document
 
@@ -27,7 +27,7 @@ UNMET = {"guarantee-not-met": 1}
 def test_w520_a_moment_off_the_air_does_not_excuse_an_apply_that_is_stored_and_never_runs(
     tmp_path, monkeypatch
 ):
-    monkeypatch.setattr(Desk, "overdue", lambda *_: [])
+    monkeypatch.setattr(OrderClient, "overdue", lambda *_: [])
     with running(DIAMOND, tmp_path, clean=False) as city:
         tell = city.controllers._to_head_end
         city.controllers._to_head_end = lambda message: isinstance(message, Committed) or tell(message)
@@ -119,7 +119,7 @@ def test_w644_an_apply_is_refused_while_the_head_end_and_a_controller_are_down(
         city.wait(1)
         if is_taken:
             monkeypatch.setattr("lanterncast.model.resolving.why_nothing_is_stored", lambda _: None)
-            monkeypatch.setattr(Desk, "overdue", lambda *_: [])
+            monkeypatch.setattr(OrderClient, "overdue", lambda *_: [])
         refusal = city.do("apply", mesh=document(DIAMOND, points=[("new", "d")])).refusal
         assert is_taken or (refusal[1] == NO_WITNESS and city.world.mesh is DIAMOND)
         city.wait(4)
@@ -136,12 +136,12 @@ def test_w643_full_disks_leave_a_late_drain_unjudged_and_excuse_no_apply(
     tmp_path, monkeypatch, full, after_s, is_broken
 ):
     monkeypatch.setattr(Obeying, "hear", lambda *_: None)
-    monkeypatch.setattr(Desk, "overdue", lambda *_: [])
+    monkeypatch.setattr(OrderClient, "overdue", lambda *_: [])
     with running(DIAMOND, tmp_path, clean=False) as city:
         notes = Notes(MagicMock(world=city.world), lambda: city.record, lambda: city.frame)
         city.do("drain", relays=[parent_of(city, "c")])
         city.do("apply", mesh=document(DIAMOND, points=[("at-d", "d")]))
-        for said, seconds in ((Seated("no space", is_disks=True), 4), (Seated(None), after_s)):
+        for said, seconds in ((MemberState("no space", is_disks=True), 4), (MemberState(None), after_s)):
             for controller in full:
                 notes.hear(Role("controller", controller), said, ending=False)
             city.wait(seconds)
@@ -150,7 +150,7 @@ def test_w643_full_disks_leave_a_late_drain_unjudged_and_excuse_no_apply(
 
 
 def test_w780_an_apply_that_waits_for_a_head_end_and_a_controller_is_a_breach(tmp_path, monkeypatch):
-    monkeypatch.setattr(Desk, "overdue", lambda *_: [])
+    monkeypatch.setattr(OrderClient, "overdue", lambda *_: [])
     with running(DIAMOND, tmp_path, clean=False) as city:
         city.do("apply", mesh=document(DIAMOND, points=[("new", "d")]))
         city.do("kill", head_end=True, controllers=[2])

@@ -5,8 +5,8 @@ from dataclasses import replace
 
 import pytest
 
-from lanterncast.audit import run_audit
-from tests.faults.test_desk import with_roof
+from lanterncast.tools.audit import run_audit
+from tests.faults.test_order_client import with_roof
 from tests.outside.verdict import judge_folder
 from tests.simulation.stories import running, sketch, unaudited
 from tests.simulation.test_maintenance import clauses, document

@@ -5,12 +5,13 @@ from collections import defaultdict
 
 import pytest
 
-from lanterncast.controller import jobs
-from lanterncast.controller.obeying import Obeying
-from lanterncast.controller.rescue import Rescue
-from lanterncast.faults.desk import Desk
+from lanterncast.emulator.faults.order_client import OrderClient
 from lanterncast.model.mesh import Radio
-from lanterncast.model.plan import Plan, Row
+from lanterncast.model.plan import Plan
+from lanterncast.model.row import Row
+from lanterncast.nodes.controller import jobs
+from lanterncast.nodes.controller.obeying import Obeying
+from lanterncast.nodes.controller.rescue import Rescue
 from lanterncast.planner.drains import silenced
 from tests.simulation.stories import parent_of, running, sketch
 from tests.simulation.test_growth import add
@@ -69,7 +70,7 @@ def test_w282_the_base_layer_is_owed_behind_a_weak_link_if_it_fits(
     tmp_path, monkeypatch, has_planner, slots, breaches
 ):
     if not has_planner:
-        monkeypatch.setattr("lanterncast.simulation.costs.JOB_S", defaultdict(lambda: (99, 0)))
+        monkeypatch.setattr("lanterncast.emulator.simulation.costs.JOB_S", defaultdict(lambda: (99, 0)))
     report = behind_a_weak_link(tmp_path, 0.5 if has_planner else 0.6, slots)
     assert set(report.breach_counts) == breaches
     assert (report.weak_base_share_min > 0.8) == has_planner
@@ -91,7 +92,7 @@ def behind_a_weak_link(folder, rate, slots=120):
 
 
 def test_w100_a_rescue_stops_no_orders_clock(tmp_path, monkeypatch):
-    monkeypatch.setattr(Desk, "overdue", lambda *_: [])
+    monkeypatch.setattr(OrderClient, "overdue", lambda *_: [])
     monkeypatch.setattr(Obeying, "hear", lambda *_: None)
     monkeypatch.setattr(Rescue, "is_over", lambda *_: False)
     with running(DIAMOND, tmp_path, clean=False) as city:
@@ -111,7 +112,7 @@ def test_a_loss_on_another_branch_hides_no_base_picture_that_a_drain_costs(tmp_p
             return jobs.run_job(mesh, job, options)
         return jobs.vet(mesh, job, silenced(mesh, job.plan, job.conditions.drained))
 
-    monkeypatch.setattr("lanterncast.simulation.simulation.run_job", only_silence)
+    monkeypatch.setattr("lanterncast.emulator.simulation.simulation.run_job", only_silence)
     mesh = dataclasses.replace(sketch("gacd", "gbc", "gef"), link_loss=(((5, 6), 0.05),))
     with running(mesh, tmp_path, clean=False, reserve=False, delay_s=0.5) as city:
         city.wait(5)
@@ -122,7 +123,7 @@ def test_a_loss_on_another_branch_hides_no_base_picture_that_a_drain_costs(tmp_p
 
 
 def test_both_judges_catch_ignored_applies_that_follow_each_other_within_3_s(tmp_path, monkeypatch):
-    monkeypatch.setattr(Desk, "overdue", lambda *_: [])
+    monkeypatch.setattr(OrderClient, "overdue", lambda *_: [])
     monkeypatch.setattr(Obeying, "hear", lambda *_: None)
     with running(DIAMOND, tmp_path, clean=False) as city:
         for ends in ("ac", "bc"):
@@ -133,7 +134,7 @@ def test_both_judges_catch_ignored_applies_that_follow_each_other_within_3_s(tmp
 
 
 def test_the_outside_judge_compares_the_guarantees_of_an_applied_mesh(tmp_path, monkeypatch):
-    monkeypatch.setattr(Desk, "overdue", lambda *_: [])
+    monkeypatch.setattr(OrderClient, "overdue", lambda *_: [])
     monkeypatch.setattr(Obeying, "hear", lambda *_: None)
     with running(DIAMOND, tmp_path, clean=False) as city:
         (file := document(DIAMOND))["access_points"][0]["least_mbps"] = 1.2
@@ -153,7 +154,7 @@ def test_the_outside_judge_takes_no_plan_of_a_mesh_that_needs_one_layer_for_a_re
 
 
 def test_the_outside_judge_expects_no_loss_at_a_radio_that_has_yet_to_boot(tmp_path, monkeypatch):
-    monkeypatch.setattr("lanterncast.simulation.costs.RELAY_START_S", 1)
+    monkeypatch.setattr("lanterncast.emulator.simulation.costs.RELAY_START_S", 1)
     with running(sketch("ga"), tmp_path) as city:
         city.do("loss", rate=0.2)
         city.do("kill", relays=["a"])

@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from lanterncast.audit import run_audit
+from lanterncast.tools.audit import run_audit
 from tests.simulation.stories import running, sketch
 from tests.simulation.test_known_breaches import open_bug, raise_if_late
 from tests.simulation.test_maintenance import clauses, document

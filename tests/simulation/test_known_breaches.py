@@ -5,7 +5,7 @@ import dataclasses
 import pytest
 
 from benchmarks.disasters import play
-from lanterncast.simulation.swarm import run_seed
+from lanterncast.emulator.simulation.swarm import run_seed
 from tests.simulation.stories import running, sketch
 from tests.simulation.test_recovery import chain, reboot
 

@@ -2,8 +2,8 @@
 
 from dataclasses import replace
 
-from lanterncast.maps.generate import generate_city
 from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
+from lanterncast.tools.maps.generate import generate_city
 from tests.simulation.stories import parent_of, sketch, unaudited
 from tests.simulation.test_known_breaches import KnownBreachError, open_bug
 from tests.simulation.watching import layers_at

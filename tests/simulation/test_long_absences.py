@@ -3,11 +3,11 @@
 import numpy as np
 import pytest
 
-from lanterncast.mac import fields
-from lanterncast.mac.radio import BACKLOG, FLOW
+from lanterncast.emulator.simulation.swarm import run_seed
 from lanterncast.model.mesh import Radio
-from lanterncast.relay.timekeeping import Timekeeping
-from lanterncast.simulation.swarm import run_seed
+from lanterncast.nodes.relay.timekeeping import Timekeeping
+from lanterncast.protocol.mac import fields
+from lanterncast.protocol.mac.radio import BACKLOG, FLOW
 from tests.simulation.stories import parent_of, sketch, unaudited
 from tests.simulation.watching import dark, layers_at
 
@@ -101,7 +101,7 @@ def test_d5_a_relay_whose_clock_outlasts_its_stamp_is_silent():
 
 
 def test_t25_video_goes_on_when_seqs_pass_32_bits_and_the_radios_addresses_47(tmp_path, monkeypatch):
-    monkeypatch.setattr("lanterncast.stream.packets.SEQ_GRAIN", 4)
+    monkeypatch.setattr("lanterncast.video.stream.packets.SEQ_GRAIN", 4)
     with unaudited(sketch("gab", asks=4), tmp_path) as city:
         city.do("kill", head_end=True)
         city.skip((1 << 32) // 4 - city.frame - 350)  # The top layer is numbered from four times the frame.

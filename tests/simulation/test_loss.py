@@ -5,7 +5,7 @@ from itertools import pairwise
 import pytest
 
 from benchmarks.loss_sweep import measure
-from lanterncast.stream.picture import DELAY_S
+from lanterncast.video.stream.picture import DELAY_S
 from tests.simulation.lossy import LAYERS, Line
 from tests.simulation.stories import running
 from tests.simulation.watching import longest_break_s, play_out

@@ -7,17 +7,18 @@ from itertools import pairwise
 import pytest
 from msgspec.structs import replace
 
-from lanterncast.audit import run_audit
-from lanterncast.controller import jobs
-from lanterncast.controller.obeying import Obeying
-from lanterncast.controller.rescue import Rescue
-from lanterncast.head_end.dispatch import Dispatch
-from lanterncast.model.mesh import AccessPoint, Radio, load_mesh, mesh_json
+from lanterncast.model.mesh import AccessPoint, Radio
+from lanterncast.model.mesh_file import load_mesh, mesh_json
 from lanterncast.model.scenario import parse_scenario
+from lanterncast.nodes.controller import jobs
+from lanterncast.nodes.controller.obeying import Obeying
+from lanterncast.nodes.controller.rescue import Rescue
+from lanterncast.nodes.head_end.dispatch import Dispatch
+from lanterncast.nodes.relay.steadiness import Steadiness
+from lanterncast.nodes.relay.table_sync import TableSync
 from lanterncast.planner.drains import silenced
-from lanterncast.relay.steadiness import Steadiness
-from lanterncast.relay.table_sync import TableSync
-from lanterncast.wire.cable import Notice
+from lanterncast.protocol.messages.cable import Notice
+from lanterncast.tools.audit import run_audit
 from tests.outside.verdict import judge_folder
 from tests.simulation.stories import parent_of, running, sketch
 
@@ -238,7 +239,7 @@ def test_both_judges_catch_a_drain_that_costs_somebody_with_another_path_the_bas
             return jobs.run_job(mesh, job, options)
         return jobs.vet(mesh, job, silenced(mesh, job.plan, job.conditions.drained))
 
-    monkeypatch.setattr("lanterncast.simulation.simulation.run_job", only_silence)
+    monkeypatch.setattr("lanterncast.emulator.simulation.simulation.run_job", only_silence)
     with running(DIAMOND, tmp_path, clean=False, reserve=False, delay_s=0.5) as city:
         city.do("drain", relays=[parent_of(city, "c")])
         city.wait(4)

@@ -2,6 +2,7 @@
 
 import pytest
 
+from lanterncast.model.resolving import resolve
 from lanterncast.model.scenario import Event
 from lanterncast.model.world import Action, Cable, World
 from tests.simulation.stories import running
@@ -34,7 +35,7 @@ def test_t822_the_cable_can_move_on_once_the_new_gateway_is_lost(tmp_path, verb,
 def test_t822_but_only_where_it_could_be_fed(roofs, trouble, why):
     def move(names):
         file = document(DIAMOND.with_gateways(map(DIAMOND.relay_index.get, names)))
-        return world.resolve(Event(0, "apply", mesh=file))
+        return resolve(world, Event(0, "apply", mesh=file))
 
     world = World(DIAMOND, head_ends=2)
     world.admit = lambda mesh: mesh

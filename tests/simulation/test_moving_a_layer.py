@@ -1,7 +1,7 @@
 import pytest
 
-from lanterncast.controller.jobs import vet
-from lanterncast.simulation import simulation
+from lanterncast.emulator.simulation import simulation
+from lanterncast.nodes.controller.jobs import vet
 from tests.simulation.stories import running, two_ways_round
 from tests.simulation.watching import layers_of, play_out
 

@@ -5,10 +5,10 @@ from itertools import pairwise
 
 import pytest
 
-from lanterncast.controller.rescue import Rescue
 from lanterncast.model.mesh import DEFAULT_LAYERS, Layer, Radio
-from lanterncast.relay.steadiness import Steadiness
-from lanterncast.wire.cable import Notice
+from lanterncast.nodes.controller.rescue import Rescue
+from lanterncast.nodes.relay.steadiness import Steadiness
+from lanterncast.protocol.messages.cable import Notice
 from tests.simulation.stories import parent_of, running, sketch
 from tests.simulation.test_maintenance import DIAMOND
 

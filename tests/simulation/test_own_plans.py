@@ -10,7 +10,7 @@ from msgspec import structs
 
 from lanterncast import api
 from lanterncast.cli.main import main
-from lanterncast.model.mesh import mesh_json
+from lanterncast.model.mesh_file import mesh_json
 from tests.planner.test_own_scheduler import EXAMPLE, first_fit
 from tests.simulation.stories import sketch
 

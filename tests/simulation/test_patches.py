@@ -2,8 +2,8 @@
 
 import pytest
 
-from lanterncast.controller.links import Links
-from lanterncast.stream.picture import DELAY_S
+from lanterncast.nodes.controller.links import Links
+from lanterncast.video.stream.picture import DELAY_S
 from tests.simulation.stories import running, sketch
 from tests.simulation.test_rescue_on_the_air import TOWN
 from tests.simulation.watching import held_at, layers_at, longest_break_s, play_out

@@ -6,14 +6,15 @@ from functools import partial
 import pytest
 from msgspec import structs
 
-from lanterncast.controller.effects import PlanDone, PlanJob
-from lanterncast.maps.generate import generate_city
+from lanterncast.emulator.simulation import costs
+from lanterncast.emulator.simulation.agenda import Agenda
+from lanterncast.emulator.simulation.planners import Planners
 from lanterncast.model.errors import UserError
-from lanterncast.model.plan import Conditions, Plan, Row
+from lanterncast.model.plan import Conditions, Plan
+from lanterncast.model.row import Row
+from lanterncast.nodes.controller.effects import PlanDone, PlanJob
 from lanterncast.planner import work
-from lanterncast.simulation import costs
-from lanterncast.simulation.agenda import Agenda
-from lanterncast.simulation.planners import Planners
+from lanterncast.tools.maps.generate import generate_city
 from tests.simulation.stories import unaudited
 
 TOWN = generate_city(20, gateways=2)

@@ -6,12 +6,12 @@ import msgspec
 from msgspec.structs import replace
 
 from lanterncast import api
-from lanterncast.controller.effects import PlanDone, PlanJob
-from lanterncast.controller.reasons import Reasons
 from lanterncast.model.plan import Conditions, Plan
 from lanterncast.model.reason import Change
 from lanterncast.model.standing_orders import StandingOrders
-from lanterncast.wire.cable import Commit
+from lanterncast.nodes.controller.effects import PlanDone, PlanJob
+from lanterncast.nodes.controller.reasons import Reasons
+from lanterncast.protocol.messages.cable import Commit
 from tests.simulation.stories import running, sketch
 
 DIAMOND = sketch("gacd", "gbc")

@@ -4,9 +4,9 @@ import json
 
 import pytest
 
-from lanterncast.audit import run_audit
-from lanterncast.model.mesh import mesh_json
-from tests.faults.test_desk import with_roof
+from lanterncast.model.mesh_file import mesh_json
+from lanterncast.tools.audit import run_audit
+from tests.faults.test_order_client import with_roof
 from tests.simulation.stories import running, sketch
 from tests.simulation.test_growth import layers
 from tests.simulation.test_maintenance import DIAMOND, clauses, document

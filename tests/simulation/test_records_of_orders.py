@@ -7,14 +7,14 @@ import shutil
 
 import pytest
 
-from lanterncast.audit import examine, run_audit
 from lanterncast.cli.main import main
+from lanterncast.emulator.simulation.simulation import Simulation
 from lanterncast.model.actions import Action
 from lanterncast.model.scenario import Scenario
 from lanterncast.record import history_cap, tables
 from lanterncast.record.record import RecordWriter
-from lanterncast.simulation.simulation import Simulation
-from lanterncast.web.report.night_page import Chapter
+from lanterncast.tools.audit import examine, run_audit
+from lanterncast.tools.web.report.night_page import Chapter
 from tests.simulation.stories import running, sketch
 from tests.simulation.test_growth import add
 from tests.simulation.test_maintenance import DIAMOND

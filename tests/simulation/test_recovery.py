@@ -3,10 +3,10 @@ from dataclasses import replace
 import pytest
 
 from benchmarks.takeovers import UNPLANNED_S, Freezes
-from lanterncast.controller.recovery import longest_recovery_s, recovery_warning, worst_recovery_s
-from lanterncast.maps.generate import generate_city
 from lanterncast.model.mesh import Layer, Radio, link
+from lanterncast.nodes.controller.recovery import longest_recovery_s, recovery_warning, worst_recovery_s
 from lanterncast.planner.search.first_plan import find_plan
+from lanterncast.tools.maps.generate import generate_city
 from tests.simulation.stories import quick_line, running, sketch
 from tests.simulation.watching import longest_break_s, play_out
 

@@ -5,12 +5,12 @@ import json
 import pytest
 
 from benchmarks.room import admitted
-from lanterncast.air.air import Air
-from lanterncast.head_end.head_end import HeadEnd
-from lanterncast.model.mesh import mesh_json
+from lanterncast.emulator.air.air import Air
+from lanterncast.emulator.simulation.swarm import run_seed
+from lanterncast.model.mesh_file import mesh_json
 from lanterncast.model.standing_orders import StandingOrders
 from lanterncast.model.world import State
-from lanterncast.simulation.swarm import run_seed
+from lanterncast.nodes.head_end.head_end import HeadEnd
 from tests.simulation.stories import running, sketch
 from tests.simulation.test_growth import add, layers
 from tests.simulation.test_maintenance import DIAMOND, clauses, document

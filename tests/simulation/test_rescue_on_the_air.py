@@ -4,11 +4,11 @@ import random
 
 import pytest
 
-from lanterncast.controller.links import Links
-from lanterncast.maps.generate import generate_city
+from lanterncast.emulator.simulation.swarm import run_seed
 from lanterncast.model.mesh import Radio
-from lanterncast.simulation.swarm import run_seed
-from lanterncast.stream.picture import DELAY_S
+from lanterncast.nodes.controller.links import Links
+from lanterncast.tools.maps.generate import generate_city
+from lanterncast.video.stream.picture import DELAY_S
 from tests.simulation.stories import running, sketch
 from tests.simulation.watching import dark, held, held_at, layers_of, longest_break_s, play_out, watched
 

@@ -6,14 +6,14 @@ from itertools import pairwise
 import pytest
 from msgspec.structs import replace
 
-from lanterncast.audit import run_audit
-from lanterncast.faults.installer import Installer
-from lanterncast.model.mesh import mesh_json, parse_mesh
+from lanterncast.emulator.faults.installer import Installer
+from lanterncast.emulator.simulation.simulation import Simulation
+from lanterncast.emulator.simulation.swarm import run_seed
+from lanterncast.model.mesh_file import mesh_json, parse_mesh
 from lanterncast.model.standing_orders import Phase
-from lanterncast.simulation.simulation import Simulation
-from lanterncast.simulation.swarm import run_seed
-from lanterncast.wire.cable import DRAINING, Feed
-from tests.faults.test_desk import with_roof
+from lanterncast.protocol.messages.cable import DRAINING, Feed
+from lanterncast.tools.audit import run_audit
+from tests.faults.test_order_client import with_roof
 from tests.simulation.stories import running
 from tests.simulation.test_maintenance import DIAMOND, clauses, document
 from tests.simulation.test_recabling import cable, cabled
@@ -40,7 +40,7 @@ def events(folder):
 
 def was_taken_back(city, folder):
     """With nobody the worse for it, by either judge."""
-    assert city.desk.is_stored and not (
+    assert city.order_client.is_stored and not (
         city.report.longest_outage_s or city.report.not_judged or clauses(folder)
     )
     ordered, *_, refusal = (event for event in events(folder) if event["do"] == "apply")
@@ -193,7 +193,7 @@ def test_w780_an_apply_is_stored_or_refused_though_the_head_end_and_a_controller
         city.wait(4)
         city.do("restart", head_end=True, controllers=[2])
         city.wait(6)
-    is_refused, stored = any("refused" in event for event in events(tmp_path)), city.desk.stored
+    is_refused, stored = any("refused" in event for event in events(tmp_path)), city.order_client.stored
     assert ("new" in stored.mesh_in(DIAMOND).access_point_index) != is_refused and stored.phase is Phase.DONE
     assert (is_refused or after_s) and not (city.report.not_judged or clauses(tmp_path))
 
@@ -202,11 +202,11 @@ def test_w780_the_leader_takes_back_an_apply_that_its_sender_never_confirms(tmp_
     with running(DIAMOND, tmp_path, clean=False) as city:
         city.do("guarantee", ap="at-a", least_mbps=1)
         city.do("apply", mesh=document(DIAMOND, without="a"))
-        city.desk._send = lambda _: None
+        city.order_client._send = lambda _: None
         city.wait(1)
-        assert city.desk.stored.phase is Phase.UNCONFIRMED and city.plan.drained == {1}
+        assert city.order_client.stored.phase is Phase.UNCONFIRMED and city.plan.drained == {1}
         city.wait(5)
-    stored = city.desk.stored
+    stored = city.order_client.stored
     assert (stored.phase, stored.alteration, stored.least_mbps) == (Phase.DONE, None, (("at-a", 1),))
 
 
@@ -225,7 +225,7 @@ def test_w823_moves_in_quick_succession_are_neither_late_nor_refused(tmp_path, g
 
 def test_both_judges_catch_a_refusal_that_comes_late(tmp_path, monkeypatch):
     keep_off(monkeypatch)
-    monkeypatch.setattr("lanterncast.faults.desk.DUE_S", 3.1)
+    monkeypatch.setattr("lanterncast.emulator.faults.order_client.DUE_S", 3.1)
     with running(DIAMOND, tmp_path, clean=False) as city:
         city.do("apply", mesh=with_roof(document(DIAMOND, without="c"), "n", "a", "d"))
         city.wait(7)

@@ -4,12 +4,12 @@ from dataclasses import replace
 
 import pytest
 
-from lanterncast.audit import run_audit
-from lanterncast.controller.installation import Installation, install
+from lanterncast.emulator.simulation.simulation import Simulation
 from lanterncast.model.scenario import Event, Scenario
+from lanterncast.nodes.controller.installation import Installation, install
+from lanterncast.nodes.relay import relay as relay_module
 from lanterncast.record.record import RecordWriter
-from lanterncast.relay import relay as relay_module
-from lanterncast.simulation.simulation import Simulation
+from lanterncast.tools.audit import run_audit
 from tests.simulation.stories import running, sketch
 from tests.simulation.test_rescue_on_the_air import EVERYTHING, TOWN
 from tests.simulation.watching import dark

@@ -2,8 +2,8 @@ from dataclasses import replace
 
 import pytest
 
-from lanterncast.encoding.encoder import MIN_LAYER_KBPS
 from lanterncast.model.mesh import Layer, Radio
+from lanterncast.video.encoding.encoder import MIN_LAYER_KBPS
 from tests.simulation.stories import running, sketch
 from tests.simulation.watching import play_out
 

@@ -5,9 +5,9 @@ import json
 import pytest
 
 from benchmarks.takeovers import PLANNED_S, UNPLANNED_S, Freezes, lose_the_active_one
-from lanterncast.head_end.tenure import Tenure
-from lanterncast.simulation.swarm import run_seed
-from lanterncast.wire.tenure import term_frames
+from lanterncast.emulator.simulation.swarm import run_seed
+from lanterncast.nodes.head_end.tenure import Tenure
+from lanterncast.protocol.messages.tenure import term_frames
 from tests.simulation.stories import flap, quick_line, running, sketch
 from tests.simulation.test_known_breaches import open_bug, raise_if_late
 from tests.simulation.watching import dark, layers_at, longest_break_s, play_out
@@ -17,7 +17,11 @@ TWO_TOWNS = sketch("gab", "hcd", gateways="gh")
 
 
 def active_ones(city):
-    return [seat for seat in city.world.working_head_ends() if city.head_ends[seat].head_end]
+    return [
+        head_end_index
+        for head_end_index in city.world.working_head_ends()
+        if city.head_ends[head_end_index].head_end
+    ]
 
 
 @pytest.mark.parametrize("way", ["kill", "pause", "isolate"])

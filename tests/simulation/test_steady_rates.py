@@ -1,6 +1,6 @@
 """What standing loss and failures cost those whom they need not touch, and whether that is won back."""
 
-from lanterncast.maps.generate import generate_city
+from lanterncast.tools.maps.generate import generate_city
 from tests.simulation.stories import running
 from tests.simulation.watching import play_out
 

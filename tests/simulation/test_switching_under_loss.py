@@ -1,7 +1,7 @@
 """Two unrelated plans take turns, so that nearly every row and path changes while links lose packets."""
 
 from benchmarks.lossy_switches import relays_that_fall, two_plans
-from lanterncast.maps.generate import generate_city
+from lanterncast.tools.maps.generate import generate_city
 
 
 def test_a_whole_new_table_costs_no_access_point_a_picture(tmp_path):

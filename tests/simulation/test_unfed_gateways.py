@@ -2,7 +2,7 @@
 
 import pytest
 
-from lanterncast.relay.relay import Relay
+from lanterncast.nodes.relay.relay import Relay
 from tests.simulation.stories import parent_of, running, sketch
 from tests.simulation.watching import held_at, layers_at, longest_break_s, play_out
 

@@ -4,10 +4,10 @@ from collections import Counter
 
 import pytest
 
-from lanterncast.head_end.head_end import HeadEnd
-from lanterncast.maps.generate import generate_city
-from lanterncast.relay.pieces import Pieces
-from lanterncast.wire import wards
+from lanterncast.nodes.head_end.head_end import HeadEnd
+from lanterncast.nodes.relay.pieces import Pieces
+from lanterncast.protocol.messages import wards
+from lanterncast.tools.maps.generate import generate_city
 from tests.simulation.stories import running
 from tests.simulation.watching import dark
 

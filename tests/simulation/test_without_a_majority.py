@@ -5,8 +5,8 @@ from dataclasses import replace
 import pytest
 from msgspec import structs
 
-from lanterncast.head_end.stopgap import Stopgap
 from lanterncast.model.mesh import Radio
+from lanterncast.nodes.head_end.fallback_rescue import FallbackRescue
 from tests.simulation.stories import parent_of, running, sketch
 from tests.simulation.test_growth import add
 from tests.simulation.watching import dark, longest_break_s, play_out
@@ -175,7 +175,7 @@ def test_f15_no_stopgap_overtakes_a_head_end_that_is_away_and_remembers(tmp_path
 
 
 def test_w63_the_audit_sees_a_stopgap_that_fails(tmp_path, monkeypatch):
-    monkeypatch.setattr(Stopgap, "hear", lambda *_: None)
+    monkeypatch.setattr(FallbackRescue, "hear", lambda *_: None)
     mesh = sketch("ga")
     with running(replace(mesh, access_points=mesh.access_points[1:]), tmp_path, clean=False) as city:
         city.do("kill", controllers=[0, 1], head_end=True)

@@ -6,7 +6,7 @@ starved for two seconds, and `layers_of` and `dark` look at both.
 
 import numpy as np
 
-from lanterncast.audit.outages import AT_LAUNCH
+from lanterncast.tools.audit.outages import AT_LAUNCH
 
 FRESH_S = 1.0
 """A relay that holds no newer picture is starved."""

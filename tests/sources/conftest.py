@@ -1,6 +1,6 @@
 import pytest
 
-from lanterncast.sources import inlets
+from lanterncast.video.sources import inlets
 
 PATIENT_S = 120
 

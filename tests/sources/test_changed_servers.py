@@ -7,9 +7,9 @@ from urllib.error import HTTPError
 
 import pytest
 
-from lanterncast.sources.sources import open_source
-from lanterncast.sources.switcher import STEADY_TICKS, Switcher
-from lanterncast.sources.web_file import WebFile
+from lanterncast.video.sources.sources import open_source
+from lanterncast.video.sources.switcher import STEADY_TICKS, Switcher
+from lanterncast.video.sources.web_file import WebFile
 from tests.sources.test_feeds import needs_ffmpeg
 from tests.sources.test_films_go_on import SIZE, eventually, ffmpeg, film, next_picture, site  # noqa: F401
 

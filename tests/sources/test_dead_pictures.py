@@ -8,12 +8,12 @@ import av
 import pytest
 
 from lanterncast.record.shows import Shows
-from lanterncast.sources.freezing import Freezing
-from lanterncast.sources.inlets import Inlet
-from lanterncast.sources.reopening import Tape
-from lanterncast.sources.sources import open_source
-from lanterncast.sources.tracks import moments
-from lanterncast.stream.sizes import Size
+from lanterncast.video.sources.freezing import Freezing
+from lanterncast.video.sources.inlets import Inlet
+from lanterncast.video.sources.reopening import Tape
+from lanterncast.video.sources.sources import open_source
+from lanterncast.video.sources.tracks import moments
+from lanterncast.video.stream.sizes import Size
 from tests.sources.test_feeds import ffmpeg, is_loud, needs_ffmpeg
 from tests.sources.test_hls import site
 from tests.sources.test_sources import SIZE

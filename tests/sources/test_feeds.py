@@ -14,11 +14,11 @@ import numpy as np
 import pytest
 
 from lanterncast.record.shows import Shows
-from lanterncast.sources import inlets, tracks
-from lanterncast.sources.inlets import Inlet
-from lanterncast.sources.media import Moment
-from lanterncast.sources.sources import check_source, open_source
-from lanterncast.sources.tracks import Tracks, moments
+from lanterncast.video.sources import inlets, tracks
+from lanterncast.video.sources.inlets import Inlet
+from lanterncast.video.sources.media import Moment
+from lanterncast.video.sources.sources import check_source, open_source
+from lanterncast.video.sources.tracks import Tracks, moments
 from tests.cluster.rig import eventually
 from tests.encoding.clips import free_port, loudest_hz, write_video
 from tests.sources.test_sources import SIZE
@@ -52,7 +52,7 @@ def fed(path, monkeypatch, comes_s=lambda time_s: time_s):
     monkeypatch.setattr(tracks, "packets", on_time)
     with av.open(SimpleNamespace(read=io.BytesIO(path.read_bytes()).read)) as container:
         feed = Tracks(container, SIZE, is_feed=True)
-        assert feed.manner.is_live
+        assert feed.traits.is_live
         for _ in feed.read():
             pass
     return came[next(at for at, moment in enumerate(came) if isinstance(moment, Moment)) :]

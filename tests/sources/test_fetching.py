@@ -16,10 +16,10 @@ import numpy as np
 import pytest
 
 from lanterncast.model.errors import UserError
-from lanterncast.sources import inlets, tracks
-from lanterncast.sources.sources import check_source
-from lanterncast.sources.timeline import MAX_BEHIND_S, STANDING_TICKS, Manner, Timeline
-from lanterncast.sources.tracks import Tracks
+from lanterncast.video.sources import inlets, tracks
+from lanterncast.video.sources.sources import check_source
+from lanterncast.video.sources.timeline import MAX_BEHIND_S, STANDING_TICKS, SourceTraits, Timeline
+from lanterncast.video.sources.tracks import Tracks
 from tests.encoding.clips import write_video
 from tests.sources.test_feeds import ffmpeg, needs_ffmpeg
 from tests.sources.test_sources import SIZE
@@ -59,7 +59,7 @@ def test_e2_a_camera_on_http_skips_what_has_piled_up_and_a_file_there_does_not(
 
 @pytest.mark.parametrize("pictures_per_tick", [1, 1.02, 1.5])
 def test_e2_a_feed_is_caught_up_with_after_a_pause_and_when_its_clock_is_fast(pictures_per_tick):
-    timeline, made, behind = Timeline(Manner(True, True, False, 1.5, 0)), 0, []
+    timeline, made, behind = Timeline(SourceTraits(True, True, False, 1.5, 0)), 0, []
     for tick in range(3000):
         while made < tick * pictures_per_tick:
             timeline.put_picture(timeline.place_picture(made / 30, 1 / 30), made)

@@ -7,9 +7,9 @@ from itertools import count
 import pytest
 
 from lanterncast.record.shows import Shows
-from lanterncast.sources.film import FileSource
-from lanterncast.sources.sources import open_source
-from lanterncast.sources.switcher import Switcher
+from lanterncast.video.sources.film import FileSource
+from lanterncast.video.sources.sources import open_source
+from lanterncast.video.sources.switcher import Switcher
 from tests.cluster.rig import eventually
 from tests.sources.test_changed_servers import STILL
 from tests.sources.test_feeds import ffmpeg, needs_ffmpeg

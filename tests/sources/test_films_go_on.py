@@ -8,12 +8,12 @@ from itertools import count
 import pytest
 
 from lanterncast.record.shows import Shows
-from lanterncast.sources import inlets, web_file
-from lanterncast.sources.film import FileSource
-from lanterncast.sources.fitting import Fitter
-from lanterncast.sources.sources import open_source
-from lanterncast.sources.switcher import Switcher
-from lanterncast.sources.tracks import moments
+from lanterncast.video.sources import inlets, web_file
+from lanterncast.video.sources.film import FileSource
+from lanterncast.video.sources.fitting import Fitter
+from lanterncast.video.sources.sources import open_source
+from lanterncast.video.sources.switcher import Switcher
+from lanterncast.video.sources.tracks import moments
 from tests.cluster.rig import eventually
 from tests.sources.test_feeds import ffmpeg, needs_ffmpeg
 from tests.sources.test_fetching import serving
@@ -208,7 +208,7 @@ def test_e40_a_standby_finds_the_same_picture_after_a_splice_that_samples_miss(
     ffmpeg("-i", film, "-t 5 -c copy", tmp_path / "1.ts")
     ffmpeg("-ss 10 -i", film, f"-c copy -output_ts_offset {5 - step_s}", tmp_path / "2.ts")
     (path := tmp_path / "joined.ts").write_bytes(b"".join((tmp_path / f"{n}.ts").read_bytes() for n in "12"))
-    monkeypatch.setattr("lanterncast.sources.film.marks_of", lambda *_: [])
+    monkeypatch.setattr("lanterncast.video.sources.film.marks_of", lambda *_: [])
     with ExitStack() as stack:
         active, standby = (
             stack.enter_context(closing(Switcher([open_source(str(path), SIZE)], "a"))) for _ in "ab"

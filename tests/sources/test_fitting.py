@@ -6,10 +6,10 @@ import av
 import numpy as np
 import pytest
 
-from lanterncast.sources.fitting import Fitter
-from lanterncast.sources.hdr import HLG, PQ
-from lanterncast.sources.sources import open_source
-from lanterncast.stream.sizes import Size
+from lanterncast.video.sources.fitting import Fitter
+from lanterncast.video.sources.hdr import HLG, PQ
+from lanterncast.video.sources.sources import open_source
+from lanterncast.video.stream.sizes import Size
 from tests.sources.test_feeds import ffmpeg, needs_ffmpeg
 
 SIZE = Size(320, 180)

@@ -6,10 +6,10 @@ from contextlib import closing
 
 import pytest
 
-from lanterncast.sources import interleaving
-from lanterncast.sources.inlets import Inlet
-from lanterncast.sources.segments import made_whole
-from lanterncast.sources.tracks import Tracks
+from lanterncast.video.sources import interleaving
+from lanterncast.video.sources.inlets import Inlet
+from lanterncast.video.sources.segments import made_whole
+from lanterncast.video.sources.tracks import Tracks
 from tests.sources.test_feeds import ffmpeg, is_loud, needs_ffmpeg
 from tests.sources.test_hls import site
 from tests.sources.test_sources import SIZE

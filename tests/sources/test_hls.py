@@ -13,10 +13,10 @@ import av
 import pytest
 
 from lanterncast.model.errors import UserError
-from lanterncast.sources import downloads, hls, inlets
-from lanterncast.sources.inlets import Inlet
-from lanterncast.sources.sources import check_source
-from lanterncast.sources.tracks import moments
+from lanterncast.video.sources import downloads, hls, inlets
+from lanterncast.video.sources.inlets import Inlet
+from lanterncast.video.sources.sources import check_source
+from lanterncast.video.sources.tracks import moments
 from tests.encoding.clips import write_video
 from tests.sources.test_feeds import ffmpeg, needs_ffmpeg
 from tests.sources.test_fetching import serving

@@ -12,12 +12,12 @@ import av
 import pytest
 
 from lanterncast.model.errors import UserError
-from lanterncast.sources import downloads, hls, hls_tracks, playlists
-from lanterncast.sources.downloads import Downloads
-from lanterncast.sources.inlets import Inlet
-from lanterncast.sources.segments import is_media
-from lanterncast.sources.sources import check_source
-from lanterncast.sources.tracks import Tracks, moments
+from lanterncast.video.sources import downloads, hls, hls_tracks, playlists
+from lanterncast.video.sources.downloads import Downloads
+from lanterncast.video.sources.inlets import Inlet
+from lanterncast.video.sources.segments import is_media
+from lanterncast.video.sources.sources import check_source
+from lanterncast.video.sources.tracks import Tracks, moments
 from tests.encoding.clips import write_video
 from tests.sources.test_feeds import FEEDS, ffmpeg, needs_ffmpeg
 from tests.sources.test_hls import END, live, master, pictures, playlist, site, write_programme  # noqa: F401

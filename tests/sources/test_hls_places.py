@@ -5,8 +5,8 @@ from itertools import count
 
 import pytest
 
-from lanterncast.sources import hls
-from lanterncast.sources.sources import open_source
+from lanterncast.video.sources import hls
+from lanterncast.video.sources.sources import open_source
 from tests.cluster.rig import eventually
 from tests.sources.test_feeds import ffmpeg, needs_ffmpeg
 from tests.sources.test_films_go_on import next_picture

@@ -5,9 +5,9 @@ from itertools import count
 import pytest
 
 from lanterncast.record.shows import Shows
-from lanterncast.sources import hls
-from lanterncast.sources.inlets import Inlet
-from lanterncast.sources.tracks import Tracks, moments
+from lanterncast.video.sources import hls
+from lanterncast.video.sources.inlets import Inlet
+from lanterncast.video.sources.tracks import Tracks, moments
 from tests.sources.test_feeds import ffmpeg, is_loud, needs_ffmpeg
 from tests.sources.test_hls import END, site
 from tests.sources.test_sources import SIZE

@@ -2,11 +2,11 @@
 
 import pytest
 
-from lanterncast.sources import playlists
-from lanterncast.sources.hls_tracks import Live, Track
-from lanterncast.sources.inlets import Inlet
-from lanterncast.sources.local_hls import rest_of
-from lanterncast.sources.tracks import moments
+from lanterncast.video.sources import playlists
+from lanterncast.video.sources.hls_tracks import Live, Track
+from lanterncast.video.sources.inlets import Inlet
+from lanterncast.video.sources.local_hls import rest_of
+from lanterncast.video.sources.tracks import moments
 from tests.encoding.clips import write_video
 from tests.sources.test_feeds import ffmpeg, needs_ffmpeg
 from tests.sources.test_hls import site

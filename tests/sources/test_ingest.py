@@ -16,10 +16,10 @@ from hypothesis import strategies as st
 
 from lanterncast.model.errors import UserError
 from lanterncast.record.shows import Shows
-from lanterncast.sources import damage, inlets
-from lanterncast.sources.ingest import amf, chunks, door, rtmp, srt
-from lanterncast.sources.inlets import check_form, endpoint, for_second_head_end, name_of, public_name
-from lanterncast.sources.sources import check_source, open_source
+from lanterncast.video.sources import damage, inlets
+from lanterncast.video.sources.ingest import amf, chunks, door, rtmp, srt
+from lanterncast.video.sources.inlets import check_form, endpoint, for_second_head_end, name_of, public_name
+from lanterncast.video.sources.sources import check_source, open_source
 from tests.cluster.rig import PATIENCE_S, eventually
 from tests.encoding.clips import free_port
 from tests.sources.test_sources import SIZE, until

@@ -9,11 +9,11 @@ from unittest.mock import Mock
 import av
 import pytest
 
-from lanterncast.sources import inlets, seeking, splices, tracks
-from lanterncast.sources.film import FileSource
-from lanterncast.sources.ingest import rtmp
-from lanterncast.sources.ingest.chunks import Kind, Message
-from lanterncast.stream.sizes import Size
+from lanterncast.video.sources import inlets, seeking, splices, tracks
+from lanterncast.video.sources.film import FileSource
+from lanterncast.video.sources.ingest import rtmp
+from lanterncast.video.sources.ingest.chunks import Kind, Message
+from lanterncast.video.stream.sizes import Size
 from tests.encoding.clips import write_video
 from tests.sources.test_feeds import ffmpeg, needs_ffmpeg
 

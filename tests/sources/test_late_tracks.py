@@ -7,12 +7,12 @@ import av
 import pytest
 
 from lanterncast.record.shows import Shows
-from lanterncast.sources import reopening
-from lanterncast.sources.inlets import Inlet
-from lanterncast.sources.media import Moment
-from lanterncast.sources.reopening import Tape
-from lanterncast.sources.sources import open_source
-from lanterncast.sources.tracks import moments
+from lanterncast.video.sources import reopening
+from lanterncast.video.sources.inlets import Inlet
+from lanterncast.video.sources.media import Moment
+from lanterncast.video.sources.reopening import Tape
+from lanterncast.video.sources.sources import open_source
+from lanterncast.video.sources.tracks import moments
 from tests.sources.test_feeds import FEEDS, beeps, ffmpeg, flashes, is_loud, needs_ffmpeg
 from tests.sources.test_hls import END, site
 from tests.sources.test_sources import SIZE

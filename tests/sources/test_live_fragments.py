@@ -8,10 +8,10 @@ import av
 import pytest
 
 from lanterncast.record.shows import Shows
-from lanterncast.sources import inlets
-from lanterncast.sources.decoding import DECODER_THREADS
-from lanterncast.sources.timeline import MAX_BEHIND_S
-from lanterncast.sources.tracks import Tracks
+from lanterncast.video.sources import inlets
+from lanterncast.video.sources.decoding import DECODER_THREADS
+from lanterncast.video.sources.timeline import MAX_BEHIND_S
+from lanterncast.video.sources.tracks import Tracks
 from tests.sources.test_feeds import ffmpeg, is_loud, needs_ffmpeg
 from tests.sources.test_hls import site
 from tests.sources.test_sources import SIZE
@@ -58,7 +58,7 @@ def play(tmp_path, monkeypatch):
                 yield ahead.popleft()
 
         monkeypatch.setattr(Tracks, "_packets", arriving)
-        monkeypatch.setattr("lanterncast.sources.tracks.read_ahead", read_ahead)
+        monkeypatch.setattr("lanterncast.video.sources.tracks.read_ahead", read_ahead)
         path = fragmented(tmp_path / "v.mp4", keyframes_s, options, sound_s)
         with path.open("rb") as file, av.open(SimpleNamespace(read=file.read)) as container:
             tracks = Tracks(container, SIZE, is_feed=True)

@@ -10,10 +10,10 @@ from unittest.mock import Mock
 import av
 import pytest
 
-from lanterncast.encoding.clip import Clip
 from lanterncast.record.shows import Shows
-from lanterncast.sources.film import READ_AHEAD_MOMENTS
-from lanterncast.sources.sources import open_source
+from lanterncast.video.encoding.clip import Clip
+from lanterncast.video.sources.film import READ_AHEAD_MOMENTS
+from lanterncast.video.sources.sources import open_source
 from tests.cluster.rig import eventually
 from tests.encoding.clips import SLOW_RADIO, SMALL_LAYERS, write_video
 from tests.sources.test_sources import SIZE, seconds_shown

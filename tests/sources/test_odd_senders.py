@@ -10,11 +10,11 @@ from unittest.mock import MagicMock
 
 import pytest
 
-from lanterncast.sources import reopening, workload
-from lanterncast.sources.ingest import udp
-from lanterncast.sources.inlets import Inlet
-from lanterncast.sources.sources import open_source
-from lanterncast.sources.tracks import Tracks
+from lanterncast.video.sources import reopening, workload
+from lanterncast.video.sources.ingest import udp
+from lanterncast.video.sources.inlets import Inlet
+from lanterncast.video.sources.sources import open_source
+from lanterncast.video.sources.tracks import Tracks
 from tests.encoding.clips import loudest_hz
 from tests.sources.test_feeds import FEEDS, ffmpeg, needs_ffmpeg, played
 from tests.sources.test_fetching import serving

@@ -6,8 +6,8 @@ from unittest.mock import Mock
 import av
 import pytest
 
-from lanterncast.sources.fetching import Fetcher
-from lanterncast.sources.hls import Hls
+from lanterncast.video.sources.fetching import Fetcher
+from lanterncast.video.sources.hls import Hls
 
 
 def test_t743_one_bad_answer_does_not_make_a_camera_hls_for_good(monkeypatch):

@@ -8,9 +8,9 @@ import numpy as np
 import pytest
 
 from lanterncast.record.shows import Shows
-from lanterncast.sources.decoding import PictureDecoder
-from lanterncast.sources.media import Moment
-from lanterncast.sources.timeline import MAX_SKEW_S, Manner, Timeline
+from lanterncast.video.sources.decoding import PictureDecoder
+from lanterncast.video.sources.media import Moment
+from lanterncast.video.sources.timeline import MAX_SKEW_S, SourceTraits, Timeline
 from tests.sources.test_feeds import fed, ffmpeg, is_loud, needs_ffmpeg
 
 SECONDS, PIECE_S = 30, 0.02
@@ -20,7 +20,7 @@ def last_ten_seconds(picture_comes_s, sound_comes_s):
     """Of what is played. The two functions give the time at which a stamp arrives."""
     pictures = [(picture_comes_s(at / 30), at / 30, False) for at in range(60 * SECONDS)]
     sounds = [(sound_comes_s(at * PIECE_S), at * PIECE_S, True) for at in range(100 * SECONDS)]
-    timeline, came = Timeline(Manner(True, True, True, MAX_SKEW_S, 30)), []
+    timeline, came = Timeline(SourceTraits(True, True, True, MAX_SKEW_S, 30)), []
     for now_s, stamp_s, is_sound in sorted(each for each in pictures + sounds if each[0] < SECONDS):
         while len(came) < 30 * now_s:
             came.append(timeline.take())

@@ -7,9 +7,9 @@ from contextlib import closing
 
 import pytest
 
-from lanterncast.sources.ingest.amf import command, encode_values
-from lanterncast.sources.ingest.chunks import Kind, Message, Unchunker, flv_tag
-from lanterncast.sources.ingest.rtmp import RtmpDoor
+from lanterncast.video.sources.ingest.amf import command, encode_values
+from lanterncast.video.sources.ingest.chunks import Kind, Message, Unchunker, flv_tag
+from lanterncast.video.sources.ingest.rtmp import RtmpDoor
 from tests.cluster.rig import PATIENCE_S, eventually
 
 KEY = "open-sesame-123"

@@ -5,8 +5,8 @@ import socket
 import pytest
 
 from lanterncast.model.errors import UserError
-from lanterncast.sources.inlets import name_of, public_name
-from lanterncast.sources.sources import check_source
+from lanterncast.video.sources.inlets import name_of, public_name
+from lanterncast.video.sources.sources import check_source
 
 FORMS = [
     "127.0.0.1:sesame/sesame@{}/stage",

@@ -5,10 +5,10 @@ from itertools import islice
 
 import pytest
 
-from lanterncast.sources.film import FileSource
-from lanterncast.sources.inlets import Inlet
-from lanterncast.sources.tracks import Tracks
-from lanterncast.stream.sizes import Size
+from lanterncast.video.sources.film import FileSource
+from lanterncast.video.sources.inlets import Inlet
+from lanterncast.video.sources.tracks import Tracks
+from lanterncast.video.stream.sizes import Size
 from tests.sources.test_feeds import ffmpeg, is_loud, needs_ffmpeg
 from tests.sources.test_hls import site
 

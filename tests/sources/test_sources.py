@@ -19,9 +19,9 @@ import pytest
 
 from lanterncast.model.errors import UserError
 from lanterncast.record.shows import Shows
-from lanterncast.sources.pattern import slate
-from lanterncast.sources.sources import check_source, open_source
-from lanterncast.stream.sizes import Size
+from lanterncast.video.sources.pattern import slate
+from lanterncast.video.sources.sources import check_source, open_source
+from lanterncast.video.stream.sizes import Size
 from tests.cluster.rig import eventually
 from tests.encoding.clips import TONE_HZ, free_port, loudest_hz, write_video
 

@@ -5,8 +5,8 @@ from tests.sources.test_ingest import needs_srt
 
 SCRIPT = """
 import atexit, time, psutil
-from lanterncast.sources.ingest.srt import SrtDoor
-from lanterncast.sources.ingest.srt_settings import Settings
+from lanterncast.video.sources.ingest.srt import SrtDoor
+from lanterncast.video.sources.ingest.srt_settings import Settings
 
 def wait_for_its_threads():
     # A thread that has been joined is listed for a moment more.

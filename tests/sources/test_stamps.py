@@ -8,11 +8,11 @@ import numpy as np
 import pytest
 
 from lanterncast.record.shows import Shows
-from lanterncast.sources.media import Moment
-from lanterncast.sources.reopening import Tape
-from lanterncast.sources.sources import open_source
-from lanterncast.sources.timeline import MAX_SKEW_S, Manner, Timeline
-from lanterncast.sources.tracks import Tracks
+from lanterncast.video.sources.media import Moment
+from lanterncast.video.sources.reopening import Tape
+from lanterncast.video.sources.sources import open_source
+from lanterncast.video.sources.timeline import MAX_SKEW_S, SourceTraits, Timeline
+from lanterncast.video.sources.tracks import Tracks
 from tests.sources.test_feeds import beeps, ffmpeg, flashes, needs_ffmpeg, played
 from tests.sources.test_sources import SIZE
 
@@ -83,7 +83,7 @@ def test_w119_tracks_that_were_taken_for_spliced_go_back_to_their_stamps(
     """A camera's first RTCP report steps one track so."""
     pictures = [(at / 30, at / 30 + picture_step_s * (at > 150), False) for at in range(600)]
     sounds = [(at / 50, at / 50 + sound_early_s + sound_step_s * (at > 250), True) for at in range(1000)]
-    timeline, came = Timeline(Manner(True, True, True, MAX_SKEW_S, 30)), []
+    timeline, came = Timeline(SourceTraits(True, True, True, MAX_SKEW_S, 30)), []
     for now_s, stamp_s, is_sound in sorted(pictures + sounds):
         while len(came) < 30 * now_s:
             came.append(timeline.take())

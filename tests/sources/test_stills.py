@@ -8,8 +8,8 @@ import pytest
 
 from lanterncast.model.errors import UserError
 from lanterncast.record.shows import Shows
-from lanterncast.sources.fitting import Fitter
-from lanterncast.sources.sources import check_source, open_source
+from lanterncast.video.sources.fitting import Fitter
+from lanterncast.video.sources.sources import check_source, open_source
 from tests.encoding.clips import write_video
 from tests.sources.test_feeds import FEEDS, ffmpeg, needs_ffmpeg
 from tests.sources.test_sources import SIZE

@@ -8,16 +8,16 @@ import av
 import numpy as np
 import pytest
 
-from lanterncast.cluster.source_watch import SourceWatch
+from lanterncast.emulator.cluster.source_watch import SourceWatch
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Radio
-from lanterncast.net.reporting import Sourced
+from lanterncast.protocol.net.reporting import Sourced
 from lanterncast.record.shows import Shows
-from lanterncast.sources.media import Moment
-from lanterncast.sources.pattern import Pattern
-from lanterncast.sources.sources import check_sources, open_source
-from lanterncast.sources.switcher import STEADY_TICKS, Switcher
-from lanterncast.stream.sizes import Size
+from lanterncast.video.sources.media import Moment
+from lanterncast.video.sources.pattern import Pattern
+from lanterncast.video.sources.sources import check_sources, open_source
+from lanterncast.video.sources.switcher import STEADY_TICKS, Switcher
+from lanterncast.video.stream.sizes import Size
 from tests.encoding.clips import free_port, tone, write_video
 
 SIZE = Size(160, 90)

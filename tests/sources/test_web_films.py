@@ -9,11 +9,11 @@ from types import SimpleNamespace
 import av
 import pytest
 
-from lanterncast.sources import inlets, interleaving, web_file
-from lanterncast.sources.inlets import Inlet
-from lanterncast.sources.interleaving import Headway
-from lanterncast.sources.sources import check_source, open_source
-from lanterncast.sources.tracks import Tracks, moments
+from lanterncast.video.sources import inlets, interleaving, web_file
+from lanterncast.video.sources.inlets import Inlet
+from lanterncast.video.sources.interleaving import Headway
+from lanterncast.video.sources.sources import check_source, open_source
+from lanterncast.video.sources.tracks import Tracks, moments
 from tests.sources.test_feeds import ffmpeg, needs_ffmpeg
 from tests.sources.test_fetching import serving
 from tests.sources.test_films_go_on import next_picture

@@ -6,10 +6,10 @@ import inspect
 import zlib
 
 from benchmarks.store_rig import PATIENCE_S, Rig, running_rig
-from lanterncast.controller.store.binary import find_etcd
-from lanterncast.controller.store.peers import AskStatus, Peers
-from lanterncast.controller.store.reader import committed
-from lanterncast.controller.store.statuses import Running, Status
+from lanterncast.nodes.controller.store.binary import find_etcd
+from lanterncast.nodes.controller.store.peers import AskStatus, Peers
+from lanterncast.nodes.controller.store.reader import committed
+from lanterncast.nodes.controller.store.statuses import Running, Status
 
 
 def with_controllers(count):
@@ -18,8 +18,8 @@ def with_controllers(count):
     def decorate(story):
         async def tell(folder):
             async with asyncio.timeout(3 * PATIENCE_S), running_rig(folder, count) as rig:
-                for seat in rig.all:
-                    await rig.commit(seat)
+                for member_index in rig.all:
+                    await rig.commit(member_index)
                 await rig.until_witness_is_trusted()
                 await story(rig)
 
@@ -34,22 +34,22 @@ def with_controllers(count):
     return decorate
 
 
-async def status(rig, seat):
-    return await Peers(rig.cluster).ask(seat, AskStatus(), Status, PATIENCE_S)
+async def status(rig, member_index):
+    return await Peers(rig.cluster).ask(member_index, AskStatus(), Status, PATIENCE_S)
 
 
 async def etcd_leader(rig):
     while True:
-        for seat in rig.seats:
-            if isinstance(found := await status(rig, seat), Running) and found.leads:
-                return seat
+        for member_index in rig.members:
+            if isinstance(found := await status(rig, member_index), Running) and found.leads:
+                return member_index
         await asyncio.sleep(0.05)
 
 
-async def assert_holds(rig, commit, *seats):
+async def assert_holds(rig, commit, *members):
     """Each of these can commit again, and the store still has `commit` in its place."""
-    for seat in seats:
-        assert (await rig.commit(seat, mark=-1)).plan.epoch > commit.plan.epoch
+    for member_index in members:
+        assert (await rig.commit(member_index, mark=-1)).plan.epoch > commit.plan.epoch
     reader = committed(rig.cluster)
     async for stored, _ in reader:
         if stored.plan.epoch >= commit.plan.epoch:
@@ -57,18 +57,18 @@ async def assert_holds(rig, commit, *seats):
             await reader.aclose()
 
 
-async def nobody_commits(rig, *seats):
+async def nobody_commits(rig, *members):
     for _ in range(2):
-        assert not any(await asyncio.gather(*(rig.try_commit(seat) for seat in seats)))
+        assert not any(await asyncio.gather(*(rig.try_commit(member_index) for member_index in members)))
 
 
-def cut_power(rig, *seats):
-    rig.kill(*seats)
-    rig.reboot(*seats)
+def cut_power(rig, *members):
+    rig.kill(*members)
+    rig.reboot(*members)
 
 
-async def until_logged(rig, seat, words):
-    while not rig.log(seat).exists() or words not in rig.log(seat).read_text():
+async def until_logged(rig, member_index, words):
+    while not rig.log(member_index).exists() or words not in rig.log(member_index).read_text():
         await asyncio.sleep(0.05)
 
 
@@ -85,7 +85,7 @@ def run_of(count, folder, story, **options):
 
 
 async def commit_on_each(rig):
-    return [await rig.commit(seat, mark=7) for seat in rig.all][-1]
+    return [await rig.commit(member_index, mark=7) for member_index in rig.all][-1]
 
 
 outcome = Rig.outcome

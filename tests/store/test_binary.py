@@ -3,10 +3,10 @@ import shutil
 
 import pytest
 
-from lanterncast.controller.store import binary
-from lanterncast.controller.store.binary import find_etcd
-from lanterncast.controller.store.disk import Disk
 from lanterncast.model.errors import Unavailable, UserError
+from lanterncast.nodes.controller.store import binary
+from lanterncast.nodes.controller.store.binary import find_etcd
+from lanterncast.nodes.controller.store.disk import Disk
 
 
 def find_afresh():

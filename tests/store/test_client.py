@@ -5,9 +5,9 @@ from types import SimpleNamespace
 
 import msgspec
 
-from lanterncast.controller.effects import Head
-from lanterncast.controller.store.client import Client
-from lanterncast.controller.store.keys import HEAD, MAX_REQUEST_BYTES, Version, epoch_key
+from lanterncast.nodes.controller.effects import Head
+from lanterncast.nodes.controller.store.client import Client
+from lanterncast.nodes.controller.store.keys import HEAD, MAX_REQUEST_BYTES, Version, epoch_key
 
 
 def test_a_large_seed_is_not_sent_again_while_etcd_is_still_reading_it():

@@ -8,12 +8,19 @@ import msgspec
 import pytest
 
 from benchmarks.store_rig import commit_of
-from lanterncast.controller.effects import Head, ReadStore, StoreFailed, StoreRead, StoreSwapped, SwapStore
-from lanterncast.controller.store import reader
-from lanterncast.controller.store.etcd import EtcdError
-from lanterncast.controller.store.keys import Entry, epoch_key
-from lanterncast.controller.store.reader import Readers, Sighting, earliest_dates
-from lanterncast.controller.store.store import Store
+from lanterncast.nodes.controller.effects import (
+    Head,
+    ReadStore,
+    StoreFailed,
+    StoreRead,
+    StoreSwapped,
+    SwapStore,
+)
+from lanterncast.nodes.controller.store import reader
+from lanterncast.nodes.controller.store.etcd import EtcdError
+from lanterncast.nodes.controller.store.keys import Entry, epoch_key
+from lanterncast.nodes.controller.store.reader import Readers, Sighting, earliest_dates
+from lanterncast.nodes.controller.store.store import Store
 
 
 @pytest.mark.parametrize(

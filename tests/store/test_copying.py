@@ -5,9 +5,9 @@ import contextlib
 from base64 import b64encode
 from types import SimpleNamespace
 
-from lanterncast.controller.store import copying
-from lanterncast.controller.store.disk import HUNG_S, Disk
-from lanterncast.controller.store.keys import REVISION
+from lanterncast.nodes.controller.store import copying
+from lanterncast.nodes.controller.store.disk import HUNG_S, Disk
+from lanterncast.nodes.controller.store.keys import REVISION
 
 
 def test_a_member_whose_etcd_stands_still_is_in_trouble_until_it_has_caught_up(tmp_path, monkeypatch):

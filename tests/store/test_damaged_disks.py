@@ -46,8 +46,8 @@ async def test_one_ruined_disk_does_not_stop_a_restart(rig):
 )
 def test_a_store_that_cannot_be_read_is_left_as_it_is_and_not_started_afresh(tmp_path, harms):
     run_of(len(harms), tmp_path, commit_on_each)
-    for seat, harm in enumerate(harms):
-        harm(tmp_path / f"controller{seat}")
+    for member_index, harm in enumerate(harms):
+        harm(tmp_path / f"controller{member_index}")
     before = stored_bytes(tmp_path)
     assert "stores are damaged" in run_of(len(harms), tmp_path, outcome)
     assert stored_bytes(tmp_path) == before

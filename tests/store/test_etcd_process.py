@@ -8,10 +8,10 @@ import pytest
 from msgspec import structs
 
 from benchmarks.store_rig import PATIENCE_S, running_rig
-from lanterncast.controller.store import command
-from lanterncast.controller.store.binary import find_etcd
-from lanterncast.controller.store.peers import AskStatus, Peers
-from lanterncast.controller.store.statuses import Running, Status, Waiting
+from lanterncast.nodes.controller.store import command
+from lanterncast.nodes.controller.store.binary import find_etcd
+from lanterncast.nodes.controller.store.peers import AskStatus, Peers
+from lanterncast.nodes.controller.store.statuses import Running, Status, Waiting
 from tests.store.stories import (
     assert_holds,
     commit_on_each,
@@ -41,7 +41,7 @@ def test_an_etcd_that_cannot_start_is_named_in_one_line(tmp_path):
 @with_controllers(3)
 async def test_an_etcd_that_crashes_alone_is_replaced(rig):
     commit = await rig.commit(1, mark=7)
-    [etcd] = psutil.Process(rig.seats[1].pid).children()
+    [etcd] = psutil.Process(rig.members[1].pid).children()
     etcd.kill()
     await assert_holds(rig, commit, 1)
 
@@ -52,7 +52,7 @@ async def test_the_one_open_port_answers_only_to_the_secret(rig):
     stranger = Peers(structs.replace(rig.cluster, secret="another secret"))
     assert await stranger.ask(0, AskStatus(), Status, PATIENCE_S) is None
     assert await Peers(rig.cluster).ask(0, "not a question", Status, PATIENCE_S) is None
-    [etcd] = psutil.Process(rig.seats[0].pid).children()
+    [etcd] = psutil.Process(rig.members[0].pid).children()
     assert etcd.net_connections("inet") == []
     await rig.commit(0)
 
@@ -61,7 +61,7 @@ def test_proxy_and_etcd_variables_are_not_obeyed(tmp_path, monkeypatch):
     async def story():
         async with running_rig(tmp_path / ("a deep folder, " * 10), 1) as rig:
             await rig.commit(0)
-            [etcd] = psutil.Process(rig.seats[0].pid).children()
+            [etcd] = psutil.Process(rig.members[0].pid).children()
             assert not {"HTTP_PROXY", "ETCD_NAME"} & etcd.environ().keys()
 
     monkeypatch.setenv("HTTP_PROXY", "not an address")
@@ -74,19 +74,19 @@ def test_proxy_and_etcd_variables_are_not_obeyed(tmp_path, monkeypatch):
 async def test_an_etcd_that_hangs_alone_is_replaced(rig):
     """T36."""
     commit = await rig.commit(0, mark=7)
-    [etcd] = psutil.Process(rig.seats[0].pid).children()
+    [etcd] = psutil.Process(rig.members[0].pid).children()
     etcd.suspend()
     await assert_holds(rig, commit, 0)
 
 
 def test_t69_an_etcd_that_hangs_beside_a_dead_controller_is_not_waited_out(tmp_path, monkeypatch):
     for patience in ("member.MISSED_PROBES", "leaving.LEADERLESS_S"):
-        monkeypatch.setattr(f"lanterncast.controller.store.{patience}", math.inf)
+        monkeypatch.setattr(f"lanterncast.nodes.controller.store.{patience}", math.inf)
 
     async def story(rig):
         commit = await commit_on_each(rig)
         await rig.until_witness_is_trusted()
-        [etcd] = psutil.Process(rig.seats[0].pid).children()
+        [etcd] = psutil.Process(rig.members[0].pid).children()
         etcd.suspend()
         rig.kill(1)
         await assert_holds(rig, commit, 2, 0)

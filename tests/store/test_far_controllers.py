@@ -7,8 +7,8 @@ import time
 
 import pytest
 
-from lanterncast.controller.store import peers
-from lanterncast.net.connections import dial_once
+from lanterncast.nodes.controller.store import peers
+from lanterncast.protocol.net.connections import dial_once
 from tests.store.stories import commit_on_each, run_of
 
 pytestmark = pytest.mark.real_time
@@ -64,6 +64,6 @@ def test_t84_controllers_on_other_continents_found_a_store_and_commit(tmp_path, 
     monkeypatch.setattr(peers, "round_trip_s", lambda _: 2 * ONE_WAY_S)
 
     async def story(rig):
-        return [(await rig.commit(seat)).plan.epoch for seat in (0, 1)]
+        return [(await rig.commit(member_index)).plan.epoch for member_index in (0, 1)]
 
     assert run_of(3, tmp_path, story) == [1, 2]

@@ -2,7 +2,7 @@
 
 import pytest
 
-from lanterncast.controller.store import fetching
+from lanterncast.nodes.controller.store import fetching
 
 
 @pytest.fixture

@@ -7,11 +7,11 @@ import msgspec
 import pytest
 
 from benchmarks.store_rig import commit_of
-from lanterncast.controller.store import files
-from lanterncast.controller.store.files import Damage, newest_of, read_mark, read_salvage
-from lanterncast.controller.store.keys import EPOCHS, HEAD, REVISION, Entry, Version, epoch_key
 from lanterncast.model.errors import UserError
-from lanterncast.wire.store import Level
+from lanterncast.nodes.controller.store import files
+from lanterncast.nodes.controller.store.files import Damage, newest_of, read_mark, read_salvage
+from lanterncast.nodes.controller.store.keys import EPOCHS, HEAD, REVISION, Entry, Version, epoch_key
+from lanterncast.protocol.messages.store import Level
 
 RELEASED = Path(__file__).with_name("released.salvage")
 
@@ -40,7 +40,7 @@ def test_no_changed_bit_of_a_salvage_goes_unnoticed(tmp_path):
 def test_no_changed_bit_of_a_mark_goes_unnoticed(tmp_path, head_ends):
     (tmp_path / "mark").write_bytes(files.packed_mark(Level(5 << 32 | 9, 5), 3, head_ends))
     mark = read_mark(tmp_path)
-    assert (mark.level, mark.seats) == (Level(5 << 32 | 9, 5), 3)
+    assert (mark.level, mark.member_count) == (Level(5 << 32 | 9, 5), 3)
     assert all(found == mark for found in unnoticed_flips(tmp_path / "mark", read_mark))
 
 

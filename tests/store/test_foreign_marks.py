@@ -7,9 +7,9 @@ import time
 import pytest
 from msgspec.structs import replace
 
-from lanterncast.controller.store import files, keys, rules
-from lanterncast.controller.store.disk import Disk
-from lanterncast.wire.store import Level
+from lanterncast.nodes.controller.store import files, keys, rules
+from lanterncast.nodes.controller.store.disk import Disk
+from lanterncast.protocol.messages.store import Level
 from tests.store.stories import commit_on_each, outcome, run_of
 from tests.store.test_restored_disks import at, waiting
 
@@ -50,7 +50,7 @@ def mark_after(folder, revision, step):
 @pytest.mark.parametrize(("revision", "kept"), [(at(9, 1), 0), (at(4, 7), at(4, 7))])
 def test_t581_a_working_cluster_takes_from_a_mark_only_what_cannot_be_its_own(revision, kept, tmp_path):
     mark = mark_after(tmp_path, revision, lambda disk: disk.raise_mark(Level(0, 4), 3, admitted=True))
-    assert (mark.level, mark.seats, mark.head_ends or 1) == (Level(kept, 9), 3, 1)
+    assert (mark.level, mark.member_count, mark.head_ends or 1) == (Level(kept, 9), 3, 1)
 
 
 @pytest.mark.parametrize(

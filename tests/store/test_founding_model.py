@@ -7,9 +7,9 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.store_model import Bounds, Breach, Model
-from benchmarks.store_seats_model import SeatsModel
+from benchmarks.store_resizing_model import ResizingModel
 from benchmarks.store_witness_model import WitnessModel
-from lanterncast.wire.store import Level
+from lanterncast.protocol.messages.store import Level
 
 
 def test_nothing_shown_is_lost_and_a_majority_with_its_disks_and_the_witness_goes_on():
@@ -42,8 +42,8 @@ class WitnessedRevisionIgnored(Model):
 class MarksIgnored(Model):
     def founding(self, statuses, witnessed, head_ends):
         unmarked = {
-            seat: replace(status, salvaged=replace(status.salvaged, mark=Level()))
-            for seat, status in statuses.items()
+            member_index: replace(status, salvaged=replace(status.salvaged, mark=Level()))
+            for member_index, status in statuses.items()
         }
         return super().founding(unmarked, witnessed, head_ends)
 
@@ -103,33 +103,33 @@ def test_the_model_catches(mutant, bounds, breach):
         mutant().explore(bounds)
 
 
-FEW_SEATS = (1, 2, 3)
+FEW_MEMBERS = (1, 2, 3)
 
 
 def test_nothing_shown_is_lost_as_the_number_of_controllers_changes_and_disks_are_damaged():
     """D2, D3."""
-    assert SeatsModel().explore(runs=3, faults=2, counts=FEW_SEATS) > 2_000
+    assert ResizingModel().explore(runs=3, faults=2, counts=FEW_MEMBERS) > 2_000
 
 
-class SeatsNotRecorded(SeatsModel):
+class SeatsNotRecorded(ResizingModel):
     """The rules of release 0.2.0."""
 
     def salvaged(self, folder):
-        return replace(super().salvaged(folder), seats=0, mark_seats=0)
+        return replace(super().salvaged(folder), member_count=0, mark_member_count=0)
 
 
-class DamageTakenForEmptiness(SeatsModel):
+class DamageTakenForEmptiness(ResizingModel):
     def salvaged(self, folder):
         return replace(super().salvaged(folder), damage="")
 
 
-class NewSeatsMarkedOnMostDisks(SeatsModel):
-    def founding(self, statuses, seats, witnessed):
-        founding = super().founding(statuses, seats, witnessed)
-        return founding and replace(founding, reseats=False)
+class NewSeatsMarkedOnMostDisks(ResizingModel):
+    def founding(self, statuses, member_count, witnessed):
+        founding = super().founding(statuses, member_count, witnessed)
+        return founding and replace(founding, resizes=False)
 
 
-class SeedNotKept(SeatsModel):
+class SeedNotKept(ResizingModel):
     keeps_seed = False
 
 
@@ -138,7 +138,7 @@ class SeedNotKept(SeatsModel):
 )
 def test_the_model_of_seats_catches(mutant):
     with pytest.raises(Breach, match=LOST):
-        mutant().explore(runs=3, faults=1, counts=FEW_SEATS)
+        mutant().explore(runs=3, faults=1, counts=FEW_MEMBERS)
 
 
 def test_nothing_shown_is_lost_as_watermarks_are_handed_on_and_questions_come_round_late():

@@ -8,7 +8,7 @@ import pytest
 from msgspec import structs
 
 from benchmarks.store_rig import PATIENCE_S, commit_of
-from lanterncast.controller.effects import StoreRead, StoreSwapped
+from lanterncast.nodes.controller.effects import StoreRead, StoreSwapped
 from tests.store.stories import commit_on_each, run_of
 
 pytestmark = pytest.mark.real_time
@@ -22,10 +22,10 @@ def padded(epoch, size):
 @pytest.mark.parametrize("sizes", [[4_300_000], [250_000] * 18], ids=["one", "many"])
 def test_plans_of_over_4_mib_reach_a_member_that_rejoins_and_outlast_a_founding(sizes, tmp_path, monkeypatch):
     """T71. How long that takes is not the point."""
-    monkeypatch.setattr("lanterncast.controller.store.store.DEADLINE_S", PATIENCE_S)
+    monkeypatch.setattr("lanterncast.nodes.controller.store.store.DEADLINE_S", PATIENCE_S)
 
-    async def newest(rig, seat):
-        while not isinstance(seen := await rig.read(seat), StoreRead):
+    async def newest(rig, member_index):
+        while not isinstance(seen := await rig.read(member_index), StoreRead):
             await asyncio.sleep(0.05)
         return seen
 
@@ -35,9 +35,9 @@ def test_plans_of_over_4_mib_reach_a_member_that_rejoins_and_outlast_a_founding(
             last = padded(last.plan.epoch + 1, size)
             while (seen := await newest(rig, 0)).commit != last:
                 await rig.swap(0, seen, last)
-        for seats in ([1], rig.all):
-            rig.kill(*seats)
-            await rig.start(*seats)
+        for members in ([1], rig.all):
+            rig.kill(*members)
+            await rig.start(*members)
             while (await newest(rig, 1)).commit != last:
                 await asyncio.sleep(0.05)
 

@@ -5,7 +5,7 @@ import asyncio
 import msgspec
 import pytest
 
-from lanterncast.controller.store import command, files, keys
+from lanterncast.nodes.controller.store import command, files, keys
 from tests.store.stories import with_controllers
 
 pytestmark = pytest.mark.real_time
@@ -22,12 +22,12 @@ async def test_a_member_that_is_sent_a_snapshot_starts_at_its_first_try(rig):
     """T76."""
     for _ in range(30):
         await rig.commit(0)
-    for seat in (1, 2) * 3:
-        rig.kill(seat)
-        await rig.start(seat)
-        while not await rig.try_commit(seat):
-            if "slow to start" in rig.log(seat).read_text():
-                pytest.fail(f"controller {seat} had to start its member again")
+    for member_index in (1, 2) * 3:
+        rig.kill(member_index)
+        await rig.start(member_index)
+        while not await rig.try_commit(member_index):
+            if "slow to start" in rig.log(member_index).read_text():
+                pytest.fail(f"controller {member_index} had to start its member again")
             await asyncio.sleep(0.01)
 
 

@@ -21,15 +21,17 @@ pytestmark = pytest.mark.real_time
 
 async def waits_and_says(rig, words):
     """Controllers 0 and 1 are up."""
-    for seat in (0, 1):
-        await until_logged(rig, seat, f"the store waits for {words}")
+    for member_index in (0, 1):
+        await until_logged(rig, member_index, f"the store waits for {words}")
     await nobody_commits(rig, 0, 1)
 
 
 async def goes_on(rig, after_epoch):
     assert (await rig.commit(0)).plan.epoch > after_epoch
-    for seat in (0, 1):
-        while not rig.log(seat).read_text().rpartition("the store waits for ")[2].startswith("nobody"):
+    for member_index in (0, 1):
+        while (
+            not rig.log(member_index).read_text().rpartition("the store waits for ")[2].startswith("nobody")
+        ):
             await asyncio.sleep(0.05)
 
 
@@ -77,10 +79,10 @@ async def test_two_of_three_wait_for_the_third_or_the_head_end(rig):
     """T18. Either will do."""
     for comes_back in ("head-end", "controller"):
         last = await rig.commit(0)
-        rig.kill(*rig.seats.keys() & {2})
+        rig.kill(*rig.members.keys() & {2})
         rig.kill_head_end()
-        for seat in (0, 1):
-            rig.log(seat).write_text("")
+        for member_index in (0, 1):
+            rig.log(member_index).write_text("")
         await waits_and_says(rig, "controller 2 or the head-end: a commit needs")
         if comes_back == "head-end":
             rig.start_head_end()

@@ -3,11 +3,11 @@
 import asyncio
 import contextlib
 
-from lanterncast.controller.store import parts
-from lanterncast.controller.store.binary import find_etcd
-from lanterncast.controller.store.disk import Disk
-from lanterncast.controller.store.etcd import EtcdError, running_etcd
-from lanterncast.controller.store.store import NO_SYNC
+from lanterncast.nodes.controller.store import parts
+from lanterncast.nodes.controller.store.binary import find_etcd
+from lanterncast.nodes.controller.store.disk import Disk
+from lanterncast.nodes.controller.store.etcd import EtcdError, running_etcd
+from lanterncast.nodes.controller.store.store import NO_SYNC
 
 OLD, NEW = ({b"%02d" % key: value for key in range(2 * parts.PAGE_KEYS)} for value in (b"old", b"new"))
 

@@ -3,18 +3,18 @@
 import asyncio
 import socket
 
-from lanterncast.controller.store.peers import AskStatus, Peers, Question
-from lanterncast.net.transport import packed, receive
+from lanterncast.nodes.controller.store.peers import AskStatus, Peers, Question
+from lanterncast.protocol.net.transport import packed, receive
 
 
 class Counted(Peers):
-    """Every seat answers True, once `may_answer` is set."""
+    """Every place answers True, once `may_answer` is set."""
 
     def __init__(self):
         super().__init__(None)
         self.may_answer, self.ends = asyncio.Event(), []
 
-    async def _dial(self, seat, name, within_s):
+    async def _dial(self, member_index, name, within_s):
         near, far = socket.socketpair()
         reader, writer = await asyncio.open_connection(sock=far)
         self.ends.append((writer, asyncio.create_task(self._answer(reader, writer))))

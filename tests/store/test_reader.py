@@ -5,8 +5,8 @@ import shutil
 import pytest
 from msgspec import structs
 
-from lanterncast.controller.store.keys import KEPT_EPOCHS
-from lanterncast.controller.store.reader import committed
+from lanterncast.nodes.controller.store.keys import KEPT_EPOCHS
+from lanterncast.nodes.controller.store.reader import committed
 from tests.store.stories import assert_holds, with_controllers
 
 pytestmark = pytest.mark.real_time

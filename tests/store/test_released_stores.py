@@ -12,11 +12,11 @@ import msgspec
 import pytest
 
 from benchmarks.store_rig import Order, commit_of
-from lanterncast.controller.effects import Head, StoreRead, SwapStore
-from lanterncast.controller.store.command import CLIENT_SOCKET
-from lanterncast.controller.store.disk import Disk
-from lanterncast.controller.store.files import packed_mark, read_mark
-from lanterncast.wire.store import Level
+from lanterncast.nodes.controller.effects import Head, StoreRead, SwapStore
+from lanterncast.nodes.controller.store.command import CLIENT_SOCKET
+from lanterncast.nodes.controller.store.disk import Disk
+from lanterncast.nodes.controller.store.files import packed_mark, read_mark
+from lanterncast.protocol.messages.store import Level
 from tests.store.stories import (
     assert_holds,
     etcd_that_may_lack_room,
@@ -53,7 +53,7 @@ async def put(disk, key, value):
 
 
 async def until_saved(rig, *words):
-    for path in (database(rig.disk(seat), "member") for seat in rig.all):
+    for path in (database(rig.disk(member_index), "member") for member_index in rig.all):
         while not (path.exists() and all(word in path.read_bytes() for word in words)):
             await asyncio.sleep(0.02)
 
@@ -70,7 +70,7 @@ def released_store(folder, count, extra=None):
         head = Head("a later write", 2, 0, commit.plan.epoch)
         while not isinstance(seen := await rig.read(0), StoreRead) or seen.head != head:
             if isinstance(seen, StoreRead):
-                await rig.seats[0].order(Order(SwapStore(seen.revision, head, None)))
+                await rig.members[0].order(Order(SwapStore(seen.revision, head, None)))
         await until_saved(rig, b"a later write")
         return commit
 
@@ -142,8 +142,8 @@ def test_data_that_has_served_and_lost_something_is_damaged_and_left_as_it_is(tm
 def test_fewer_controllers_are_refused_without_the_other_folders(tmp_path):
     """D3."""
     released_store(tmp_path, 3)
-    for seat in (1, 2):
-        shutil.rmtree(tmp_path / f"controller{seat}")
+    for member_index in (1, 2):
+        shutil.rmtree(tmp_path / f"controller{member_index}")
     assert "the store had 3 controllers" in run_of(1, tmp_path, outcome)
 
 

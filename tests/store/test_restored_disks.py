@@ -5,16 +5,16 @@ import time
 import pytest
 
 from benchmarks.store_rig import copy_disk
-from lanterncast.controller.store import files, keys, rules
-from lanterncast.controller.store.keys import REVISIONS_PER_GENERATION
-from lanterncast.controller.store.statuses import Salvaged, Waiting
-from lanterncast.wire.store import Level
+from lanterncast.nodes.controller.store import files, keys, rules
+from lanterncast.nodes.controller.store.keys import REVISIONS_PER_GENERATION
+from lanterncast.nodes.controller.store.statuses import Salvaged, Waiting
+from lanterncast.protocol.messages.store import Level
 from tests.store.stories import commit_on_each, outcome, run_of
 
 
-def copy(folder, source, destination, *seats):
-    for seat in seats:
-        copy_disk(folder / f"{source}{seat}", folder / f"{destination}{seat}")
+def copy(folder, source, destination, *members):
+    for member_index in members:
+        copy_disk(folder / f"{source}{member_index}", folder / f"{destination}{member_index}")
 
 
 def give_up_a_line(folder):
@@ -76,10 +76,11 @@ def at(generation, swaps=0):
 
 def waiting(*pasts, writers=range(3), clocks=(0, 0, 0)):
     return {
-        seat: Waiting(
-            str(seat), Salvaged(past[-1], seats=3, ancestry=(0, *past[:-1]), writer=writer, clock=clock)
+        member_index: Waiting(
+            str(member_index),
+            Salvaged(past[-1], member_count=3, ancestry=(0, *past[:-1]), writer=writer, clock=clock),
         )
-        for seat, (past, writer, clock) in enumerate(zip(pasts, writers, clocks, strict=False))
+        for member_index, (past, writer, clock) in enumerate(zip(pasts, writers, clocks, strict=False))
     }
 
 
@@ -118,7 +119,10 @@ def test_d106_the_ancestry_is_bounded_and_what_it_has_dropped_counts_as_held():
 def test_the_disk_of_an_unrelated_store_overrules_no_two_that_are_of_one(own):
     statuses = waiting(*own, [at(900, 3)])
     if len(own[1]) == 1:  # As 7de563e wrote them.
-        statuses |= {seat: Waiting(str(seat), Salvaged(past[0], seats=3)) for seat, past in enumerate(own)}
+        statuses |= {
+            member_index: Waiting(str(member_index), Salvaged(past[0], member_count=3))
+            for member_index, past in enumerate(own)
+        }
     assert rules.seed_revision(statuses) == own[1][-1]
 
 

@@ -1,9 +1,9 @@
-from lanterncast.controller.store import rules
-from lanterncast.controller.store.keys import REVISIONS_PER_GENERATION
-from lanterncast.controller.store.leaving import LEFT_OUT_S, reason_to_stop
-from lanterncast.controller.store.statuses import Founding, Running, Salvaged, Waiting
-from lanterncast.controller.store.waits import awaited
-from lanterncast.wire.store import Level
+from lanterncast.nodes.controller.store import rules
+from lanterncast.nodes.controller.store.keys import REVISIONS_PER_GENERATION
+from lanterncast.nodes.controller.store.leaving import LEFT_OUT_S, reason_to_stop
+from lanterncast.nodes.controller.store.statuses import Founding, Running, Salvaged, Waiting
+from lanterncast.nodes.controller.store.waits import awaited
+from lanterncast.protocol.messages.store import Level
 
 OURS = Founding("ours", ("a", "b", "c"))
 LEADERLESS = Running(OURS)
@@ -14,8 +14,8 @@ def salvaged(wait, disk=1, watermark=None, generation=0):
     return Waiting(wait, Salvaged(revision=disk, watermark=level))
 
 
-def founding(statuses, seats=3):
-    return rules.founding("new", statuses, seats)
+def founding(statuses, member_count=3):
+    return rules.founding("new", statuses, member_count)
 
 
 def test_without_watermarks_a_founding_needs_every_controller_and_every_disk():
@@ -30,14 +30,14 @@ def test_a_majority_founds_only_if_some_disk_is_as_high_as_a_majority_of_waterma
     assert not founding({1: restored, 2: lagging})
     assert founding({1: restored, 2: salvaged("c", disk=7, watermark=6)}).waits == (None, "b", "c")
     assert not founding({1: salvaged("b", disk=7), 2: lagging})
-    assert not founding({1: salvaged("b", disk=7, watermark=7), 2: lagging}, seats=5)
+    assert not founding({1: salvaged("b", disk=7, watermark=7), 2: lagging}, member_count=5)
 
 
 def test_a_new_cluster_outranks_one_that_only_a_watermark_remembers():
     second_generation = 2 * REVISIONS_PER_GENERATION
     present = {0: salvaged("a", second_generation, 5, generation=2), 1: salvaged("b", 1, 5, generation=3)}
     assert founding(present).generation == 4
-    assert founding({0: salvaged("a", second_generation)}, seats=1).generation == 3
+    assert founding({0: salvaged("a", second_generation)}, member_count=1).generation == 3
 
 
 def test_the_store_names_those_whose_return_would_let_it_go_on():

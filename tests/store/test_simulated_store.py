@@ -5,30 +5,37 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from lanterncast.controller.effects import Head, ReadStore, StoreFailed, StoreRead, StoreSwapped, SwapStore
-from lanterncast.controller.store import rules
-from lanterncast.controller.store.rules import founding
-from lanterncast.controller.store.statuses import Waiting
+from lanterncast.emulator.simulation.agenda import Agenda
+from lanterncast.emulator.simulation.random_runs import OLD_DISK_EVERY
+from lanterncast.emulator.simulation.store import LOST_COMMIT, Store
+from lanterncast.emulator.simulation.swarm import run_seed
 from lanterncast.model.mesh import Radio
-from lanterncast.simulation.agenda import Agenda
-from lanterncast.simulation.random_runs import OLD_DISK_EVERY
-from lanterncast.simulation.store import LOST_COMMIT, Store
-from lanterncast.simulation.swarm import run_seed
-from lanterncast.wire.store import Level
+from lanterncast.nodes.controller.effects import (
+    Head,
+    ReadStore,
+    StoreFailed,
+    StoreRead,
+    StoreSwapped,
+    SwapStore,
+)
+from lanterncast.nodes.controller.store import rules
+from lanterncast.nodes.controller.store.rules import founding
+from lanterncast.nodes.controller.store.statuses import Waiting
+from lanterncast.protocol.messages.store import Level
 from tests.controller.control_room import ControlRoom
 
 SEEDS = range(0, 4 * OLD_DISK_EVERY, OLD_DISK_EVERY)
 MOST_RELAYS = 12
 
 
-def trusting_any_disk(cluster, statuses, seats, witnessed=None):
+def trusting_any_disk(cluster, statuses, member_count, witnessed=None):
     blind = {
-        seat: replace(status, salvaged=replace(status.salvaged, watermark=None, mark=Level()))
+        member_index: replace(status, salvaged=replace(status.salvaged, watermark=None, mark=Level()))
         if isinstance(status, Waiting)
         else status
-        for seat, status in statuses.items()
+        for member_index, status in statuses.items()
     }
-    return founding(cluster, blind, seats, Level(0, witnessed.generation if witnessed else 0))
+    return founding(cluster, blind, member_count, Level(0, witnessed.generation if witnessed else 0))
 
 
 def goes_backward(seed):

@@ -9,8 +9,8 @@ from unittest.mock import AsyncMock
 import pytest
 
 from benchmarks.store_rig import Order
-from lanterncast.controller.effects import Head, ReadStore, StoreRead, StoreSwapped, SwapStore
-from lanterncast.controller.store.store import Store
+from lanterncast.nodes.controller.effects import Head, ReadStore, StoreRead, StoreSwapped, SwapStore
+from lanterncast.nodes.controller.store.store import Store
 from tests.store.stories import commit_on_each, run_of
 
 
@@ -62,7 +62,7 @@ def prove_on_slow_disks(tmp_path, monkeypatch):
             pass
         (tmp_path / "slow").touch()
         began_s = time.monotonic()
-        answer = await rig.seats[2].order(Order(SwapStore(read.revision, read.head)))
+        answer = await rig.members[2].order(Order(SwapStore(read.revision, read.head)))
         return answer, time.monotonic() - began_s
 
     monkeypatch.setattr(os, "fsync", slowly)

@@ -5,8 +5,8 @@ import contextlib
 import pytest
 
 from benchmarks.store_rig import commit_of
-from lanterncast.controller.effects import StoreFailed, StoreRead
-from lanterncast.controller.store.statuses import Running
+from lanterncast.nodes.controller.effects import StoreFailed, StoreRead
+from lanterncast.nodes.controller.store.statuses import Running
 from tests.store.stories import (
     assert_holds,
     etcd_leader,
@@ -29,11 +29,11 @@ async def test_a_swap_from_a_stale_read_changes_nothing(rig):
 @with_controllers(3)
 async def test_each_controller_in_turn_dies_and_returns_with_any_disk(rig):
     rig.remember_disks(*rig.all)
-    for seat, disk in enumerate(["kept", "old", "empty"]):
-        rig.kill(seat)
-        commit = await rig.commit((seat + 1) % 3, mark=seat)
-        await rig.start(seat, disk=disk)
-        await assert_holds(rig, commit, seat)
+    for member_index, disk in enumerate(["kept", "old", "empty"]):
+        rig.kill(member_index)
+        commit = await rig.commit((member_index + 1) % 3, mark=member_index)
+        await rig.start(member_index, disk=disk)
+        await assert_holds(rig, commit, member_index)
 
 
 async def forgetful_member_meets_a_lagging_one(rig, disk):
@@ -103,9 +103,9 @@ async def test_a_bare_majority_of_kept_disks_goes_on_after_all_have_crashed(rig)
 @with_controllers(3)
 async def test_nothing_is_shown_that_only_a_minority_of_disks_have(rig):
     commit = await rig.commit(0, mark=7)
-    for seat in (1, 2):
-        await rig.commit(seat)
-    obstacles = [rig.disk(seat) / "salvage.tmp" for seat in (1, 2)]
+    for member_index in (1, 2):
+        await rig.commit(member_index)
+    obstacles = [rig.disk(member_index) / "salvage.tmp" for member_index in (1, 2)]
     for obstacle in obstacles:
         while not obstacle.is_dir():
             with contextlib.suppress(FileExistsError):  # The last commit is still being written.

@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from lanterncast.controller.effects import StoreRead
+from lanterncast.nodes.controller.effects import StoreRead
 from tests.store.stories import commit_on_each, outcome, run_of
 
 pytestmark = pytest.mark.real_time

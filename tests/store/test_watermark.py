@@ -6,11 +6,11 @@ from types import SimpleNamespace
 
 import pytest
 
-from lanterncast.machines import roles
+from lanterncast.emulator.machines import role_keepers
 from lanterncast.model.errors import UserError
-from lanterncast.net import watermark as module
-from lanterncast.net.watermark import RESTART_S, Watermark, handed_on
-from lanterncast.wire.store import Level
+from lanterncast.protocol.messages.store import Level
+from lanterncast.protocol.net import watermark as module
+from lanterncast.protocol.net.watermark import RESTART_S, Watermark, handed_on
 
 REACHED = Level(77, 3)
 THREE_AND_ONE = SimpleNamespace(secret="ours", controllers=range(3), head_ends=range(1))
@@ -124,6 +124,8 @@ def test_what_a_forerunner_leaves_while_a_keeper_starts_does_not_outlive_that_ke
             self.watermark.rise(Level(78, 3))
             self.watermark.trust()
 
-    monkeypatch.setattr(roles, "_HeadEndKeeper", Overlapping)
-    asyncio.run(roles.run_keeper(THREE_AND_ONE, None, roles.Role("head-end"), tmp_path, apart=True))
+    monkeypatch.setattr(role_keepers, "_HeadEndKeeper", Overlapping)
+    asyncio.run(
+        role_keepers.run_keeper(THREE_AND_ONE, None, role_keepers.Role("head-end"), tmp_path, apart=True)
+    )
     assert keeper() == Level(78, 3)

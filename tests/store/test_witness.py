@@ -7,9 +7,9 @@ import pytest
 from msgspec import structs
 
 from benchmarks.store_rig import PATIENCE_S
-from lanterncast.controller.store.files import read_mark
-from lanterncast.head_end.witness import bear_witness
-from lanterncast.net.watermark import Watermark
+from lanterncast.nodes.controller.store.files import read_mark
+from lanterncast.nodes.head_end.witness import bear_witness
+from lanterncast.protocol.net.watermark import Watermark
 from tests.store.stories import (
     assert_holds,
     commit_on_each,
@@ -103,8 +103,8 @@ async def test_a_commit_that_the_head_end_missed_is_marked_on_every_disk(rig):
     commit = await rig.commit(1, mark=7)  # Only this one's disk will be left with it.
     revision = (await rig.read(1)).revision
     cut_power(rig, 0, 1, 2)
-    for seat in rig.all:
-        assert read_mark(rig.disk(seat)).revision == revision
+    for member_index in rig.all:
+        assert read_mark(rig.disk(member_index)).revision == revision
     # As if controller 2's member had lagged: it holds all that the head-end knows of, but not its own mark.
     shutil.copy(rig.disk(2) / "mark", rig.folder / "old2" / "mark")
     rig.start_head_end()

@@ -2,11 +2,11 @@
 
 from collections import defaultdict
 
-from lanterncast.encoding.synthetic import SyntheticSource
 from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
-from lanterncast.stream.packets import Packetizer
-from lanterncast.stream.picture import DELAY_S, EncodedPicture
-from lanterncast.stream.reassembly import Reassembler
+from lanterncast.video.encoding.synthetic import SyntheticSource
+from lanterncast.video.stream.packets import Packetizer
+from lanterncast.video.stream.picture import DELAY_S, EncodedPicture
+from lanterncast.video.stream.reassembly import Reassembler
 
 
 class Channel:

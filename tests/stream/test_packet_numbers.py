@@ -2,10 +2,10 @@
 
 import pytest
 
-from lanterncast.encoding.synthetic import SyntheticSource
 from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
-from lanterncast.stream.packets import SEQ_GRAIN, Packetizer
-from lanterncast.stream.picture import EncodedPicture
+from lanterncast.video.encoding.synthetic import SyntheticSource
+from lanterncast.video.stream.packets import SEQ_GRAIN, Packetizer
+from lanterncast.video.stream.picture import EncodedPicture
 
 
 def live(frames: range, paced_from=0):

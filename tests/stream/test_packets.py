@@ -3,9 +3,9 @@
 import pytest
 
 from lanterncast.model.mesh import DEFAULT_LAYERS, Layer, Radio
-from lanterncast.stream.keyframes import KeyframeRequest, KeyframeSchedule
-from lanterncast.stream.packets import BEGINS_KEYFRAME, PREFIX, PREFIX_BYTES, Packetizer
-from lanterncast.stream.picture import DELAY_S, PICTURES_PER_S, EncodedPicture, budget_bytes_per_s
+from lanterncast.video.stream.keyframes import KeyframeRequest, KeyframeSchedule
+from lanterncast.video.stream.packets import BEGINS_KEYFRAME, PREFIX, PREFIX_BYTES, Packetizer
+from lanterncast.video.stream.picture import DELAY_S, PICTURES_PER_S, EncodedPicture, budget_bytes_per_s
 from tests.stream.channel import Channel
 
 

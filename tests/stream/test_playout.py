@@ -5,7 +5,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from lanterncast.model.mesh import Radio
-from lanterncast.stream.playout import EASING, Playout
+from lanterncast.video.stream.playout import EASING, Playout
 from tests.stream.channel import Channel
 
 

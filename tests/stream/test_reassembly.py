@@ -10,9 +10,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
-from lanterncast.stream.packets import PREFIX_BYTES
-from lanterncast.stream.picture import DELAY_S
-from lanterncast.stream.reassembly import SLACK_FRAMES, Reassembler
+from lanterncast.video.stream.packets import PREFIX_BYTES
+from lanterncast.video.stream.picture import DELAY_S
+from lanterncast.video.stream.reassembly import SLACK_FRAMES, Reassembler
 from tests.stream.channel import Channel
 
 INTERVAL_FRAMES, DELAY_FRAMES = 4, Radio().frames(DELAY_S)

@@ -3,8 +3,8 @@
 import pytest
 
 from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
-from lanterncast.stream.packets import Packetizer
-from lanterncast.stream.picture import EncodedPicture
+from lanterncast.video.stream.packets import Packetizer
+from lanterncast.video.stream.picture import EncodedPicture
 
 WIDE, HALF, THIN = (1, 2, 2, 4, 4), (1, 2, 2, 2, 2), (1, 2, 1, 1, 1)
 

@@ -6,8 +6,8 @@ import threading
 
 import pytest
 
-from lanterncast.controller.store import binary
 from lanterncast.model.errors import UserError
+from lanterncast.nodes.controller.store import binary
 from lanterncast.system import cache
 from lanterncast.system.cache import cache_folder
 
@@ -58,12 +58,12 @@ def say_writes(event, args):
         print(event, args[0])
 
 sys.addaudithook(say_writes)
-from lanterncast.controller.store import binary
+from lanterncast.nodes.controller.store import binary
 from lanterncast.model.mesh import Layer, Radio
 from lanterncast.system.native import native
-from lanterncast.net.config import LOOPBACK, Address
-from lanterncast.cluster.viewer_ports import claim_viewer_ports
-from lanterncast.encoding.clip import Clip
+from lanterncast.protocol.net.config import LOOPBACK, Address
+from lanterncast.emulator.cluster.viewer_ports import claim_viewer_ports
+from lanterncast.video.encoding.clip import Clip
 
 native(lambda x: 2 * x)(21)
 Clip(Radio(slot_bytes=165), [Layer(0.1, 1)], None)

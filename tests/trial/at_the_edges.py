@@ -6,14 +6,14 @@ import sys
 import time
 from pathlib import Path
 
-from lanterncast.field import interface
-from lanterncast.model.mesh import mesh_json
-from lanterncast.net.config import MESH_FILE
-from lanterncast.net.own_time import steady_ns
-from lanterncast.trial.capture import Capture
-from lanterncast.trial.course import Course, conduct
-from lanterncast.trial.enclosure import end_with_outside
-from lanterncast.trial.wiring import Wiring
+from lanterncast.emulator.trial.capture import Capture
+from lanterncast.emulator.trial.course import Course, conduct
+from lanterncast.emulator.trial.namespaces import end_with_outside
+from lanterncast.emulator.trial.wiring import Wiring
+from lanterncast.model.mesh_file import mesh_json
+from lanterncast.nodes.standalone import interface
+from lanterncast.protocol.net.config import MESH_FILE
+from lanterncast.protocol.net.own_time import steady_ns
 from tests.trial.on_the_links import MESH, SECOND_NS, radio_of, send_now
 
 

@@ -1,7 +1,7 @@
 import pytest
 
+from lanterncast.emulator.trial.namespaces import check_machine
 from lanterncast.model.errors import UserError
-from lanterncast.trial.enclosure import check_machine
 
 
 @pytest.fixture(scope="session")

@@ -12,14 +12,14 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from lanterncast.field.gate import ETHER_TYPE, wrapped
-from lanterncast.field.interface import Interface
+from lanterncast.emulator.trial.builtin_mesh import village
+from lanterncast.emulator.trial.capture import Capture, find_overlaps
+from lanterncast.emulator.trial.namespaces import end_with_outside
+from lanterncast.emulator.trial.wiring import AIR, INTERFACE, Wiring
 from lanterncast.model.errors import UserError
-from lanterncast.net.own_time import steady_ns
-from lanterncast.trial.capture import Capture, find_overlaps
-from lanterncast.trial.enclosure import end_with_outside
-from lanterncast.trial.village import village
-from lanterncast.trial.wiring import AIR, INTERFACE, Wiring
+from lanterncast.nodes.standalone.gate import ETHER_TYPE, wrapped
+from lanterncast.nodes.standalone.interface import Interface
+from lanterncast.protocol.net.own_time import steady_ns
 
 SECOND_NS = 10**9
 LATENESS_NS = SECOND_NS // 5

@@ -8,10 +8,10 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from lanterncast.trial import course
-from lanterncast.trial.course import Course, Wishes, run_trial
-from lanterncast.trial.enclosure import run_enclosed
-from lanterncast.trial.village import village
+from lanterncast.emulator.trial import course
+from lanterncast.emulator.trial.builtin_mesh import village
+from lanterncast.emulator.trial.course import Course, Wishes, run_trial
+from lanterncast.emulator.trial.namespaces import run_enclosed
 from tests.trial import at_the_edges
 
 

@@ -7,10 +7,10 @@ from struct import pack
 
 import pytest
 
-from lanterncast.trial.capture import Overlaps, find_overlaps
-from lanterncast.trial.enclosure import run_enclosed
-from lanterncast.trial.village import village
-from lanterncast.trial.wiring import ethernet_address
+from lanterncast.emulator.trial.builtin_mesh import village
+from lanterncast.emulator.trial.capture import Overlaps, find_overlaps
+from lanterncast.emulator.trial.namespaces import run_enclosed
+from lanterncast.emulator.trial.wiring import ethernet_address
 from tests.trial import on_the_links
 
 

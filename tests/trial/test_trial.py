@@ -11,9 +11,9 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
-from lanterncast.model.mesh import mesh_json
-from lanterncast.trial.capture import read_capture
-from lanterncast.trial.village import RADIO, village
+from lanterncast.emulator.trial.builtin_mesh import RADIO, village
+from lanterncast.emulator.trial.capture import read_capture
+from lanterncast.model.mesh_file import mesh_json
 
 pytestmark = [pytest.mark.real_time, pytest.mark.usefixtures("namespaces")]
 TRIAL = [sys.executable, "-m", "lanterncast", "trial", "--no-window"]

@@ -12,15 +12,15 @@ from functools import partial
 
 import av
 
-from lanterncast.net.config import Address
-from lanterncast.net.connections import connect_near
-from lanterncast.relay.viewers.line import Poller, ViewerLine
-from lanterncast.relay.viewers.process import Post, serve_viewers
-from lanterncast.sources.pattern import read_tick
-from lanterncast.stream import slices
-from lanterncast.stream.packets import Packetizer
-from lanterncast.stream.picture import LEAST_DELAY_S, EncodedPicture, tick_at
-from lanterncast.stream.reassembly import Reassembler
+from lanterncast.nodes.relay.viewers.line import Poller, ViewerLine
+from lanterncast.nodes.relay.viewers.process import Post, serve_viewers
+from lanterncast.protocol.net.config import Address
+from lanterncast.protocol.net.connections import connect_near
+from lanterncast.video.sources.pattern import read_tick
+from lanterncast.video.stream import slices
+from lanterncast.video.stream.packets import Packetizer
+from lanterncast.video.stream.picture import LEAST_DELAY_S, EncodedPicture, tick_at
+from lanterncast.video.stream.reassembly import Reassembler
 from tests.encoding.clips import SLOW_RADIO, SMALL_LAYERS, small_clip
 
 ACCESS_POINTS = ("ap0", "café/<b>roof</b> 50%")
@@ -35,7 +35,7 @@ def shoot_in_a_loop(tick, clip=None):
 class Rooftop:
     delay_s = LEAST_DELAY_S
     """So that no test waits long for its first picture."""
-    vault = None
+    socket_store = None
 
     def __init__(self, speed=1, radio=SLOW_RADIO, layers=SMALL_LAYERS, shoot=shoot_in_a_loop, front=None):
         self.ladder = tuple(layer.slots for layer in layers)
@@ -55,7 +55,7 @@ class Rooftop:
         self._loop = asyncio.new_event_loop()
         self._is_over = asyncio.Event()
         serving = serve_viewers(
-            [self._post], [self._listener], self._layers, self._secret, self.vault, self._is_over.wait
+            [self._post], [self._listener], self._layers, self._secret, self.socket_store, self._is_over.wait
         )
         self._serving = self._loop.create_task(serving)
         self._server = threading.Thread(target=self._serve)

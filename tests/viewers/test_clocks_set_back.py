@@ -5,11 +5,11 @@ from unittest.mock import MagicMock
 
 import pytest
 
-from lanterncast.relay.viewers.audience import Viewer
-from lanterncast.relay.viewers.gallery import Picture
-from lanterncast.relay.viewers.news import News
-from lanterncast.relay.viewers.server import ViewerServer
-from lanterncast.relay.viewers.showing import Muxer, Place
+from lanterncast.nodes.relay.viewers.audience import Viewer
+from lanterncast.nodes.relay.viewers.news import News
+from lanterncast.nodes.relay.viewers.picture_cache import Picture
+from lanterncast.nodes.relay.viewers.server import ViewerServer
+from lanterncast.nodes.relay.viewers.showing import Muxer, Place
 from tests.encoding.clips import SMALL_LAYERS
 
 

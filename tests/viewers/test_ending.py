@@ -5,7 +5,7 @@ import threading
 import pytest
 from playwright.sync_api import expect
 
-from lanterncast.relay.viewers import server
+from lanterncast.nodes.relay.viewers import server
 from tests.hls.test_channel import PATIENCE_S, WITHOUT_VP9, Player, roof  # noqa: F401
 from tests.hls.test_faults import ask
 from tests.viewers.chromium import browser, needs_chromium  # noqa: F401

@@ -6,7 +6,7 @@ from contextlib import ExitStack, suppress
 
 import pytest
 
-from lanterncast.relay.viewers import door
+from lanterncast.nodes.relay.viewers import door
 from tests.viewers.rooftop import Rooftop, eventually
 from tests.viewers.test_server import connect
 
@@ -16,9 +16,9 @@ PLACES = 4
 @pytest.fixture
 def crowd(monkeypatch):
     """Nobody is dropped for the mere passing of time."""
-    monkeypatch.setattr("lanterncast.relay.viewers.door.MAX_CONNECTIONS", PLACES)
-    monkeypatch.setattr("lanterncast.relay.viewers.door.REQUEST_S", 1000)
-    monkeypatch.setattr("lanterncast.relay.viewers.audience.DROP_AFTER_S", 1000)
+    monkeypatch.setattr("lanterncast.nodes.relay.viewers.door.MAX_CONNECTIONS", PLACES)
+    monkeypatch.setattr("lanterncast.nodes.relay.viewers.door.REQUEST_S", 1000)
+    monkeypatch.setattr("lanterncast.nodes.relay.viewers.audience.DROP_AFTER_S", 1000)
     with ExitStack() as crowd:
         crowd.roof = Rooftop(speed=4)
         crowd.callback(crowd.roof.stop)
@@ -43,7 +43,7 @@ def test_g4_streams_that_nobody_reads_give_way_to_viewers(crowd):
 
 def test_g4_a_full_server_refuses_says_where_ends_no_stream_and_admits_again_by_itself(crowd, monkeypatch):
     """A client that takes every stream cannot be told from a crowd."""
-    monkeypatch.setattr("lanterncast.relay.viewers.audience.SKIP_AFTER_S", 1000)
+    monkeypatch.setattr("lanterncast.nodes.relay.viewers.audience.SKIP_AFTER_S", 1000)
     held = [crowd.enter_context(connect(crowd.roof)) for _ in range(PLACES)]
     assert all(each.recv(12).endswith(b" 200") for each in held) and not crowd.roof.times_full
 

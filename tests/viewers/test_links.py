@@ -10,11 +10,11 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from lanterncast.maps.generate import generate_city
 from lanterncast.model.mesh import AccessPoint
-from lanterncast.net.config import Address
 from lanterncast.planner.search.first_plan import find_plan
-from lanterncast.web.front.entrance import Entrance
+from lanterncast.protocol.net.config import Address
+from lanterncast.tools.maps.generate import generate_city
+from lanterncast.tools.web.front.entrance import Entrance
 from tests.viewers.chromium import browser, needs_chromium  # noqa: F401
 from tests.viewers.rooftop import Rooftop
 from tests.web.staged_run import StagedRun, serving

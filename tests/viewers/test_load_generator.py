@@ -6,9 +6,9 @@ from types import SimpleNamespace
 
 from benchmarks.viewer_crowd import Position, Tally, watch_all
 from benchmarks.viewers import compare_with_source
-from lanterncast.encoding.studio import open_studio
 from lanterncast.model.mesh import Layer, Radio
-from lanterncast.stream import slices, vp9, webm
+from lanterncast.video.encoding.studio import open_studio
+from lanterncast.video.stream import slices, vp9, webm
 from tests.viewers.rooftop import Rooftop, shoot_in_a_loop
 
 LAYERS = (Layer(0.4, 1), Layer(0.8, 1), Layer(1.2, 1))

@@ -6,8 +6,8 @@ from urllib.parse import urlsplit
 import pytest
 from playwright.sync_api import expect
 
-from lanterncast.net.config import Address
 from lanterncast.planner.search.first_plan import find_plan
+from lanterncast.protocol.net.config import Address
 from tests.hls.test_channel import WITHOUT_VP9
 from tests.viewers.chromium import browser, needs_chromium  # noqa: F401
 from tests.viewers.rooftop import Rooftop, eventually
@@ -36,7 +36,7 @@ def test_t117_the_page_follows_its_access_point(browser, script, words, old_rela
         page.goto(old.url("/view/ap0?layers=1"))
         expect(page.locator("#quality")).to_contain_text(words, timeout=PATIENCE_MS)
         run.address = ("127.0.0.1", new.port)
-        old.line.reseat((None, "other")) if old_relay == "stays" else old_roof.close()
+        old.line.set_point_ids((None, "other")) if old_relay == "stays" else old_roof.close()
         expect(page).to_have_url(new.url("/view/ap0?layers=1"), timeout=30_000)
         expect(page.locator("#quality")).to_contain_text(words, timeout=PATIENCE_MS)
 

@@ -3,7 +3,7 @@
 import http.client
 from contextlib import ExitStack, closing
 
-from lanterncast.relay.viewers import server
+from lanterncast.nodes.relay.viewers import server
 from tests.viewers import rooftop
 from tests.viewers.rooftop import Rooftop, eventually
 
@@ -15,7 +15,7 @@ def test_t425_a_player_at_an_added_access_point_waits_for_the_relay_to_name_it(m
     with ExitStack() as stack:
         stack.callback((roof := Rooftop()).stop)
         eventually(lambda: hasattr(roof, "line"))
-        roof.line.reseat(("ap0", "yard"))
+        roof.line.set_point_ids(("ap0", "yard"))
         player, later = (
             stack.enter_context(closing(http.client.HTTPConnection("127.0.0.1", roof.port))) for _ in "ab"
         )

@@ -13,13 +13,13 @@ from types import SimpleNamespace
 import av
 import pytest
 
-from lanterncast.relay.viewers.audience import Viewer
-from lanterncast.relay.viewers.gallery import Picture
-from lanterncast.relay.viewers.news import News
-from lanterncast.relay.viewers.pacer import Pacer
-from lanterncast.relay.viewers.server import ViewerServer, first_place
-from lanterncast.relay.viewers.showing import Muxer, Place, Showing
-from lanterncast.stream.slices import pack_base, unpack_base
+from lanterncast.nodes.relay.viewers.audience import Viewer
+from lanterncast.nodes.relay.viewers.news import News
+from lanterncast.nodes.relay.viewers.pacer import Pacer
+from lanterncast.nodes.relay.viewers.picture_cache import Picture
+from lanterncast.nodes.relay.viewers.server import ViewerServer, first_place
+from lanterncast.nodes.relay.viewers.showing import Muxer, Place, Showing
+from lanterncast.video.stream.slices import pack_base, unpack_base
 from tests.encoding.clips import SMALL_LAYERS
 from tests.viewers.rooftop import shoot_in_a_loop
 
@@ -71,7 +71,7 @@ needs_node = pytest.mark.skipif(not shutil.which("node"), reason="needs Node.js"
 
 
 def with_playback(script):
-    source = (resources.files("lanterncast.web") / "static" / "viewer-playback.js").read_bytes()
+    source = (resources.files("lanterncast.tools.web") / "static" / "viewer-playback.js").read_bytes()
     script = re.sub(rb"(?m)^(export |import .*)", b"", source) + script.encode()
     return json.loads(subprocess.check_output(["node", "--input-type=module"], input=script))
 

@@ -4,8 +4,8 @@ import itertools
 
 import pytest
 
-from lanterncast.relay.viewers.gallery import Picture
-from lanterncast.relay.viewers.pacer import Pacer
+from lanterncast.nodes.relay.viewers.pacer import Pacer
+from lanterncast.nodes.relay.viewers.picture_cache import Picture
 
 
 def picture(number):

@@ -7,9 +7,9 @@ from urllib.parse import quote
 import pytest
 from playwright.sync_api import expect
 
-from lanterncast.maps.generate import generate_city
 from lanterncast.model.mesh import AccessPoint
 from lanterncast.planner.search.first_plan import find_plan
+from lanterncast.tools.maps.generate import generate_city
 from tests.viewers.chromium import ELSEWHERE, browser, needs_chromium  # noqa: F401
 from tests.viewers.rooftop import ACCESS_POINTS, Rooftop, ThinLink, eventually, tick_in
 from tests.web.staged_run import StagedRun, serving

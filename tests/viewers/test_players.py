@@ -8,9 +8,17 @@ from importlib.resources import files
 
 import pytest
 
-from lanterncast.relay.viewers import pages
+from lanterncast.nodes.relay.viewers import pages
 from tests.encoding.clips import TONE_HZ, loudest_hz
-from tests.viewers.browsers import PLAIN_HOSTS, PROGRAMS, desk, installed, listen, open_browser, running
+from tests.viewers.browsers import (
+    PLAIN_HOSTS,
+    PROGRAMS,
+    installed,
+    listen,
+    open_browser,
+    order_client,
+    running,
+)
 from tests.viewers.rooftop import Rooftop, eventually, tick_in
 
 PLAYERS = {
@@ -53,7 +61,7 @@ def test_a_browser_plays_picture_and_sound_over_plain_http(roof, name):
     """Z8: with a library preloaded to resolve the name, WebKit's network process crashed now and then."""
     if not installed(*PROGRAMS[name]):
         pytest.skip(f"needs {name}, its driver, Xvfb and PulseAudio")
-    with desk() as env, open_browser(name, env) as browser:
+    with order_client() as env, open_browser(name, env) as browser:
         browser.get(roof.url("/view/ap0", PLAIN_HOSTS[name]))
         for roof.brings in (3, 1, 2):
             eventually(lambda: f"{roof.brings} of 3" in browser.find_element("id", "quality").text)
@@ -66,7 +74,7 @@ def test_a_browser_plays_picture_and_sound_over_plain_http(roof, name):
 def test_a_browser_whose_video_fails_plays_on_the_canvas_with_no_sound_decoder(roof, name):
     if not installed(*PROGRAMS[name]):
         pytest.skip(f"needs {name}, its driver, Xvfb and PulseAudio")
-    with desk() as env, open_browser(name, env) as browser:
+    with order_client() as env, open_browser(name, env) as browser:
         browser.get(roof.url("/view/ap0"))
         eventually(lambda: "3 of 3" in browser.find_element("id", "quality").text)
         browser.execute_script(
@@ -82,7 +90,7 @@ def test_a_player_plays_picture_and_sound(roof, name):
     if not installed(PLAYERS[name][0]):
         pytest.skip(f"needs {name}, ffmpeg, Xvfb and PulseAudio")
     user = NOBODY if name == "vlc" and os.geteuid() == 0 else None  # VLC does not run as root
-    with desk() as env, running([*PLAYERS[name], roof.url("/watch/ap0")], env=env, user=user):
+    with order_client() as env, running([*PLAYERS[name], roof.url("/watch/ap0")], env=env, user=user):
         see_and_hear(env)
 
 
@@ -91,5 +99,5 @@ def test_the_page_keeps_to_what_chromium_76_knows():
     script = pages.static("viewer.js").body
     subprocess.run(["acorn", "--ecma2019", "--module", "--silent"], input=script, check=True)
     assert not re.findall(rb"\.(?:at|replaceChildren|replaceAll|findLast|any)\(|structuredClone", script)
-    style = (files("lanterncast.web") / "static" / "viewer.css").read_text().partition("*/")[2]
+    style = (files("lanterncast.tools.web") / "static" / "viewer.css").read_text().partition("*/")[2]
     assert not re.findall(r"aspect-ratio|:is\(|\binset:| gap:|dvh|\b(?:min|max|clamp)\(", style)

@@ -5,9 +5,9 @@ import subprocess
 
 import pytest
 
-from lanterncast.head_end.recording_files import RecordingFiles
+from lanterncast.nodes.head_end.recording_files import RecordingFiles
 from tests.head_end.test_recording import SIZE, film
-from tests.viewers.browsers import PROGRAMS, desk, installed, open_browser, running
+from tests.viewers.browsers import PROGRAMS, installed, open_browser, order_client, running
 from tests.viewers.rooftop import eventually
 from tests.viewers.test_players import PICTURE_ON_SCREEN, PLAYERS, see_and_hear
 
@@ -26,7 +26,7 @@ def show(tmp_path_factory):
 def test_a_player_seeks_in_it(show, name, seek):
     if not installed(name):
         pytest.skip(f"needs {name}, ffmpeg, Xvfb and PulseAudio")
-    with desk() as env, running([*PLAYERS[name], *seek, show], env=env, stdin=subprocess.DEVNULL):
+    with order_client() as env, running([*PLAYERS[name], *seek, show], env=env, stdin=subprocess.DEVNULL):
         see_and_hear(env)
 
 
@@ -36,7 +36,7 @@ def test_a_browser_knows_its_length_and_seeks_in_it(show, name):
         pytest.skip(f"needs {name}, its driver, Xvfb and PulseAudio")
     page = show.with_name("page.html")
     page.write_text('<video id="stage" src="show.webm" width="640" onclick="this.play()"></video>')
-    with desk() as env, open_browser(name, env) as browser:
+    with order_client() as env, open_browser(name, env) as browser:
         browser.get(page.as_uri())
         eventually(lambda: browser.execute_script("return stage.readyState > 1"))
         assert browser.execute_script("return [stage.duration, stage.seekable.end(0)]") == [SECONDS] * 2

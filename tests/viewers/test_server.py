@@ -19,21 +19,21 @@ import aiohttp
 import av
 import pytest
 
-from lanterncast.net.transport import Deframer, packed
-from lanterncast.relay.viewers.audience import FRESH_PICTURES, STALE_S, Audience, Viewer
-from lanterncast.relay.viewers.gallery import Gallery, Picture
-from lanterncast.relay.viewers.line import Poller, ViewerLine
-from lanterncast.relay.viewers.links import Names, path_to
-from lanterncast.relay.viewers.news import Label, News
-from lanterncast.relay.viewers.outlet import Outlet
-from lanterncast.relay.viewers.showing import Muxer, Place
-from lanterncast.relay.viewers.switchboard import RelayLine
-from lanterncast.stream.packets import Packetizer
-from lanterncast.stream.picture import EncodedPicture, tick_at
-from lanterncast.stream.reassembly import Reassembler
-from lanterncast.stream.sizes import Size
-from lanterncast.stream.slices import playable
-from lanterncast.stream.vp9 import layer_of, split_superframe
+from lanterncast.nodes.relay.viewers.audience import FRESH_PICTURES, STALE_S, Audience, Viewer
+from lanterncast.nodes.relay.viewers.line import Poller, ViewerLine
+from lanterncast.nodes.relay.viewers.links import Names, path_to
+from lanterncast.nodes.relay.viewers.news import Label, News
+from lanterncast.nodes.relay.viewers.outlet import Outlet
+from lanterncast.nodes.relay.viewers.picture_cache import Picture, PictureCache
+from lanterncast.nodes.relay.viewers.relay_lines import RelayLine
+from lanterncast.nodes.relay.viewers.showing import Muxer, Place
+from lanterncast.protocol.net.transport import Deframer, packed
+from lanterncast.video.stream.packets import Packetizer
+from lanterncast.video.stream.picture import EncodedPicture, tick_at
+from lanterncast.video.stream.reassembly import Reassembler
+from lanterncast.video.stream.sizes import Size
+from lanterncast.video.stream.slices import playable
+from lanterncast.video.stream.vp9 import layer_of, split_superframe
 from tests.encoding.clips import SLOW_RADIO, SMALL_LAYERS, small_clip
 from tests.viewers.rooftop import ACCESS_POINTS, Rooftop, eventually, shoot_in_a_loop
 
@@ -113,7 +113,9 @@ def test_the_relay_keeps_for_its_first_viewer_the_base_of_the_pictures_since_the
         line.read()
         heard = []
         for message in Deframer().read(far):
-            RelayLine(Gallery(), lambda news, pictures: heard.extend(pictures[: news.missed])).take(message)
+            RelayLine(PictureCache(), lambda news, pictures: heard.extend(pictures[: news.missed])).take(
+                message
+            )
     assert [(each.number, each.keyframe, each.layers) for each in heard] == [
         (tick, tick == 30, shoot_in_a_loop(tick)[1][:1]) for tick in range(30, 45)
     ]
@@ -200,7 +202,7 @@ def test_mangled_requests_harm_nobody(roof, caplog):
 
 
 def test_a_peer_that_dawdles_or_floods_is_cut_off(roof, monkeypatch):
-    monkeypatch.setattr("lanterncast.relay.viewers.door.REQUEST_S", 0.5)
+    monkeypatch.setattr("lanterncast.nodes.relay.viewers.door.REQUEST_S", 0.5)
     assert read_to_end(connect(roof, b"GET /watch/ap0 HT")) == b""
     with connect(roof) as flooder, pytest.raises(ConnectionError):
         for _ in range(10_000):
@@ -209,8 +211,10 @@ def test_a_peer_that_dawdles_or_floods_is_cut_off(roof, monkeypatch):
 
 
 def test_one_address_may_fill_a_relay_but_must_then_make_room_for_others(monkeypatch):
-    monkeypatch.setattr("lanterncast.relay.viewers.door.MAX_CONNECTIONS", 4)
-    monkeypatch.setattr("lanterncast.relay.viewers.audience.SKIP_AFTER_S", 1000)  # They count as watching.
+    monkeypatch.setattr("lanterncast.nodes.relay.viewers.door.MAX_CONNECTIONS", 4)
+    monkeypatch.setattr(
+        "lanterncast.nodes.relay.viewers.audience.SKIP_AFTER_S", 1000
+    )  # They count as watching.
 
     def answer(address):
         return crowd.enter_context(connect(roof, address=address)).recv(12)[-3:]
@@ -258,12 +262,12 @@ def test_viewers_are_let_go_and_turned_away_when_their_relay_stays_dead(roof, mo
     with connect(roof) as viewer:
         eventually(lambda: roof.ask() == 3)
         roof.stop_relay()
-        monkeypatch.setattr("lanterncast.relay.viewers.server.HOLD_S", 0.1)
-        monkeypatch.setattr("lanterncast.relay.viewers.server.STARTING_S", 0.1)
+        monkeypatch.setattr("lanterncast.nodes.relay.viewers.server.HOLD_S", 0.1)
+        monkeypatch.setattr("lanterncast.nodes.relay.viewers.server.STARTING_S", 0.1)
         assert read_to_end(viewer).startswith(b"HTTP/1.1 200")
     assert read_to_end(connect(roof, b"GET /watch/ap0 HTTP/1.0\r\n\r\n")).startswith(b"HTTP/1.0 503")
 
-    monkeypatch.setattr("lanterncast.relay.viewers.server.STARTING_S", 30)
+    monkeypatch.setattr("lanterncast.nodes.relay.viewers.server.STARTING_S", 30)
     with connect(roof) as just_before_a_restart:
         roof.start_relay()
         assert just_before_a_restart.recv(12) == b"HTTP/1.1 200"
@@ -280,12 +284,12 @@ def test_players_who_were_about_to_be_let_go_stay_if_their_relay_returns(roof, m
         return timer
 
     monkeypatch.setattr(roof._loop, "call_later", note)
-    monkeypatch.setattr("lanterncast.relay.viewers.door.random.uniform", lambda *_: never_s)
+    monkeypatch.setattr("lanterncast.nodes.relay.viewers.door.random.uniform", lambda *_: never_s)
     with av.open(roof.url("/watch/ap0"), timeout=30) as stream:
         frames = stream.decode(video=0)
         next(frames)
         roof.stop_relay()
-        monkeypatch.setattr("lanterncast.relay.viewers.server.HOLD_S", 0.1)
+        monkeypatch.setattr("lanterncast.nodes.relay.viewers.server.HOLD_S", 0.1)
         eventually(lambda: due)
         roof.counts.clear()
         roof.start_relay()
@@ -295,10 +299,12 @@ def test_players_who_were_about_to_be_let_go_stay_if_their_relay_returns(roof, m
 
 
 def test_a_new_run_lets_players_go_one_by_one_and_sends_them_none_of_its_pictures(roof, monkeypatch):
-    monkeypatch.setattr("lanterncast.relay.viewers.server.DISMISSALS_PER_S", 0.001)
-    monkeypatch.setattr("lanterncast.relay.viewers.server.LONGEST_DISMISSAL_S", 1000)
+    monkeypatch.setattr("lanterncast.nodes.relay.viewers.server.DISMISSALS_PER_S", 0.001)
+    monkeypatch.setattr("lanterncast.nodes.relay.viewers.server.LONGEST_DISMISSAL_S", 1000)
     shares = iter([0, 1])
-    monkeypatch.setattr("lanterncast.relay.viewers.door.random.uniform", lambda _, most: next(shares) * most)
+    monkeypatch.setattr(
+        "lanterncast.nodes.relay.viewers.door.random.uniform", lambda _, most: next(shares) * most
+    )
     with connect(roof) as first:
         eventually(lambda: len(first.recv(1 << 16)) > 1000)
         with connect(roof) as second:
@@ -312,7 +318,7 @@ def test_a_new_run_lets_players_go_one_by_one_and_sends_them_none_of_its_picture
 
 
 def test_the_relay_hears_of_a_restless_crowd_only_now_and_then(roof, monkeypatch):
-    monkeypatch.setattr("lanterncast.relay.viewers.server.COUNT_EVERY_S", 1000)
+    monkeypatch.setattr("lanterncast.nodes.relay.viewers.server.COUNT_EVERY_S", 1000)
     watch(roof)
     with ExitStack() as crowd:
         assert {crowd.enter_context(connect(roof)).recv(12) for _ in range(20)} == {b"HTTP/1.1 200"}
@@ -322,7 +328,7 @@ def test_the_relay_hears_of_a_restless_crowd_only_now_and_then(roof, monkeypatch
 
 def test_a_crowds_pictures_are_gathered_into_few_writes(roof, monkeypatch):
     writes, write = [], Outlet.write
-    monkeypatch.setattr("lanterncast.relay.viewers.server.WRITE_EVERY_S", {2: 0.4, 0: 0.001})
+    monkeypatch.setattr("lanterncast.nodes.relay.viewers.server.WRITE_EVERY_S", {2: 0.4, 0: 0.001})
     monkeypatch.setattr(Outlet, "write", lambda outlet, data: (writes.append(outlet), write(outlet, data)))
     began_s = time.monotonic()
     with connect(roof):
@@ -339,7 +345,7 @@ def test_a_mistyped_link_works_or_offers_the_right_one(roof):
 
 
 def test_a_stalled_viewer_is_dropped_and_its_neighbour_misses_nothing(roof, monkeypatch):
-    monkeypatch.setattr("lanterncast.relay.viewers.audience.DROP_AFTER_S", 1.5)
+    monkeypatch.setattr("lanterncast.nodes.relay.viewers.audience.DROP_AFTER_S", 1.5)
     with connect(roof), av.open(roof.url("/watch/ap0?layers=1"), timeout=30) as stream:
         eventually(lambda: roof.ask() == 3)
         frames = itertools.islice(stream.decode(video=0), 3000)
@@ -401,9 +407,9 @@ def test_relays_share_their_webm_only_if_they_have_the_same_bytes():
 def test_relays_share_a_picture_only_if_they_hand_over_the_same_bytes():
     def take(video, early_ms=0):
         label = Label(7, True, early_ms, (1, 2, 2, 3, 1, 7))
-        return gallery.take(News("run", 2, [], [label], payload_bytes=8), b"news" + video, 4)[0]
+        return picture_cache.take(News("run", 2, [], [label], payload_bytes=8), b"news" + video, 4)[0]
 
-    gallery = Gallery()
+    picture_cache = PictureCache()
     first = take(b"abc....de")
     assert (first.ladder, first.layers) == ((1, 3), [b"ab", b"cde"]) and take(b"abc....de") is first
     assert take(b"abc....de", early_ms=20).early_ms == 20
@@ -417,7 +423,7 @@ def test_a_server_that_reads_slowly_gets_every_picture_whole():
     near, far = socket.socketpair(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
     near.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1)
     heard, deframer = [], Deframer()
-    server = RelayLine(Gallery(), lambda _, pictures: heard.extend(pictures))
+    server = RelayLine(PictureCache(), lambda _, pictures: heard.extend(pictures))
 
     def has_all():
         line.tend()
@@ -480,7 +486,7 @@ def test_the_first_viewer_is_told_at_once_what_the_relay_has(roof, monkeypatch):
             await ws.receive_json()
             return await ws.receive_json()
 
-    monkeypatch.setattr("lanterncast.relay.viewers.server.SILENT_S", 0.5)
+    monkeypatch.setattr("lanterncast.nodes.relay.viewers.server.SILENT_S", 0.5)
     eventually(lambda: roof.pictures.layers == 3)
     time.sleep(1.5)
     assert asyncio.run(first_status())["available"] == 3

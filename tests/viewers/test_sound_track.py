@@ -5,9 +5,9 @@ import io
 import av
 import pytest
 
-from lanterncast.relay.viewers.gallery import Picture
-from lanterncast.relay.viewers.showing import Muxer, Place, Showing
-from lanterncast.stream.slices import first_sound_packet, pack_base, unpack_base
+from lanterncast.nodes.relay.viewers.picture_cache import Picture
+from lanterncast.nodes.relay.viewers.showing import Muxer, Place, Showing
+from lanterncast.video.stream.slices import first_sound_packet, pack_base, unpack_base
 from tests.encoding.clips import SMALL_LAYERS, small_clip
 
 

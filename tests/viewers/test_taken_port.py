@@ -6,10 +6,10 @@ import pytest
 
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import DEFAULT_LAYERS
-from lanterncast.net.config import LOOPBACK, Address, new_secret
-from lanterncast.net.connections import bind, connect_near, listen
-from lanterncast.net.processes import first_of
-from lanterncast.relay.viewers import process
+from lanterncast.nodes.relay.viewers import process
+from lanterncast.protocol.net.config import LOOPBACK, Address, new_secret
+from lanterncast.protocol.net.connections import bind, connect_near, listen
+from lanterncast.protocol.net.processes import first_of
 
 
 def test_t80_only_that_relay_goes_without_and_only_until_the_port_is_free(monkeypatch):

@@ -8,13 +8,13 @@ from pathlib import Path
 
 import pytest
 
-from lanterncast.relay.viewers.door import BYTES_PER_S, REQUEST_BYTES
+from lanterncast.nodes.relay.viewers.door import BYTES_PER_S, REQUEST_BYTES
 
 pytestmark = pytest.mark.skipif(not shutil.which("node"), reason="needs Node.js")
 
 
 def by_second(mbps, burst_bytes=0, round_trip_ms=10, seconds=300, relay_backs_off=False):
-    script = (files("lanterncast.web") / "static" / "viewer-link.js").read_text()
+    script = (files("lanterncast.tools.web") / "static" / "viewer-link.js").read_text()
     link = {"mbps": list(mbps.items()), "burstBytes": burst_bytes, "roundTripMs": round_trip_ms}
     argument = json.dumps(link | {"script": script, "seconds": seconds, "relayBacksOff": relay_backs_off})
     printed = subprocess.check_output(["node", Path(__file__).with_name("thin_link.mjs"), argument])

@@ -3,7 +3,7 @@
 import socket
 from concurrent.futures import ThreadPoolExecutor
 
-from lanterncast.net.transport import Deframer, framed
+from lanterncast.protocol.net.transport import Deframer, framed
 
 
 def test_z265_a_read_is_not_overwritten_by_another_threads():

@@ -9,22 +9,23 @@ from collections import deque
 import msgspec
 from msgspec.structs import replace
 
-from lanterncast.controller.installation import install
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import link
 from lanterncast.model.plan import Conditions, padded
+from lanterncast.model.resolving import resolve
 from lanterncast.model.scenario import Event
 from lanterncast.model.score import heard_layers
 from lanterncast.model.world import State, World
-from lanterncast.net.config import Address, Settings
-from lanterncast.net.connections import listen
+from lanterncast.nodes.controller.installation import install
 from lanterncast.planner.local.repair import repair
+from lanterncast.protocol.net.config import Address, Settings
+from lanterncast.protocol.net.connections import listen
 from lanterncast.record.shows import SourceState
-from lanterncast.web.front.certificate import Certificate
-from lanterncast.web.front.entrance import Ways
-from lanterncast.web.front.process import door_to
-from lanterncast.web.operator.believed import Belief
-from lanterncast.web.operator.port import operator_server
+from lanterncast.tools.web.front.certificate import Certificate
+from lanterncast.tools.web.front.entrance import Ways
+from lanterncast.tools.web.front.process import door_to
+from lanterncast.tools.web.operator.believed import Belief
+from lanterncast.tools.web.operator.port import operator_server
 
 
 class StagedRun:
@@ -93,7 +94,7 @@ class StagedRun:
         self.commit(repair(self.world.mesh, self.commits[-1], conditions))
 
     def _apply(self, event, cause=None):
-        action = self.world.resolve(event, self.commits[-1], self.leader)
+        action = resolve(self.world, event, self.commits[-1], self.leader)
         self.world.apply(action)
         self.commits = [padded(plan, self.world.mesh) for plan in self.commits]
         self.events.append((action, cause))

@@ -3,7 +3,7 @@
 import asyncio
 import socket
 
-from lanterncast.web.front.snapshots import Snapshots
+from lanterncast.tools.web.front.snapshots import Snapshots
 
 
 def test_t73_an_action_that_waits_for_a_disk_is_overtaken_and_still_answered():

@@ -1,7 +1,7 @@
 """Which of an epoch's changes is charged with its cost."""
 
 from lanterncast.model.reason import Change
-from lanterncast.web.causes import Causes
+from lanterncast.tools.web.causes import Causes
 
 
 def test_a_failure_is_all_that_failed_and_a_search_answers_it_only_until_it_is_over():

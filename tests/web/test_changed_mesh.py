@@ -9,22 +9,23 @@ from msgspec.structs import replace
 from benchmarks.room import admitted
 from lanterncast import api
 from lanterncast.cli.main import main
-from lanterncast.controller.installation import install
+from lanterncast.model.resolving import resolve
 from lanterncast.model.scenario import Event, parse_action
 from lanterncast.model.world import Action, Why, World
-from lanterncast.net.keepsake import Keepsake
-from lanterncast.web.front.entrance import Ways
-from lanterncast.web.front.process import _Line
-from lanterncast.web.operator.down import faults_of
-from lanterncast.web.operator.log import Log
-from lanterncast.web.operator.lookout import Lookout
-from lanterncast.web.operator.monitor import Monitor
-from tests.faults.test_desk import with_roof
+from lanterncast.nodes.controller.installation import install
+from lanterncast.protocol.net.restart_memory import RestartMemory
+from lanterncast.tools.web.front.entrance import Ways
+from lanterncast.tools.web.front.process import _Line
+from lanterncast.tools.web.operator.down import faults_of
+from lanterncast.tools.web.operator.log import Log
+from lanterncast.tools.web.operator.monitor import Monitor
+from lanterncast.tools.web.operator.reported_view import ReportedView
+from tests.faults.test_order_client import with_roof
 from tests.simulation.stories import sketch
 from tests.simulation.test_maintenance import DIAMOND, document
 from tests.web.staged_run import StagedRun, serving
-from tests.web.test_lookout import CLUSTER
 from tests.web.test_operator_page import SECRET
+from tests.web.test_reported_view import CLUSTER
 
 
 def staged(mesh):
@@ -43,9 +44,11 @@ def test_w114_metrics_count_nothing_that_was_removed():
 
 
 def test_w114_a_page_that_only_looks_does_not_call_an_added_roofs_death_maintenance():
-    lookout = Lookout(replace(CLUSTER, hub=replace(CLUSTER.hub, port=9000)).placed(DIAMOND), DIAMOND, None)
-    lookout._take_mesh(admitted(DIAMOND, sketch("gacd", "gbc", "dn")))
-    assert lookout.world.why_unreachable() == {5: Why.RELAY_DOWN}
+    reported_view = ReportedView(
+        replace(CLUSTER, hub=replace(CLUSTER.hub, port=9000)).placed(DIAMOND), DIAMOND, None
+    )
+    reported_view._take_mesh(admitted(DIAMOND, sketch("gacd", "gbc", "dn")))
+    assert reported_view.world.why_unreachable() == {5: Why.RELAY_DOWN}
 
 
 def test_w121_a_roof_named_all_does_not_stand_for_all_that_are_to_be_restored():
@@ -56,7 +59,7 @@ def test_w121_a_roof_named_all_does_not_stand_for_all_that_are_to_be_restored():
         assert main(["undrain", "all", "--url", url]) == 0 and not run.world.drained
 
     def acts_on(verb, **more):
-        return run.world.resolve(parse_action({"do": verb, "relays": ["all"], **more}, mesh, 3, 1)).relays
+        return resolve(run.world, parse_action({"do": verb, "relays": ["all"], **more}, mesh, 3, 1)).relays
 
     assert acts_on("kill") == (3,)
     run.do("kill", relays=("a", "all"))
@@ -81,14 +84,14 @@ def test_w122_a_new_roofs_wait_for_its_first_picture_is_no_failure():
 )
 def test_f100_apply_adds_nothing_that_could_not_be_named(file):
     (world := World(DIAMOND)).admit = install(DIAMOND).admit
-    assert " id " in world.resolve(Event(0, "apply", mesh=file)).refusal[1]
+    assert " id " in resolve(world, Event(0, "apply", mesh=file)).refusal[1]
 
 
 def test_w112_a_front_port_that_restarts_with_no_conductor_knows_what_was_applied_to_its_own_mesh():
     def started(mesh):
         return _Line(CLUSTER.placed(mesh), mesh, "b", kept)
 
-    kept = Keepsake(bytes)
+    kept = RestartMemory(bytes)
     started(DIAMOND)._hear(Ways({5: ("b", 9005)}, {}, {"tent": 5}, is_stored=True))
     assert (started(DIAMOND).ways.homes, started(DIAMOND).ways.addresses[5]) == ({"tent": 5}, ("b", 9005))
     assert started(sketch("ga")).ways.homes is None

@@ -12,15 +12,15 @@ import pytest
 from aiohttp import ClientSession
 from aiohttp.test_utils import make_mocked_request
 
-from lanterncast.maps.generate import generate_city
 from lanterncast.model.world import State
-from lanterncast.net.config import Address
-from lanterncast.net.connections import listen
 from lanterncast.planner.search.first_plan import find_plan
-from lanterncast.web.front import door, lobby, rations, snapshots, turnstile
-from lanterncast.web.front.entrance import Entrance, Ways
-from lanterncast.web.front.process import door_to
-from lanterncast.web.operator import port as page
+from lanterncast.protocol.net.config import Address
+from lanterncast.protocol.net.connections import listen
+from lanterncast.tools.maps.generate import generate_city
+from lanterncast.tools.web.front import connection_limiter, door, pending_connections, quotas, snapshots
+from lanterncast.tools.web.front.entrance import Entrance, Ways
+from lanterncast.tools.web.front.process import door_to
+from lanterncast.tools.web.operator import port as page
 from tests.web.staged_run import StagedRun, serving
 
 MESH = generate_city(12)
@@ -39,7 +39,7 @@ def front():
 @pytest.fixture
 def rationed(monkeypatch):
     """One request of each kind, and no more until the test is long over."""
-    monkeypatch.setattr(rations, "REQUESTS_PER_S", 0.001)
+    monkeypatch.setattr(quotas, "REQUESTS_PER_S", 0.001)
     monkeypatch.setattr(snapshots, "SNAPSHOT_S", 1000)
 
 
@@ -58,12 +58,12 @@ def get(front, path, method="GET", host="localhost"):
 @pytest.fixture
 def shut(monkeypatch):
     """The first connection uses up the port's whole allowance."""
-    monkeypatch.setattr(turnstile, "BURST", 0)
-    monkeypatch.setattr(turnstile, "CONNECTIONS_PER_S", 0.001)
+    monkeypatch.setattr(connection_limiter, "BURST", 0)
+    monkeypatch.setattr(connection_limiter, "CONNECTIONS_PER_S", 0.001)
 
 
 def test_past_its_rate_the_port_does_not_even_shake_hands_with_other_machines(front, shut, monkeypatch):
-    monkeypatch.setattr(turnstile, "LOOPBACK", 0)
+    monkeypatch.setattr(connection_limiter, "LOOPBACK", 0)
     with socket.create_connection(("127.0.0.1", front.port), 30) as earlier:
         assert get(front, f"/watch/{POINT}")[9:12] == "307"
         with pytest.raises(TimeoutError):
@@ -77,9 +77,9 @@ def test_its_own_machine_gets_in_past_that_rate(front, shut):
 
 
 def test_a_try_that_was_ignored_gets_in_by_itself_later(front, monkeypatch):
-    monkeypatch.setattr(turnstile, "LOOPBACK", 0)
-    monkeypatch.setattr(turnstile, "BURST", 0)
-    monkeypatch.setattr(turnstile, "CONNECTIONS_PER_S", 2)
+    monkeypatch.setattr(connection_limiter, "LOOPBACK", 0)
+    monkeypatch.setattr(connection_limiter, "BURST", 0)
+    monkeypatch.setattr(connection_limiter, "CONNECTIONS_PER_S", 2)
     began_s = time.monotonic()
     assert [get(front, f"/watch/{POINT}")[9:12] for _ in range(3)] == ["307"] * 3
     assert time.monotonic() - began_s >= 1
@@ -167,7 +167,7 @@ def test_a_request_that_lags_behind_its_connection_is_rationed_as_what_it_is(ove
 
 
 def test_silent_connections_give_way_to_newer_ones(overflowing, front, monkeypatch):
-    monkeypatch.setattr(lobby, "MAX_SILENT", 1)
+    monkeypatch.setattr(pending_connections, "MAX_SILENT", 1)
     address = "127.0.0.1", front.port
     with socket.create_connection(address, 30) as older, socket.create_connection(address, 30) as newer:
         assert older.recv(12).endswith(b" 503")

@@ -9,8 +9,9 @@ from lanterncast import api
 from lanterncast.cli import remote
 from lanterncast.cli.main import main
 from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
-from lanterncast.model.plan import Plan, Row
-from lanterncast.net.config import Settings
+from lanterncast.model.plan import Plan
+from lanterncast.model.row import Row
+from lanterncast.protocol.net.config import Settings
 from tests.simulation.stories import sketch
 from tests.simulation.test_maintenance import document
 from tests.web.staged_run import StagedRun, serving

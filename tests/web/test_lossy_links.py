@@ -4,15 +4,15 @@ from unittest.mock import Mock
 
 import pytest
 
-from lanterncast.controller.beliefs import Beliefs
-from lanterncast.controller.losses import LinkLosses
-from lanterncast.controller.survey import Surveyor
-from lanterncast.model.plan import Row
 from lanterncast.model.reason import Change
-from lanterncast.web.operator.believed import Believed
-from lanterncast.web.operator.metrics import metrics_text
-from lanterncast.web.operator.reasons import verdict
-from lanterncast.wire.cable import LinkState
+from lanterncast.model.row import Row
+from lanterncast.nodes.controller.beliefs import Beliefs
+from lanterncast.nodes.controller.losses import LinkLosses
+from lanterncast.nodes.controller.survey import Surveyor
+from lanterncast.protocol.messages.cable import LinkState
+from lanterncast.tools.web.operator.believed import Believed
+from lanterncast.tools.web.operator.metrics import metrics_text
+from lanterncast.tools.web.operator.reasons import verdict
 from tests.web.test_operator_monitor import BY_HILL, MESH, log, look, monitor, plan, run, told, wait  # noqa: F401
 
 REPAIRING = plan(Row(None, ((0,), (1, 2), (3, 4, 8))), Row(0, ((5,), (6, 7, 9))), Row(1), Row(0))

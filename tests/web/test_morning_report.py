@@ -7,12 +7,12 @@ from pathlib import Path
 
 import pytest
 
-from lanterncast.audit import examine
 from lanterncast.cli.main import main
 from lanterncast.record.blame import NOBODY
-from lanterncast.web.report import night
-from lanterncast.web.report.epochs import PLANNER, WINDFALL
-from lanterncast.web.report.losses import lossy_links, lost_layers
+from lanterncast.tools.audit import examine
+from lanterncast.tools.web.report import night
+from lanterncast.tools.web.report.epochs import PLANNER, WINDFALL
+from lanterncast.tools.web.report.losses import lossy_links, lost_layers
 from tests.audit.conftest import ring  # noqa: F401
 from tests.audit.stage import Stage
 from tests.audit.test_audience import append, date

@@ -11,7 +11,7 @@ from contextlib import ExitStack, closing
 import pytest
 
 from lanterncast.model.mesh import Radio
-from lanterncast.net.config import load_cluster
+from lanterncast.protocol.net.config import load_cluster
 from tests.cluster.rig import QUICK, Command, Run, eventually, write_ladder
 
 pytestmark = pytest.mark.skipif(not shutil.which("promtool"), reason="needs promtool on PATH")

@@ -5,12 +5,12 @@ import asyncio
 import pytest
 
 from lanterncast.model.world import Action
-from lanterncast.web.operator.metrics import metrics_text
-from lanterncast.web.operator.monitor import Monitor
-from lanterncast.web.operator.outages import SureOutages
-from lanterncast.web.operator.port import operator_server
-from lanterncast.web.operator.run import Ailment
-from lanterncast.wire.store import NO_MAJORITY, Awaited
+from lanterncast.protocol.messages.store import NO_MAJORITY, Awaited
+from lanterncast.tools.web.operator.metrics import metrics_text
+from lanterncast.tools.web.operator.monitor import Monitor
+from lanterncast.tools.web.operator.outages import SureOutages
+from lanterncast.tools.web.operator.port import operator_server
+from lanterncast.tools.web.operator.run import Ailment
 from tests.web.staged_run import StagedRun
 from tests.web.test_operator_monitor import log, look, monitor, run, wait  # noqa: F401
 

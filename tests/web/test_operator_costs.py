@@ -6,13 +6,13 @@ from unittest.mock import patch
 import pytest
 from msgspec import structs
 
-from lanterncast.maps.generate import generate_city
 from lanterncast.model.mesh import Mesh
-from lanterncast.model.plan import Row
+from lanterncast.model.row import Row
 from lanterncast.planner.search.first_plan import find_plan
 from lanterncast.record.blame import Blame
-from lanterncast.web.operator.log import Log
-from lanterncast.web.operator.monitor import Monitor
+from lanterncast.tools.maps.generate import generate_city
+from lanterncast.tools.web.operator.log import Log
+from lanterncast.tools.web.operator.monitor import Monitor
 from tests.simulation.stories import sketch
 from tests.simulation.test_maintenance import document
 from tests.web.staged_run import StagedRun

@@ -4,21 +4,22 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from lanterncast.machines.roles import Role
 from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Mesh, Radio, Site
-from lanterncast.model.plan import Plan, Row
+from lanterncast.model.plan import Plan
+from lanterncast.model.row import Row
 from lanterncast.model.world import State
-from lanterncast.net.reporting import Lined
+from lanterncast.nodes.hosting.roles import Role
+from lanterncast.protocol.messages.store import NO_MAJORITY, Awaited
+from lanterncast.protocol.net.reporting import Lined
 from lanterncast.record.lines import LineChange
 from lanterncast.record.shows import Lineup, SourceState
-from lanterncast.web.operator.ailments import Ailments
-from lanterncast.web.operator.log import Log
-from lanterncast.web.operator.metrics import metrics_text
-from lanterncast.web.operator.monitor import Monitor
-from lanterncast.web.operator.reasons import verdict
-from lanterncast.web.operator.run import Ailment
-from lanterncast.web.operator.status import status
-from lanterncast.wire.store import NO_MAJORITY, Awaited
+from lanterncast.tools.web.operator.ailments import Ailments
+from lanterncast.tools.web.operator.log import Log
+from lanterncast.tools.web.operator.metrics import metrics_text
+from lanterncast.tools.web.operator.monitor import Monitor
+from lanterncast.tools.web.operator.reasons import verdict
+from lanterncast.tools.web.operator.run import Ailment
+from lanterncast.tools.web.operator.status import status
 from tests.web.staged_run import StagedRun
 
 # gate - hill - far, and a way round through lane. A frame has no room for hill to send a third layer.
@@ -393,8 +394,8 @@ def test_w77_viewers_without_a_server_are_dark_everywhere_and_no_other_failure_i
 def test_f24_t50_a_slow_line_is_named_and_a_standby_that_is_too_far_is_no_standby(run, monitor, log):
     run.world.head_ends.append(State.LIVE)
     ailments = Ailments(run.world)
-    for seat, state in enumerate(("thin", "too far")):
-        ailments.hear(Role("head-end", seat), Lined(LineChange(0, 0, state)))
+    for head_end_index, state in enumerate(("thin", "too far")):
+        ailments.hear(Role("head-end", head_end_index), Lined(LineChange(0, 0, state)))
     ailments.look(0, store_waits=True)
     run.ailing = [found for found in ailments.look(200, store_waits=True) if found.kind == "line"]
     run.served = [1] * 4

@@ -12,14 +12,14 @@ import pytest
 from aiohttp import ClientSession, Fingerprint, web
 from aiohttp.test_utils import make_mocked_request
 
-from lanterncast.cluster.layout import on_this_machine
-from lanterncast.maps.generate import generate_city
+from lanterncast.emulator.cluster.layout import on_this_machine
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import AccessPoint
-from lanterncast.net.config import Settings
 from lanterncast.planner.search.first_plan import find_plan
-from lanterncast.web.front.certificate import Certificate
-from lanterncast.web.operator.guard import guard
+from lanterncast.protocol.net.config import Settings
+from lanterncast.tools.maps.generate import generate_city
+from lanterncast.tools.web.front.certificate import Certificate
+from lanterncast.tools.web.operator.guard import guard
 from tests.viewers.rooftop import eventually
 from tests.web.staged_run import StagedRun, front_port, serving
 
@@ -212,7 +212,7 @@ def test_t56_the_conductors_loop_turns_however_long_the_pages_sums_take(run, mon
         began.set()
         seen.append(turned.wait(0 if seen else 20))
 
-    monkeypatch.setattr(f"lanterncast.web.operator.{slow}", until_it_has_turned)
+    monkeypatch.setattr(f"lanterncast.tools.web.operator.{slow}", until_it_has_turned)
 
     async def conduct():
         async with front_port(run, "127.0.0.1", 0) as port:
@@ -237,7 +237,7 @@ def test_a_busy_port_is_one_clear_line(run):
 
 
 def test_the_first_status_that_says_ready_counts_nobody_dark_from_before(run, monkeypatch):
-    monkeypatch.setattr("lanterncast.web.operator.port.SAMPLE_S", 3600)
+    monkeypatch.setattr("lanterncast.tools.web.operator.port.SAMPLE_S", 3600)
     lit, run.served, run.first_frame = run.served, [0] * len(run.served), None
 
     def status():

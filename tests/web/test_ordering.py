@@ -8,14 +8,14 @@ from msgspec.structs import replace
 from lanterncast.model.errors import UserError
 from lanterncast.model.scenario import Event
 from lanterncast.model.standing_orders import Request, StandingOrders
-from lanterncast.web.operator import ordering
-from lanterncast.web.operator.lookout import Lookout
-from lanterncast.wire.cable import Choice, HeadEndStatus
-from lanterncast.wire.signing import is_signed, signed, signing_key
+from lanterncast.protocol.messages.cable import Choice, HeadEndStatus
+from lanterncast.protocol.messages.signing import is_signed, signed, signing_key
+from lanterncast.tools.web.operator import ordering
+from lanterncast.tools.web.operator.reported_view import ReportedView
 from tests.controller.control_room import ControlRoom
-from tests.faults.test_desk import story
+from tests.faults.test_order_client import story
 from tests.simulation.stories import sketch
-from tests.web.test_lookout import CLUSTER
+from tests.web.test_reported_view import CLUSTER
 
 MESH = sketch("gacd", "gbc")
 PLAN_KEY = b"k" * 32
@@ -27,7 +27,7 @@ class Network:
         self.room, self.read = ControlRoom(MESH), 0
         self.room.light_up()
         cluster = replace(CLUSTER.placed(MESH), plan_key=PLAN_KEY)
-        self.pages = [Lookout(cluster, MESH, None, has_hub=False) for _ in range(pages)]
+        self.pages = [ReportedView(cluster, MESH, None, has_hub=False) for _ in range(pages)]
         for page in self.pages:
             page.ordering.to_controllers.send = self._send
 

@@ -11,7 +11,7 @@ from lanterncast import api
 from lanterncast.cli import remote
 from lanterncast.cli.main import main
 from lanterncast.record.shows import Lineup
-from lanterncast.web.front.certificate import Certificate
+from lanterncast.tools.web.front.certificate import Certificate
 from tests.simulation.stories import sketch
 from tests.simulation.test_maintenance import document
 from tests.web.staged_run import StagedRun, serving

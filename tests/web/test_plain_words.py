@@ -11,12 +11,12 @@ from lanterncast.cli.main import main
 from lanterncast.model.actions import Action
 from lanterncast.model.world import State
 from lanterncast.record.shows import SourceState
-from lanterncast.web.operator import restoring
-from lanterncast.web.operator.log import Log
-from lanterncast.web.operator.metrics import metrics_text
-from lanterncast.web.operator.monitor import Monitor
-from lanterncast.web.operator.reasons import verdict
-from tests.faults.test_desk import with_roof
+from lanterncast.tools.web.operator import restoring
+from lanterncast.tools.web.operator.log import Log
+from lanterncast.tools.web.operator.metrics import metrics_text
+from lanterncast.tools.web.operator.monitor import Monitor
+from lanterncast.tools.web.operator.reasons import verdict
+from tests.faults.test_order_client import with_roof
 from tests.simulation.stories import running, sketch
 from tests.simulation.test_maintenance import DIAMOND, document
 from tests.web.staged_run import serving

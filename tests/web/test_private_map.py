@@ -7,8 +7,8 @@ import re
 import pytest
 
 from lanterncast.cli.main import main
-from lanterncast.web.front.certificate import Certificate
-from lanterncast.web.front.rations import Ration
+from lanterncast.tools.web.front.certificate import Certificate
+from lanterncast.tools.web.front.quotas import Quota
 from tests.simulation.test_maintenance import document
 from tests.web.staged_run import serving
 from tests.web.test_operator_port import MESH, SECRET, run  # noqa: F401
@@ -62,10 +62,10 @@ def test_a_stranger_reads_only_what_is_public(run, where, headers):  # noqa: F81
 
 @pytest.mark.parametrize(("where", "headers"), ELSEWHERE)
 def test_in_a_flood_a_stranger_is_not_given_the_operators_last_answer(run, monkeypatch, where, headers):  # noqa: F811
-    monkeypatch.setattr("lanterncast.web.front.snapshots.SNAPSHOT_S", 3600)
+    monkeypatch.setattr("lanterncast.tools.web.front.snapshots.SNAPSHOT_S", 3600)
     with serving(run, SECRET, **where) as address:
         assert [get(address, path, headers | BEARER)[0] for path in ("/mesh", "/status")] == [200, 200]
-        monkeypatch.setattr(Ration, "take", lambda *_: False)
+        monkeypatch.setattr(Quota, "take", lambda *_: False)
         assert [get(address, path, headers)[0] for path in ("/mesh", "/status")] == [503, 200]
 
 

@@ -7,7 +7,8 @@ from html.parser import HTMLParser
 import pytest
 
 from lanterncast.cli.main import main
-from lanterncast.model.mesh import Radio, mesh_json
+from lanterncast.model.mesh import Radio
+from lanterncast.model.mesh_file import mesh_json
 from lanterncast.model.plan import plan_json
 from lanterncast.model.terms import TERMS
 from tests.audit.stage import FIRST_PLAN, Stage, city, revised

@@ -7,17 +7,18 @@ import math
 import re
 from pathlib import Path
 
-from lanterncast.advice.advice import Advice, Option, advise
-from lanterncast.advice.changes import KINDS, Kind, in_words
-from lanterncast.advice.market import DISH_RANGE_M, Market, usual_range_m
 from lanterncast.cli.arguments import between
 from lanterncast.cli.progress import progress_bar
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import MAX_METRES, load_mesh, mesh_json
+from lanterncast.model.mesh import MAX_METRES
+from lanterncast.model.mesh_file import load_mesh, mesh_json
 from lanterncast.model.plan import plan_json
 from lanterncast.model.stand_ins import as_built, for_file, standing_in
-from lanterncast.web.report.advice import advice_lines, advice_page, what
-from lanterncast.web.report.page import check_replaceable
+from lanterncast.tools.advice.advice import Advice, Option, advise
+from lanterncast.tools.advice.changes import KINDS, Kind, in_words
+from lanterncast.tools.advice.market import DISH_RANGE_M, Market, usual_range_m
+from lanterncast.tools.web.report.advice import advice_lines, advice_page, what
+from lanterncast.tools.web.report.page import check_replaceable
 
 PAGE, SUMS = "advice.html", "advice.sha256"
 WRITTEN = re.compile(r"(today|purchase|option-\d+)\.(mesh|plan)\.json")

@@ -19,7 +19,8 @@ from lanterncast.model.alteration import (
     differences,
 )
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import Mesh, mesh_json, parse_mesh
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.mesh_file import mesh_json, parse_mesh
 from lanterncast.model.plan import Conditions
 from lanterncast.model.score import left_out_words, score
 from lanterncast.model.stand_ins import load_mesh_to_run
@@ -98,7 +99,7 @@ def _expected(
 
     Raises if the mesh has no room.
     """
-    from lanterncast.controller.installation import install  # The compiler is slow to load.
+    from lanterncast.nodes.controller.installation import install  # The compiler is slow to load.
     from lanterncast.planner.best_plan import best_plan
     from lanterncast.planner.methods import METHODS
 

@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from lanterncast.planner.methods import METHODS, OWN_METHOD
-from lanterncast.stream.picture import DELAY_S, LEAST_DELAY_S, MOST_DELAY_S
+from lanterncast.video.stream.picture import DELAY_S, LEAST_DELAY_S, MOST_DELAY_S
 
 N = TypeVar("N", int, float)
 

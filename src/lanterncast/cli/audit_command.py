@@ -7,12 +7,12 @@ from pathlib import Path
 
 import msgspec
 
-from lanterncast.audit import Audit, Report, examine
-from lanterncast.audit.report import PROMISES, as_sentence
-from lanterncast.audit.run import save_report
 from lanterncast.cli.progress import progress_bar
 from lanterncast.model.terms import TERMS
 from lanterncast.system.garbage import collect_rarely
+from lanterncast.tools.audit import Audit, Report, examine
+from lanterncast.tools.audit.report import PROMISES, as_sentence
+from lanterncast.tools.audit.run import save_report
 
 BREACHES_SHOWN = 20
 REPAIRS_SHOWN = 12

@@ -7,12 +7,12 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from lanterncast.cli.arguments import add_delay, add_planning, between
-from lanterncast.cluster.job import Job
-from lanterncast.cluster.launcher import Ending
+from lanterncast.emulator.cluster.job import Job
+from lanterncast.emulator.cluster.launcher import Ending
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.scenario import MAX_SECONDS, Scenario, load_scenario
-from lanterncast.net.config import LOOPBACK, Settings
+from lanterncast.protocol.net.config import LOOPBACK, Settings
 from lanterncast.system.durable import FOREVER, unsaved_from, whole_spans
 from lanterncast.system.scratch import scratch_folder
 
@@ -92,8 +92,8 @@ def _sources(given: list[str]) -> str | tuple[str, ...] | None:
     """Paths are made absolute, since a cluster's roles may be started elsewhere, as systemd does."""
     if not given:  # What is loaded now is in every relay, and slows its fork.
         return None
-    from lanterncast.sources.inlets import is_live
-    from lanterncast.sources.sources import check_forms
+    from lanterncast.video.sources.inlets import is_live
+    from lanterncast.video.sources.sources import check_forms
 
     check_forms(given)
     videos = tuple(video if is_live(video) else str(Path(video).absolute()) for video in given)

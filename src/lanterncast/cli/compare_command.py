@@ -14,21 +14,28 @@ import msgspec
 
 from lanterncast.cli.arguments import add_delay, add_restraints, between, method_named
 from lanterncast.cli.progress import progress_bar
-from lanterncast.comparison import tables
-from lanterncast.comparison.estimates import panels
-from lanterncast.comparison.folder import SUMMARY, Folder, Records, check_usable, locked, read_comparison
-from lanterncast.comparison.plots import comparison_page
-from lanterncast.comparison.provenance import build_digest
-from lanterncast.comparison.results import FAILED, Comparison, Result
-from lanterncast.comparison.runs import Case, Method, NightCase, Run, Settings, mesh_cases
-from lanterncast.comparison.workers import Workers
-from lanterncast.machines.machine import free_memory, usable_cores
-from lanterncast.maps.nights.nights import NIGHTS
-from lanterncast.maps.scenarios import KINDS
+from lanterncast.emulator.comparison import tables
+from lanterncast.emulator.comparison.estimates import panels
+from lanterncast.emulator.comparison.folder import (
+    SUMMARY,
+    Folder,
+    Records,
+    check_usable,
+    locked,
+    read_comparison,
+)
+from lanterncast.emulator.comparison.plots import comparison_page
+from lanterncast.emulator.comparison.provenance import build_digest
+from lanterncast.emulator.comparison.results import FAILED, Comparison, Result
+from lanterncast.emulator.comparison.runs import Case, Method, NightCase, Run, Settings, mesh_cases
+from lanterncast.emulator.comparison.workers import Workers
 from lanterncast.model.errors import UserError
+from lanterncast.nodes.hosting.machine import free_memory, usable_cores
 from lanterncast.planner.methods import METHODS
 from lanterncast.system.durable import write_durably
-from lanterncast.web.report.page import counted, duration
+from lanterncast.tools.maps.nights.nights import NIGHTS
+from lanterncast.tools.maps.scenarios import KINDS
+from lanterncast.tools.web.report.page import counted, duration
 
 MOST_RUNS = 100_000
 FAILURES_SHOWN = 20

@@ -7,12 +7,12 @@ from pathlib import Path
 from lanterncast.cli import cluster_options as options
 from lanterncast.cli.arguments import between
 from lanterncast.cli.run_command import run_here
-from lanterncast.cluster.job import Job
-from lanterncast.machines.machine import relays_in_memory, usable_cores
-from lanterncast.maps.generate import generate_city
+from lanterncast.emulator.cluster.job import Job
 from lanterncast.model.mesh import MAX_RELAYS, Mesh
 from lanterncast.model.scenario import MAX_SECONDS, Scenario
+from lanterncast.nodes.hosting.machine import relays_in_memory, usable_cores
 from lanterncast.system.scratch import scratch_folder
+from lanterncast.tools.maps.generate import generate_city
 
 RELAYS_PER_CORE = 100
 """About half of what one holds, which leaves room for a failure's burst of work, and for the browser."""

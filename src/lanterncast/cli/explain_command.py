@@ -25,8 +25,8 @@ from lanterncast.planner.what_if import (
     worst_losses,
 )
 from lanterncast.record.meshes import load_mesh_and_plan
-from lanterncast.web.report.page import check_replaceable
-from lanterncast.web.report.plan import WORDS, answers, plan_figures, plan_page, warnings
+from lanterncast.tools.web.report.page import check_replaceable
+from lanterncast.tools.web.report.plan import WORDS, answers, plan_figures, plan_page, warnings
 
 MAX_SECONDS = 3600
 RULES_SHOWN = 10

@@ -6,13 +6,13 @@ from pathlib import Path
 
 from lanterncast.cli.arguments import between
 from lanterncast.cli.map_options import write_output
-from lanterncast.maps.emane import SLOT_MS, emane_curve, emane_events, emane_schedule
-from lanterncast.maps.exports import geojson
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Origin
 from lanterncast.model.rules import broken_rules
 from lanterncast.planner.what_if import on_real_network
 from lanterncast.record.meshes import load_mesh_and_plan, numbering
+from lanterncast.tools.maps.emane import SLOT_MS, emane_curve, emane_events, emane_schedule
+from lanterncast.tools.maps.exports import geojson
 
 _FORMAT_OF_SUFFIX = {".geojson": "geojson", ".json": "geojson", ".xml": "emane"}
 

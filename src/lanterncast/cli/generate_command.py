@@ -5,13 +5,13 @@ import json
 from pathlib import Path
 
 from lanterncast.cli.map_options import in_words, mesh_counts, write_output
-from lanterncast.maps.generate import SHAPES, generate_city
-from lanterncast.maps.nights.nights import NIGHTS, generate_night
-from lanterncast.maps.scenarios import KINDS, generate_scenario
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import load_mesh, mesh_json
+from lanterncast.model.mesh_file import load_mesh, mesh_json
 from lanterncast.model.scenario import Scenario, scenario_jsonl
 from lanterncast.model.stand_ins import air_alone
+from lanterncast.tools.maps.generate import SHAPES, generate_city
+from lanterncast.tools.maps.nights.nights import NIGHTS, generate_night
+from lanterncast.tools.maps.scenarios import KINDS, generate_scenario
 
 _CITY_OPTIONS = ("relays", "shape", "gateways", "access_points", "hubs", "leaves", "lossy_share", "max_loss")
 

@@ -11,15 +11,16 @@ import msgspec
 
 from lanterncast.cli.arguments import between
 from lanterncast.cli.map_options import in_words, mesh_counts, write_output
-from lanterncast.maps.importing import ImportOptions, Note, import_mesh
-from lanterncast.maps.importing.backhaul import USUAL_MBPS
-from lanterncast.maps.importing.headings import FIELDS, IGNORED, MERCATOR
-from lanterncast.maps.importing.scales import INVERSE_TQ
-from lanterncast.maps.importing.units import MBPS_IN
-from lanterncast.model.mesh import DEFAULT_LAYERS, mesh_json
+from lanterncast.model.mesh import DEFAULT_LAYERS
+from lanterncast.model.mesh_file import mesh_json
 from lanterncast.model.plan import Conditions
 from lanterncast.model.score import unusable_backhaul
 from lanterncast.system.garbage import collect_rarely
+from lanterncast.tools.maps.importing import ImportOptions, Note, import_mesh
+from lanterncast.tools.maps.importing.backhaul import USUAL_MBPS
+from lanterncast.tools.maps.importing.headings import FIELDS, IGNORED, MERCATOR
+from lanterncast.tools.maps.importing.scales import INVERSE_TQ
+from lanterncast.tools.maps.importing.units import MBPS_IN
 
 EXAMPLES, HEADINGS_SHOWN = 3, 40
 _FIELDS = (*FIELDS, IGNORED)

@@ -18,7 +18,7 @@ from contextlib import suppress
 
 from lanterncast.cli.output import outlive_readers
 from lanterncast.model.errors import UserError
-from lanterncast.net.releases import own_release
+from lanterncast.protocol.net.releases import own_release
 from lanterncast.system.interrupts import interrupted_by
 
 COMMANDS = {

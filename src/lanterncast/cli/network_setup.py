@@ -11,17 +11,25 @@ from pathlib import Path
 
 from msgspec.structs import asdict, replace
 
-from lanterncast.cluster.cluster_folder import UNITS_FOLDER
-from lanterncast.cluster.layout import DEFAULT_PORT, in_their_seats
-from lanterncast.cluster.units import RADIO_RIGHTS, unit_name, unit_text
-from lanterncast.field.network import Network
-from lanterncast.field.setup import SITES_FOLDER, issued_sites, keys_for, site_name, site_path, write_folder
-from lanterncast.machines.roles import cabled_roles
+from lanterncast.emulator.cluster.cluster_folder import UNITS_FOLDER
+from lanterncast.emulator.cluster.layout import DEFAULT_PORT, in_earlier_order
+from lanterncast.emulator.cluster.units import RADIO_RIGHTS, unit_name, unit_text
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import Mesh, load_mesh
-from lanterncast.net.config import MESH_FILE, Address, ControllerPlace, Settings
-from lanterncast.net.own_time import lifetime_s
-from lanterncast.stream.sizes import check_layers
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.mesh_file import load_mesh
+from lanterncast.nodes.hosting.roles import cabled_roles
+from lanterncast.nodes.standalone.network import Network
+from lanterncast.nodes.standalone.setup import (
+    SITES_FOLDER,
+    issued_sites,
+    keys_for,
+    site_name,
+    site_path,
+    write_folder,
+)
+from lanterncast.protocol.net.config import MESH_FILE, Address, ControllerPlace, Settings
+from lanterncast.protocol.net.own_time import lifetime_s
+from lanterncast.video.stream.sizes import check_layers
 
 
 def set_up(args: argparse.Namespace, mesh: Mesh, settings: Settings, earlier: Network | None) -> int:
@@ -85,13 +93,13 @@ def set_up(args: argparse.Namespace, mesh: Mesh, settings: Settings, earlier: Ne
 
 
 def _placed(args: argparse.Namespace, mesh: Mesh, settings: Settings, earlier: Network | None) -> Network:
-    """The first port is every roof's, for its viewers. Each machine keeps its seat, and so its store."""
+    """The first port is every roof's, for its viewers. Each machine keeps its place, and so its store."""
     old = earlier or Network((), ())
     first = args.first_port or (earlier.head_ends[0].port - 1 if earlier else DEFAULT_PORT)
     ports = count(first + 1)
-    hosts = in_their_seats(args.head_end, [place.host for place in old.head_ends])
+    hosts = in_earlier_order(args.head_end, [place.host for place in old.head_ends])
     head_ends = tuple(Address(host, next(ports)) for host in hosts)
-    hosts = in_their_seats(args.controllers, [place.host for place in old.controllers])
+    hosts = in_earlier_order(args.controllers, [place.host for place in old.controllers])
     controllers = tuple(ControllerPlace(host, next(ports), next(ports)) for host in hosts)
     if next(ports) > 1 << 16:
         raise UserError("there are too few ports above --first-port")

@@ -9,15 +9,15 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from lanterncast.cli import cluster_options as options
-from lanterncast.cluster.folders import numbered_mark
-from lanterncast.cluster.launcher import Ending, conduct, take_part
-from lanterncast.field.cabled import CabledNodes
-from lanterncast.field.network import is_network
-from lanterncast.machines.closer import closing_files_if_killed
-from lanterncast.machines.roles import cabled_roles, roles_of
+from lanterncast.emulator.cluster.folders import numbered_mark
+from lanterncast.emulator.cluster.launcher import Ending, conduct, take_part
+from lanterncast.emulator.machines.closer import closing_files_if_killed
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import load_mesh
-from lanterncast.net.config import MESH_FILE, load_cluster, page_credential_in
+from lanterncast.model.mesh_file import load_mesh
+from lanterncast.nodes.hosting.roles import cabled_roles, roles_of
+from lanterncast.nodes.standalone.cabled import CabledNodes
+from lanterncast.nodes.standalone.network import is_network
+from lanterncast.protocol.net.config import MESH_FILE, load_cluster, page_credential_in
 
 AIR = "air"
 STATE_FOLDER = "store"

@@ -9,11 +9,11 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from lanterncast.cli.arguments import between
-from lanterncast.field.cabled import CabledNodes
-from lanterncast.field.network import is_network
-from lanterncast.model.mesh import load_mesh
-from lanterncast.net import names
-from lanterncast.net.config import (
+from lanterncast.model.mesh_file import load_mesh
+from lanterncast.nodes.standalone.cabled import CabledNodes
+from lanterncast.nodes.standalone.network import is_network
+from lanterncast.protocol.net import names
+from lanterncast.protocol.net.config import (
     LOOPBACK,
     MESH_FILE,
     PAGE_CREDENTIAL_FILE,
@@ -21,10 +21,10 @@ from lanterncast.net.config import (
     load_cluster,
     page_credential_in,
 )
-from lanterncast.net.connections import listen
-from lanterncast.net.processes import first_of, until_stopped
+from lanterncast.protocol.net.connections import listen
+from lanterncast.protocol.net.processes import first_of, until_stopped
 from lanterncast.system.hosts import is_loopback
-from lanterncast.web.operator.process import Page
+from lanterncast.tools.web.operator.process import Page
 
 PORT = 8801
 

@@ -11,7 +11,8 @@ from lanterncast.cli import guarantee_costs
 from lanterncast.cli.arguments import add_planning
 from lanterncast.cli.progress import progress_bar
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import Mesh, load_mesh
+from lanterncast.model.mesh import USABLE_LOSS, Mesh
+from lanterncast.model.mesh_file import load_mesh
 from lanterncast.model.plan import Conditions, Plan, plan_json
 from lanterncast.model.score import (
     Score,
@@ -22,14 +23,13 @@ from lanterncast.model.score import (
     score_figures,
 )
 from lanterncast.model.stand_ins import as_built, for_file
-from lanterncast.model.world import USABLE_LOSS
 from lanterncast.planner.best_plan import best_plan
 from lanterncast.planner.bound.floor import Bound, floor_bound
 from lanterncast.planner.methods import METHODS
 from lanterncast.planner.own_scheduler import own_plan
 from lanterncast.planner.search.first_plan import PlannerBug, warm_up
 from lanterncast.planner.what_if import score_under_loss
-from lanterncast.web.report.plan import assumptions, backhaul_words, recovery_s, thinning, warnings
+from lanterncast.tools.web.report.plan import assumptions, backhaul_words, recovery_s, thinning, warnings
 
 DEFAULT_SECONDS = 10
 BOUND_SHARE, MOST_BOUND_SECONDS = 0.25, 5

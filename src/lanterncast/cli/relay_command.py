@@ -5,8 +5,8 @@ import json
 from pathlib import Path
 
 from lanterncast.cli.arguments import between
-from lanterncast.field.network import load_site
-from lanterncast.field.rooftop import run_rooftop
+from lanterncast.nodes.standalone.network import load_site
+from lanterncast.nodes.standalone.rooftop import run_rooftop
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -8,14 +8,14 @@ from contextlib import suppress
 from pathlib import Path
 from typing import get_args
 
-from lanterncast.audit.report import Verdict, as_sentence
 from lanterncast.cli.audit_command import examine_with_progress
 from lanterncast.model.errors import UNJUDGEABLE, UserError
 from lanterncast.record.record import RUN_MARK
-from lanterncast.web.report import audience, sheets
-from lanterncast.web.report.night import Night
-from lanterncast.web.report.night_page import Chapter, gravest, night_page
-from lanterncast.web.report.page import check_replaceable
+from lanterncast.tools.audit.report import Verdict, as_sentence
+from lanterncast.tools.web.report import audience, sheets
+from lanterncast.tools.web.report.night import Night
+from lanterncast.tools.web.report.night_page import Chapter, gravest, night_page
+from lanterncast.tools.web.report.page import check_replaceable
 
 _TELLING = ("run.json", "mesh.json", "commits.jsonl", "events.jsonl", "pacing.jsonl")
 

@@ -12,17 +12,17 @@ from pathlib import Path
 
 from lanterncast.cli import cluster_options as options
 from lanterncast.cli.arguments import between
-from lanterncast.cluster.job import Job
-from lanterncast.cluster.launcher import conduct
-from lanterncast.cluster.layout import on_this_machine
-from lanterncast.cluster.viewer_ports import ports_for_added_roofs
-from lanterncast.machines.closer import closing_files_if_killed
-from lanterncast.machines.roles import roles_of
+from lanterncast.emulator.cluster.job import Job
+from lanterncast.emulator.cluster.launcher import conduct
+from lanterncast.emulator.cluster.layout import on_this_machine
+from lanterncast.emulator.cluster.viewer_ports import ports_for_added_roofs
+from lanterncast.emulator.machines.closer import closing_files_if_killed
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.scenario import MAX_CONTROLLERS, MAX_HEAD_ENDS
 from lanterncast.model.stand_ins import load_mesh_to_run
-from lanterncast.net.config import MAX_GROUPS
+from lanterncast.nodes.hosting.roles import roles_of
+from lanterncast.protocol.net.config import MAX_GROUPS
 from lanterncast.system.durable import in_time
 
 _MEMORY = Path("/dev/shm")

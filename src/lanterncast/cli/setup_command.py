@@ -14,17 +14,17 @@ from msgspec.structs import replace
 from lanterncast.cli import cluster_options as options
 from lanterncast.cli.arguments import between
 from lanterncast.cli.network_setup import set_up
-from lanterncast.cluster.cluster_folder import UNITS_FOLDER, cluster_in, write_cluster_folder
-from lanterncast.cluster.layout import DEFAULT_PORT, hosts_of_gateways, moved_relays, on_machines
-from lanterncast.cluster.units import unit_name, unit_text
-from lanterncast.field.network import Network
-from lanterncast.field.setup import network_in
-from lanterncast.machines.roles import roles_of
+from lanterncast.emulator.cluster.cluster_folder import UNITS_FOLDER, cluster_in, write_cluster_folder
+from lanterncast.emulator.cluster.layout import DEFAULT_PORT, hosts_of_gateways, moved_relays, on_machines
+from lanterncast.emulator.cluster.units import unit_name, unit_text
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.scenario import MAX_CONTROLLERS, MAX_HEAD_ENDS
 from lanterncast.model.stand_ins import load_mesh_to_run
-from lanterncast.net.config import (
+from lanterncast.nodes.hosting.roles import roles_of
+from lanterncast.nodes.standalone.network import Network
+from lanterncast.nodes.standalone.setup import network_in
+from lanterncast.protocol.net.config import (
     MAX_GROUPS,
     PAGE_CREDENTIAL_FILE,
     Cluster,
@@ -160,9 +160,13 @@ def _settings(args: argparse.Namespace, mesh: Mesh, earlier: Cluster | Network |
 
 def _ports_of_sources(earlier: Cluster) -> set[int]:
     """The TCP ports that encoders already send to, which a cluster that grows or moves must leave them."""
-    from lanterncast.head_end.launch import videos_of
-    from lanterncast.sources.inlets import LISTEN, endpoint
+    from lanterncast.nodes.head_end.launch import videos_of
+    from lanterncast.video.sources.inlets import LISTEN, endpoint
 
-    videos = (video for seat in range(len(earlier.head_ends)) for video in videos_of(earlier, seat))
+    videos = (
+        video
+        for head_end_index in range(len(earlier.head_ends))
+        for video in videos_of(earlier, head_end_index)
+    )
     places = (endpoint(video) for video in videos if video.startswith(LISTEN))
     return {place.port for place in places if place.kind == socket.SOCK_STREAM}

@@ -7,11 +7,11 @@ from pathlib import Path
 import msgspec
 
 from lanterncast.cli.progress import progress_bar
-from lanterncast.controller.recovery import AIM_S
+from lanterncast.emulator.simulation.swarm import MOST_RELAYS, Outcome, run_seed, run_seeds
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import MAX_RELAYS
+from lanterncast.nodes.controller.recovery import AIM_S
 from lanterncast.record.record import check_unused
-from lanterncast.simulation.swarm import MOST_RELAYS, Outcome, run_seed, run_seeds
 
 MOST_RUNS = 100_000
 

@@ -9,21 +9,22 @@ from pathlib import Path
 import msgspec
 
 from lanterncast.cli.arguments import between
-from lanterncast.controller.installation import install
-from lanterncast.controller.process import preload
-from lanterncast.field.setup import lateness_ns
-from lanterncast.field.warming import warm_up
+from lanterncast.emulator.trial.builtin_mesh import village
+from lanterncast.emulator.trial.course import CAPTURE_FILE, Outcome, Wishes, run_trial
+from lanterncast.emulator.trial.namespaces import check_machine
+from lanterncast.emulator.trial.wiring import MOST_RELAYS
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import Mesh, mesh_json
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.mesh_file import mesh_json
 from lanterncast.model.stand_ins import load_mesh_to_run
-from lanterncast.net.config import MESH_FILE
-from lanterncast.relay.config import RelayConfig
+from lanterncast.nodes.controller.installation import install
+from lanterncast.nodes.controller.process import preload
+from lanterncast.nodes.relay.config import RelayConfig
+from lanterncast.nodes.standalone.setup import lateness_ns
+from lanterncast.nodes.standalone.warming import warm_up
+from lanterncast.protocol.messages.cable import PROMISE_S
+from lanterncast.protocol.net.config import MESH_FILE
 from lanterncast.system.scratch import scratch_folder
-from lanterncast.trial.course import CAPTURE_FILE, Outcome, Wishes, run_trial
-from lanterncast.trial.enclosure import check_machine
-from lanterncast.trial.village import village
-from lanterncast.trial.wiring import MOST_RELAYS
-from lanterncast.wire.cable import PROMISE_S
 
 log = logging.getLogger(__name__)
 

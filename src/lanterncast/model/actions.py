@@ -5,7 +5,8 @@ from typing import NamedTuple
 
 from msgspec import Struct, json
 
-from lanterncast.model.mesh import Link, Mesh, Way, mesh_json
+from lanterncast.model.mesh import Link, Mesh, Way
+from lanterncast.model.mesh_file import mesh_json
 from lanterncast.model.scenario import FIELDS, Disk, Event, Verb
 
 
@@ -122,10 +123,13 @@ class Action(Struct, frozen=True):
             *(relays if len(relays) <= 3 else [f"{len(relays)} relays"]),
             *(links if len(links) <= 2 else [f"{len(links)} links"]),
             *(f"controller {controller}" for controller in self.controllers),
-            *(f"head-end {seat}" if seat or head_ends > 1 else "the head-end" for seat in self.head_ends),
             *(
-                f"the cable from head-end {seat} to {'head-end 1' if to is None else sites[to].id}"
-                for seat, to in self.cables
+                f"head-end {head_end_index}" if head_end_index or head_ends > 1 else "the head-end"
+                for head_end_index in self.head_ends
+            ),
+            *(
+                f"the cable from head-end {head_end_index} to {'head-end 1' if to is None else sites[to].id}"
+                for head_end_index, to in self.cables
             ),
         ]
         verb = f"loss of {self.rate * 100:g}% on" if self.do == "loss" else self.do

@@ -12,8 +12,8 @@ from weakref import WeakValueDictionary, ref
 from msgspec import Struct, structs
 
 from lanterncast.model.errors import UserError
-from lanterncast.model.lineage import Revision, Revisions, founding, revised
-from lanterncast.model.mesh import MAX_RELAYS, AccessPoint, Link, Mesh, Way, link
+from lanterncast.model.lineage import founding, revised
+from lanterncast.model.mesh import MAX_RELAYS, AccessPoint, Link, Mesh, Revision, Revisions, Way, link
 
 MOST_NAMED = 8
 

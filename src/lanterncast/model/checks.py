@@ -8,7 +8,8 @@ from weakref import WeakSet
 import msgspec
 
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import Mesh, link, mesh_json, parse_mesh
+from lanterncast.model.mesh import Mesh, link
+from lanterncast.model.mesh_file import mesh_json, parse_mesh
 from lanterncast.model.plan import Conditions, Plan
 from lanterncast.model.rules import broken_rules
 

@@ -15,26 +15,8 @@ from functools import lru_cache
 
 from msgspec import Struct
 
-from lanterncast.model.mesh import AddedRoofs, Mesh, Site, Way, link, mesh_json
-from lanterncast.model.plan import Row
-
-
-class Revision(Struct, frozen=True, omit_defaults=True):
-    relays: tuple[Site, ...] = ()
-    links: tuple[Way, ...] = ()
-    """As the file lists them."""
-    losses: tuple[tuple[Way, float], ...] = ()
-    rows: tuple[tuple[int, Row], ...] = ()
-    """The relays to which it gives a turn or rescue slots, each with its row of the rescue plan."""
-    rescuers: frozenset[int] = frozenset()
-    """The ends of its links that have rescue slots. Both are chosen once, when it is admitted."""
-    cabled: tuple[int, ...] = ()
-    """The earlier relays that it makes gateways."""
-    crowded_out: frozenset[int] = frozenset()
-    """The gateways for which the rescue had no slots when it was admitted."""
-
-
-Revisions = tuple[Revision, ...]
+from lanterncast.model.mesh import AddedRoofs, Mesh, Revision, Revisions, link
+from lanterncast.model.mesh_file import mesh_json
 
 
 class Recabling(Struct, frozen=True, array_like=True):

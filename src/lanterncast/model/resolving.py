@@ -1,7 +1,7 @@
 """From an event to the action that it stands for now: who "busiest", "leader" or "all" are."""
 
 from collections.abc import Container, Iterable, Iterator, Sequence
-from typing import TYPE_CHECKING, TypeVar
+from typing import TypeVar
 
 from lanterncast.model.actions import TRANSITIONS, Action, Cable, State
 from lanterncast.model.alteration import alteration, altered, check_new_ids, check_rescue
@@ -10,9 +10,7 @@ from lanterncast.model.mesh import Mesh, Way, link
 from lanterncast.model.plan import Plan, relays_below
 from lanterncast.model.scenario import MAX_CONTROLLERS, Event, applied_mesh, unknown_names
 from lanterncast.model.stranding import Hindrances
-
-if TYPE_CHECKING:
-    from lanterncast.model.world import World
+from lanterncast.model.world import World
 
 NO_MAJORITY = "there is no controller majority to store it"
 NO_WITNESS = "nothing is stored while the head-end and a controller are both down"
@@ -20,7 +18,13 @@ NO_WITNESS = "nothing is stored while the head-end and a controller are both dow
 T = TypeVar("T")
 
 
-def resolve(world: "World", event: Event, plan: Plan | None, leader: int | None, active: int) -> Action:
+def resolve(
+    world: World, event: Event, plan: Plan | None = None, leader: int | None = None, active: int = 0
+) -> Action:
+    """What `event` would do now. Nobody is "busiest" without a plan, or "leader" without a leader.
+
+    `active` is the head-end that was last known to be so.
+    """
     for problem in unknown_names(event, world.mesh, MAX_CONTROLLERS):
         return Action("apply", event.at, refusal=(event, problem))
     if event.do == "apply":
@@ -61,29 +65,36 @@ def resolve(world: "World", event: Event, plan: Plan | None, leader: int | None,
         return Action(event.do, event.at, links=changed, cables=cables)
     if event.do in ("isolate", "rejoin"):
         moved = tuple(c for c in controllers if (c in world.isolated) == (event.do == "rejoin"))
-        seats = tuple(h for h in head_ends if (h in world.isolated_head_ends) == (event.do == "rejoin"))
-        return Action(event.do, event.at, controllers=moved, head_ends=seats)
+        head_end_indices = tuple(
+            h for h in head_ends if (h in world.isolated_head_ends) == (event.do == "rejoin")
+        )
+        return Action(event.do, event.at, controllers=moved, head_ends=head_end_indices)
     before, _ = TRANSITIONS[event.do]
     return Action(
         event.do,
         event.at,
         relays=tuple(relay for relay in relays if world.relays[relay] in before),
         controllers=tuple(c for c in controllers if world.controllers[c] in before),
-        head_ends=tuple(seat for seat in head_ends if world.head_ends[seat] in before),
+        head_ends=tuple(
+            head_end_index for head_end_index in head_ends if world.head_ends[head_end_index] in before
+        ),
         disk=event.disk,
         misconfigured=event.misconfigured,
     )
 
 
-def why_nothing_is_stored(world: "World", without_disks: Iterable[int] = ()) -> str | None:
+def why_nothing_is_stored(world: World, without_disks: Iterable[int] = ()) -> str | None:
     """These controllers run, but can write nothing."""
-    able, seats = len(world.working_controllers().difference(without_disks)), len(world.controllers)
-    if 2 * able <= seats:
+    able, controllers = (
+        len(world.working_controllers().difference(without_disks)),
+        len(world.controllers),
+    )
+    if 2 * able <= controllers:
         return NO_MAJORITY
-    return NO_WITNESS if able < seats and not world.working_head_ends() else None
+    return NO_WITNESS if able < controllers and not world.working_head_ends() else None
 
 
-def _resolve_mesh(world: "World", event: Event) -> Action:
+def _resolve_mesh(world: World, event: Event) -> Action:
     try:
         mesh = altered(world.mesh, alteration(world.mesh, applied_mesh(event)))
         check_new_ids(world.mesh, mesh)
@@ -96,8 +107,8 @@ def _resolve_mesh(world: "World", event: Event) -> Action:
     return _unless_it_strands(world, event, Action("apply", event.at, mesh=mesh))
 
 
-def _why_it_cannot_air(world: "World", mesh: Mesh) -> str | None:
-    """With no gateway to air its epoch, a new one may start only as the old ones stop (`wire.tenure`)."""
+def _why_it_cannot_air(world: World, mesh: Mesh) -> str | None:
+    """With no gateway to air its epoch, a new one may start only as the old ones stop (`messages.tenure`)."""
     down, gateways = world.down_relays(), set(mesh.gateways) - mesh.retired
     all_dead = all(world.relays[relay] is State.DEAD for relay in world.gateways)
     back = gateways.intersection(world.mesh.gateways, world.mesh.retired) - world.unstarted
@@ -112,7 +123,7 @@ def _why_it_cannot_air(world: "World", mesh: Mesh) -> str | None:
     return f"{why}, so both head-ends must run and reach each other" if are_apart or has_no_quorum else None
 
 
-def _unless_it_strands(world: "World", event: Event, order: Action) -> Action:
+def _unless_it_strands(world: World, event: Event, order: Action) -> Action:
     if event.may_strand is None:
         return order
     now, mesh, allowed = Hindrances.of(world), world.mesh, set(event.may_strand)
@@ -125,30 +136,37 @@ def _unless_it_strands(world: "World", event: Event, order: Action) -> Action:
     return order
 
 
-def _head_ends(world: "World", event: Event, active: int) -> list[int]:
+def _head_ends(world: World, event: Event, active: int) -> list[int]:
     """If the active one is already lost, the other is taken to have followed it."""
-    seats = range(len(world.head_ends))
+    head_end_indices = range(len(world.head_ends))
     working = world.working_head_ends()
-    order = sorted(seats, key=lambda s: (s not in working, world.head_ends[s] is State.DEAD, s != active))
+    order = sorted(
+        head_end_indices, key=lambda s: (s not in working, world.head_ends[s] is State.DEAD, s != active)
+    )
     meant = "active" if event.do in ("kill", "pause", "isolate") else "all"
     words: dict[int | str, list[int]] = {"active": order[:1], "standby": order[1:], "all": order}
     names = event.head_ends or (meant,) * event.head_end
     return sorted({s for name in names for s in (words[name] if name in words else [int(name)])})
 
 
-def _cables(world: "World", names: Sequence[tuple[int, int | str] | str]) -> list[Cable]:
+def _cables(world: World, names: Sequence[tuple[int, int | str] | str]) -> list[Cable]:
     if "all" in names:
-        seats = range(len(world.head_ends))
-        between = [Cable(0, None)] * (len(seats) > 1)
+        head_end_indices = range(len(world.head_ends))
+        between = [Cable(0, None)] * (len(head_end_indices) > 1)
         cut = (to for _, to in world.cut_cables if to is not None)
         gateways = sorted(world.gateways.union(world.mesh.gateways, cut))
-        return between + [Cable(seat, relay) for seat in seats for relay in gateways]
+        return between + [
+            Cable(head_end_index, relay) for head_end_index in head_end_indices for relay in gateways
+        ]
     index, pairs = world.mesh.relay_index, (ends for ends in names if not isinstance(ends, str))
-    cables = (Cable(seat, index[to]) if isinstance(to, str) else Cable(0, None) for seat, to in pairs)
+    cables = (
+        Cable(head_end_index, index[to]) if isinstance(to, str) else Cable(0, None)
+        for head_end_index, to in pairs
+    )
     return list(dict.fromkeys(cables))
 
 
-def _fit(world: "World", counts: tuple[int, ...]) -> tuple[int, ...]:
+def _fit(world: World, counts: tuple[int, ...]) -> tuple[int, ...]:
     """Viewers able to use more layers than the stream has can use all of them."""
     top = len(world.mesh.layers)
     padded = counts + (0,) * top
@@ -156,7 +174,7 @@ def _fit(world: "World", counts: tuple[int, ...]) -> tuple[int, ...]:
 
 
 def _relays(
-    world: "World", names: Sequence[str], plan: Plan | None, passed_over: Container[int]
+    world: World, names: Sequence[str], plan: Plan | None, passed_over: Container[int]
 ) -> tuple[int, ...]:
     index = world.mesh.relay_index
     found = [index[name] for name in names if name in index]
@@ -167,7 +185,7 @@ def _relays(
     return _with_next(found, busiest, words.count("busiest"))
 
 
-def _ways(world: "World", names: Sequence[tuple[str, str] | str], plan: Plan | None) -> tuple[Way, ...]:
+def _ways(world: World, names: Sequence[tuple[str, str] | str], plan: Plan | None) -> tuple[Way, ...]:
     """Links, each in the direction in which it is named. The busiest runs from the parent."""
     if "all" in names:
         return tuple(map(world.mesh.as_listed, world.mesh.links))
@@ -178,7 +196,7 @@ def _ways(world: "World", names: Sequence[tuple[str, str] | str], plan: Plan | N
     return _with_next(found, feeds, names.count("busiest"))
 
 
-def _controllers(world: "World", names: Sequence[int | str], leader: int | None) -> tuple[int, ...]:
+def _controllers(world: World, names: Sequence[int | str], leader: int | None) -> tuple[int, ...]:
     if "all" in names:
         return tuple(range(len(world.controllers)))
     found = [int(name) for name in names if name not in ("leader", "follower")]
@@ -189,7 +207,7 @@ def _controllers(world: "World", names: Sequence[int | str], leader: int | None)
     return _with_next(found, followers, names.count("follower"))
 
 
-def _busiest(world: "World", plan: Plan | None) -> Iterator[int]:
+def _busiest(world: World, plan: Plan | None) -> Iterator[int]:
     """Live relays other than gateways, from the most relays below to the fewest."""
     if plan is not None:
         below = relays_below(plan)

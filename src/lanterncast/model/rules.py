@@ -5,7 +5,8 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 
 from lanterncast.model.mesh import Mesh, link
-from lanterncast.model.plan import MAX_CYCLE_FRAMES, Conditions, Ladder, Plan, Row, ladder_of
+from lanterncast.model.plan import MAX_CYCLE_FRAMES, Conditions, Ladder, Plan, ladder_of
+from lanterncast.model.row import Row
 from lanterncast.model.score import (
     layers_passed,
     reachable,

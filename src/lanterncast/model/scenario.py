@@ -12,7 +12,8 @@ from msgspec import Meta, Struct
 
 from lanterncast.model.errors import UserError
 from lanterncast.model.files import decode_json, read_text
-from lanterncast.model.mesh import Mbps, Mesh, link, parse_mesh
+from lanterncast.model.mesh import Mbps, Mesh, link
+from lanterncast.model.mesh_file import parse_mesh
 from lanterncast.model.stand_ins import NOT_CARRIED, air_alone, to_run
 
 log = logging.getLogger(__name__)
@@ -273,16 +274,20 @@ def unknown_names(event: Event, mesh: Mesh, controllers: int) -> Iterator[str]:
 
 
 def _unknown_head_ends(event: Event, mesh: Mesh, head_ends: int) -> Iterator[str]:
-    seats, one = range(head_ends), "; there is only one" * (head_ends == 1)
+    head_end_indices, one = range(head_ends), "; there is only one" * (head_ends == 1)
     if event.do == "hand_over" and head_ends == 1:
         yield "hand_over needs two head-ends"
     for who in event.head_ends or ():
-        if str(who) not in ("active", "standby", "all", *map(str, seats)):
+        if str(who) not in ("active", "standby", "all", *map(str, head_end_indices)):
             yield f"head-end {who!r} is not 0, 1, 'active', 'standby' or 'all'{one}"
     gateways = [mesh.relays[relay].id for relay in mesh.gateways]
     for ends in event.cables or ():
-        seat, to = (None, None) if isinstance(ends, str) else ends
-        if ends != "all" and not (seat in seats and to != seat and to in (*gateways, *seats)):
+        head_end_index, to = (None, None) if isinstance(ends, str) else ends
+        if ends != "all" and not (
+            head_end_index in head_end_indices
+            and to != head_end_index
+            and to in (*gateways, *head_end_indices)
+        ):
             yield f"cable {ends!r} is not 'all', or a head-end's number with a gateway or the other head-end"
 
 

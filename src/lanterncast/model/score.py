@@ -7,9 +7,9 @@ from msgspec import Struct, structs
 
 from lanterncast.model.backhaul import Backhaul
 from lanterncast.model.left_out import leaves_out
-from lanterncast.model.mesh import Link, Mesh, link
-from lanterncast.model.plan import FORWARD_SLOTS, Conditions, Ladder, Plan, Row, ladder_of, whole_layers
-from lanterncast.model.stranding import USABLE_LOSS
+from lanterncast.model.mesh import USABLE_LOSS, Link, Mesh, link
+from lanterncast.model.plan import FORWARD_SLOTS, Conditions, Ladder, Plan, ladder_of, whole_layers
+from lanterncast.model.row import Row
 
 USABLE_BASES = 2
 """A backhaul link is usable only if it carries so many times the base layer."""

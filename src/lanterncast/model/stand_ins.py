@@ -14,7 +14,8 @@ from pathlib import Path
 from msgspec import structs
 
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import Mesh, load_mesh
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.mesh_file import load_mesh
 from lanterncast.model.plan import Plan
 from lanterncast.model.score import received_layers
 

@@ -6,19 +6,12 @@ the moment must still have a path once that is over.
 
 import dataclasses
 from collections.abc import Collection
-from typing import TYPE_CHECKING, NamedTuple
+from typing import NamedTuple
 
 from msgspec import Struct, structs
 
-from lanterncast.model.mesh import Link, Mesh
-
-if TYPE_CHECKING:
-    from lanterncast.model.world import World
-
-USABLE_LOSS = 0.2
-"""The most that a link may lose and still count toward reachability, in each direction."""
-WEAK_LOSS = 0.6
-"""The most that a link which is not usable may lose and still be weak, in each direction."""
+from lanterncast.model.mesh import USABLE_LOSS, WEAK_LOSS, Link, Mesh
+from lanterncast.model.world import World
 
 
 class Failures(NamedTuple):
@@ -40,7 +33,7 @@ class Hindrances(Struct, frozen=True):
     """What the mesh has lost, and yet carries video until its replacement does."""
 
     @staticmethod
-    def of(world: "World") -> "Hindrances":
+    def of(world: World) -> "Hindrances":
         mesh = world.mesh
         failures = Failures(
             frozenset(world.down_relays() - mesh.retired),

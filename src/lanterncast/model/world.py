@@ -9,13 +9,9 @@ from enum import Enum
 
 from lanterncast.model.actions import TRANSITIONS, Action, Cable, State
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import Link, Mesh, Way, link
-from lanterncast.model.plan import Plan
-from lanterncast.model.resolving import resolve
-from lanterncast.model.scenario import Event
-from lanterncast.model.stranding import USABLE_LOSS, WEAK_LOSS
+from lanterncast.model.mesh import USABLE_LOSS, WEAK_LOSS, Link, Mesh, Way, link
 
-__all__ = ["USABLE_LOSS", "WEAK_LOSS", "Action", "Cable", "State", "Why", "World", "asks_of"]
+__all__ = ["Action", "Cable", "State", "Why", "World", "asks_of"]
 
 
 class Why(Enum):
@@ -36,10 +32,13 @@ def asks_of(counts: Sequence[int], default: int) -> int:
     return max((layers for layers, count in enumerate(counts, start=1) if count), default=default)
 
 
-def reseated(seats: Sequence[str | None], here: Collection[str]) -> tuple[str | None, ...]:
+def repositioned(point_ids: Sequence[str | None], here: Collection[str]) -> tuple[str | None, ...]:
     """Those who stay keep their positions, those who have left leave gaps, and newcomers come last."""
-    staying = set(here).intersection(seats)
-    return (*(name if name in staying else None for name in seats), *(n for n in here if n not in staying))
+    staying = set(here).intersection(point_ids)
+    return (
+        *(name if name in staying else None for name in point_ids),
+        *(n for n in here if n not in staying),
+    )
 
 
 def _admit_none(mesh: Mesh) -> Mesh:
@@ -90,8 +89,8 @@ class World:
         """Links in the middle of bursts so long that they count as cut. Only a record can tell."""
         self.viewers: dict[int, tuple[int, ...]] = {}
         """The scripted counts at each access point that an event has named."""
-        self.seats: dict[int, tuple[str | None, ...]] = {}
-        """For each relay whose access points an `apply` has changed, as `seats_at` gives them."""
+        self.point_ids: dict[int, tuple[str | None, ...]] = {}
+        """For each relay whose access points an `apply` has changed, as `point_ids_at` gives them."""
         self._reachable: frozenset[int] | None = None
 
     @property
@@ -124,15 +123,6 @@ class World:
     def head_end(self) -> State:
         """The state of the one that is best off."""
         return min(self.head_ends, key=list(State).index)
-
-    def resolve(
-        self, event: Event, plan: Plan | None = None, leader: int | None = None, active: int = 0
-    ) -> Action:
-        """What `event` would do now. Nobody is "busiest" without a plan, or "leader" without a leader.
-
-        `active` is the head-end that was last known to be so.
-        """
-        return resolve(self, event, plan, leader, active)
 
     def apply(self, action: Action) -> None:
         links = self.mesh.links if action.links is None else action.links
@@ -186,19 +176,21 @@ class World:
                         self.misconfigured.discard(relay)
                 for controller in action.controllers:
                     self.controllers[controller] = after
-                for seat in action.head_ends:
-                    self.head_ends[seat] = after
+                for head_end_index in action.head_ends:
+                    self.head_ends[head_end_index] = after
         self._reachable = None
 
-    def seats_at(self, relay: int) -> tuple[str | None, ...]:
+    def point_ids_at(self, relay: int) -> tuple[str | None, ...]:
         """The ids of a relay's access points, by their positions there. One that has left leaves a gap."""
         points = self.mesh.access_points
-        return self.seats.get(relay) or tuple(points[point].id for point in self.mesh.access_points_at[relay])
+        return self.point_ids.get(relay) or tuple(
+            points[point].id for point in self.mesh.access_points_at[relay]
+        )
 
-    def seated_asks(self, relay: int) -> tuple[int, ...]:
+    def asks_by_position(self, relay: int) -> tuple[int, ...]:
         """What each of those asks for while it has no viewers, without the gaps."""
         points, index = self.mesh.access_points, self.mesh.access_point_index
-        return tuple(points[index[name]].asks for name in self.seats_at(relay) if name is not None)
+        return tuple(points[index[name]].asks for name in self.point_ids_at(relay) if name is not None)
 
     def _take_mesh(self, mesh: Mesh) -> None:
         """New roofs are off. Viewers follow their access point, as does a guarantee that was ordered."""
@@ -210,11 +202,11 @@ class World:
                 self.apply(Action("loss", links=(link(*way),), rate=rate, ways=(way,)))
         old, index = self.mesh.access_points, mesh.access_point_index
         for relay in {point.relay for point in set(old) ^ set(mesh.access_points)}:
-            seats, here = (
-                self.seats_at(relay) if relay < len(self.mesh.relays) else (),
+            point_ids, here = (
+                self.point_ids_at(relay) if relay < len(self.mesh.relays) else (),
                 [mesh.access_points[p].id for p in mesh.access_points_at[relay]],
             )
-            self.seats[relay] = reseated(seats, here)
+            self.point_ids[relay] = repositioned(point_ids, here)
         moves = {before: index[point.id] for before, point in enumerate(old) if point.id in index}
         self.guaranteed.intersection_update(index)
         least = dict(mesh.least_mbps)
@@ -283,21 +275,25 @@ class World:
 
     def working_head_ends(self) -> list[int]:
         """Those that are live and not isolated."""
-        live = (seat for seat, state in enumerate(self.head_ends) if state is State.LIVE)
-        return [seat for seat in live if seat not in self.isolated_head_ends]
+        live = (head_end_index for head_end_index, state in enumerate(self.head_ends) if state is State.LIVE)
+        return [head_end_index for head_end_index in live if head_end_index not in self.isolated_head_ends]
 
     def unfed_gateways(self) -> set[int]:
         """Those with no cable left from a working head-end."""
         working, cut = self.working_head_ends(), self.cut_cables
         gateways = self.gateways.union(self.mesh.gateways)
-        unfed = {relay for relay in gateways if all(Cable(seat, relay) in cut for seat in working)}
+        unfed = {
+            relay
+            for relay in gateways
+            if all(Cable(head_end_index, relay) in cut for head_end_index in working)
+        }
         return unfed | self.unplugged
 
-    def cut_off_from(self, seat: int) -> frozenset[str]:
+    def cut_off_from(self, head_end_index: int) -> frozenset[str]:
         """The nodes, or kinds of node, to which a head-end has no cable, by their names on the cables."""
-        if seat in self.isolated_head_ends:
+        if head_end_index in self.isolated_head_ends:
             return frozenset(("head-end", "controller", "gateway"))
-        cut = (to for end, to in self.cut_cables if end == seat or to is None)
+        cut = (to for end, to in self.cut_cables if end == head_end_index or to is None)
         return frozenset("head-end" if to is None else f"gateway {to}" for to in cut)
 
     def why_unreachable(self) -> dict[int, Why]:

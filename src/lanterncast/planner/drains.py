@@ -8,10 +8,10 @@ from collections.abc import Set
 
 from msgspec.structs import replace
 
-from lanterncast.model.mesh import Mesh, link
-from lanterncast.model.plan import Conditions, Plan, Row
+from lanterncast.model.mesh import USABLE_LOSS, Mesh, link
+from lanterncast.model.plan import Conditions, Plan
+from lanterncast.model.row import Row
 from lanterncast.model.score import reachable, received_layers
-from lanterncast.model.world import USABLE_LOSS
 
 
 def as_leaves(mesh: Mesh, conditions: Conditions, plan: Plan | None = None) -> Conditions:

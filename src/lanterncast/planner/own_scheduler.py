@@ -18,7 +18,8 @@ from msgspec import structs
 from lanterncast.model.checks import check_shape
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
-from lanterncast.model.plan import Conditions, Plan, Row, ladder_of
+from lanterncast.model.plan import Conditions, Plan, ladder_of
+from lanterncast.model.row import Row
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.stand_ins import air_alone, standing_in
 from lanterncast.planner.room import roomy_turns

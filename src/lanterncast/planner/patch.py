@@ -12,7 +12,8 @@ from typing import NamedTuple
 import numpy as np
 
 from lanterncast.model.mesh import Layer, Mesh, Radio, Site
-from lanterncast.model.plan import Conditions, Plan, Row
+from lanterncast.model.plan import Conditions, Plan
+from lanterncast.model.row import Row
 from lanterncast.planner.drains import as_leaves, silenced
 from lanterncast.planner.graphs import Flags, Ints
 from lanterncast.planner.local.airtime import TURN, Airtime, put

@@ -14,7 +14,8 @@ from msgspec.structs import replace
 
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
-from lanterncast.model.plan import Plan, Row, Turn
+from lanterncast.model.plan import Plan
+from lanterncast.model.row import Row, Turn
 from lanterncast.planner.rescue import rescue_plan, site_turns
 from lanterncast.planner.turns import LONG_CYCLE_FRAMES, Turns
 

@@ -10,7 +10,8 @@ import numpy as np
 
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
-from lanterncast.model.plan import MAX_CYCLE_FRAMES, Plan, Turn
+from lanterncast.model.plan import MAX_CYCLE_FRAMES, Plan
+from lanterncast.model.row import Turn
 from lanterncast.planner.graphs import Graph, Ints, new_dice
 from lanterncast.planner.slots import fill_slots
 

@@ -10,8 +10,10 @@ from msgspec import Struct, structs
 
 from lanterncast.model.alteration import differences
 from lanterncast.model.files import decode_json, read_text
-from lanterncast.model.mesh import Mesh, load_mesh
-from lanterncast.model.plan import Plan, Row, load_plan
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.mesh_file import load_mesh
+from lanterncast.model.plan import Plan, load_plan
+from lanterncast.model.row import Row
 
 
 class _AtLaunch(Struct):

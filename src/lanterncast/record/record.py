@@ -17,11 +17,12 @@ from msgspec import Meta, Struct
 
 from lanterncast.model.errors import UserError
 from lanterncast.model.lineage import founding, revised
-from lanterncast.model.mesh import Mesh, mesh_json
+from lanterncast.model.mesh import USABLE_LOSS, Mesh
+from lanterncast.model.mesh_file import mesh_json
 from lanterncast.model.plan import Plan, plan_json
 from lanterncast.model.reason import Reason
 from lanterncast.model.scenario import MAX_CONTROLLERS, MAX_HEAD_ENDS, Cause
-from lanterncast.model.world import USABLE_LOSS, Action, World
+from lanterncast.model.world import Action, World
 from lanterncast.record.history_cap import HistoryCap
 from lanterncast.record.lines import LineChange
 from lanterncast.record.tables import FOLDERS, TableWriter

@@ -3,9 +3,8 @@
 from bisect import bisect_right
 
 from lanterncast.model.backhaul import Backhaul
-from lanterncast.model.mesh import Mesh
+from lanterncast.model.mesh import WEAK_LOSS, Mesh
 from lanterncast.model.plan import rungs
-from lanterncast.model.stranding import WEAK_LOSS
 from lanterncast.planner.price import stretch
 
 CONTROL_BASES = 0.25

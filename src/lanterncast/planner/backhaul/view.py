@@ -13,8 +13,9 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from lanterncast.model.mesh import Link, Mesh, Way, link
-from lanterncast.model.plan import Conditions, Plan, Row, ladder_of
+from lanterncast.model.mesh import USABLE_LOSS, Link, Mesh, Way, link
+from lanterncast.model.plan import Conditions, Plan, ladder_of
+from lanterncast.model.row import Row
 from lanterncast.model.score import (
     backhaul_under,
     down_backhaul,
@@ -24,7 +25,6 @@ from lanterncast.model.score import (
     unusable_backhaul,
     unusable_links,
 )
-from lanterncast.model.stranding import USABLE_LOSS
 from lanterncast.planner.backhaul.capacity import layers_within, video_mbps
 from lanterncast.planner.backhaul.ports import ported
 from lanterncast.planner.drains import as_leaves

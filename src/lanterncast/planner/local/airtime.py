@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from lanterncast.model.plan import Slots
+from lanterncast.model.row import Slots
 from lanterncast.planner.graphs import Dice, Flags, Ints
 from lanterncast.planner.slots import WORTH, fit_slots, rivals_among
 from lanterncast.system.native import native

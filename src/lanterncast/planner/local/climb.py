@@ -24,7 +24,7 @@ from lanterncast.planner.search.schedule import SQUEEZE_EVICTIONS, Schedule
 from lanterncast.planner.slots import fill_slots
 from lanterncast.planner.turns import Turns
 
-LAYINGS, NOISE, TOLL = 6, 0.3, 4
+ROUTING_ATTEMPTS, NOISE, TOLL = 6, 0.3, 4
 """Each laying draws the relays' costs with some noise, and adds a toll where the last found no slots."""
 SQUEEZES = 8
 """Recolourings for the rings of each layer. Standbys get twice as many."""
@@ -42,14 +42,14 @@ class Style(NamedTuple):
 
 
 STYLES = (Style(24, anchored=True), Style(15), Style(20, afresh=True), Style(20), Style(20), Style(20))
-Lead = tuple[int, ...]
+WarmStart = tuple[int, ...]
 """Each relay's level, and then each one's limit in thousandths."""
 
 
 class Climb:
     """Each relay is to hear the layers that it is `owed`, as far as the rung has them."""
 
-    def __init__(self, draft: Draft, style: Style, owed: Ints, lead: Lead, *, reserve: bool) -> None:
+    def __init__(self, draft: Draft, style: Style, owed: Ints, lead: WarmStart, *, reserve: bool) -> None:
         self.lead = () if style.anchored else lead
         self.budget = Budget.of(style.steps)
         self._draft, self._style, self._reserve, self._dice = draft, style, reserve, new_dice(draft.seed)
@@ -140,7 +140,7 @@ def _laid_afresh(start: Schedule, common: int, needs: Ints, dice: Dice, budget: 
     """Takes away the layers above `common`, and lays paths for them that shun the crowded places."""
     problem, chance, kept = start.problem, np.random.default_rng(dice), np.minimum(start.level, common)
     best, fewest, toll = start, np.inf, np.ones(len(needs))
-    for _ in zip(range(LAYINGS), budget.until(1), strict=False):
+    for _ in zip(range(ROUTING_ATTEMPTS), budget.until(1), strict=False):
         level = connected(problem, kept, needs, toll * (1 + NOISE * chance.random(len(needs))))
         held, laid = start.held.copy(), problem.affording(level, needs, problem.limits(kept))
         lacking = fill_slots(laid.clash, laid.barred, laid.load(level), held, dice, SQUEEZE_EVICTIONS // 2)

@@ -6,7 +6,7 @@ a need: the next draft takes it back as soon as somebody else wants it.
 
 import numpy as np
 
-from lanterncast.model.world import WEAK_LOSS
+from lanterncast.model.mesh import WEAK_LOSS
 from lanterncast.planner.graphs import Flags, Floats, Ints
 from lanterncast.planner.local.airtime import Airtime, give_back, top_up
 from lanterncast.planner.local.losses import worst_children

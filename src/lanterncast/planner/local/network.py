@@ -11,9 +11,8 @@ import numpy as np
 from scipy import sparse
 from scipy.sparse.csgraph import connected_components, minimum_spanning_tree
 
-from lanterncast.model.mesh import Losses, Mesh, Way
+from lanterncast.model.mesh import USABLE_LOSS, WEAK_LOSS, Losses, Mesh, Way
 from lanterncast.model.plan import Conditions
-from lanterncast.model.world import USABLE_LOSS, WEAK_LOSS
 from lanterncast.planner.graphs import Flags, Floats, Ints
 from lanterncast.planner.local.reach import Links, flood
 from lanterncast.planner.local.table import links_of

@@ -7,7 +7,7 @@ from weakref import WeakKeyDictionary
 import numpy as np
 
 from lanterncast.model.mesh import Link, Mesh
-from lanterncast.model.plan import Row
+from lanterncast.model.row import Row
 from lanterncast.planner.backhaul.ports import throttles
 from lanterncast.planner.graphs import Ints
 from lanterncast.planner.local.airtime import TURN, Airtime, write

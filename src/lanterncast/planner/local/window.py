@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 from scipy import sparse
 from scipy.sparse.csgraph import connected_components
 
-from lanterncast.model.world import WEAK_LOSS
+from lanterncast.model.mesh import WEAK_LOSS
 from lanterncast.planner import work
 from lanterncast.planner.graphs import Dice, Flags, Floats, Graph, Ints
 from lanterncast.planner.local.airtime import TURN

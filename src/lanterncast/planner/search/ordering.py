@@ -13,7 +13,8 @@ from typing import NamedTuple
 import numpy as np
 from scipy import sparse
 
-from lanterncast.model.plan import FORWARD_SLOTS, Plan, Row, Slots
+from lanterncast.model.plan import FORWARD_SLOTS, Plan
+from lanterncast.model.row import Row, Slots
 from lanterncast.planner.backhaul.ports import throttles
 from lanterncast.planner.graphs import Ints
 from lanterncast.planner.search.routes import FRAMES_PER_LOSS

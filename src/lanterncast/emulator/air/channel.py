@@ -1,0 +1,134 @@
+"""What every replica of the air knows of the whole city: its links, its clocks, and who may send when.
+
+It follows from the commands and the batches alone, and costs little beside playing the radios.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from lanterncast.emulator.air.clocks import Clocks
+from lanterncast.model.mesh import MAX_RELAYS, Mesh
+from lanterncast.protocol.mac.fields import ENVELOPE, ENVELOPE_BYTES, ORDER, SLOT, Octets, copy, record_at
+from lanterncast.protocol.mac.orders import move_on, read_slots
+from lanterncast.system.native import native_borrowing
+
+EDGE = np.dtype(
+    [
+        ("receiver", np.int32),
+        ("back", np.int32),
+        ("cut", np.uint8),
+        ("loss", np.float32),
+        ("burst_ns", np.int64),
+    ],
+    align=True,
+)
+"""A link in one direction. `back` is the place of the other direction."""
+CUT, UNBUILT = np.uint8(1), np.uint8(2)
+"""The bits of `cut`: by a fault, and until the epoch that brings the link in."""
+FRAMES_KEPT = 3
+"""A frame's last packets end in the next, and cross a border in the one after."""
+CHANGING = "edges", "live", "boots", "orders", "slots"
+
+
+class Channel(NamedTuple):
+    seed: int
+    frame_ns: int
+    slot_ns: int
+    duration_ns: int
+    first_edge: NDArray[np.int64]
+    edges: NDArray[np.void]
+    live: NDArray[np.bool_]
+    """Both are as they are in this frame, and then as they were in those before."""
+    boots: NDArray[np.int64]
+    orders: NDArray[np.void]
+    slots: NDArray[np.void]
+    """Each relay's standing order, and its stream slots."""
+    first_interferer: NDArray[np.int32]
+    interferers: NDArray[np.int32]
+    offset_ns: NDArray[np.float64]
+    rate: NDArray[np.float64]
+    noise_ns: NDArray[np.int16]
+    envelopes: NDArray[np.int64]
+    """Scratch."""
+
+
+def new_channel(mesh: Mesh, seed: int, clocks: Clocks) -> Channel:
+    relays, links, radio = len(mesh.relays), mesh.adjacency, mesh.radio
+    edges = np.zeros((FRAMES_KEPT, links.nnz), EDGE)
+    edges["receiver"], edges["back"] = links.indices, np.argsort(links.indices, kind="stable")
+    return Channel(
+        seed,
+        radio.frame_ns,
+        radio.frame_ns // radio.slots,
+        round(radio.frame_ns / radio.slots - radio.guard_us * 1000),
+        links.indptr.astype(np.int64),
+        edges,
+        np.zeros((FRAMES_KEPT, relays), np.bool_),
+        np.zeros(relays, np.int64),
+        np.zeros(relays, ORDER),
+        np.zeros((relays, radio.slots), SLOT),
+        np.asarray(mesh.interference.indptr, np.int32),
+        np.asarray(mesh.interference.indices, np.int32),
+        clocks.offset_ns,
+        clocks.rate,
+        clocks.noise_ns,
+        np.zeros(relays, np.int64),
+    )
+
+
+def carry_over(old: Channel, new: Channel) -> NDArray[np.int64]:
+    """Into the channel of a larger mesh. Returns each old edge's place there."""
+    places = np.searchsorted(_edge_keys(new), _edge_keys(old))
+    for name in ("cut", "loss", "burst_ns"):
+        new.edges[name][:, places] = old.edges[name]
+    count = len(old.boots)
+    new.live[:, :count], new.boots[:count] = old.live, old.boots
+    new.orders[:count], new.slots[:count] = old.orders, old.slots
+    return places
+
+
+def carry_back(old: Channel, new: Channel) -> None:
+    """Into the channel of a smaller mesh, less the radios' orders."""
+    places, count = np.searchsorted(_edge_keys(old), _edge_keys(new)), len(new.boots)
+    for name in ("cut", "loss", "burst_ns"):
+        new.edges[name][:] = old.edges[name][:, places]
+    new.live[:], new.boots[:] = old.live[:, :count], old.boots[:count]
+
+
+def _edge_keys(channel: Channel) -> NDArray[np.int64]:
+    senders = np.repeat(np.arange(len(channel.boots)), np.diff(channel.first_edge))
+    return np.asarray(senders * MAX_RELAYS + channel.edges["receiver"][0])
+
+
+@native_borrowing
+def note_batch(channel: Channel, batch: Octets, taken: Octets) -> int:
+    """Fills `taken` with the live relays' orders by number, so that it does not matter who gathered which.
+
+    Returns its length.
+    """
+    channel.envelopes.fill(-1)
+    at = size = 0
+    while at < len(batch):
+        envelope = record_at(batch, at, ENVELOPE)
+        channel.envelopes[envelope["relay"]] = at
+        at += ENVELOPE_BYTES + envelope["size"]
+    for relay, at in enumerate(channel.envelopes):
+        if at < 0 or not channel.live[0, relay]:
+            move_on(channel.orders[relay])
+            continue
+        length = ENVELOPE_BYTES + record_at(batch, at, ENVELOPE)["size"]
+        channel.orders[relay] = record_at(batch, at + ENVELOPE_BYTES, ORDER)
+        read_slots(batch[at + ENVELOPE_BYTES :], channel.slots[relay])
+        copy(taken, size, batch, at, length)
+        size += length
+    return size
+
+
+@native_borrowing
+def interfere(channel: Channel, relay: int, other: int) -> bool:
+    for place in range(channel.first_interferer[relay], channel.first_interferer[relay + 1]):
+        if channel.interferers[place] == other:
+            return True
+    return False

@@ -1,0 +1,56 @@
+"""A simulation from launch to a closed record, as `simulate`, `compare` and the API run one."""
+
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
+from pathlib import Path
+
+from lanterncast.emulator.air.air import airs_parts
+from lanterncast.emulator.machines.compilation import Compilation, planners_parts
+from lanterncast.emulator.simulation.simulation import Options, Simulation
+from lanterncast.model.errors import UserError
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.plan import ladder_of
+from lanterncast.model.rules import broken_rules
+from lanterncast.model.scenario import Scenario
+from lanterncast.nodes.relay.compiled import COMPILED_RELAY_S, compiling
+from lanterncast.record.record import RecordWriter
+
+
+def load_native_code(mesh: Mesh, compiled_relays: int) -> None:
+    """Compiles on several cores whatever the cache lacks. Call it while no other thread runs Python."""
+    parts = planners_parts() | airs_parts(mesh)
+    with compiling(compiled_relays), closing(Compilation(parts)) as compilation:
+        compilation.load(*parts)
+
+
+def relays_worth_compiling(mesh: Mesh, scenario: Scenario, options: Options) -> int:
+    """For `load_native_code`, before a single run. None, if compiling would take longer than it saves."""
+    relays = len(mesh.relays)
+    return relays if options.cores > 1 or relays * scenario.seconds >= COMPILED_RELAY_S else 0
+
+
+def check_first_plan(mesh: Mesh, options: Options, name: object) -> None:
+    if plan := options.first_plan:
+        for breach in broken_rules(mesh, plan):
+            raise UserError(f"{name}: {breach}")
+        if options.planner.whole_layers and ladder_of(mesh, plan) != mesh.whole_ladder:
+            raise UserError(f"{name} thins a layer, which --whole-layers forbids")
+
+
+@contextmanager
+def recorded(
+    mesh: Mesh, scenario: Scenario, directory: Path, options: Options, cap_bytes: int | None = None
+) -> Iterator[Simulation]:
+    """Gives a simulation to play. Its record is closed afterwards, and can then be audited."""
+    with (
+        RecordWriter(
+            directory,
+            mesh,
+            mode="simulate",
+            controllers=scenario.controllers,
+            seed=scenario.seed,
+            cap_bytes=cap_bytes,
+        ) as record,
+        closing(Simulation(mesh, scenario, record, options)) as simulation,
+    ):
+        yield simulation

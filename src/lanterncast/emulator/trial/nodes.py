@@ -1,0 +1,89 @@
+"""A trial's nodes. Each is started by the command that an operator would give, on a machine of its own."""
+
+import json
+import random
+import subprocess
+import sys
+from collections.abc import Sequence
+from pathlib import Path
+
+from lanterncast.emulator.trial.wiring import INTERFACE, Wiring
+from lanterncast.model.errors import UserError
+from lanterncast.model.mesh import Mesh
+from lanterncast.protocol.net.config import MESH_FILE
+
+CONTROLLERS = 3
+PAGE, PAGE_PORT = "page", 8801
+MOST_OFFSET_S, MOST_DRIFT_PPM = 86_400, 100
+PROGRAM = sys.executable, "-m", "lanterncast"
+
+
+class Nodes:
+    def __init__(self, mesh: Mesh, out: Path, settings: Sequence[str], head_ends: int) -> None:
+        """`settings` are options for `setup`."""
+        self.folder, self._logs, wiring = out / "network", out / "logs", Wiring(mesh)
+        self.running: dict[str, subprocess.Popen[bytes]] = {}
+        self.commands = {PAGE: [*PROGRAM, "page", str(self.folder), f"--port={PAGE_PORT}"]}
+        hosts = []
+        for role in (
+            *("head-end", "head-end:1")[:head_ends],
+            *(f"controller:{number}" for number in range(CONTROLLERS)),
+        ):
+            wiring.add_machine(name := role.replace(":", ""))
+            hosts.append(wiring.add_cable(name))
+            self.commands[name] = [*self.inside(name), *PROGRAM, "node", str(self.folder), role]
+        places = (
+            f"--interface={INTERFACE}",
+            "--head-end",
+            *hosts[:head_ends],
+            "--controllers",
+            *hosts[head_ends:],
+        )
+        self._setup = (
+            *PROGRAM,
+            "setup",
+            str(out / MESH_FILE),
+            f"--out={self.folder}",
+            *places,
+            *settings,
+            "--json",
+        )
+        site_files = self.set_up()
+        for relay, site in enumerate(mesh.relays):
+            name = wiring.of_relay(relay)
+            self.commands[name] = [
+                *(*self.inside(name), "unshare", "--time", f"--boottime={random.randrange(MOST_OFFSET_S)}"),
+                *(*PROGRAM, "relay", site_files[site.id], f"--interface={INTERFACE}"),
+                f"--drift-ppm={random.uniform(-MOST_DRIFT_PPM, MOST_DRIFT_PPM):.3f}",
+            ]
+        self._logs.mkdir()
+
+    def set_up(self, *options: str) -> dict[str, str]:
+        """Returns each relay's site file."""
+        written = json.loads(subprocess.run([*self._setup, *options], capture_output=True).stdout)
+        if "error" in written:
+            raise UserError(written["error"])
+        return dict(written["sites"])
+
+    def start_all(self) -> None:
+        for name in self.commands:
+            self.start(name)
+
+    @staticmethod
+    def inside(name: str) -> tuple[str, ...]:
+        return "ip", "netns", "exec", name
+
+    def start(self, name: str) -> None:
+        with (self._logs / f"{name}.log").open("ab") as log:
+            command = [*self.commands[name], "--verbose"]
+            self.running[name] = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+
+    def kill(self, name: str) -> None:
+        (process := self.running.pop(name)).kill()
+        process.wait()
+
+    def check(self) -> None:
+        for name, process in self.running.items():
+            if process.poll() is not None:
+                last_words = (self._logs / f"{name}.log").read_text().strip().rpartition("\n")[2]
+                raise UserError(f"{name} has ended: {last_words.removeprefix('lanterncast: ')}")

@@ -1,0 +1,262 @@
+"""What a controller believes about the mesh, from the facts that the gateways pass on.
+
+Invariant: of two facts on one subject the later wins, in whichever order and however often they come.
+A gateway whose reports stop is silent, and one that has no video while another has is unfed. So is
+a silent one that has reported by radio since it was last fed: it has lost only its uplink.
+"""
+
+from collections import deque
+from collections.abc import Set
+
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.plan import Conditions
+from lanterncast.nodes.controller.line_proofs import LineProofs
+from lanterncast.nodes.controller.links import Links
+from lanterncast.protocol.messages.cable import (
+    DARK_S,
+    DRAINING,
+    LEAN,
+    REPORT_EVERY_FRAMES,
+    AskFact,
+    Light,
+    LinksFact,
+    Report,
+)
+from lanterncast.protocol.messages.lag import QUEUED_FRAMES, Lag
+from lanterncast.protocol.messages.leases import CABLE_FRAMES
+
+GATEWAY_SILENCE_FRAMES = 16
+"""Three missed reports, and never less than with frames of 10 ms."""
+LONGEST_LINE_S = 1.0
+LAG_REPORTS = 20
+"""A gateway's feeds are as late as the least of so many reports says. A passing queue is over sooner."""
+
+
+class Beliefs:
+    def __init__(self, mesh: Mesh) -> None:
+        self.links, self.lines = Links(mesh), LineProofs(mesh.radio)
+        self._new_cables: dict[int, bool] = {}
+        """The gateways whose cables have yet to be proven, and whether each has been late meanwhile."""
+        self._asks = [point.asks for point in mesh.access_points]
+        self._given_asks: tuple[int, ...] | None = None
+        self.lights: dict[int, Light] = {}
+        """The last word of each relay that is not lit."""
+        self.word_at = [-1] * len(mesh.relays)
+        """When each relay last said whether it has video."""
+        self.newcomer_at = 0
+        """When a relay was last heard for the first time, or said that it is blank."""
+        self.cut_off_at = -1
+        """When all gateways last stopped, if one has been heard since."""
+        self.fed_since = self._fed_frame = 0
+        """Since when some gateway has had video from the head-end without a break."""
+        self._mesh = mesh
+        self._break_frames = max(mesh.radio.frames(DARK_S / 2), 2 * REPORT_EVERY_FRAMES)
+        self._silence_frames = max(GATEWAY_SILENCE_FRAMES, mesh.radio.frames(GATEWAY_SILENCE_FRAMES / 100))
+        self._gateway_heard_at: dict[int, int] = {}
+        self._lags = dict[int, deque[int]]()
+        self._lengths: dict[int, int] = {}
+        """Each line's lag when it was last steady. One that is growing or shrinking is a queue's."""
+        self._feed_lags: dict[int, Lag] = {}
+        self._feed_caps: dict[int, int | None] = {}
+        self._unfed: frozenset[int] = frozenset()
+        self._fed_at, self._on_air_at = dict[int, int](), dict[int, int]()
+        """When each gateway last had video, and the date of its newest fact that came through another."""
+        self._useless: Set[int] = frozenset()
+        """The gateways that are silent or unfed."""
+        self._overdue_at = -(1 << 40)
+        self._last_fed: int | None = None
+        self._asked: dict[int, AskFact] = {}
+        self._viewers = [1] * len(mesh.access_points)
+        for gateway in mesh.gateways_ever:
+            self._add_gateway(gateway)
+
+    def _add_gateway(self, gateway: int) -> None:
+        self._lags[gateway], self._feed_lags[gateway] = deque(maxlen=LAG_REPORTS), Lag()
+        self._lengths[gateway] = self._fed_at[gateway] = self._on_air_at[gateway] = 0
+        if self._gateway_heard_at:
+            self._gateway_heard_at[gateway] = max(self._gateway_heard_at.values())
+
+    @property
+    def mesh(self) -> Mesh:
+        return self._mesh
+
+    @property
+    def new_cables(self) -> Set[int]:
+        """The gateways that an `apply` has brought, until their cables are proven."""
+        return self._new_cables.keys()
+
+    @property
+    def asks(self) -> tuple[int, ...]:
+        """For each access point. The same object until one changes."""
+        if self._given_asks is None:
+            self._given_asks = tuple(self._asks)
+        return self._given_asks
+
+    def hear(self, frame: int, report: Report) -> None:
+        if report.gateway not in self._heard_at(frame):
+            return
+        if not self.cabled(frame) and report.awake_since > (last := max(self._gateway_heard_at.values())):
+            self.cut_off_at = last
+        self._gateway_heard_at[report.gateway], self._fed_at[report.gateway] = frame, report.fed_frame
+        if not self.is_fed(report.fed_frame):
+            self.fed_since = report.fed_frame
+        self._fed_frame = max(self._fed_frame, report.fed_frame)
+        if report.feed_lag is not None:
+            self._hear_lag(report.gateway, max(report.feed_lag, report.claim_lag))
+            self._hear_wander(report.gateway, report.feed_lag, report.feed_cap)
+            self.lines.hear(report, self._feed_lags[report.gateway])
+        self._hear_feeding(report)
+        for fact in report.facts:
+            if 0 <= fact.origin < len(self.word_at) and fact.frame <= report.frame:
+                self.links.sign_of_life(fact.origin, fact.frame)
+                if fact.origin in self._on_air_at and fact.origin != report.gateway:
+                    self._on_air_at[fact.origin] = max(self._on_air_at[fact.origin], fact.frame)
+                if isinstance(fact, AskFact):
+                    if fact.origin not in self._asked or fact.frame > self._asked[fact.origin].frame:
+                        self._hear_asks(fact)
+                elif fact.first >= 0:
+                    self.links.hear(fact)
+                    self._hear_light(frame, fact)
+
+    def _hear_lag(self, gateway: int, lag: int) -> None:
+        self._lags[gateway].append(lag)
+        lags = list(self._lags[gateway])
+        earlier, later = min(lags[: (len(lags) + 1) // 2]), min(lags[len(lags) // 2 :])
+        if abs(later - earlier) <= CABLE_FRAMES or min(lags) < self._lengths[gateway]:
+            self._lengths[gateway] = min(lags)
+
+    def take_mesh(self, mesh: Mesh) -> None:
+        """A later one of the same lineage. A new gateway's silence counts from now.
+
+        A relay that becomes one is unfed until it says otherwise. One that ceases to be is still listened to.
+        """
+        self.links.take_mesh(mesh)
+        self.word_at += [-1] * (len(mesh.relays) - len(self.word_at))
+        for gateway in sorted(set(mesh.gateways_ever) - self._lags.keys()):
+            self._add_gateway(gateway)
+        had = set(self._mesh.gateways) - self._mesh.retired
+        self._new_cables |= dict.fromkeys(set(mesh.gateways) - mesh.retired - had, False)
+        for gateway in mesh.gateways:
+            if gateway < len(self._mesh.relays) and not self._mesh.relays[gateway].gateway:
+                self._unfed |= {gateway}
+                self._on_air_at[gateway] = self._fed_at[gateway] + CABLE_FRAMES + 1
+        self._mesh, self._asks, self._given_asks = mesh, [point.asks for point in mesh.access_points], None
+        self._viewers = [1] * len(self.asks)
+        for fact in self._asked.values():
+            self._hear_asks(fact)
+
+    def _hear_wander(self, gateway: int, lag: int, cap: int | None) -> None:
+        if cap in (DRAINING, LEAN) and cap != self._feed_caps.get(gateway):
+            self._feed_lags[gateway].steer()
+        self._feed_caps[gateway] = cap
+        self._feed_lags[gateway].hear(lag)
+
+    def cabled(self, frame: int) -> bool:
+        """Whether any gateway is heard."""
+        return frame - max(self._heard_at(frame).values()) <= self._silence_frames
+
+    def is_fed(self, frame: int) -> bool:
+        """Whether there is video to be had."""
+        return frame - self._fed_frame <= self._break_frames
+
+    @property
+    def cable_frames(self) -> int:
+        """What leases need for the slowest gateway's line, if that would use up most of their slack.
+
+        Every repair waits out a lease, so only a line of under `LONGEST_LINE_S` counts.
+        """
+        lags = (
+            max(lag, self._feed_lags[g].wander) for g, lag in self._lengths.items() if g not in self._useless
+        )
+        lag = max((lag for lag in lags if lag < self._mesh.radio.frames(LONGEST_LINE_S)), default=0)
+        return lag - lag % CABLE_FRAMES if lag > 2 * CABLE_FRAMES else 0
+
+    def update(self, frame: int) -> None:
+        """Brings `links` up to date."""
+        heard_at = self._heard_at(frame)
+        silent = {g for g, at in heard_at.items() if frame - at > self._silence_frames}
+        self._useless = silent | self._unfed
+        starving = frame - self._overdue_at < self._mesh.radio.frames(2 * DARK_S)
+        silent = {g for g in silent if self._on_air_at[g] <= self._fed_at[g] + CABLE_FRAMES}
+        silent, unfed = (some - self._mesh.uncabled for some in (silent, set(self._useless) - silent))
+        self.links.judge(frame, silent, unfed, starving=starving, dark=self.lights.keys())
+        self.links.losses.forget_the_absent(frame, self.links.absent)
+
+    def conditions(self, unheard: Set[int] = frozenset()) -> Conditions:
+        """A relay that is presumed dead or `unheard` gets the base in case it lives. Nobody pays for more."""
+        asks, at = self.asks, self._mesh.access_points_at
+        if silent := {point for relay in (*self.links.presumed_dead, *unheard) for point in at[relay]}:
+            lowered = list(asks)
+            for point in silent:
+                lowered[point] = 1
+            asks = tuple(lowered)
+        losses = self.links.losses
+        return Conditions(
+            asks,
+            tuple(self._viewers),
+            self.links.down,
+            losses.rates,
+            lesser_losses=losses.lesser_rates,
+            margin=losses.hardship.margin,
+        )
+
+    def _heard_at(self, frame: int) -> dict[int, int]:
+        """A gateway's silence counts from when this controller began to listen."""
+        self._gateway_heard_at = self._gateway_heard_at or dict.fromkeys(self._mesh.gateways_ever, frame)
+        return self._gateway_heard_at
+
+    def _hear_feeding(self, report: Report) -> None:
+        """The wait lets a standby head-end forward the video first."""
+        another_is_fed = self.is_fed(report.frame) and self._last_fed != report.gateway
+        waited = report.frame - max(report.fed_frame, report.awake_since, self.fed_since)
+        if self._is_doubted(report):
+            self._unfed |= {report.gateway}
+        elif report.frame - report.fed_frame <= self._break_frames:
+            self._unfed, self._last_fed = self._unfed - {report.gateway}, report.gateway
+        elif another_is_fed and waited > self._break_frames + self._silence_frames:
+            self._unfed |= {report.gateway}
+
+    def _is_doubted(self, report: Report) -> bool:
+        """A new cable on which feeds are late counts for nothing until it is proven, or is the only one."""
+        if (gateway := report.gateway) not in self._new_cables:
+            return False
+        if self.lines.is_proven(report.frame, gateway):
+            del self._new_cables[gateway]
+            return False
+        self._new_cables[gateway] |= report.feed_cap is not None or (report.feed_lag or 0) > QUEUED_FRAMES
+        others = (at for other, at in self._fed_at.items() if other != gateway)
+        return self._new_cables[gateway] and report.frame - max(others, default=0) <= self._break_frames
+
+    def _hear_light(self, frame: int, fact: LinksFact) -> None:
+        relay, before = fact.origin, self.word_at[fact.origin]
+        if fact.frame < before:
+            return
+        if before < 0 or (fact.light == Light.BLANK and fact.frame > before):
+            self.newcomer_at = frame
+        self.word_at[relay] = fact.frame
+        self.links.losses.hardship.note(relay, fact.short)
+        if fact.light == Light.OVERDUE and self._is_served(relay):
+            self._overdue_at = max(self._overdue_at, fact.frame)
+        if fact.light:
+            self.lights[relay] = Light(fact.light)
+        else:
+            self.lights.pop(relay, None)
+
+    def _is_served(self, relay: int) -> bool:
+        """Whether it has a link that plans rely on."""
+        return not self._mesh.links_at({relay}) <= self.links.losses.unusable
+
+    def _hear_asks(self, fact: AskFact) -> None:
+        points = self._mesh.access_points_at[fact.origin]
+        self._asked[fact.origin] = fact
+        counts = fact.asks[: len(self._mesh.layers)]
+        asks = [layers for layers in range(len(counts), 0, -1) for _ in range(min(counts[layers - 1], 255))]
+        if not asks:
+            return
+        commonest = max(asks, key=lambda layers: counts[layers - 1])
+        asks += [commonest] * (len(points) - len(asks))  # Counts are capped.
+        # A relay's access points all get the same, so it does not matter which of them asks for what.
+        for point, layers in zip(points, asks, strict=False):
+            self._viewers[point] = -(-max(0, fact.viewers) // len(points))
+            if layers != self._asks[point]:
+                self._asks[point], self._given_asks = layers, None

@@ -1,0 +1,276 @@
+"""When the leader looks for a better plan.
+
+Three kinds of job do that, each in a process of its own. A *search* raises the lowest rate, and runs again
+and again while that is below the top. An *improvement* serves raises and rebuilds the reserve. A *renewal*
+plans afresh once the links have long been still. While large failures are being mended only the search runs,
+and what it finds is a start for the next repair.
+
+Invariant: while no link fails or returns, they take a layer in use from a relay only once a minute.
+"""
+
+import math
+from collections.abc import Sequence, Set
+
+import numpy as np
+from msgspec import structs
+from numpy.typing import NDArray
+
+from lanterncast.model.mesh import USABLE_LOSS, Link, Mesh
+from lanterncast.model.plan import Conditions, Plan
+from lanterncast.nodes.controller.effects import JobKind, PlanDone, PlanFailed, PlanJob
+from lanterncast.planner.local.climb import STYLES
+from lanterncast.protocol.messages.cable import PROMISE_S, STEADY_S, Commit
+
+IMPROVEMENTS: tuple[JobKind, ...] = ("search", "improve", "renew")
+SHORTEST_WAIT_S, LONGEST_WAIT_S = 0.2, 10.0
+"""The wait between improvements doubles while they find nothing. That between searches grows by the shortest
+each time that every style has been tried in vain."""
+RAISE_WAIT_S = 0.8
+"""From the last improvement until a raise overtakes a search. Raises that come meanwhile share an epoch."""
+CHORES_S = STEADY_S / 4
+"""After the first two, an epoch goes to the reserve only so often."""
+PLANS_REMEMBERED = 8
+
+
+class _Failure:
+    """The links that have just been lost. After a small failure, nobody is to lose a layer."""
+
+    def __init__(self) -> None:
+        self.needed_repair = False
+        self._lost: set[Link] = set()
+        self._until = 0
+
+    def add(self, frame: int, lost: Set[Link], down: Set[Link], frames: int) -> None:
+        if not self.is_recent(frame):
+            self._lost, self.needed_repair = set(), False
+        if lost:
+            self._lost = (self._lost & down) | lost
+            self._until = frame + frames
+
+    def is_recent(self, frame: int) -> bool:
+        return frame < self._until
+
+    def is_single(self, frame: int) -> bool:
+        return self.is_recent(frame) and bool(set.intersection(*map(set, self._lost)))
+
+    def is_small(self, frame: int) -> bool:
+        return self.is_single(frame) or (self.is_recent(frame) and not self.needed_repair)
+
+
+class Improving:
+    def __init__(self, mesh: Mesh) -> None:
+        self._mesh, self._frames = mesh, mesh.radio.frames
+        self._asks, self._relays = Conditions.of(mesh).asks, _relays_of_points(mesh)
+        self._down_links: frozenset[Link] = frozenset()
+        self._broken = self._down_links
+        self._returned = False
+        """Some link has, since the last repair began."""
+        self._failure = _Failure()
+        self._earlier: list[Commit] = []
+        self._found: PlanDone | None = None
+        """By the last search, until it is committed. Another epoch may have overtaken it."""
+        self._lead: tuple[int, ...] = ()
+        self._lead_relays = 0
+        self._lowest_mbps = self._highest_mbps = 0.0
+        """Now, and the highest so far. A search that gets back there stops."""
+        self._searched_at = self._misses = 0
+        self._improved_at = self._idle_frames = 0
+        self._chores_at = -self._frames(CHORES_S)
+        self._tidy_until = 0
+        """No chore was found, and nothing has changed since. Looking again would only hold up raises."""
+        self._raised = False
+        """Since the last improvement began, somebody has come to ask for more than they get."""
+        self._renew_at = self._frames(STEADY_S)
+        self._spared_until: dict[int, int] = {}
+        self._added: dict[Link, int | None] = {}
+        """New links, and until when each may come and go without being news."""
+
+    def take_mesh(self, mesh: Mesh) -> None:
+        if mesh.uncabled != self._mesh.uncabled:  # Their trees have other roots.
+            self._earlier, self._found = [], None
+        self._added |= dict.fromkeys(mesh.links[len(self._mesh.links) :])
+        self._mesh, self._asks, self._relays = mesh, Conditions.of(mesh).asks, _relays_of_points(mesh)
+
+    def remember(self, commit: Commit) -> None:
+        """Followers call this too, so that any leader can go back to an earlier plan."""
+
+        def outdoes(one: Commit, other: Commit) -> bool:
+            return one.floor_mbps >= other.floor_mbps and one.down_links <= other.down_links
+
+        kept = [each for each in self._earlier if not outdoes(commit, each)]
+        if not any(outdoes(each, commit) for each in kept):
+            self._earlier = [*kept[: PLANS_REMEMBERED - 1], commit]
+
+    def disturbed(self, frame: int) -> None:
+        """The links or their losses have changed."""
+        self._idle_frames, self._tidy_until, self._renew_at = 0, 0, frame + self._frames(STEADY_S)
+
+    def finished(self, frame: int, result: PlanDone | PlanFailed) -> None:
+        job, before = result.job, self._found
+        changed = result if isinstance(result, PlanDone) and result.plan != job.plan else None
+        if job.orders.mesh_in(self._mesh).uncabled != self._mesh.uncabled:
+            return
+        if isinstance(result, PlanDone) and not changed:
+            self._notice_rate(result.floor_mbps)
+        if job.kind == "repair":
+            self._failure.needed_repair |= changed is not None
+        elif job.kind == "improve":
+            self._improved_at = frame
+            if (
+                job.chores
+                and not changed
+                and not job.lossless
+                and job.conditions.down_links == self._down_links
+            ):
+                self._tidy_until = frame + self._frames(LONGEST_WAIT_S)
+            doubled = max(2 * self._idle_frames, self._frames(SHORTEST_WAIT_S))
+            self._idle_frames = min(doubled, self._frames(LONGEST_WAIT_S))
+        elif job.kind == "search":
+            self._found, self._searched_at = changed, frame
+            self._lead = result.lead if isinstance(result, PlanDone) else ()
+            self._lead_relays = len(job.orders.mesh_in(self._mesh).relays)
+            missed = not changed or (before is not None and changed.floor_mbps <= before.floor_mbps)
+            self._misses += missed and job.conditions.down_links == self._down_links
+
+    def proposed(self, frame: int, done: PlanDone) -> None:
+        """A result of any kind is about to be committed."""
+        self._idle_frames, self._tidy_until, lifts = 0, 0, done.floor_mbps > self._lowest_mbps
+        self._notice_rate(done.floor_mbps)
+        if done.job.kind in IMPROVEMENTS:
+            self._spared_until |= dict.fromkeys(done.losers, frame + self._frames(STEADY_S))
+        if done.job.kind == "improve" and done.job.chores and not lifts:
+            self._chores_at = max(self._chores_at + self._frames(CHORES_S), frame)
+        if done.job.kind == "renew":  # It may have stopped at a small step.
+            self._renew_at = frame
+        if self._found and self._found.floor_mbps <= done.floor_mbps:
+            self._found = None
+
+    def start_for_repair(
+        self, frame: int, newest: Commit, conditions: Conditions, ends_rescue: bool = False
+    ) -> Plan | None:
+        """Another plan to repair beside the running one: that which was made for the most similar links.
+
+        A single failure's repair stays local. So does the end of a rescue if the running plan already fits
+        the links, since the dark would wait for the other plan's table.
+        """
+        self._notice_links(frame, newest, conditions)
+        returned, self._returned = self._returned, False
+        large = self._failure.is_recent(frame) and self._failure.needed_repair
+        fits = ends_rescue and newest.down_links == self._down_links
+        if fits or self._failure.is_single(frame) or not (returned or large or ends_rescue):
+            return None
+        found, earlier = self._found, self._best_earlier(newest) if returned else None
+        starts = [(found.job.conditions.down_links, found.plan)] if found else []
+        starts += [(earlier.down_links, earlier.plan)] if earlier else []
+        return min(starts, key=lambda start: len(start[0] ^ self._down_links))[1] if starts else None
+
+    def job(
+        self,
+        frame: int,
+        newest: Commit,
+        conditions: Conditions,
+        received: Sequence[int],
+        busy: Set[JobKind],
+        seed: int,
+        *,
+        mending: bool,
+    ) -> PlanJob | None:
+        """`received`: the layers that `newest` gives each relay, if known. No `busy` kind can start."""
+        self._notice_links(frame, newest, conditions)
+        if mending and self._failure.is_single(frame):
+            return None
+        self._notice_asks(frame, conditions.asks, received)
+        kind = self._due(frame, busy, mending)
+        if kind is None:
+            return None
+        job = PlanJob(
+            kind,
+            newest.plan,
+            conditions,
+            seed,
+            spared=frozenset(relay for relay, until in self._spared_until.items() if until > frame),
+            earlier=best.plan if (best := self._best_earlier(newest)) else None,
+            lossless=self._failure.is_small(frame),
+            chores=kind == "renew" or frame >= max(self._chores_at, self._tidy_until),
+        )
+        self._raised &= kind != "improve"
+        if kind == "renew":
+            self._renew_at = frame + self._frames(STEADY_S)
+        if kind != "search":
+            return job
+        found, style = self._found, self._misses % len(STYLES)
+        enough_mbps = self._highest_mbps if self._lowest_mbps < self._highest_mbps else math.inf
+        if found and not mending:  # Should it have to search on, it is to stay near that plan.
+            style, enough_mbps = 0, found.floor_mbps
+        earlier = found.plan if found else None
+        size, lead = self._lead_relays, self._lead
+        gained = (0,) * (len(self._mesh.relays) - size) if lead else ()
+        lead = (*lead[:size], *gained, *lead[size:], *gained)
+        return structs.replace(job, earlier=earlier, style=style, enough_mbps=enough_mbps, lead=lead)
+
+    def _notice_links(self, frame: int, newest: Commit, conditions: Conditions) -> None:
+        if self._added:
+            dated = ((ends, until or frame + self._frames(PROMISE_S)) for ends, until in self._added.items())
+            self._added = {ends: until for ends, until in dated if frame < until}
+            self._down_links = self._down_links.difference(self._added) | conditions.down_links.intersection(
+                self._added
+            )
+        if conditions.down_links is not self._down_links and conditions.down_links != self._down_links:
+            lost = conditions.down_links - self._down_links - newest.down_links
+            self._failure.add(frame, lost, conditions.down_links, self._frames(PROMISE_S))
+            if lost and self._failure.is_single(frame):  # Its search is to stay near the running plan.
+                self._found = None
+            self._returned |= not conditions.down_links >= self._down_links
+            self._down_links, self._misses = conditions.down_links, 0
+            broken = self._down_links - {pair for pair, loss in conditions.losses if loss > USABLE_LOSS}
+            if broken != self._broken:  # Links that are near the usable loss come and go with no failure.
+                self._broken, self._spared_until = broken, {}
+
+    def _notice_rate(self, lowest_mbps: float) -> None:
+        if lowest_mbps < self._lowest_mbps:
+            self._misses = 0
+        self._lowest_mbps, self._highest_mbps = lowest_mbps, max(lowest_mbps, self._highest_mbps)
+
+    def _notice_asks(self, frame: int, asks: tuple[int, ...], received: Sequence[int]) -> None:
+        if received and frame >= self._improved_at + self._frames(SHORTEST_WAIT_S) and asks != self._asks:
+            before, self._asks = _as_array(self._asks), asks
+            added = max(len(self._mesh.relays) - len(received), 0)  # A repair may be older than they are.
+            now, given = _as_array(asks), np.pad(_as_array(received), (0, added))[self._relays]
+            self._raised = self._raised or bool(np.any((given > 0) & (now > given) & (now > before)))
+            if np.any(now > given):
+                self._idle_frames = 0
+
+    def _due(self, frame: int, busy: Set[JobKind], mending: bool) -> JobKind | None:
+        """Searches and improvements take turns, since the epoch of one would overtake the other.
+
+        But a raise does not wait long for a search, unless that is only bringing a find up to date.
+        """
+        if "improve" in busy:
+            return None
+        if "search" in busy:
+            overdue = self._raised and frame >= self._improved_at + self._frames(RAISE_WAIT_S)
+            return "improve" if overdue and not (mending or self._found) else None
+        wanted = self._lowest_mbps < self._mesh.layers[-1].mbps
+        wait_s = min(SHORTEST_WAIT_S * (self._misses // len(STYLES)), LONGEST_WAIT_S)
+        may_search = self._found or (wanted and frame >= self._searched_at + self._frames(wait_s))
+        idle = frame < self._improved_at + self._idle_frames
+        hopeful = self._found or (not self._misses and self._failure.is_recent(frame))
+        if may_search and (mending or idle or hopeful or self._searched_at < self._improved_at):
+            return "search"
+        if not (mending or idle):
+            return "improve"
+        return "renew" if not mending and frame >= self._renew_at and "renew" not in busy else None
+
+    def _best_earlier(self, newest: Commit) -> Commit | None:
+        """Of the plans that left out no link that is up now."""
+        fitting = [each for each in reversed(self._earlier) if each.down_links <= self._down_links]
+        best = max(fitting, key=lambda each: each.floor_mbps, default=newest)
+        return best if best.plan.epoch < newest.plan.epoch else None
+
+
+def _relays_of_points(mesh: Mesh) -> NDArray[np.int64]:
+    return np.array([point.relay for point in mesh.access_points], np.int64)
+
+
+def _as_array(layers: Sequence[int]) -> NDArray[np.uint8]:
+    return np.frombuffer(bytearray(layers), np.uint8)

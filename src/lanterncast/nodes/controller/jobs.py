@@ -1,0 +1,260 @@
+"""The planning that a controller asks for, as one pure function for a worker process to run.
+
+Invariant: the plan in every `PlanDone` keeps `model.rules`, and has the turns of the plan that it follows.
+"""
+
+from msgspec import Struct, structs
+
+from lanterncast.model.mesh import Layer, Mesh, Radio, Site
+from lanterncast.model.plan import Conditions, Plan, ladder_of, padded
+from lanterncast.model.rules import broken_rules
+from lanterncast.model.score import guarantee_rank
+from lanterncast.nodes.controller import cables
+from lanterncast.nodes.controller.darkness import LAST_RESCUE_S
+from lanterncast.nodes.controller.effects import PlanDone, PlanJob
+from lanterncast.nodes.controller.installation import install
+from lanterncast.nodes.controller.lease_length import lease_frames
+from lanterncast.planner import work
+from lanterncast.planner.drains import as_leaves, silenced
+from lanterncast.planner.local import repair
+from lanterncast.planner.local.climb import STYLES
+from lanterncast.planner.local.draft import Draft
+from lanterncast.planner.local.honour import honour
+from lanterncast.planner.local.improve import Found, improve, search, with_raises
+from lanterncast.planner.local.judge import Judge
+from lanterncast.planner.local.outcome import outcome
+from lanterncast.planner.local.replan import for_guarantees
+from lanterncast.planner.methods import METHODS, Method
+from lanterncast.planner.own_scheduler import own_plan
+from lanterncast.planner.patch import patch
+from lanterncast.planner.quickening import quickened
+from lanterncast.planner.search import first_plan
+from lanterncast.planner.widening import widened
+from lanterncast.protocol.messages.cable import OVERDUE_S
+
+IMPROVE_STEPS = 200
+GUARANTEE_STEPS = 60
+"""Of a search afresh for guarantees that repairs could not meet."""
+SMALL_CITY = 150
+"""A window would take in all of so few relays, and spare nobody. So their repairs do not wait for one."""
+
+
+class PlannerOptions(Struct, frozen=True, kw_only=True):
+    method: Method = "search"
+    """A textbook method is repaired after failures, but never improved. A user's own makes every plan."""
+    reserve: bool = True
+    whole_layers: bool = False
+    first_seconds: float | None = None
+    first_steps: int | None = None
+    """A budget in steps gives the same plan every time. With neither, the search picks its own."""
+
+
+class BrokenPlan(Exception):
+    """The planner has a bug. The running plan carries on."""
+
+
+def run_job(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> PlanDone:
+    with work.counting() as tally:
+        mesh = job.orders.mesh_in(mesh)
+        has_changed = mesh.revisions or mesh.uncabled or job.outgrown
+        done = (_as_grown if has_changed and job.plan else _as_fed)(mesh, job, options)
+    return structs.replace(done, work=dict(tally))
+
+
+def _as_grown(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> PlanDone:
+    assert job.plan
+    conditions = structs.replace(job.conditions, down_links=cables.radio_links(job.conditions.down_links))
+    whole_layers = options.whole_layers or options.method != "search"
+
+    def fitted(plan: Plan) -> Plan:
+        plan = cables.rerooted(mesh, padded(plan, mesh), conditions.down_links)
+        return widened(mesh, plan, as_leaves(mesh, conditions, plan), whole_layers=whole_layers)
+
+    start = fitted(job.plan) if job.outgrown else job.plan
+    for breach in broken_rules(mesh, start) if job.outgrown else ():
+        raise BrokenPlan(f"{job.kind} for a larger mesh: {breach}")
+    done = _as_fed(
+        mesh, structs.replace(job, plan=start, earlier=job.earlier and fitted(job.earlier)), options
+    )
+    if not job.outgrown:
+        return structs.replace(done, job=job)
+    rows = sum(old.slots != new.slots for old, new in zip(job.plan.rows, done.plan.rows, strict=True))
+    return structs.replace(done, job=job, gains=done.gains or rows > 0, rows=rows)
+
+
+def _as_fed(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> PlanDone:
+    down = job.conditions.down_links
+    if not (unfed := cables.unfed_gateways(mesh, down)):
+        return _with_patch(mesh, job, options)
+    fed = cables.as_fed(mesh, unfed) if job.plan else mesh
+    plan, earlier = (each and cables.with_parents(fed, mesh, each, down) for each in (job.plan, job.earlier))
+    conditions = structs.replace(job.conditions, down_links=cables.radio_links(down))
+    done = _with_patch(fed, structs.replace(job, plan=plan, earlier=earlier, conditions=conditions), options)
+    plan, patched = (each and cables.without_parents(mesh, each) for each in (done.plan, done.patched))
+    return structs.replace(done, job=job, plan=plan, patched=patched)
+
+
+def _with_patch(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> PlanDone:
+    sure = structs.replace(job.conditions, down_links=job.conditions.down_links | mesh.links_at(job.unheard))
+    done = structs.replace(_obey(mesh, structs.replace(job, conditions=sure), options), job=job)
+    if not job.dark:
+        return done
+    over = vet(
+        mesh, job, patch(mesh, done.plan, job.conditions, job.dark, urgent=job.urgent, unheard=job.unheard)
+    )
+    return structs.replace(done, patched=over.plan, lease_frames=over.lease_frames)
+
+
+def _obey(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> PlanDone:
+    """Plans round the drained relays. A repair then meets the guarantees, which improvements only keep."""
+    drained = job.conditions.drained
+    if not (job.orders.serial or drained or job.conditions.least_mbps):
+        return _run(mesh, job, options)
+    posed = structs.replace(job, conditions=as_leaves(mesh, job.conditions, job.plan))
+    plan = (done := _run(mesh, posed, options)).plan
+    if job.kind == "repair" and options.method in METHODS:
+        whole_layers = options.whole_layers or options.method != "search"
+        plan = honour(mesh, plan, posed.conditions, whole_layers=whole_layers)
+    if (
+        job.kind == "search"
+        and not job.style
+        and options.method == "search"
+        and guarantee_rank(mesh, plan, posed.conditions)
+    ):
+        how = {"seed": job.seed, "reserve": options.reserve, "whole_layers": options.whole_layers}
+        plan = for_guarantees(mesh, plan, posed.conditions, steps=GUARANTEE_STEPS, **how) or plan
+    if (plan := silenced(mesh, plan, drained)) is not done.plan:
+        done = structs.replace(vet(mesh, posed, plan), lead=done.lead)
+    return structs.replace(done, job=job)
+
+
+def _run(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> PlanDone:
+    found = _search(mesh, job, options) if job.kind == "search" else Found(_plan(mesh, job, options))
+    done = vet(mesh, job, found.plan)
+    if job.kind == "improve" and (usual_mbps := _given_up_mbps(mesh, done)):
+        # Everybody would pay for that raise, so a search tries to spare them in the same epoch.
+        found = _search(mesh, structs.replace(job, earlier=done.plan, enough_mbps=usual_mbps), options)
+        done = done if found.plan is job.plan else vet(mesh, job, found.plan)
+    if job.kind in ("first", "renew") and options.method in METHODS and _is_slow(mesh, done):
+        done = vet(mesh, job, quickened(mesh, done.plan, job.conditions))
+    if job.plan and done.losers & job.spared:
+        done = vet(mesh, job, job.plan)
+    return structs.replace(done, lead=found.lead)
+
+
+def _is_slow(mesh: Mesh, done: PlanDone) -> bool:
+    """Whether a rescue that had to wait out its lease would come too late."""
+    return done.lease_frames > mesh.radio.frames(LAST_RESCUE_S - OVERDUE_S)
+
+
+def _given_up_mbps(mesh: Mesh, done: PlanDone) -> float:
+    """The rate that most had, if they are to have less for the sake of a few who lack a layer. Or else 0."""
+    job = done.job
+    assert job.plan
+    ladder = ladder_of(mesh, job.plan)
+    if not done.losers and ladder_of(mesh, done.plan) >= ladder:
+        return 0
+    running, served = (Draft(mesh, plan, job.conditions) for plan in (job.plan, done.plan))
+    layers = max(running.usual_floor(running.heard()), served.asked_floor(served.heard()))
+    usual_mbps = mesh.rates_mbps(ladder)[layers]
+    return usual_mbps if done.floor_mbps < usual_mbps else 0
+
+
+def _search(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> Found:
+    assert job.plan
+    if options.method != "search":
+        return Found(job.plan)
+    draft = Draft(mesh, job.plan, job.conditions, job.seed, options.whole_layers)
+    judge = Judge(draft, options.reserve, job.spared, job.lossless)
+    return search(judge, job.earlier or job.plan, STYLES[job.style], job.enough_mbps, job.lead)
+
+
+def _plan(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> Plan:
+    running, conditions = job.plan, job.conditions
+    if options.method not in METHODS:
+        turns, whole_layers = None if running else install(mesh).turns, options.whole_layers
+        return own_plan(options.method, mesh, conditions, running, whole_layers=whole_layers, turns=turns)
+    whole_layers = options.whole_layers or options.method != "search"
+    if running is None:
+        return first_plan.find_plan(
+            mesh,
+            conditions,
+            seconds=options.first_seconds,
+            steps=options.first_steps,
+            seed=job.seed,
+            reserve=options.reserve,
+            method=options.method,
+            turns=install(mesh).turns,
+            whole_layers=whole_layers,
+        )
+    if job.kind == "repair":
+        waited_for = job.ends_rescue or bool(job.dark)
+        hurried = waited_for or options.method != "search" or len(mesh.relays) <= SMALL_CITY
+        return _repair(mesh, job, whole_layers, hurried=hurried)
+    if options.method != "search":
+        return running
+    return improve(
+        mesh,
+        running,
+        conditions,
+        steps=IMPROVE_STEPS * (job.kind == "renew"),
+        seed=job.seed,
+        reserve=options.reserve,
+        renew=job.kind == "renew",
+        spared=job.spared,
+        earlier=job.earlier,
+        lossless=job.lossless,
+        chores=job.chores,
+        whole_layers=whole_layers,
+    )
+
+
+def _repair(mesh: Mesh, job: PlanJob, whole_layers: bool, *, hurried: bool) -> Plan:
+    """Two are compared by the sum of their rates, since the lowest may be that of one new raise."""
+
+    def lacking_mbps(plan: Plan) -> float:
+        return sum((mesh.layers[-1].mbps + rate) * n for rate, n in outcome(mesh, plan, job.conditions).rates)
+
+    plans = [
+        repair.repair(
+            mesh, each, job.conditions, whole_layers=whole_layers, hurried=hurried or each is not job.plan
+        )
+        for each in job.starts
+    ]
+    if job.earlier:
+        plans[-1] = with_raises(mesh, plans[-1], job.conditions, whole_layers=whole_layers)
+    return min(plans, key=lacking_mbps) if plans[1:] else plans[0]
+
+
+def vet(mesh: Mesh, job: PlanJob, plan: Plan) -> PlanDone:
+    """Checks a job's result, and works out what committing it takes."""
+    before, down_links = job.plan, job.conditions.down_links
+    if plan is not before:
+        for breach in broken_rules(mesh, plan, since=before):
+            raise BrokenPlan(f"{job.kind}: {breach}")
+    now = outcome(mesh, plan, job.conditions)
+    # Links may come back while there is no majority to lengthen the lease.
+    lease = max(lease_frames(mesh, plan, down) for down in {down_links, frozenset()})
+    done = PlanDone(job, plan, lease, tuple(now.received.tolist()), now.floor_mbps, gains=False)
+    if before is None or plan is before:
+        return done
+    changed = [(old, new) for old, new in zip(before.rows, plan.rows, strict=True) if old is not new]
+    if plan.cycle_frames != before.cycle_frames or any(old.turns != new.turns for old, new in changed):
+        raise BrokenPlan(f"{job.kind}: the control turns changed")
+    then = outcome(mesh, before, job.conditions)
+    return structs.replace(
+        done,
+        gains=bool((now.heard > then.heard).any()),
+        losers=frozenset((now.used < then.used).nonzero()[0].tolist()),
+        rows=sum(old.slots != new.slots for old, new in changed),
+    )
+
+
+def warm_up() -> None:
+    """Compiles the native code that jobs use, or loads it, so that the first repair is as quick as any."""
+    first_plan.warm_up()
+    sites = (Site("a", 0, 0, gateway=True), Site("b", 1, 0), Site("c", 0, 1))
+    mesh = Mesh("triangle", Radio(), (Layer(0.4, 1),), sites, ((0, 1), (0, 2), (1, 2)), ())
+    done = run_job(mesh, PlanJob("first", None, Conditions.of(mesh), 0), PlannerOptions(first_steps=1))
+    patch(mesh, done.plan, done.job.conditions, {1})
+    repair.warm_up()

@@ -1,0 +1,121 @@
+"""How far ahead the head-end must stamp a plan.
+
+Each sender's radio passes a stamp on in its next slot, and a sender whose stamp arrives expired is silent.
+So the lease must outlast the slowest path, even when one failure has pushed the stamp round a detour. Every
+frame of it also delays every later change of plan, so it is no longer than that. A stamp that crosses a
+border between districts is heard only as the next frame begins.
+"""
+
+from collections.abc import Container
+
+import numpy as np
+from numpy.typing import NDArray
+
+from lanterncast.model.districts import districts_of
+from lanterncast.model.mesh import Link, Mesh, link
+from lanterncast.model.plan import FORWARD_SLOTS, Plan
+from lanterncast.protocol.messages.leases import SLACK_FRAMES
+from lanterncast.system.native import native
+
+REPEATS_PER_HOP = 0.25
+"""On the worst link that counts, so many packets are lost before one brings the stamp."""
+FAR = 1 << 40
+
+Ints = NDArray[np.int64]
+
+
+def lease_frames(mesh: Mesh, plan: Plan, down_links: Container[Link] = ()) -> int:
+    senders = [relay for relay, row in enumerate(plan.rows) if row.slots]
+    node = {relay: number for number, relay in enumerate(senders, 1)}
+    # Node 0 is the head-end, which is cabled to each gateway.
+    links = [[node[gateway] for gateway in mesh.gateways if gateway in node]]
+    for relay in senders:
+        near = [node[n] for n in mesh.neighbours[relay] if n in node and link(relay, n) not in down_links]
+        links.append([0, *near] if mesh.relays[relay].gateway else near)
+    frame, waits = mesh.radio.slots, np.zeros((len(senders) + 1, mesh.radio.slots), np.int64)
+    waits.flat[[node[r] * frame + slot for r in senders for own in plan.rows[r].slots for slot in own]] = 1
+    starts = np.cumsum([0, *map(len, links)], dtype=np.int64)
+    ends = np.array([other for near in links for other in near], dtype=np.int64)
+    repeats = REPEATS_PER_HOP * mesh.radio.slots / np.maximum(1, waits.sum(axis=1))
+    homes = np.append(0, districts_of(mesh)[senders])
+    return -(-_slowest_slots(starts, ends, homes, waits, repeats) // mesh.radio.slots) + SLACK_FRAMES
+
+
+def rescue_lease_frames(mesh: Mesh, rescue: Plan) -> int:
+    """For paths twice as slow as any one failure makes them."""
+    return 2 * lease_frames(mesh, rescue) - SLACK_FRAMES
+
+
+def sender_hops(mesh: Mesh, plan: Plan, down_links: Container[Link] = ()) -> int:
+    """By the shortest way through senders, to the listeners of the farthest."""
+    listeners = {relay for relay, row in enumerate(plan.rows) if not row.slots}
+    return 1 + max(mesh.hops(down_links, listeners).values(), default=0)
+
+
+@native
+def _slowest_slots(starts: Ints, ends: Ints, homes: Ints, waits: Ints, repeats: NDArray[np.float64]) -> int:
+    """When the last node that is still joined to node 0 sends a stamp, with any one node or link gone.
+
+    `waits` marks each node's slots, and is turned into how long it takes to pass on what it hears in each.
+    """
+    count, frame = waits.shape
+    own = np.zeros(frame, np.int64)
+    for node in range(1, count):
+        wait = 0
+        for slot in range(frame - 1, -1, -1):
+            own[slot], wait = waits[node, slot], 0 if waits[node, slot] else wait + 1
+        for slot in range(frame - 1, -1, -1):
+            wait = 0 if own[slot] else wait + 1
+            waits[node, slot - FORWARD_SLOTS] = wait + FORWARD_SLOTS
+    sent, parent, path = np.full(count, FAR), np.full(count, -1), np.zeros(count)
+    sent[0] = 0
+    _settle(starts, ends, homes, waits, repeats, sent, parent, path, np.arange(1, count), -1, -1)
+    worst = max([sent[node] + path[node] for node in range(count) if sent[node] < FAR])
+    for top in [node for node in range(count) if parent[node] >= 0]:
+        branch = [top]  # Only those whose quickest path crosses the failure can be pushed further away.
+        for node in branch:
+            branch.extend([other for other in ends[starts[node] : starts[node + 1]] if parent[other] == node])
+        nodes = np.array(branch)
+        before = sent[nodes], parent[nodes], path[nodes]
+        # First its link to its parent fails (a gateway has none), then the node itself.
+        for survivors in (nodes[1:] if parent[top] == 0 else nodes, nodes[1:]):
+            sent[nodes] = FAR
+            _settle(starts, ends, homes, waits, repeats, sent, parent, path, survivors, top, before[1][0])
+            for node in survivors:
+                if sent[node] < FAR:
+                    worst = max(worst, sent[node] + path[node])
+        sent[nodes], parent[nodes], path[nodes] = before
+    return int(worst)
+
+
+@native
+def _settle(
+    starts: Ints,
+    ends: Ints,
+    homes: Ints,
+    waits: Ints,
+    repeats: NDArray[np.float64],
+    sent: Ints,
+    parent: Ints,
+    path: NDArray[np.float64],
+    nodes: Ints,
+    deaf: int,
+    to: int,
+) -> None:
+    """Finds when each of `nodes` first sends the stamp, and what loss would add along that `path`."""
+    changed, forward, frame = True, True, waits.shape[1]
+    while changed:
+        changed = False
+        for place in range(len(nodes)):
+            node = nodes[place if forward else -1 - place]  # A branch may be entered from either end.
+            for edge in range(starts[node], starts[node + 1]):
+                other, heard = ends[edge], sent[ends[edge]]
+                if heard >= sent[node] or (node == deaf and other == to):
+                    continue
+                if other and homes[other] != homes[node]:  # As if it were sent just in time for slot 0.
+                    heard += (-FORWARD_SLOTS - heard) % frame
+                then = heard + waits[node, heard % frame]
+                if then < sent[node]:
+                    sent[node], parent[node], changed = then, other, True
+                    path[node] = path[other] + repeats[node]
+        forward = not forward

@@ -1,0 +1,52 @@
+"""The doubtful links that a plan must use all the same, since nothing else joins some relay to a gateway."""
+
+from collections import deque
+from collections.abc import Container, Set
+
+from lanterncast.model.mesh import Link, Mesh, link
+from lanterncast.nodes.controller.paths import Paths
+
+
+def lifelines(
+    mesh: Mesh,
+    sure: Paths,
+    doubtful: Set[Link],
+    down: Container[Link],
+    dead: Set[int],
+    unreported: Container[Link],
+    flapping: Container[Link],
+) -> Set[Link]:
+    """As few doubtful links as join all but the dead, so that no route crosses one needlessly.
+
+    The best are those that nobody has lost in all the time that news takes. If one is down after all, that
+    will be reported. Next come those that flap, and last those that may still be down, which would be no
+    news. The search covers only those whom the `sure` paths, with no doubtful link, do not reach.
+    """
+    apart, parents = sure.apart, dict[int, int]()
+    todo, likely, flappers, last_resorts = (deque[tuple[int, int]]() for _ in range(4))
+
+    def go_on_from(relay: int) -> None:
+        for other in mesh.neighbours[relay]:
+            if other in apart and other not in parents and (pair := link(relay, other)) not in down:
+                if pair not in doubtful:
+                    todo.append((other, relay))
+                elif pair in unreported or not dead.isdisjoint(pair):
+                    last_resorts.append((other, relay))
+                else:
+                    (flappers if pair in flapping else likely).append((other, relay))
+
+    if apart <= dead:
+        return frozenset()
+    edge = {end for pair in doubtful if not apart.isdisjoint(pair) for end in pair} - apart
+    for relay in sure.nearest_first(edge):
+        go_on_from(relay)
+    while queue := todo or likely or flappers or last_resorts:
+        relay, parent = queue.popleft()
+        if relay not in parents:
+            parents[relay] = parent
+            go_on_from(relay)
+    needed = parents.keys() - dead
+    for relay in reversed(parents):
+        if relay in needed:
+            needed.add(parents[relay])
+    return doubtful & {link(relay, parents[relay]) for relay in needed & parents.keys()}

@@ -1,0 +1,302 @@
+"""Which links a plan may use, from what their ends report.
+
+Invariant: only a report can leave a relay out of the plan for long. A guess may steer the plan round a link,
+but soon gives way wherever that link is all that joins a relay to a gateway. Facts may come late or twice.
+
+- A link is down if either end says so, unless the other has heard it much later. With no report it is up, so
+  when the edge of a dark district is heard again the whole district is planned for at once. What was said
+  inside it before it was cut off only makes a link doubtful.
+- A relay that two neighbours have lost since its last sign of life is presumed dead, and its other links are
+  doubtful, which spares a repair from leaning on it while the other reports are on their way. Until they
+  should all have come, no doubtful link is used for its sake alone.
+- A gateway that is silent on its cable is dead, unless no neighbour has lost it by the time that they all
+  should have. It has then lost only its uplink, and is unfed.
+- A lossy link is down only once it has stayed so for longer than a burst and its news take, and so is any
+  link while bursts are about. Silence on an unusable link is no evidence that a relay is dead.
+- A link that fails alone and is soon back may be flapping, and is doubtful while its ends excuse silences.
+- Unusable or shunned links, and then doubtful ones, count as down unless nothing better reaches a relay.
+"""
+
+from collections.abc import Iterable, Set
+
+from lanterncast.model.lineage import neighbours_by_age
+from lanterncast.model.mesh import Link, Mesh, link
+from lanterncast.nodes.controller.cables import cable, radio_links
+from lanterncast.nodes.controller.lifelines import lifelines
+from lanterncast.nodes.controller.losses import LinkLosses
+from lanterncast.nodes.controller.paths import Barred, Paths
+from lanterncast.nodes.relay.neighbours import NEWS_S, PATIENCE_S
+from lanterncast.protocol.messages.cable import PROMISE_S, LinksFact, LinkState
+
+WITNESSES = 2
+BURST_NEWS_S = 0.4
+"""Within this long of a link's going down in a burst, it is reported up again."""
+HEAVY_LOSS = 0.08
+LAPSING_SHARE = 0.2
+"""If bursts are about and no failure explains why so many relays are dark, the lease is too short."""
+
+_UNSAID = -1, None
+
+
+class Links:
+    def __init__(self, mesh: Mesh) -> None:
+        self.losses = LinkLosses(mesh)
+        self.down: frozenset[Link] = frozenset()
+        """Those that a plan must not use, as of the last `judge`. The same object until they change."""
+        self.barred = Barred()
+        """The same, in parts."""
+        self.broken: frozenset[Link] = frozenset()
+        """The same, without those that are merely lossy."""
+        self.reported: frozenset[Link] = frozenset()
+        """The same, without those that are merely doubtful."""
+        self.changed_at = 0
+        """When a link last failed or returned."""
+        self._mesh, self._listed = mesh, neighbours_by_age(mesh)
+        self._begin_paths(mesh)
+        self._news_frames = mesh.radio.frames(NEWS_S)
+        self._said: dict[tuple[int, int], tuple[int, LinkState | None]] = {}
+        """By listener and speaker: the frame of the latest report, and what it said."""
+        self._page_at: dict[tuple[int, int], int] = {}
+        self._lost_at: dict[tuple[int, int], int] = {}
+        """When a listener that had been hearing a speaker first said that it was not."""
+        self._reported_down: dict[Link, int] = {}
+        """And since when."""
+        self._inherited: set[Link] = set()
+        self._lost_at_last = 0
+        self._failed_alone: Link | None = None
+        """The last link to go down, if no other had just before."""
+        self._flapping_until: dict[Link, int] = {}
+        self._alive_at = [-1] * len(mesh.relays)
+        self._presumed_since: dict[int, int] = {}
+        self._gateways: tuple[Set[int], Set[int]] = frozenset(), frozenset()
+        """The silent, and the unfed."""
+        self._silent_since: dict[int, int] = {}
+        self._review_at: int | None = 0
+        self._burst_frames = mesh.radio.frames(BURST_NEWS_S)
+        self._last_burst: tuple[Link | None, int] = None, 0
+        self._lapsing_until = self._wary_until = 0
+        """Two links have lately come back so soon, and lossy."""
+
+    def _begin_paths(self, mesh: Mesh) -> None:
+        self._by_radio, self._by_good_links, self._by_sure_links, self._by_heard_relays = (
+            Paths(mesh) for _ in range(4)
+        )
+        self._absent_for: Set[Link] | None = None
+        self._poorly_reached: tuple[Set[int], frozenset[Link]] = frozenset(), frozenset()
+        """Those that only lossy links reach, if any do, and their links."""
+
+    @property
+    def absent(self) -> frozenset[int]:
+        """The relays that broken links part from every gateway. The same object until they change."""
+        if self._absent_for is not self.broken:
+            self._absent_for = self.broken
+            self._by_radio.follow(self.broken.difference(map(cable, self._mesh.gateways)))
+        return self._by_radio.apart
+
+    @property
+    def presumed_dead(self) -> Set[int]:
+        return self._presumed_since.keys()
+
+    @property
+    def unreported(self) -> Set[Link]:
+        """New links, and others that are doubted until there is a report about them."""
+        return self._inherited
+
+    def is_wary(self, frame: int) -> bool:
+        """Whether bursts are about, so that a link is down only once it has stayed so."""
+        return frame < self._wary_until or self.losses.hardship.margin > 0
+
+    def burst_frames(self, frame: int) -> int:
+        """For how long bursts may hold a stamp up, while they are heavy and everywhere."""
+        return self.most_burst_frames * self.is_wary(frame)
+
+    def lapse_frames(self, frame: int) -> int:
+        """The same, before their loss is known. Relays whose leases lapse can hardly report it."""
+        return (self._burst_frames - self.burst_frames(frame)) * (frame < self._lapsing_until)
+
+    @property
+    def most_burst_frames(self) -> int:
+        """The same, for as long as the loss is heavy."""
+        return self._burst_frames * (self.losses.weather >= HEAVY_LOSS)
+
+    def hear(self, fact: LinksFact) -> None:
+        listener, frame, page = fact.origin, fact.frame, (fact.origin, fact.first)
+        if frame <= self._page_at.get(page, -1):  # Most facts are a gateway's replay.
+            return
+        self._page_at[page] = frame
+        for speaker, state in zip(self._listed[listener][fact.first :], fact.links, strict=False):
+            said_at, before = self._said.get((listener, speaker), _UNSAID)
+            if frame > said_at:  # Once the mesh has grown, old pages are read again for their new links.
+                self._said[listener, speaker] = frame, state
+                self.losses.measure((speaker, listener), state, frame)
+                if not _is_down(state):
+                    if self._lost_at.pop((listener, speaker), None) is not None and state:
+                        self.sign_of_life(speaker, frame)
+                elif before and not _is_down(before):
+                    self._lost_at[listener, speaker] = frame
+                self._weigh(link(listener, speaker))
+
+    def take_mesh(self, mesh: Mesh) -> None:
+        """Doubts the links that it adds until there is a report about them, as their roofs may be off."""
+        has_grown = (len(mesh.relays), len(mesh.links)) != (len(self._mesh.relays), len(self._mesh.links))
+        if has_grown or mesh.way_loss != self._mesh.way_loss:
+            self.losses.take_mesh(mesh)
+            self._inherited.update(mesh.links[len(self._mesh.links) :])
+            self._alive_at += [-1] * (len(mesh.relays) - len(self._alive_at))
+            self._listed, self._page_at, self._review_at = neighbours_by_age(mesh), {}, 0
+        if mesh.gateways != self._mesh.gateways:  # Other links may now be lifelines.
+            self._review_at = 0
+        self._mesh = mesh
+        self._begin_paths(mesh)
+
+    def sign_of_life(self, relay: int, frame: int) -> None:
+        if frame > self._alive_at[relay]:
+            self._alive_at[relay] = frame
+            if relay in self._presumed_since:
+                self._review_at = 0
+
+    def inherit(self, down_links: Iterable[Link]) -> None:
+        """Doubts the links that the last leader planned round, until there is a report about them."""
+        unreported = {pair for pair in down_links if not self._ends(pair)}
+        self._inherited = set(radio_links(unreported) - self.losses.unusable)
+        self._review_at = 0
+
+    def judge(
+        self,
+        frame: int,
+        silent_gateways: Set[int],
+        unfed_gateways: Set[int] = frozenset(),
+        *,
+        starving: bool = False,
+        dark: Set[int] = frozenset(),
+    ) -> None:
+        if self.losses.review(frame, hurried=starving, dark=dark):
+            self._review_at = 0
+        before, self._gateways = self._gateways, (silent_gateways, unfed_gateways)
+        if before != self._gateways or (self._review_at is not None and frame >= self._review_at):
+            self._review(frame)
+        is_unexplained = len(dark) >= LAPSING_SHARE * len(self._alive_at) and len(self.reported) < WITNESSES
+        if is_unexplained and frame < self._wary_until:
+            self._lapsing_until = frame + self._mesh.radio.frames(PROMISE_S)
+
+    def lost_since(self, frame: int) -> list[set[int]]:
+        """The ends of each link that is down, and was first reported so after that frame."""
+        return [set(pair) for pair, at in self._reported_down.items() if at > frame]
+
+    def _review(self, frame: int) -> None:
+        mesh, (silent_gateways, unfed_gateways) = self._mesh, self._gateways
+        self._doubt_stale_reports(frame)
+        self._presumed_since = {r: self._presumed_since.get(r, frame) for r in self._lost_relays()}
+        verdicts = {r: since + self._news_frames for r, since in self._presumed_since.items()}
+        self._silent_since = {g: self._silent_since.get(g, frame) for g in silent_gateways}
+        doubts = (since + self._news_frames for since in self._silent_since.values())
+        wary = self.is_wary(frame)
+        sure = {
+            pair: since + self._burst_frames if wary or self.losses.is_lossy(pair) else 0
+            for pair, since in self._reported_down.items()
+        }
+        self._flapping_until = {pair: at for pair, at in self._flapping_until.items() if at > frame}
+        dues = (*verdicts.values(), *sure.values(), *doubts, *self._flapping_until.values())
+        self._review_at = min((at for at in dues if at > frame), default=None)
+        down = {pair for pair, at in sure.items() if at <= frame}
+        down |= set(map(cable, unfed_gateways))
+        on_air = self._on_air(frame, down)
+        down |= mesh.links_at(silent_gateways - on_air) | set(map(cable, on_air))
+        self.reported = frozenset(down)
+        doubtful = (self._inherited | self._flapping_until.keys() | mesh.links_at(verdicts)) - down
+        lossy, choices = self.losses.avoided, self._choices(down, doubtful)
+        broken = down | doubtful
+        if doubtful:
+            paths = self._by_sure_links.follow(Barred(frozenset(broken), lossy, choices))
+            unusable = Barred(self.reported, lossy, choices | doubtful)
+            dead = {r for r, at in verdicts.items() if at > frame}
+            broken -= lifelines(mesh, paths, doubtful, unusable, dead, self._inherited, self._flapping_until)
+        if broken != self.broken:
+            self.broken, self.changed_at = frozenset(broken), frame
+        barred = Barred(self.broken - lossy, lossy, (lossy & doubtful | choices) - broken)
+        if barred.changes_since(self.barred):
+            self.down = barred.down.union(lossy - barred.spared if barred.spared else lossy)
+        self.barred = barred
+
+    def _choices(self, down: Set[Link], doubtful: set[Link]) -> frozenset[Link]:
+        """The lossy links that touch a relay which no better link reaches. The planner chooses among them."""
+        if not (lossy := self.losses.avoided):
+            return frozenset()
+        bad = frozenset(doubtful.difference(self._flapping_until)).union(down)
+        apart = self._by_good_links.follow(Barred(bad, lossy, frozenset(doubtful))).apart
+        if apart is not self._poorly_reached[0]:
+            self._poorly_reached = apart, self._mesh.links_at(apart)
+        return self._poorly_reached[1] & lossy
+
+    def _on_air(self, frame: int, down: set[Link]) -> set[int]:
+        """The silent gateways that no neighbour has lost, and that one which can report still hears."""
+        silent = {g: since for g, since in self._silent_since.items() if frame >= since + self._news_frames}
+        for (_, relay), at in self._lost_at.items() if silent else ():
+            if relay in silent and at > max(silent[relay] - self._news_frames, self._alive_at[relay]):
+                del silent[relay]
+        if not silent:
+            return set()
+        mute = self._silent_since.keys() | self._presumed_since.keys()
+        apart = self._by_heard_relays.follow(down, mute).apart
+        ways = ((near, g) for g in silent for near in self._mesh.neighbours[g] if link(near, g) not in down)
+        heard = (way for way in ways if self._said.get(way, _UNSAID)[1])
+        return {gateway for near, gateway in heard if near not in apart and near not in mute}
+
+    def _doubt_stale_reports(self, frame: int) -> None:
+        """Nobody can take back a report from inside a district that has since been cut off."""
+        heard_by, absent = frame - self._news_frames, self.absent
+        for pair in list(filter(absent.issuperset, self._reported_down)) if absent else ():
+            if max(self._alive_at[relay] for relay in pair) < heard_by:
+                del self._reported_down[pair]
+                self._inherited.add(pair)
+                for way in self._said.keys() & {pair, pair[::-1]}:
+                    self._said[way] = self._said[way][0], None
+
+    def _ends(self, pair: Link) -> list[tuple[int, LinkState]]:
+        reports = (self._said.get(way, _UNSAID) for way in (pair, pair[::-1]))
+        return [(frame, state) for frame, state in reports if state]
+
+    def _weigh(self, pair: Link) -> None:
+        one, other = self._said.get(pair, _UNSAID)[1], self._said.get(pair[::-1], _UNSAID)[1]
+        if not (_is_down(one) or _is_down(other) or pair in self._reported_down or pair in self._inherited):
+            return
+        ends = self._ends(pair)
+        latest = max((frame for frame, _ in ends), default=0)
+        down = any(_is_down(state) and frame + self._news_frames > latest for frame, state in ends)
+        if down or pair in self._reported_down or (ends and pair in self._inherited):
+            self._review_at = 0
+            self._inherited.discard(pair)
+            if down and pair not in self._reported_down:
+                self._failed_alone = None if self._lost_at_last > latest - self._news_frames else pair
+                self._reported_down[pair] = self._lost_at_last = latest
+            elif not down and pair in self._reported_down:
+                self._note_return(pair, latest, latest - self._reported_down.pop(pair))
+
+    def _note_return(self, pair: Link, frame: int, down_frames: int) -> None:
+        """A short break counts for as long as it makes the link's ends slow to report the next."""
+        frames = self._mesh.radio.frames
+        until = frame + frames(PATIENCE_S)
+        if pair == self._failed_alone and pair in self.reported and down_frames < frames(PROMISE_S):
+            self._flapping_until[pair], self._lost_at_last = until, 0
+        if down_frames <= self._burst_frames and pair not in self.losses.unusable:
+            (other, others_until), self._last_burst = self._last_burst, (pair, until)
+            if other != pair and frame < others_until:
+                self._wary_until = until
+
+    def _lost_relays(self) -> list[int]:
+        alive_at, witnesses = self._alive_at, dict[int, list[int]]()
+        for (listener, speaker), at in self._lost_at.items():
+            if at > alive_at[speaker]:
+                witnesses.setdefault(speaker, []).append(listener)
+        no_sign = Barred(self._mesh.retired_links, self.losses.unusable)
+        return [
+            relay
+            for relay, listeners in witnesses.items()
+            if len(listeners) >= WITNESSES
+            and sum(link(near, relay) not in no_sign for near in listeners) >= WITNESSES
+            and not self._mesh.relays[relay].gateway
+        ]
+
+
+def _is_down(state: LinkState | None) -> bool:
+    return state is not None and state.loss >= 1

@@ -1,0 +1,209 @@
+"""A controller's process: its state machine, on cables, a member of the store and planner processes."""
+
+import asyncio
+import functools
+import logging
+import time
+from pathlib import Path
+
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.standing_orders import Request
+from lanterncast.nodes.controller import jobs
+from lanterncast.nodes.controller.controller import Controller
+from lanterncast.nodes.controller.effects import Answer, Effect, PlanJob, ReadStore, StoreRead, SwapStore
+from lanterncast.nodes.controller.installation import install
+from lanterncast.nodes.controller.planner_worker import PlannerWorker
+from lanterncast.nodes.controller.store.binary import find_etcd
+from lanterncast.nodes.controller.store.store import Store
+from lanterncast.nodes.controller.survey import Surveyor
+from lanterncast.nodes.controller.turnover import Turnover
+from lanterncast.planner.methods import METHODS
+from lanterncast.protocol.messages.cable import (
+    CONTROLLER,
+    HEAD_END,
+    Alarm,
+    Choice,
+    Claim,
+    Committed,
+    Detour,
+    HeadEndStatus,
+    Heartbeat,
+    Message,
+    Report,
+    Rise,
+)
+from lanterncast.protocol.messages.signing import is_signed, signed, signing_key
+from lanterncast.protocol.messages.tenure import Bystander
+from lanterncast.protocol.net.cables import Cables
+from lanterncast.protocol.net.config import Cluster
+from lanterncast.protocol.net.orders_line import OrdersLine
+from lanterncast.protocol.net.own_time import OwnTime
+from lanterncast.protocol.net.reporting import Leading, MemberState, StoreWaits, tell_conductor
+from lanterncast.protocol.net.ticks import ticks
+from lanterncast.protocol.net.watermark import Watermark
+from lanterncast.system.garbage import collect_in_short_pauses
+
+NICENESS = {"first": 0, "repair": 0, "improve": 10, "search": 10, "renew": 19}
+"""Each kind of job has a process to itself, so a repair waits behind no other kind. Trials take that of the
+first plan, which is idle by then."""
+TURNOVER_LOOK_S = 0.5
+
+log = logging.getLogger(__name__)
+
+
+def preload(mesh: Mesh) -> None:
+    find_etcd()
+    jobs.warm_up()
+    install(mesh)
+
+
+async def run_controller(
+    cluster: Cluster,
+    mesh: Mesh,
+    index: int,
+    state_dir: Path,
+    watermark: Watermark,
+    own: OwnTime | None = None,
+    turnover: Turnover | None = None,
+) -> None:
+    """Until killed, or a `UserError` says that no plan fits the mesh or that the store cannot be used."""
+    collect_in_short_pauses()
+    store = Store(cluster, index, state_dir, watermark, find_etcd())
+    await _Shell(cluster, mesh, index, store, own, turnover).run()
+
+
+class _Shell:
+    def __init__(
+        self,
+        cluster: Cluster,
+        mesh: Mesh,
+        index: int,
+        store: Store,
+        own: OwnTime | None,
+        turnover: Turnover | None = None,
+    ) -> None:
+        self._cluster, self._own, self._turnover = cluster, own, turnover
+        self._index, self._signing_key = index, signing_key(cluster.plan_key, mesh)
+        self._controller = Controller(
+            index, len(cluster.controllers), install(mesh), cluster.run_id, cluster.settings.planned_with
+        )
+        self._cables = Cables(cluster, "controller", index, self._hear)
+        self._arbiter = Bystander(CONTROLLER, index, mesh.radio)
+        self._store = store
+        store.witnesses.send_round = lambda nonce, question: self._cables.send(
+            HEAD_END, Rise(index, nonce, question)
+        )
+        self._isolate(not own)  # Until the first tick says otherwise.
+        settings = cluster.settings
+        options = jobs.PlannerOptions(
+            method=settings.method,
+            whole_layers=settings.whole_layers,
+            reserve=settings.reserve,
+            first_seconds=settings.first_plan_seconds,
+        )
+        plan = functools.partial(jobs.run_job, mesh, options=options)
+        waits = settings.method not in METHODS
+        self._workers = {
+            kind: PlannerWorker(plan, self._step, nice, may_wait=waits) for kind, nice in NICENESS.items()
+        }
+        self._tasks, self._orders = asyncio.TaskGroup(), OrdersLine()
+        self._frame: int | None = None
+        self._announced_term, self._surveyor = 0, Surveyor(mesh, self._controller)
+        self._cables.hear_operator = self._hear_operator
+        self._cables.survey = lambda: self._surveyor.survey(self._frame or 0)
+
+    async def run(self) -> None:
+        async with self._tasks as tasks:
+            for worker in self._workers.values():
+                tasks.create_task(worker.run())
+            tasks.create_task(self._store.run(lambda whom: tell_conductor(StoreWaits(self._index, whom))))
+            is_disks = self._store.is_disks
+            tasks.create_task(
+                self._store.report_member(lambda why: tell_conductor(MemberState(why, is_disks(why))))
+            )
+            tasks.create_task(self._cables.run())
+            name = f"{CONTROLLER} {self._index}"
+            async for tick in self._own.ticks() if self._own else ticks(self._cluster, name):
+                self._frame = self._store.readers.frame = tick.frame
+                self._isolate(self._index in tick.isolated)
+                store = self._store
+                self._controller.note_reach(
+                    self._cables.kin, store.stretch, has_slow_disk=store.has_slow_disk
+                )
+                if orders := self._orders.read():
+                    self._controller.hear_stored(orders)
+                self._step(None)
+
+    def _isolate(self, isolated: bool) -> None:
+        self._cables.isolated = self._store.peers.isolated = isolated
+
+    def _hear_operator(self, message: Request | Choice) -> None:
+        if isinstance(message, Request) and is_signed(message, self._signing_key):
+            self._controller.hear_request(message)
+
+    def _hear(self, message: Message) -> None:
+        if (self._own and not self._own.admits(message)) or self._frame is None:
+            return
+        if isinstance(message, HeadEndStatus) and not self._is_genuine(message):
+            return
+        if self._turnover and isinstance(message, HeadEndStatus):
+            self._turnover.hear(message)
+        if isinstance(message, Report):
+            self._surveyor.hear(self._frame, message)
+        if isinstance(message, Rise):
+            if message.answer:
+                self._store.witnesses.hear_round(message.nonce, *message.answer)
+        elif isinstance(message, Claim | Detour):
+            self._cables.send(
+                f"{HEAD_END} {message.head_end_index}", self._arbiter.answer(message, self._frame)
+            )
+        else:
+            self._step(message)
+
+    def _is_genuine(self, status: HeadEndStatus) -> bool:
+        """A stolen gateway must not bring any orders. A serial that is no news needs no signature."""
+        is_news = status.orders or status.serial > self._controller.stored_serial
+        return not is_news or is_signed(status, self._signing_key)
+
+    def _step(self, event: Message | Answer | None) -> None:
+        assert self._frame is not None
+        for effect in self._controller.step(self._frame, event):
+            self._perform(effect)
+        if not self._controller.leading:
+            self._announce(0)
+
+    def _perform(self, effect: Effect) -> None:
+        match effect:
+            case Heartbeat():
+                self._cables.send(CONTROLLER, effect)
+                self._cables.send(HEAD_END, effect)
+                self._announce(effect.term)
+            case Committed():
+                self._cables.send(HEAD_END, signed(effect, self._signing_key))
+            case Alarm():
+                self._cables.send(HEAD_END, effect)
+            case PlanJob():
+                self._workers["first" if effect.is_trial else effect.kind].submit(effect)
+            case ReadStore() | SwapStore():
+                self._tasks.create_task(self._ask_store(effect))
+
+    async def _ask_store(self, request: ReadStore | SwapStore) -> None:
+        while self._awaits_turnover(answer := await self._store.perform(request)):
+            await asyncio.sleep(TURNOVER_LOOK_S)
+        self._step(answer)
+
+    def _awaits_turnover(self, answer: Answer) -> bool:
+        """A controller stands only on what it has read, so that is kept from it meanwhile."""
+        if not ((turnover := self._turnover) and isinstance(answer, StoreRead)):
+            return False
+        cables, before = self._cables, turnover.awaited
+        holds = turnover.holds(answer.commit, cables.reached, cables.take_strangers(), time.monotonic())
+        if turnover.awaited and turnover.awaited != before:
+            words = "the new set-up waits for %s; restart each with its new files, or take it out and stop it"
+            log.warning(words, ", ".join(turnover.awaited))
+        return holds
+
+    def _announce(self, term: int) -> None:
+        if term != self._announced_term:
+            self._announced_term = term
+            tell_conductor(Leading(self._index, term))

@@ -1,0 +1,63 @@
+"""A controller's beliefs, as it tells them to observers such as the operator's page."""
+
+from lanterncast.model.mesh import Mesh, Way
+from lanterncast.nodes.controller.cables import radio_links, unfed_gateways
+from lanterncast.nodes.controller.controller import Controller
+from lanterncast.protocol.messages.cable import Report
+from lanterncast.protocol.net.bulletins import EVERY_S, LOSS_STEPS, Survey, Verdicts
+
+
+class Surveyor:
+    def __init__(self, mesh: Mesh, controller: Controller) -> None:
+        self._mesh, self._controller = mesh, controller
+        self._last: Survey | None = None
+        self._steps: dict[Way, int] = {}
+        self._steps_for: tuple[Mesh, float] | None = None
+        self._epoch = 0
+        self._reported_at = dict.fromkeys(mesh.gateways, 0)
+
+    def hear(self, frame: int, report: Report) -> None:
+        self._epoch, self._reported_at[report.gateway] = max(self._epoch, report.epoch), frame
+
+    def survey(self, frame: int) -> Survey:
+        """Observers that ask at about the same time share one."""
+        if not (self._last and frame - self._last.frame < self._mesh.radio.frames(EVERY_S * 0.8)):
+            beliefs = self._controller.beliefs
+            self._last = Survey(
+                self._mesh.digest,
+                frame,
+                self._epoch,
+                beliefs.is_fed(frame),
+                frozenset(beliefs.lights),
+                beliefs.asks,
+                beliefs.conditions().viewers,
+                self._verdicts(frame) if self._controller.leading else None,
+                is_cabled=len(self._silent(frame)) < len(beliefs.mesh.gateways),
+            )
+        return self._last
+
+    def _silent(self, frame: int) -> set[int]:
+        mesh = self._controller.beliefs.mesh
+        return {g for g in mesh.gateways if frame - self._reported_at.get(g, 0) > mesh.radio.frames(EVERY_S)}
+
+    def _verdicts(self, frame: int) -> Verdicts:
+        mesh, links = self._controller.beliefs.mesh, self._controller.beliefs.links
+        unfed = unfed_gateways(mesh, links.reported)
+        return Verdicts(
+            frozenset(links.presumed_dead).union(self._silent(frame) - unfed),
+            radio_links(links.reported),
+            unfed,
+            self._losses(),
+        )
+
+    def _losses(self) -> list[int]:
+        """Going through all of a large city's links would keep the leader from its work for 0.1 s."""
+        mesh, losses = self._controller.beliefs.mesh, self._controller.beliefs.links.losses
+        if self._steps_for != (mesh, losses.weather):
+            self._steps_for = mesh, losses.weather
+            self._steps = {way: 0 for ends in sorted(mesh.links) for way in (ends, ends[::-1])}
+            losses.remeasured.update(self._steps)
+        rates = dict(losses.latest_rates(ways := losses.remeasured & self._steps.keys()))
+        self._steps |= {way: round(rates.get(way, 0) * LOSS_STEPS) for way in ways}
+        losses.remeasured.clear()
+        return list(self._steps.values())

@@ -1,0 +1,74 @@
+"""The rescue that a head-end stamps after a restart, for as long as no leader proves a commit to it.
+
+Invariant: it is committed, no relay can hear of a newer epoch, and it starts past every horizon that one can.
+
+Stamps reach the air only through gateways, so their vouchers together cover all of them
+(`messages.vouching`). The newest epoch in those is a rescue, or was committed together with one. The fallback
+rescue has that commit's lease for a rescue, or a later one's, which allows for a slow line. Every commit
+since allows for that lease, until a gateway has run a newer epoch (`HeadEndStatus.running_epoch`). From then
+on the vouchers name that one.
+
+One of two head-ends stamps it only if both have restarted (`Tenure.have_both_forgotten`).
+
+An added gateway starts only once an earlier one has been fed its epoch, so that one's voucher tells of it.
+So does one that comes back. One that every voucher calls removed has taken no feed as new as theirs.
+"""
+
+from lanterncast.model.mesh import Mesh
+from lanterncast.protocol.messages.cable import STATUS_EVERY_FRAMES, Feed, Inquiry, Voucher, is_rescue
+from lanterncast.protocol.messages.leases import Lessor
+
+WAIT_S = 0.5
+"""A majority is usually much quicker. It is also more than nothing, so no predecessor's feed is as new."""
+
+
+class FallbackRescue:
+    def __init__(self, mesh: Mesh, nonce: int, first_frame: int) -> None:
+        self.lessor: Lessor | None = None
+        self._gateways, self._nonce = len(mesh.gateways), nonce
+        self._ask_frame = first_frame + max(1, mesh.radio.frames(WAIT_S))
+        self._vouchers: dict[str, Voucher] = {}
+
+    @property
+    def vouched(self) -> set[str]:
+        """The gateways that have, or need not."""
+        return {*self._vouchers, *self._removed}
+
+    @property
+    def _removed(self) -> frozenset[str]:
+        return frozenset.intersection(
+            *[voucher.removed for voucher in self._vouchers.values()] or [frozenset()]
+        )
+
+    def inquiry(self, frame: int) -> Inquiry | None:
+        if self.lessor or frame < self._ask_frame:
+            return None
+        self._ask_frame = frame + STATUS_EVERY_FRAMES
+        return Inquiry(self._nonce, frame)
+
+    def hear(self, voucher: Voucher) -> None:
+        if voucher.nonce == self._nonce and voucher.fallback_rescue_frames and not self.lessor:
+            self._vouchers = self._vouchers | {voucher.gateway: voucher}
+            self._gateways = max(self._gateways, voucher.gateways)
+
+    def feed(self, frame: int, packets: list[tuple[int, int, bytes]]) -> Feed | None:
+        if len(self.vouched) < self._gateways:
+            return None
+        newest = max(self._vouchers.values(), key=lambda voucher: voucher.epoch)
+        if self.lessor is None:
+            rescue = newest.epoch + (not is_rescue(newest.epoch))
+            horizon = max(voucher.horizon for voucher in self._vouchers.values())
+            self.lessor = Lessor(rescue, frame, newest.fallback_rescue_frames, max(0, horizon - frame))
+        self.lessor.renew(frame)
+        return Feed(
+            self.lessor.stamp,
+            (),
+            packets,
+            newest.site_fingerprint,
+            frame,
+            None,
+            newest.fallback_rescue_frames,
+            newest.notice,
+            self._gateways,
+            self._removed,
+        )

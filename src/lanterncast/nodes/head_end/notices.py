@@ -1,0 +1,34 @@
+"""What the head-end has every stamp say of the operator's orders (`messages.stamps`)."""
+
+from collections.abc import Sequence
+
+from lanterncast.model.mesh import Mesh
+from lanterncast.protocol.messages.cable import PROMISE_S, STEADY_S, Commit, Notice
+
+
+class Notices:
+    def __init__(self, mesh: Mesh) -> None:
+        self._mesh, self._frames = mesh, mesh.radio.frames
+        self._commits: Sequence[Commit] = ()
+        self._drained: frozenset[int] = frozenset()
+        self._troubled_until = self._ordered_until = 0
+
+    def at(self, frame: int, commits: Sequence[Commit], *, rescuing: bool) -> Notice | None:
+        """`commits` are those of the running epoch, and of each that is stamped to follow it."""
+        if commits != self._commits:
+            if self._commits:
+                self._compare(frame, self._commits[-1], commits[-1])
+            self._commits, self._drained = commits, frozenset().union(*(c.plan.drained for c in commits))
+        if rescuing:
+            self._troubled_until = frame + self._frames(PROMISE_S)
+        notice = Notice(self._drained, frame < self._troubled_until, frame < self._ordered_until)
+        return None if notice == Notice() else notice
+
+    def _compare(self, frame: int, before: Commit, after: Commit) -> None:
+        """What is switched off for maintenance has not failed."""
+        if after.orders.contents != before.orders.contents:
+            self._ordered_until = frame + self._frames(STEADY_S)
+        elif lost := after.down_links - before.down_links:
+            lost -= after.orders.mesh_in(self._mesh).retired_links
+            if any(map(after.plan.drained.isdisjoint, lost)):
+                self._troubled_until = frame + self._frames(PROMISE_S)

@@ -1,0 +1,110 @@
+"""The studio as the head-end's process runs it: on a thread of its own, at the pace of air time."""
+
+import asyncio
+from collections import deque
+from concurrent.futures import Future, ThreadPoolExecutor
+
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.plan import Ladder
+from lanterncast.protocol.net.reporting import Sourced, new_choices, tell_conductor
+from lanterncast.record.shows import MAX_SOURCES, SOURCE_DOWN_S, Places
+from lanterncast.video.encoding.clip import Clip
+from lanterncast.video.encoding.studio import Shot, Video, open_studio
+from lanterncast.video.stream.keyframes import KeyframeRequest
+from lanterncast.video.stream.picture import PICTURES_PER_S, EncodedPicture, tick_at
+
+MAX_PICTURES_BEHIND = 7
+"""An encoder that falls behind hurries. If even that is not enough, the air waits for it."""
+
+
+class PacedStudio:
+    def __init__(self, mesh: Mesh, video: Video, clip: Clip | None = None) -> None:
+        """With a clip it replays that."""
+        self._radio = mesh.radio
+        self._thread = ThreadPoolExecutor(1, "studio")
+        self._studio = self._thread.submit(
+            open_studio, mesh.radio, mesh.layers, video, clip or False, SOURCE_DOWN_S
+        )
+        self._shots: deque[Future[Future[Shot]]] = deque()
+        self._tick = -1
+        self._number = 0
+        self._started = False
+        self._ladder: Ladder | None = None
+        self._idling: Future[object] | None = None
+        self._told: tuple[Sourced, int] | None = None
+
+    @property
+    def source_rank(self) -> int:
+        """How good a source it has: 0 is the best."""
+        if not self._studio.done():
+            return MAX_SOURCES
+        return switcher.lineup.rank if (switcher := self._studio.result().switcher) else 0
+
+    @property
+    def places(self) -> Places | None:
+        switcher = self._studio.result().switcher if self._studio.done() else None
+        return switcher.places if switcher else None
+
+    def choose(self, source: int | None) -> None:
+        """Puts the source at this position before the others. None undoes that."""
+
+        def choose() -> None:
+            if (switcher := self._studio.result().switcher) and (source or 0) < len(switcher.lineup.names):
+                switcher.choose(source)
+
+        self._thread.submit(choose)
+
+    def request_keyframe(self, request: KeyframeRequest) -> None:
+        self._thread.submit(lambda: self._studio.result().request_keyframe(request))
+
+    def idle(self, frame: int, places: Places | None = None) -> None:
+        """A standby's call in every frame, in place of `pictures`. It keeps up with the sources, and with
+        the `places` of the active head-end."""
+        self._shots.clear()
+        self._started = False
+        if self._studio.done() and (switcher := self._studio.result().switcher):
+            self._attend_to_sources(standing_by=True)
+            if tick_at(self._radio, frame) > self._tick and (self._idling is None or self._idling.done()):
+                self._tick = tick_at(self._radio, frame)
+                if places:
+                    self._thread.submit(switcher.follow, places)
+                self._idling = self._thread.submit(switcher.moment, self._tick)
+
+    async def pictures(self, frame: int, ladder: Ladder | None = None) -> list[EncodedPicture]:
+        """Those that leave the encoder in this frame. None is made for frames that were missed."""
+        self._ladder = ladder
+        if not self._studio.done():
+            return []
+        self._attend_to_sources(standing_by=False)
+        first = max(self._tick, tick_at(self._radio, frame - 1)) + 1
+        self._tick = tick_at(self._radio, frame)
+        for tick in range(first, self._tick + 1):
+            if not self._started:
+                if self._shots:
+                    break  # the first picture is slow to make, and the air should not wait for it
+                self._number = tick  # an earlier head-end numbered no picture above its tick
+            self._shots.append(self._thread.submit(self._begin, tick))
+        pictures = []
+        while self._shots and (self._is_done(self._shots[0]) or len(self._shots) > MAX_PICTURES_BEHIND):
+            shot = await asyncio.wrap_future(await asyncio.wrap_future(self._shots.popleft()))
+            pictures.append(EncodedPicture(self._number, frame, *shot))
+            self._number += 1
+            self._started = True
+        return pictures
+
+    def _attend_to_sources(self, standing_by: bool) -> None:
+        if switcher := self._studio.result().switcher:
+            for chosen in new_choices():
+                self._thread.submit(switcher.choose, chosen.source)
+                self._thread.submit(switcher.suspect, chosen.frozen)
+            news = Sourced(switcher.lineup, standing_by), self._tick // PICTURES_PER_S
+            if news != self._told and news[0].lineup.standings:
+                self._told = news
+                tell_conductor(news[0])
+
+    def _begin(self, tick: int) -> Future[Shot]:
+        return self._studio.result().begin(tick, self._ladder, behind=len(self._shots) - 1)
+
+    @staticmethod
+    def _is_done(begun: Future[Future[Shot]]) -> bool:
+        return begun.done() and begun.result().done()

@@ -1,0 +1,108 @@
+"""What one of two head-ends knows of the other and of its own cables, and how each helps the other.
+
+Nothing here bears on safety. It decides when a hand-over is worth making, and keeps video flowing to a
+gateway that only the standby can reach.
+"""
+
+import math
+from collections.abc import Iterator
+
+from msgspec.structs import replace
+
+from lanterncast.protocol.messages.cable import GATEWAY, Feed, Forward, Grant, Report, Word, is_among, kind_of
+from lanterncast.protocol.messages.tenure import CLAIM_EVERY_FRAMES, Arbiters, is_usable
+
+WORSE_FOR_TERMS = 3
+"""Both lose a gateway, or a camera, at about the same moment, and that should move nothing."""
+
+
+class Peer:
+    def __init__(self, arbiters: Arbiters) -> None:
+        self._arbiters = arbiters
+        self._silence_frames = arbiters.term_frames // 2
+        self._word: Word | None = None
+        self._answered: dict[str, int] = {}
+        """By arbiter, the frame of the newest claim that it has answered."""
+        self._answering_until: dict[str, int] = {}
+        self._forwarded: dict[str, int] = {}
+        self._as_good_frame = self._word_age = 0
+        self._word_until = self._direct_until = self._silence_frames
+
+    def hear_word(self, word: Word, frame: int, *, direct: bool) -> None:
+        self._word, self._word_until = word, self._fresh_until(word.frame, frame)
+        self._word_age = max(0, frame - word.frame)
+        self._direct_until = self._word_until if direct else self._direct_until
+
+    def hear_grant(self, grant: Grant, frame: int) -> None:
+        self._answered[grant.arbiter] = grant.frame
+        self._answering_until[grant.arbiter] = self._fresh_until(grant.frame, frame)
+
+    def word(self, frame: int) -> Word | None:
+        """The other's, unless it has fallen silent."""
+        return self._word if frame <= self._word_until else None
+
+    def go_betweens(self, frame: int) -> list[str]:
+        """While nothing comes on the other's own cable: a controller that answers both, or else all."""
+        if frame <= self._direct_until:
+            return []
+        ours, word = self.controllers(frame), self.word(frame)
+        return sorted(ours & word.controllers)[:1] if word and ours & word.controllers else sorted(ours)
+
+    def controllers(self, frame: int) -> frozenset[str]:
+        """Those that answer this head-end."""
+        return self._arbiters.controllers & self._answering(frame)
+
+    def gateways(self, frame: int) -> frozenset[str]:
+        """Those that answer this head-end."""
+        return frozenset(name for name in self._answering(frame) if kind_of(name) == GATEWAY)
+
+    def answered(self) -> dict[str, int]:
+        """As `Word.answered`."""
+        return {name: at for name, at in self._answered.items() if kind_of(name) == GATEWAY}
+
+    def fitness(self, frame: int, source_rank: int) -> tuple[int, ...]:
+        """The greater, the better a head-end would serve."""
+        led = self._arbiters.has_majority(self._answering(frame))
+        return min(1, len(self.gateways(frame))), -source_rank, int(led)
+
+    def is_fitter(self, frame: int, source_rank: int, *, is_catching_up: bool = False) -> bool:
+        """Whether the other has been so for a while. Call in every frame.
+
+        A hand-over would lose the backlog. So while they get through, no gateway's silence calls for one.
+        """
+        word, (has_gateway, *rest) = self.word(frame), self.fitness(frame, source_rank)
+        if word is None or word.active or word.fitness <= (has_gateway or is_catching_up, *rest):
+            self._as_good_frame = frame
+        return frame - self._as_good_frame > WORSE_FOR_TERMS * self._arbiters.term_frames
+
+    def forwards(self, frame: int, to: str, feed: Feed) -> Iterator[Forward]:
+        """For each of those gateways that answers only the other.
+
+        If the other's claims get no further than its own, both wait in one queue, which copies would double.
+        """
+        if (word := self.word(frame)) is None:
+            return
+        for gateway in sorted(word.gateways - self.gateways(frame)):
+            is_further = word.answered[gateway] > self._answered.get(gateway, -math.inf) + CLAIM_EVERY_FRAMES
+            if is_further and is_among(gateway, (to,)):
+                self._forwarded[gateway] = frame
+                yield Forward(gateway, feed)
+
+    def less_the_way_round(self, report: Report) -> Report:
+        """A feed that goes by a far standby is late by about the age of its word, and that is no queue."""
+        forwarded = self._forwarded.get(f"{GATEWAY} {report.gateway}", -math.inf)
+        if report.feed_lag is None or report.frame > forwarded + self._word_age + self._silence_frames:
+            return report
+        return replace(report, feed_lag=max(0, report.feed_lag - self._word_age))
+
+    def _answering(self, frame: int) -> set[str]:
+        return {name for name, until in self._answering_until.items() if frame <= until}
+
+    def _fresh_until(self, dated: int, frame: int) -> int:
+        """A far node counts as answering, as long as each grant would last until the next comes.
+
+        A far head-end learns the time one trip late, so its word is a round trip old, as a grant is.
+        """
+        round_trip = frame - dated
+        usable = is_usable(round_trip, self._arbiters.term_frames)
+        return dated + max(self._silence_frames, usable * (round_trip + self._silence_frames // 2))

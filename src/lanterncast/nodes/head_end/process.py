@@ -1,0 +1,209 @@
+"""A head-end's process: the studio and the station, on the cables and on air time."""
+
+import asyncio
+import secrets
+import signal
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.standing_orders import Request
+from lanterncast.nodes.head_end.airing import Airing
+from lanterncast.nodes.head_end.launch import videos_of
+from lanterncast.nodes.head_end.line_watch import LineWatch
+from lanterncast.nodes.head_end.lines import Mail
+from lanterncast.nodes.head_end.paced_studio import PacedStudio
+from lanterncast.nodes.head_end.recording import Recording
+from lanterncast.nodes.head_end.station import PATIENCE_S, Station, open_station
+from lanterncast.nodes.head_end.wait_watch import WaitWatch
+from lanterncast.nodes.head_end.watch_process import MANY_RELAYS, WatchProcess
+from lanterncast.nodes.head_end.witness import bear_witness, testify
+from lanterncast.protocol.messages.cable import (
+    CONTROLLER,
+    GATEWAY,
+    HEAD_END,
+    Choice,
+    HeadEndStatus,
+    Message,
+    Report,
+    Rise,
+)
+from lanterncast.protocol.messages.signing import is_signed, signed, signing_key
+from lanterncast.protocol.net.cables import Cables
+from lanterncast.protocol.net.config import Cluster
+from lanterncast.protocol.net.own_time import OwnTime
+from lanterncast.protocol.net.reporting import Active, HeadEndWaits, Lined, tell_conductor
+from lanterncast.protocol.net.ticks import LastTick, PictureLine, Tick, ticks
+from lanterncast.protocol.net.watermark import Watermark
+from lanterncast.system.garbage import collect_in_short_pauses
+from lanterncast.video.encoding.clip import Clip
+from lanterncast.video.stream.sizes import picture_size
+
+RETIRING_S = 3 * PATIENCE_S
+"""The longest that SIGTERM waits for a hand-over."""
+STILL_AIR_S = 0.5
+
+
+async def run_head_end(
+    cluster: Cluster,
+    mesh: Mesh,
+    head_end_index: int,
+    watermark: Watermark,
+    clip: Clip | None,
+    own: OwnTime | None = None,
+    last_tick: LastTick | None = None,
+    airing: Airing | None = None,
+) -> None:
+    """With its `own` time it needs no hub, and keeps no record."""
+    collect_in_short_pauses()
+    await _Shell(cluster, mesh, head_end_index, watermark, clip, own, airing).run(last_tick)
+
+
+class _Shell:
+    def __init__(
+        self,
+        cluster: Cluster,
+        mesh: Mesh,
+        head_end_index: int,
+        watermark: Watermark,
+        clip: Clip | None,
+        own: OwnTime | None = None,
+        airing: Airing | None = None,
+    ) -> None:
+        self._airing = airing
+        self._own, self._off_air = own, set[int]()
+        self._cluster, self._mesh, self._head_end_index, self._watermark = (
+            cluster,
+            mesh,
+            head_end_index,
+            watermark,
+        )
+        # These two fork, so they come before the studio's threads.
+        self._watch = WatchProcess(mesh) if len(mesh.relays) >= MANY_RELAYS else None
+        file = cluster.settings.record
+        self._recording = Recording(Path(file), picture_size(mesh.layers)) if file else None
+        self._studio = PacedStudio(mesh, videos_of(cluster, head_end_index), clip)
+        self._cables = Cables(cluster, HEAD_END, head_end_index, self._hear)
+        self._cables.hear_operator = self._hear_operator
+        self._signing_key, self._chosen_at_ns = signing_key(cluster.plan_key, mesh), 0
+        self._hub, self._lines = PictureLine(), LineWatch(mesh, head_end_index)
+        self._tasks = asyncio.TaskGroup()
+        self._witnessing: asyncio.Task[None] | None = None
+        self._station: Station | None = None
+        self._tick: Tick | None = None
+        self._ticked = asyncio.Event()
+        self._active: bool | None = None
+        self._waits = WaitWatch(mesh, head_end_index, len(cluster.controllers), paired=bool(cluster.standby))
+        self._told_wait: HeadEndWaits | None = None
+
+    async def run(self, last_tick: LastTick | None) -> None:
+        async with self._tasks as tasks:
+            asyncio.get_running_loop().add_signal_handler(
+                signal.SIGTERM, lambda: tasks.create_task(self._retire())
+            )
+            tasks.create_task(self._cables.run())
+            if self._watch:
+                tasks.create_task(self._watch.run())
+            if self._recording:
+                tasks.create_task(self._recording.run())
+            self._cut(frozenset())
+            name, own = f"{HEAD_END} {self._head_end_index}", self._own
+            async for tick in own.ticks() if own else ticks(self._cluster, name, self._hub.use, last_tick):
+                await self._play(tick)
+
+    def _hear_operator(self, message: Request | Choice) -> None:
+        is_later = isinstance(message, Choice) and message.at_ns > self._chosen_at_ns
+        if isinstance(message, Choice) and is_later and is_signed(message, self._signing_key):
+            self._chosen_at_ns = message.at_ns
+            self._studio.choose(message.source)
+
+    def _hear(self, message: Message) -> None:
+        if self._own and not self._own.admits(message):
+            return
+        if self._own and isinstance(message, Report):
+            self._pass_on(message)
+        if isinstance(message, Rise):
+            answer = self._head_end_index, testify(self._watermark, message.question)
+            self._cables.send(f"{CONTROLLER} {message.controller}", replace(message, answer=answer))
+        elif self._station:
+            self._lines.hear(message)
+            self._waits.hear(message)
+            self._post(self._station.hear(message))
+
+    def _pass_on(self, report: Report) -> None:
+        """A gateway not yet on the air must know how the others' air spreads (`standalone.precedence`)."""
+        (self._off_air.discard if report.epoch else self._off_air.add)(report.gateway)
+        for gateway in self._off_air if report.epoch else ():
+            self._cables.send(f"{GATEWAY} {gateway}", replace(report, feed_cap=None))
+
+    async def _play(self, tick: Tick) -> None:
+        cluster, studio, frame = self._cluster, self._studio, tick.frame
+        station = self._station = self._station or open_station(
+            self._mesh,
+            secrets.randbits(62) + 1,
+            frame,
+            head_end_index=self._head_end_index,
+            head_end_count=len(cluster.head_ends),
+            controllers=len(cluster.controllers),
+            plan_key=self._signing_key,
+            watch=self._watch,
+        )
+        self._cut(tick.cut[self._head_end_index] if tick.cut else frozenset())
+        if self._tick and tick.hand_overs > self._tick.hand_overs:
+            station.hand_over()
+        self._tick, station.source_rank, pictures = tick, studio.source_rank, []
+        if ladder := station.ladder:
+            pictures = await studio.pictures(frame, ladder)
+        else:
+            studio.idle(frame, station.others_places(frame))
+        station.places = studio.places
+        mail = station.tick(frame, pictures)
+        if self._own or self._hub.is_open:  # Under the emulator no packet is sent unrecorded.
+            if (rows := station.take_rows()) and not self._own:
+                self._hub.send(rows)
+            self._post(mail)
+        if self._recording:
+            self._recording.add(pictures if ladder else None)
+        for request in station.take_keyframe_requests():
+            studio.request_keyframe(request)
+        if (active := station.head_end is not None) != self._active:
+            self._active = active
+            tell_conductor(Active(active, frame))
+        wait = HeadEndWaits(self._waits.look(frame, station.head_end))
+        if wait != self._told_wait:
+            self._told_wait = wait
+            tell_conductor(wait)
+        for change in self._lines.look(frame, active=active):
+            tell_conductor(Lined(change))
+        self._ticked.set()
+
+    def _post(self, mail: list[Mail]) -> None:
+        for to, message in mail:
+            if self._airing and isinstance(message, HeadEndStatus):
+                message = self._airing.noted_in(message)
+            if isinstance(message, HeadEndStatus) and message.serial:
+                message = signed(message, self._signing_key)
+            self._cables.send(to, message)
+
+    def _cut(self, names: frozenset[str]) -> None:
+        """A head-end that the scenario has isolated is no witness either."""
+        self._cables.cut = names
+        if CONTROLLER in names and self._witnessing:
+            self._witnessing.cancel()
+            self._witnessing = None
+        elif CONTROLLER not in names and not self._witnessing:
+            witness = bear_witness(self._cluster, self._watermark, self._head_end_index)
+            self._witnessing = self._tasks.create_task(witness)
+
+    async def _retire(self) -> None:
+        """Dies of SIGTERM, once the standby has taken over or it is clear that it cannot."""
+        try:
+            async with asyncio.timeout(RETIRING_S):
+                while self._station and self._station.is_needed():
+                    self._station.hand_over(for_good=True)
+                    self._ticked.clear()
+                    await asyncio.wait_for(self._ticked.wait(), STILL_AIR_S)
+        finally:
+            signal.signal(signal.SIGTERM, signal.SIG_DFL)
+            signal.raise_signal(signal.SIGTERM)

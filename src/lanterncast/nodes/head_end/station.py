@@ -1,0 +1,387 @@
+"""All the logic of one head-end's process, as `run` and `simulate` both drive it.
+
+A lone head-end is always active. Of two, only the one with the `Tenure` is, and each tenure begins with a new
+`HeadEnd`, as a restart would.
+
+Invariant: pictures, stamps and packets leave only in frames of a tenure. A tenure numbers them from its first
+frame, above all that came before, unless it holds a `Baton` that nobody else can have used.
+
+In a planned hand-over the active one takes no more pictures, and the standby starts its encoder. The active
+one sends what it has queued, resigns, and passes the baton. Relays then see nothing but a keyframe.
+
+One that has just taken over or woken may soon be lost again. So for a term its video queues in the gateways,
+where it outlives the tenure.
+"""
+
+from collections.abc import Iterable, Iterator
+
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.plan import Ladder
+from lanterncast.nodes.head_end.alarm import DarknessAlarm, DarknessWatch
+from lanterncast.nodes.head_end.head_end import HeadEnd
+from lanterncast.nodes.head_end.lines import Lines, Mail
+from lanterncast.nodes.head_end.peer import Peer
+from lanterncast.nodes.head_end.tenure import Standing, Tenure
+from lanterncast.protocol.messages.cable import (
+    CONTROLLER,
+    GATEWAY,
+    HEAD_END,
+    Alarm,
+    Baton,
+    Claim,
+    Commit,
+    Committed,
+    Detour,
+    Feed,
+    Forward,
+    Grant,
+    Heartbeat,
+    Message,
+    Report,
+    Voucher,
+    Word,
+)
+from lanterncast.protocol.messages.signing import is_signed, signed
+from lanterncast.protocol.messages.tenure import Arbiters, added_gateways, removed_gateways
+from lanterncast.record.shows import Places
+from lanterncast.video.stream.keyframes import KeyframeRequest
+from lanterncast.video.stream.packets import PictureRow
+from lanterncast.video.stream.picture import PICTURES_PER_S, EncodedPicture, tick_at
+
+KEPT_COMMITS = 4
+SHORT_BACKLOG_S = 0.08
+"""A hand-over waits for a backlog this short, so that its keyframe does not queue behind another."""
+PATIENCE_S = 1.0
+"""It waits no longer than this for that. A request that no standby can meet in twice the time is dropped."""
+
+
+class Station:
+    """A lone head-end."""
+
+    def __init__(
+        self,
+        mesh: Mesh,
+        nonce: int,
+        first_frame: int,
+        plan_key: bytes | None = None,
+        watch: DarknessWatch | None = None,
+    ) -> None:
+        self._plan_key = plan_key
+        self.head_end: HeadEnd | None = HeadEnd(mesh, nonce, first_frame, plan_key=plan_key)
+        """None while it stands by."""
+        self.head_end.aired_epoch = 0
+        self.source_rank = 0
+        """Which source it could show, counted from the one that the operator prefers."""
+        self.places: Places | None = None
+        """In its films."""
+        self._darkness_alarm = DarknessAlarm(mesh, first_frame, watch)
+        self._lines = Lines(mesh, restarted=first_frame > 0)
+        self._newest_mesh, self._newest_epoch = mesh, 0
+        """Of any commit that it has heard."""
+        self._rows: list[PictureRow] = []
+        self._keyframe_requests: list[KeyframeRequest] = []
+
+    @property
+    def ladder(self) -> Ladder | None:
+        """What to encode for, or None while no pictures are wanted."""
+        return self.head_end.ladder if self.head_end else None
+
+    def hear(self, message: Message) -> list[Mail]:
+        if isinstance(message, Committed) and not is_signed(message, self._plan_key):
+            return []
+        if isinstance(message, Committed) and message.commit.plan.epoch > self._newest_epoch:
+            self._follow_mesh(message.commit)
+        if self.head_end and isinstance(message, Committed | Alarm | Voucher):
+            self.head_end.hear(message)
+        elif isinstance(message, Report | Heartbeat):
+            self._darkness_alarm.hear(message)
+        if isinstance(message, Heartbeat) and self.head_end:
+            self.head_end.hear_leader(message)
+        if isinstance(message, Report) and self.head_end:
+            self.head_end.hear_report(message)
+        if isinstance(message, Report) and self._lines.hear(message) and self.head_end:
+            self.head_end.hear(Alarm(message.frame, rescue=False))
+        return []
+
+    def tick(self, frame: int, pictures: Iterable[EncodedPicture]) -> list[Mail]:
+        """Put `take_rows` on record before any of the mail goes."""
+        self._darkness_alarm.tick(frame)
+        return list(self._lines.fit(self._act(frame, pictures)))
+
+    def others_places(self, frame: int) -> Places | None:
+        """Those of the other head-end, if that is active."""
+        return None
+
+    def hand_over(self, *, for_good: bool = False) -> None:
+        """Asks it to give way to the standby. `for_good`: its process is about to end."""
+
+    def is_needed(self) -> bool:
+        """Whether a process that has been asked to end should wait for a hand-over."""
+        return False
+
+    def take_rows(self) -> list[PictureRow]:
+        rows, self._rows = self._rows, []
+        return rows
+
+    def take_keyframe_requests(self) -> list[KeyframeRequest]:
+        requests, self._keyframe_requests = self._keyframe_requests, []
+        return requests
+
+    def _follow_mesh(self, commit: Commit) -> None:
+        is_first = not self._newest_epoch  # Its gateways may then be old ones, with lines that are thin.
+        self._newest_epoch, old = commit.plan.epoch, self._newest_mesh
+        if (mesh := commit.mesh_in(old)) and mesh is not old and len(mesh.revisions) >= len(old.revisions):
+            self._newest_mesh = mesh
+            self._darkness_alarm.take_mesh(commit)
+            self._lines.take_mesh(mesh, restarted=is_first)
+        self._lines.note_guarantees(any_stands=bool(commit.orders.least_mbps_in(self._newest_mesh)))
+
+    def _act(self, frame: int, pictures: Iterable[EncodedPicture]) -> Iterator[Mail]:
+        if (head_end := self.head_end) is None:
+            return
+        if head_end.commit and (alarm := self._darkness_alarm.alarm(head_end.commit, head_end.status)):
+            head_end.hear(alarm)
+        for picture in pictures:
+            head_end.add_picture(picture)
+        head_end.lags = self._lines.lags(frame)
+        if feed := head_end.tick(frame):
+            yield GATEWAY, feed
+        if (
+            head_end.may_stop_the_gap
+            and head_end.fallback_rescue
+            and (inquiry := head_end.fallback_rescue.inquiry(frame))
+        ):
+            yield GATEWAY, inquiry
+        if status := head_end.take_status():
+            yield CONTROLLER, status
+        self._rows += head_end.packetizer.rows
+        head_end.packetizer.rows.clear()
+        self._keyframe_requests += head_end.take_keyframe_requests()
+
+
+class PairedStation(Station):
+    """One of two."""
+
+    def __init__(
+        self,
+        mesh: Mesh,
+        nonce: int,
+        first_frame: int,
+        head_end_index: int,
+        controllers: int,
+        plan_key: bytes | None = None,
+        watch: DarknessWatch | None = None,
+    ) -> None:
+        super().__init__(mesh, nonce, first_frame, plan_key, watch)
+        self.head_end = None
+        arbiters = Arbiters.of(mesh, controllers)
+        self._mesh, self._head_end_index, self._term_frames = mesh, head_end_index, arbiters.term_frames
+        self._tenure, self._peer = Tenure(arbiters, head_end_index, nonce, first_frame), Peer(arbiters)
+        self._commits: dict[int, Commit] = {}
+        self._frame = self._idle_since = first_frame
+        self._asked_frame: int | None = None
+        self._leaving = self._retiring = self._shooting = False
+        self._given: Baton | None = None
+        self._offered: Baton | None = None
+        self._held: list[EncodedPicture] = []
+        """Made while the other was leaving."""
+        self._number = self._picture_frame = self._resend_frame = 0
+        self._has_keyframe = False
+
+    @property
+    def ladder(self) -> Ladder | None:
+        if self.head_end:
+            return None if self._leaving else self.head_end.ladder
+        word = self._peer.word(self._frame)
+        return word.leaving_ladder if word else None
+
+    def hear(self, message: Message, *, direct: bool = True) -> list[Mail]:
+        match message:
+            case Detour(self._head_end_index, inner):
+                return self.hear(inner, direct=False)
+            case Claim():
+                return list(self._to_peer([self._tenure.hear_claim(message, self._frame)]))
+            case Grant() if message.head_end_index == self._head_end_index:
+                self._tenure.hear_grant(message)
+                self._peer.hear_grant(message, self._frame)
+            case Word():
+                self._peer.hear_word(message, self._frame, direct=direct)
+                self._offered = message.baton
+            case Report():
+                message = self._peer.less_the_way_round(message)
+            case Forward(gateway, feed):
+                return [(gateway, feed)]
+            case Committed(commit) if is_signed(message, self._plan_key):
+                self._commits[commit.plan.epoch] = commit
+                self._commits = dict(sorted(self._commits.items())[-KEPT_COMMITS:])
+                if self.head_end and self.head_end.legacy is None:
+                    mesh = commit.orders.mesh_in(self._mesh)
+                    self._tenure.doubt(added_gateways(mesh), self._frame + 1, removed_gateways(mesh))
+                    if self._tenure.standing is not Standing.ACTIVE:
+                        self._end_tenure(self._frame + 1)
+        return super().hear(message)
+
+    def tick(self, frame: int, pictures: Iterable[EncodedPicture]) -> list[Mail]:
+        if self.head_end and frame - self._frame > self._term_frames // 3:
+            self.head_end.paced_from = frame + self._term_frames
+        self._frame, self._held = frame, [*self._held, *pictures][-PICTURES_PER_S:]
+        self._darkness_alarm.tick(frame)
+        was_leaving = self._leaving
+        self._change_over(frame)
+        mail: list[Mail] = []
+        if head_end := self.head_end:
+            head_end.approved_epoch = self._tenure.approved_epoch
+            head_end.may_stop_the_gap = self._tenure.have_both_forgotten
+            mail += self._lines.fit(self._act(frame, self._numbered(self._held)))
+            self._tenure.remove_gateways(head_end.gateways_removed(self._tenure.removals.leaving), frame)
+            self._held = []
+            self._leaving |= self._should_leave(frame, head_end)
+            for to, feed in list(mail):
+                if isinstance(feed, Feed):
+                    mail += self._to_peer(self._peer.forwards(frame, to, feed))
+        if (shooting := self.ladder is not None) and not self._shooting:
+            self._keyframe_requests.append(KeyframeRequest(tick_at(self._mesh.radio, frame), urgent=True))
+        self._shooting = shooting
+        claim = self._tenure.claim(frame, head_end.legacy if head_end else None)
+        if claim or self._leaving != was_leaving:
+            mail += self._to_peer(self._words(frame))
+        if claim:
+            mail += [*self._to_peer([claim]), (GATEWAY, claim), (CONTROLLER, claim)]
+        return mail
+
+    def hand_over(self, *, for_good: bool = False) -> None:
+        self._retiring |= for_good
+        if self.head_end and self._asked_frame is None:
+            self._asked_frame = self._frame
+
+    def is_needed(self) -> bool:
+        word = self._peer.word(self._frame)
+        return word is not None and not (word.active or word.retiring)
+
+    def _to_peer(self, messages: Iterable[Claim | Grant | Word | Forward | Committed]) -> Iterator[Mail]:
+        go_betweens = self._peer.go_betweens(self._frame)
+        for message in messages:
+            yield HEAD_END, message
+            for go_between in go_betweens:
+                yield go_between, Detour(1 - self._head_end_index, message)
+
+    def _end_tenure(self, frame: int) -> None:
+        self.head_end, self._idle_since = None, frame
+        self._leaving, self._asked_frame = False, None
+
+    def _change_over(self, frame: int) -> None:
+        """Begins and ends tenures."""
+        tenure, head_end, word = self._tenure, self.head_end, self._peer.word(frame)
+        cabled = bool(self._peer.gateways(frame)) if frame >= self._term_frames else self._head_end_index == 0
+        if head_end:
+            tenure.add_gateways(head_end.gateways_added_by(frame))
+            if head_end.fallback_rescue and head_end.fallback_rescue.lessor:
+                tenure.vouched = frozenset(head_end.fallback_rescue.vouched)
+        needs_our_grant = word is not None and word.active and not word.remembers  # For its fallback rescue.
+        tenure.begin(frame, may_stand=cabled and not (self._retiring or needs_our_grant))
+        may_go = self._leaving and self._lines.is_at_rest
+        if head_end and tenure.standing is Standing.ACTIVE and may_go and head_end.is_at_rest:
+            seqs = head_end.packetizer.next_seqs
+            self._given = Baton(frame, self._picture_frame, self._number, seqs, head_end.ladder)
+            tenure.resign(frame)
+        elif head_end and head_end.legacy is None and word and word.can_take_over(1):
+            tenure.resign(
+                frame
+            )  # It must wait for the controllers. The other remembers, and may not have to.
+        if head_end and tenure.standing is not Standing.ACTIVE:
+            self._end_tenure(frame)
+        elif not head_end and tenure.standing is Standing.ACTIVE:
+            self._take_over(frame)
+
+    def _take_over(self, frame: int) -> None:
+        """For a term after a baton was given, its giver cannot have been active again."""
+        self._lines.start_afresh()
+        baton = self._offered
+        if not (baton and self._idle_since <= baton.frame <= frame < baton.frame + self._term_frames):
+            baton = None
+        self._held = [picture for picture in self._held if baton and picture.frame > baton.picture_frame]
+        self._shooting &= baton is not None
+        self._number = baton.picture if baton else tick_at(self._mesh.radio, frame) + 1
+        self._has_keyframe, self._picture_frame = False, frame
+        # Within the first term only a claim of frame 0 can win, and it has no predecessor.
+        tenure, first_frame = self._tenure, frame * (frame >= self._term_frames)
+        seqs = baton.seqs if baton else ()
+        self.head_end = HeadEnd(
+            self._mesh,
+            tenure.nonce,
+            first_frame,
+            tenure.inherited,
+            first_seqs=seqs,
+            paired=True,
+            plan_key=self._plan_key,
+        )
+        self.head_end.paced_from = first_frame + self._term_frames if first_frame and not baton else 0
+        self.head_end.aired_epoch = 0
+        for commit in self._commits.values():
+            self.head_end.hear(Committed(commit))
+
+    def _numbered(self, pictures: Iterable[EncodedPicture]) -> Iterator[EncodedPicture]:
+        for picture in () if self._leaving else pictures:
+            self._has_keyframe |= picture.keyframe
+            if self._has_keyframe:
+                self._number, self._picture_frame = self._number + 1, picture.frame
+                yield picture._replace(number=self._number - 1)
+
+    def _should_leave(self, frame: int, head_end: HeadEnd) -> bool:
+        radio, word = self._mesh.radio, self._peer.word(frame)
+        is_worse = self._peer.is_fitter(
+            frame, self.source_rank, is_catching_up=self._lines.is_catching_up(frame)
+        )
+        if is_worse and self._asked_frame is None:
+            self._asked_frame = frame
+        if self._asked_frame is None:
+            return False
+        waited_frames = frame - self._asked_frame
+        if waited_frames > radio.frames(2 * PATIENCE_S):
+            self._asked_frame = None
+        quiet = head_end.packetizer.backlog_frames <= radio.frames(SHORT_BACKLOG_S)
+        quiet &= not self._lines.is_catching_up(frame)
+        ready = word is not None and word.can_take_over(head_end.epoch)
+        return ready and (quiet or waited_frames >= radio.frames(PATIENCE_S))
+
+    def others_places(self, frame: int) -> Places | None:
+        return word.places if (word := self._peer.word(frame)) else None
+
+    def _words(self, frame: int) -> Iterator[Word | Committed]:
+        head_end, word = self.head_end, self._peer.word(frame)
+        baton = self._given if self._given and frame < self._given.frame + self._term_frames else None
+        leaving = head_end.ladder if head_end and self._leaving else baton.ladder if baton else None
+        yield Word(
+            frame=frame,
+            active=head_end is not None,
+            retiring=self._retiring,
+            gateways=self._peer.gateways(frame),
+            fitness=self._peer.fitness(frame, self.source_rank),
+            epoch=max(self._commits, default=0),
+            remembers=self._tenure.arbiter.legacy is not None,
+            leaving_ladder=leaving,
+            baton=baton,
+            controllers=self._peer.controllers(frame),
+            answered=self._peer.answered(),
+            places=self.places if head_end else None,
+        )
+        # One that was away needs the running commit, and no controller may be there to send it.
+        if word and word.epoch < max(self._commits, default=0) and frame >= self._resend_frame:
+            self._resend_frame = frame + self._term_frames
+            yield signed(Committed(self._commits[max(self._commits)]), self._plan_key)
+
+
+def open_station(
+    mesh: Mesh,
+    nonce: int,
+    first_frame: int,
+    *,
+    head_end_index: int,
+    head_end_count: int,
+    controllers: int,
+    plan_key: bytes | None = None,
+    watch: DarknessWatch | None = None,
+) -> Station:
+    if head_end_count == 1:
+        return Station(mesh, nonce, first_frame, plan_key, watch)
+    return PairedStation(mesh, nonce, first_frame, head_end_index, controllers, plan_key, watch)

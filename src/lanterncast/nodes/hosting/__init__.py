@@ -1,0 +1,1 @@
+"""What a machine gives the nodes that it runs: their roles, folders and restarts."""

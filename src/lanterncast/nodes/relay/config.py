@@ -1,0 +1,51 @@
+"""All that a relay knows when it boots."""
+
+from dataclasses import dataclass, field
+
+from lanterncast.model.lineage import installed_gateways, installed_neighbours
+from lanterncast.model.mesh import Layer, Mesh, Radio
+from lanterncast.protocol.messages.site import SiteConfig
+from lanterncast.video.stream.picture import DELAY_S
+
+
+@dataclass(frozen=True)
+class RelayConfig:
+    site: SiteConfig
+    radio: Radio
+    layers: tuple[Layer, ...]
+    gateway: bool
+    """As it was installed. Its radio says if that has changed."""
+    asks: tuple[int, ...]
+    """What each of its access points asks for while it has no viewers."""
+    neighbours: tuple[int, ...]
+    """Those that it was installed with. Its rows name any later ones."""
+    delay_s: float = DELAY_S
+    discipline: bool = True
+    """False leaves the clock uncorrected, to show that it then collides."""
+    lateness_ns: int = 0
+    """How long after its time a packet may leave. Only a radio in software needs any."""
+    salt: int = 0
+    """Where no conductor hands out access points, this puts them under the seal (`messages.stamps`)."""
+    plan_key: bytes | None = None
+    """The public half (`messages.signing`). Without it, as in the emulator, no signature is checked."""
+    waited_s: float = field(default=0, compare=False)
+    """For how long its start was held up, as by other relays'. Its viewers have been dark meanwhile."""
+
+    @property
+    def index(self) -> int:
+        return self.site.relay
+
+    @staticmethod
+    def of(
+        mesh: Mesh,
+        site: SiteConfig,
+        *,
+        delay_s: float = DELAY_S,
+        discipline: bool = True,
+        waited_s: float = 0,
+    ) -> "RelayConfig":
+        asks = tuple(mesh.access_points[position].asks for position in mesh.access_points_at[site.relay])
+        gateway, near = site.relay in installed_gateways(mesh), installed_neighbours(mesh, site.relay)
+        return RelayConfig(
+            site, mesh.radio, mesh.layers, gateway, asks, near, delay_s, discipline, waited_s=waited_s
+        )

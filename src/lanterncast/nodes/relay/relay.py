@@ -1,0 +1,488 @@
+"""A relay: from what its radio heard to what its radio does next.
+
+It starts knowing only its `RelayConfig`, and keeps nothing on disk. Time, the slot table and leases all come
+over the air; only a gateway has a cable as well.
+
+Invariant: it sends only once a stamp has shown that its site configuration is this city's (`stamps`), while
+its clock is within half the guard (`clock`) and its epoch cannot have fallen (`leases`); and in stream slots
+only under a lease on an epoch whose row it holds. An order stands no longer than all of that is sure to last.
+"""
+
+import math
+from collections import deque
+from collections.abc import Sequence
+from typing import Literal
+
+from msgspec.structs import replace
+
+from lanterncast.nodes.relay.clock import BOUND_STEPS
+from lanterncast.nodes.relay.clock_rate import pack_rate
+from lanterncast.nodes.relay.collector import Collector
+from lanterncast.nodes.relay.config import RelayConfig
+from lanterncast.nodes.relay.link_loss import SILENT_BEATS
+from lanterncast.nodes.relay.neighbours import JOIN_FRAMES, Neighbours
+from lanterncast.nodes.relay.reports import Reports
+from lanterncast.nodes.relay.shedding import CLEAN_LOSS
+from lanterncast.nodes.relay.streams import Flow, Streams
+from lanterncast.nodes.relay.table_sync import TableSync
+from lanterncast.nodes.relay.timekeeping import Timekeeping
+from lanterncast.nodes.relay.timetable import Timetable
+from lanterncast.protocol.mac import radio as mac
+from lanterncast.protocol.mac.radio import (
+    HEARD,
+    INBOX,
+    ORDER,
+    READING,
+    RUN,
+    SLOT,
+    VIDEO,
+    Order,
+    item,
+    nearest,
+)
+from lanterncast.protocol.messages.cable import PROMISE_S, Claim, Feed, Notice, Report, Stamp
+from lanterncast.protocol.messages.leases import Leases
+from lanterncast.protocol.messages.notes import CHUNK, WANT_ROWS
+from lanterncast.protocol.messages.stamps import (
+    UNKNOWN,
+    clears,
+    has_drains,
+    is_sealed_by,
+    notice_in,
+    pack_horizon,
+    pack_stamp,
+    pulse_of,
+    unpack_stamp,
+)
+from lanterncast.protocol.messages.tenure import term_frames
+
+YOUTH_S = 0.5
+"""For this long after joining, a sender passes on the freshest time, for the relays still to join. It then
+thinks in every frame, which triples the load of a city that has just started."""
+RAISE_WAIT_S = 2
+MAX_WAITING_FEEDS = 32
+FEEDERS_EVERY_FRAMES = 32
+LAUNCH_FRAMES = 4
+"""A relay that boots by this frame is part of the launch."""
+
+
+class _Stand:
+    """For how many frames an order stands, how, and the clock's bound as it last sends."""
+
+    def __init__(self, frames: int, steps: float, flags: int = 0, wake_on: int = 0) -> None:
+        self.frames, self.steps, self.flags, self.wake_on = frames, steps, flags, wake_on
+
+
+def _collector_for(config: RelayConfig) -> Collector:
+    return Collector(config.index, len(config.layers), config.radio.frames(config.delay_s))
+
+
+class Relay:
+    def __init__(self, config: RelayConfig) -> None:
+        radio, layer_count = config.radio, len(config.layers)
+        self.config, self._site, self.is_gateway = config, config.site, config.gateway
+        self.frame = 0
+        """All before this has been heard."""
+        self.misconfigured = False
+        """Its site configuration is not the running city's, so it will never send."""
+        self._sealed_with = config.site.fingerprint ^ config.salt
+        self._time = Timekeeping(
+            radio, exact=config.gateway or not config.discipline, lateness_ns=config.lateness_ns
+        )
+        self.clock = self._time.clock
+        self._outbox: list[bytes] = []
+        self._leases: Leases | None = None
+        """Made in the first frame whose number is sure, which stands for the frame of the boot."""
+        self._timetable = Timetable(config)
+        self._table = self._timetable.table
+        self._sync = TableSync(self._table, self._outbox, gateway=config.gateway)
+        self._neighbours = Neighbours(radio, config.neighbours)
+        self._reports = Reports(radio, config.index, self._neighbours, config.asks, layer_count)
+        self._streams = Streams(config, self._outbox, self._reports.asks)
+        self.pictures, self._naps = self._streams.pictures, self._streams.naps
+        self._collector = _collector_for(config) if config.gateway else None
+        self._has_uplink = config.gateway
+        self._layer_count = layer_count
+        self._feeds: deque[Feed] = deque(maxlen=MAX_WAITING_FEEDS)
+        self._asked_frames = [[0] * ask for ask in config.asks]
+        """By access point, for each layer that it asks for: since when it has, without a break."""
+        self._boot_ns: int | None = None
+        self._rebooted = self._row_is_stale = self._leased = self._joined = False
+        """It has joined once it has passed its first table on. Video would only queue behind that."""
+        self._youth_frames = radio.frames(YOUTH_S)
+        self._stamp, self._has_drains = (0, 0), False
+        self._fed_epoch = 0
+        self._notice: Notice | None = None
+        """At a gateway, the head-end's for that epoch."""
+        self._stamp_frame = self._wake_frame = self._fed_frame = self._join_frame = self._feeders_frame = 0
+
+    @property
+    def epoch(self) -> int:
+        return self._timetable.epoch
+
+    @property
+    def refused_chunks(self) -> int:
+        return self._table.refused
+
+    def step(self, inbox: bytes) -> bytes:
+        """Takes an inbox, and gives the order that starts after the frame in which it thinks."""
+        (
+            local_ns,
+            heard_count,
+            stamp,
+            stamp_rest,
+            running,
+            running_low_bits,
+            running_left,
+            thinking,
+            events,
+            overtaken,
+            overtaken_rest,
+        ) = INBOX.unpack_from(inbox)
+        backlogs = mac.BACKLOG.unpack_from(inbox, INBOX.size + READING.size)
+        at, flows = INBOX.size + READING.size + mac.BACKLOG.size, []
+        for _ in range(self._layer_count):
+            waiting, waiting_age, newest, whole_age, whole = mac.FLOW.unpack_from(inbox, at)
+            flows.append(Flow(waiting, waiting_age, newest, whole_age, whole))
+            at += mac.FLOW.size
+        heard = inbox[at : at + heard_count * HEARD.size]
+        if self.is_gateway != (self.config.gateway != bool(events & mac.RECABLED)):
+            self._change_cable()
+        if new_stamp := stamp > self._stamp[0] or (stamp == self._stamp[0] and stamp_rest > self._stamp[1]):
+            self.misconfigured |= not is_sealed_by(stamp_rest, self._sealed_with)
+        if heard and not self.clock.exact:
+            self._time.hear(inbox, heard, local_ns, pulse_of(stamp_rest))
+        frame = self.frame = self.clock.frame_at(local_ns) if self._time.dated else 0
+        leases = self._leases or self._begin(local_ns, stamped=new_stamp)
+        if leases is None or self.misconfigured:
+            return self._silence(1 if self.is_gateway else self._naps.longest)
+        if frame > self._wake_frame or events & mac.DEAF:  # This process was stopped.
+            self._lose_touch()
+            self._neighbours.deaf_until = frame
+        self._neighbours.hear(heard, frame)
+        if new_stamp:
+            self._stamp, self._stamp_frame = (stamp, stamp_rest), frame
+            if overtaken:  # Only an overtaken stamp says when its epoch starts.
+                leases.hear_stamp(unpack_stamp(overtaken, overtaken_rest))
+            self._hear_stamp(unpack_stamp(stamp, stamp_rest), stamp_rest, leases)
+        if running > leases.epoch or not self._leased:
+            start = nearest(running_low_bits, frame)
+            leases.hear_running(running, start, start + running_left)
+        while self._feeds:
+            self._take_feed(self._feeds.popleft(), leases)
+        if self._collector is not None and self._has_uplink != self._collector.has_uplink(
+            leases.stamp.horizon
+        ):
+            self._has_uplink = not self._has_uplink
+            self._reports.start_afresh(frame)
+        self._sync.sending = backlogs[0] > 0
+        self._read_runs(inbox, at + len(heard))
+        self._streams.tend(frame, flows, self._neighbours.worst_loss > CLEAN_LOSS)
+        order = self._order(frame + thinking, leases, backlogs)
+        if self._outbox:
+            order += b"".join(self._outbox)
+            self._outbox.clear()
+        return order
+
+    def set_access_points(self, asks: Sequence[int]) -> None:
+        """In place of those that it had. None has viewers yet."""
+        self._reports.set_access_points(asks)
+        self._asked_frames, self._feeders_frame = [[self.frame] * ask for ask in asks], 0
+
+    def set_viewers(self, access_point: int, counts: Sequence[int]) -> None:
+        if self._reports.set_viewers(access_point, counts):
+            self._feeders_frame = 0
+            frames, ask = self._asked_frames[access_point], self._reports.asks[access_point]
+            frames[:] = (frames + [self.frame] * ask)[:ask]
+
+    def ask_state(self, access_point: int) -> Literal["granted", "waiting", "refused"]:
+        """A raise that finds airtime is served within the delay and `RAISE_WAIT_S`, or else refused."""
+        if not (unserved := self._asked_frames[access_point][self.pictures.layers :]):
+            return "granted"
+        recent = self.frame - unserved[0] < self.config.radio.frames(RAISE_WAIT_S + self.config.delay_s)
+        return "waiting" if recent or not self.pictures.layers else "refused"
+
+    def feed(self, feed: Feed) -> None:
+        self.misconfigured |= feed.site_fingerprint != self._site.fingerprint
+        if self.is_gateway:
+            self._feeds.append(feed)
+
+    def note_claim(self, claim: Claim) -> None:
+        if self._collector:
+            self._collector.note_claim(claim, self.frame, term_frames(self.config.radio))
+
+    def take_report(self) -> Report | None:
+        if self._collector is None or self.misconfigured:
+            return None
+        report = self._collector.report(self.frame, self._fed_frame, self.epoch)
+        if report and self._sync.wants:
+            fed = self.frame - self._fed_frame < FEEDERS_EVERY_FRAMES
+            wants = self._sync.take_wants(mac.NOBODY if fed else self._neighbours.next_hop)
+            return replace(report, wants=wants, held=self._table.whole_epoch)
+        return report
+
+    def _change_cable(self) -> None:
+        """It keeps its rows, leases and pictures, so nobody loses anything by it."""
+        config, gateway = self.config, not self.is_gateway
+        self.is_gateway = self._has_uplink = self._sync.is_gateway = gateway
+        self._collector = _collector_for(config) if gateway else None
+        self._feeds.clear()
+        self._fed_frame = self._feeders_frame = 0
+        if gateway or self._leases is None:
+            exact = gateway or not config.discipline
+            self._time = Timekeeping(config.radio, exact=exact, lateness_ns=config.lateness_ns)
+            self.clock, self._boot_ns = self._time.clock, None
+        elif config.discipline:
+            self.clock.let_go(self.frame * config.radio.frame_ns)
+        self._reports.start_afresh(self.frame)
+
+    def _begin(self, local_ns: int, *, stamped: bool) -> Leases | None:
+        """Nothing is done until the time is known, and a stamp has come to check the configuration by."""
+        if self._boot_ns is None:
+            self._boot_ns = local_ns
+        if self._time.dated and (stamped or self._feeds) and not self.misconfigured:
+            boot_frame = self.clock.frame_at(self._boot_ns)
+            self._leases, self._rebooted = Leases(self.frame), boot_frame > LAUNCH_FRAMES
+            if self._rebooted:
+                self.pictures.playout.reboot(boot_frame - self.config.radio.frames(self.config.waited_s))
+            else:
+                self.pictures.playout.launch()
+        return self._leases
+
+    def _hear_stamp(self, stamp: Stamp, rest: int, leases: Leases) -> None:
+        leases.hear_stamp(stamp)
+        if stamp.epoch == leases.stamp.epoch:
+            self._has_drains = has_drains(rest)
+        if notice := notice_in(stamp, rest):
+            self._streams.steadiness.notice = notice
+        if self._has_drains and clears(stamp, rest, self.config.index):
+            self._timetable.cleared = stamp.epoch
+
+    def _take_feed(self, feed: Feed, leases: Leases) -> None:
+        leases.hear_stamp(feed.stamp)
+        if feed.stamp.epoch == leases.stamp.epoch:
+            self._fed_epoch, self._notice = feed.stamp.epoch, feed.notice
+            self._has_drains = bool(feed.notice and feed.notice.drained)
+        if self._collector:
+            self._collector.note_feed(feed, self.frame, leases.stamp.horizon)
+        self._row_is_stale |= self._timetable.lacking > 0
+        self._sync.hear_feed(self.frame, feed)
+        for layer, seq, payload in feed.packets:
+            if self._streams.inject(layer, seq, payload):
+                self._fed_frame = self.frame
+
+    def _read_runs(self, inbox: bytes, at: int) -> None:
+        asked: set[bytes] = set()
+        while at < len(inbox):
+            route, kind, seq, size = RUN.unpack_from(inbox, at)
+            start, at = at + RUN.size, at + RUN.size + size
+            if route == VIDEO:
+                self.pictures.push(kind, seq, inbox, start, at)
+            elif kind == CHUNK:
+                self._sync.hear_chunk(route, inbox[start:at])
+                self._row_is_stale = True
+            elif kind == WANT_ROWS:
+                self._sync.hear_want(self.frame, inbox[start:at], asked)
+            elif self._collector:
+                self._collector.hear(kind, inbox[start:at], self.frame)
+
+    def _order(self, due: int, leases: Leases, backlogs: tuple[int, int]) -> bytes:
+        clock, streams, neighbours, site = self.clock, self._streams, self._neighbours, self._site
+        timetable, gateway, lease_left = self._timetable, self._has_uplink, leases.frames_left(due)
+        self._leased = lease_left > 0
+        if self._row_is_stale or leases.epoch != timetable.epoch or leases.stamp.epoch != timetable.coming:
+            self._use_timetable(leases)
+        pulse = due if gateway else pulse_of(self._stamp[1])
+        turn = timetable.turn
+        if turn is None or not self._time.may_send(due, pulse):
+            self._lose_touch()
+            frames = 1 if self.is_gateway or not leases.epoch else streams.longest_nap_frames(self.frame)
+            self._wake_frame = due + frames
+            return self._silence(frames)
+        if not self._joined:
+            self._join_frame = self._join_frame or due + JOIN_FRAMES
+            self._joined = timetable.rescuing or not self._sync.sending or due >= self._join_frame
+        slots = timetable.packed_slots if lease_left or leases.stamp.epoch == leases.epoch else b""
+        streaming = bool(slots and lease_left)
+        turn_wait = (turn[0] - due) % site.cycle_frames
+        stamp = (0, 0)
+        if gateway:
+            is_blind = self._has_drains and self._fed_epoch < leases.stamp.epoch  # It came by radio.
+            stamp = pack_stamp(leases.stamp, due, self._sealed_with, UNKNOWN if is_blind else self._notice)
+            self._stamp_frame = self.frame
+        self._speak(streaming=streaming, soon=streaming or not turn_wait, backlogs=backlogs)
+        stand = (self._send if slots else self._listen)(due, leases, lease_left, turn_wait)
+        if self._feeders_frame <= self.frame or neighbours.turned:
+            self._choose_feeders()
+        self._wake_frame = due + stand.frames
+        (start_ns, length_ns), (rate, rate_bound) = clock.timing(due), pack_rate(clock)
+        head = ORDER.pack(
+            *Order(
+                frames=stand.frames,
+                wake_on=stand.wake_on | mac.ON_CALL | mac.ON_TABLE * bool(timetable.lacking),
+                layers=streams.sent * (self._joined and not (self._has_drains and timetable.may_be_drained)),
+                next_hop=site.relay if gateway else neighbours.next_hop,
+                start_ns=start_ns,
+                length_ns=length_ns,
+                frame=due & 0xFFFF,
+                epoch=leases.epoch,
+                lease=min(lease_left, 0x7F),
+                flags=stand.flags | mac.SEEK * self.pictures.is_seeking,
+                bound=math.ceil(stand.steps),
+                rate=rate,
+                rate_bound=rate_bound,
+                turn_slot=turn[1],
+                turn_wait=turn_wait,
+                cycle=site.cycle_frames,
+                slot_count=len(slots) // SLOT.size,
+                flood_copies=neighbours.flood_copies,
+                ward=site.ward % mac.WARD_BITS,
+                feeders=streams.feeders,
+                needs=streams.needs,
+                ripeness=self.pictures.ripeness,
+                patience=self.pictures.patience,
+                silence=neighbours.silence_frames,
+                stamp=stamp[0],
+                stamp_rest=stamp[1],
+                lapsed=0 if lease_left else pack_horizon(leases.epoch, due),
+            )
+        )
+        return head + slots
+
+    def _silence(self, frames: int) -> bytes:
+        """An order to send nothing, and to wake at any packet."""
+        wake_on = 0 if self.misconfigured else mac.ON_PACKET | mac.ON_TABLE * bool(self._timetable.lacking)
+        layers = self._streams.sent * (self._joined or self._timetable.rescuing)
+        next_hop = self.config.index if self._has_uplink else mac.NOBODY
+        order = Order(frames, wake_on, layers, next_hop, flags=mac.SEEK * self.pictures.is_seeking)
+        return ORDER.pack(
+            *order._replace(
+                ward=self._site.ward % mac.WARD_BITS,
+                ripeness=self.pictures.ripeness,
+                patience=self.pictures.patience,
+            )
+        )
+
+    def _listen(self, due: int, leases: Leases, lease_left: int, turn_wait: int) -> _Stand:
+        """A listener's turn falls only in an order's first frame. One that is to send wakes in time.
+
+        No epoch starts within the lease, so news of one can wait for an order that ends there. Otherwise all
+        the city's listeners would think in the same few frames.
+        """
+        nap_frames = self._streams.longest_nap_frames(self.frame)
+        if self.pictures.is_seeking:
+            nap_frames = max(1, nap_frames // 2)
+        frames = min(turn_wait or self._site.cycle_frames, nap_frames)
+        switching = self._streams.kept and leases.stamp.epoch > leases.epoch
+        if switching:
+            frames = min(frames, lease_left or max(1, leases.stamp.start - due))
+        wake_on = mac.ON_STAMP if self._streams.kept and not switching else 0
+        wake_on |= mac.ON_NEWS * (frames > lease_left)
+        return _Stand(1 if self.is_gateway else frames, self.clock.steps_before(due + 1), wake_on=wake_on)
+
+    def _send(self, due: int, leases: Leases, lease_left: int, turn_wait: int) -> _Stand:
+        """An order ages the time that it passes on, so a poor clock or a deep city makes for short ones.
+
+        A calm sender's stands for as long as it safely can, since its radio cuts it short at any trouble.
+        One whose lease has lapsed wakes for its turn, like a listener.
+        """
+        clock, flags = self.clock, 0
+        frames = 1 if self.is_gateway else min(self._naps.troubled, lease_left or turn_wait or 1)
+        spare, growth = BOUND_STEPS - clock.steps_before(due + 1), clock.steps_per_frame
+        share = spare / (3 * self._timetable.hops)
+        by_clock = int(min(share / growth if growth else math.inf, mac.MAX_ORDER_FRAMES))
+        if due < self._join_frame + self._youth_frames:
+            frames, flags = 1, mac.FILL
+        elif by_clock < frames:
+            frames, flags = max(1, by_clock), mac.FILL
+        elif frames == self._naps.troubled and self._is_calm():
+            promised = 0 if leases.stamp.epoch > leases.epoch else SILENT_BEATS
+            by_duties = min(
+                self._streams.longest_nap_frames(self.frame), self._reports.due_frame - self.frame
+            )
+            frames = max(frames, min(lease_left - promised, by_clock, by_duties))
+        lasts = spare > (frames + 3 * SILENT_BEATS) * growth
+        wake_on = mac.ON_NEWS | mac.ON_TROUBLE
+        return _Stand(frames, clock.steps_before(due + frames), flags | mac.PROMISE * lasts, wake_on)
+
+    def _is_calm(self) -> bool:
+        """Whether a sender has nothing to do but renew its order, unless its radio sees trouble."""
+        neighbours = self._neighbours
+        return not (
+            neighbours.silent or neighbours.idle or self._timetable.lacking or self.pictures.is_seeking
+        )
+
+    def _speak(self, *, streaming: bool, soon: bool, backlogs: tuple[int, int]) -> None:
+        """Fills the outbox. `soon`: this order sends something."""
+        frame, neighbours, timetable = self.frame, self._neighbours, self._timetable
+        if frame - self._stamp_frame > 3 * self._site.cycle_frames + mac.MAX_ORDER_FRAMES:
+            self._lose_touch()
+        else:
+            neighbours.judge(frame, self._site.cycle_frames, streaming, timetable.layers_of)
+            self._report(soon)
+        if soon and timetable.lacking and neighbours.next_hop != mac.NOBODY:
+            self._sync.want(frame, timetable.lacking, neighbours.next_hop)
+        if timetable.rescuing:  # Every neighbour has its row already.
+            return
+        if soon and neighbours.silent and not backlogs[1]:
+            self._sync.offer(mac.OFFER, neighbours.silent, frame)
+        if streaming and neighbours.idle:
+            self._sync.offer(mac.CALL, neighbours.idle, frame)
+
+    def _report(self, soon: bool) -> None:
+        frame, timetable, held = self.frame, self._timetable, self._table.whole_epoch
+        blank = held < timetable.epoch - 1 if timetable.rescuing else self._rebooted and not held
+        self._reports.look(
+            frame,
+            dark=self._streams.is_dark(frame),
+            serving=not self.pictures.is_seeking,
+            blank=blank,
+            short=self._streams.is_short(frame),
+        )
+        self.pictures.playout.is_lossy = self.pictures.is_seeking and self._neighbours.is_lossy
+        self.pictures.is_hurried = self.pictures.is_seeking and (
+            self.pictures.is_hurried or self._reports.is_overdue
+        )
+        for route, kind, body in self._reports.take(frame) if soon else ():
+            if self._collector:
+                self._collector.hear(kind, body, frame)
+            if not self._has_uplink:
+                self._outbox.append(item(route, kind, 0, body))
+
+    def _use_timetable(self, leases: Leases) -> None:
+        timetable, switched, self._row_is_stale = self._timetable, leases.epoch != self.epoch, False
+        amendment = timetable.amendment
+        timetable.use(leases.epoch, leases.stamp.epoch)
+        if timetable.amendment is not None and timetable.amendment is not amendment:
+            is_news = self._table.amended_epoch > self._table.first_epoch  # And not just lost in a reboot.
+            due_frame = self.frame + self.config.radio.frames(PROMISE_S) * is_news
+            self._neighbours.add(
+                timetable.amendment.neighbours, due_frame + SILENT_BEATS * self.config.site.cycle_frames
+            )
+            self._reports.note_neighbours()
+        self._streams.use(timetable.slots, timetable.kept)
+        self._feeders_frame = 0
+        if switched and timetable.rescuing:
+            self._neighbours.summon(self.frame)
+
+    def _choose_feeders(self) -> None:
+        neighbours, timetable = self._neighbours, self._timetable
+        neighbours.turned, self._feeders_frame = False, self.frame + FEEDERS_EVERY_FRAMES
+        fed = self.is_gateway and self.frame - self._fed_frame < FEEDERS_EVERY_FRAMES
+        heard = [] if fed else neighbours.heard()
+        if (
+            timetable.table.is_drained
+            and neighbours.next_hop in heard
+            and timetable.layers_of(neighbours.next_hop)
+        ):
+            heard = [neighbours.next_hop]  # Any other may have no way to the video but through this relay.
+        senders = {other: (timetable.layers_of(other), neighbours.loss_of(other)) for other in heard}
+        self._streams.steadiness.guaranteed_layers = self._table.guaranteed_layers
+        self._streams.choose_feeders(senders, (timetable.parent, neighbours.next_hop), neighbours.unusable())
+        if fed:
+            self.pictures.expected = len(self.config.layers)
+
+    def _lose_touch(self) -> None:
+        self._neighbours.excuse(self.frame)
+        self._reports.start_afresh(self.frame)
+        self._streams.excuse(self.frame)

@@ -1,0 +1,111 @@
+"""A `Relay` in its process: what it tells its viewers' server and the conductor at each wake."""
+
+import signal
+import socket
+from collections.abc import Callable, Sequence
+
+import msgspec
+
+from lanterncast.nodes.relay.access_points import AccessPoints
+from lanterncast.nodes.relay.config import RelayConfig
+from lanterncast.nodes.relay.relay import Relay
+from lanterncast.nodes.relay.viewers.line import Poller, ViewerLine
+from lanterncast.protocol.net.passing import Piece
+from lanterncast.protocol.net.reporting import (
+    Housed,
+    Misconfigured,
+    Scripted,
+    Served,
+    Serving,
+    Watching,
+    read_notes,
+    tell_conductor,
+)
+from lanterncast.protocol.net.transport import LENGTH, MAX_MESSAGE_BYTES
+
+WOKEN = " woken"
+"""Ends the name under which it dials its radio, once it has been told the time."""
+POWER_CUT = b""
+"""In place of an inbox: the radio's clock has been lost, so this process must not go on."""
+
+_decode_scripted = msgspec.msgpack.Decoder(Scripted | Housed | Piece).decode
+
+
+class Shell:
+    def __init__(
+        self,
+        config: RelayConfig,
+        run_id: str,
+        dial_viewers: Callable[[], socket.socket | None],
+        poller: Poller,
+    ) -> None:
+        self.relay, self._index = Relay(config), config.index
+        self._access_points = AccessPoints(self.relay)
+        self.viewers = ViewerLine(
+            self._access_points, run_id, len(config.asks), dial_viewers, poller, self._count_real
+        )
+        self.has_woken = self._complained = False
+        self._pieces: list[bytes] = []
+        self._serving: bool | None = None
+
+    def answer(self, radio: socket.socket) -> None:
+        """Call when the radio's line, which blocks, is readable. Raises `OSError` once the radio has gone."""
+        size = LENGTH.unpack_from(_receive(radio, LENGTH.size))[0]
+        if size > MAX_MESSAGE_BYTES:
+            raise ConnectionError(f"an inbox of {size} bytes is past the limit")
+        if size == len(POWER_CUT):
+            signal.raise_signal(signal.SIGKILL)
+        self.has_woken = True
+        order = self.step(_receive(radio, size))
+        radio.sendall(LENGTH.pack(len(order)) + order)
+        self.tend()
+        if hasattr(radio, "pending") and radio.pending():  # TLS has read on, which no poller can see.
+            self.answer(radio)
+
+    def step(self, inbox: bytes) -> bytes:
+        order = self.relay.step(inbox)
+        if self.relay.misconfigured and not self._complained:
+            self._complained = True
+            tell_conductor(Misconfigured(self._index))
+        if served := self.relay.pictures.served:
+            tell_conductor(Served(self._index, served))
+            served.clear()
+        return order
+
+    def tend(self) -> None:
+        """Call each time the radio has had its answer."""
+        self.viewers.tend()
+        if (works := self.viewers.works) is not self._serving:
+            self._serving = works
+            tell_conductor(Serving(self._index, works))
+
+    def read_scripted(self, line: socket.socket) -> None:
+        for packed in read_notes(line)[0]:
+            self._hear_keeper(packed)
+
+    def _hear_keeper(self, packed: bytes) -> None:
+        note = _decode_scripted(packed)
+        if isinstance(note, Piece):
+            self._pieces.append(note.packed)
+            if note.is_last:
+                whole, self._pieces = b"".join(self._pieces), []
+                self._hear_keeper(whole)
+        elif isinstance(note, Housed):
+            self._access_points.change(note.point_ids, note.asks)
+            self.viewers.set_point_ids(note.point_ids)
+        else:
+            self._access_points.count(note.position, note.counts, scripted=True)
+
+    def _count_real(self, position: int, counts: Sequence[int]) -> None:
+        self._access_points.count(position, counts, scripted=False)
+        tell_conductor(Watching(self._index, position, tuple(counts)))
+
+
+def _receive(connection: socket.socket, size: int) -> bytes:
+    """Nearly always in one piece, which is then never copied."""
+    data = b""
+    while len(data) < size:
+        if not (piece := connection.recv(size - len(data))):
+            raise ConnectionResetError
+        data = data + piece if data else piece
+    return data

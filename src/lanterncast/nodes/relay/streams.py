@@ -1,0 +1,193 @@
+"""All the layers in one relay: whom its radio asks for them, how many it passes on, and whether it is dark.
+
+The radio mends losses by itself. The relay only tells it whom to ask: its parent for what it passes on, since
+the plan gave that the slots, and otherwise the best-heard neighbour that sends the layer. If that one
+cannot help, other senders overhear the requests and do.
+"""
+
+from collections.abc import Sequence
+
+from lanterncast.model.mesh import MAX_LAYERS, USABLE_LOSS, WEAK_LOSS
+from lanterncast.nodes.relay.config import RelayConfig
+from lanterncast.nodes.relay.naps import Naps
+from lanterncast.nodes.relay.shedding import Shedding
+from lanterncast.nodes.relay.steadiness import Steadiness
+from lanterncast.protocol.mac.radio import (
+    FEEDERS,
+    NEED_BITS,
+    NOBODY,
+    PASSED_ON,
+    SPARE,
+    STRAINED,
+    VIDEO,
+    WATCHED,
+    item,
+)
+from lanterncast.protocol.messages.cable import DARK_S
+from lanterncast.video.stream.packets import PREFIX_BYTES
+from lanterncast.video.stream.reassembly import Reassembler
+
+KEYFRAME_WAIT_S = 1.0
+SHORT_S = 0.5
+TIMELY_SHARE = 0.7
+"""A layer rises only while it lacks nothing that is older than this share of the delay."""
+OWED_LOSS = 1.5 * USABLE_LOSS
+"""A listener that loses more from its feeder gets upper layers only from slots that would be idle."""
+HOPELESS_LOSS = 1.15 * WEAK_LOSS
+"""The same for the base layer. Both allow for the error of a measurement."""
+
+
+class Flow:
+    """A layer's `FLOW` in an inbox."""
+
+    def __init__(self, waiting: int, waiting_age: int, newest: int, whole_age: int, whole: int) -> None:
+        self.waiting, self.waiting_age, self.newest = waiting, waiting_age, newest
+        self.whole_age, self.whole = whole_age, whole
+
+
+class _Sender:
+    def __init__(self, relay: int, layers: int, loss: float) -> None:
+        self.relay, self.layers, self.loss = relay, layers, loss
+
+
+class Streams:
+    def __init__(self, config: RelayConfig, outbox: list[bytes], asks: Sequence[int]) -> None:
+        radio, self._layer_count = config.radio, len(config.layers)
+        self.naps = Naps.of(radio)
+        # It hands pictures over so early that none reaches its last moment within a whole nap.
+        self.pictures = Reassembler(
+            radio, self._layer_count, config.delay_s, self.naps.longest + self.naps.prompt, self.naps.prompt
+        )
+        self.kept = 0
+        """The most layers that the relay sends now, or soon will."""
+        self.feeders, self.needs = FEEDERS.pack(*[NOBODY] * MAX_LAYERS), 0
+        """As in an `Order`."""
+        self._shedding = Shedding(radio, config.delay_s)
+        self.steadiness = Steadiness(radio, config.delay_s)
+        self._outbox, self._asks, self._payload_bytes = outbox, asks, radio.payload_bytes
+        self._dark_frames, self._keyframe_frames = radio.frames(DARK_S), radio.frames(KEYFRAME_WAIT_S)
+        self._timely_frames = radio.frames(TIMELY_SHARE * config.delay_s)
+        self._short_frames = radio.frames(SHORT_S)
+        self._layers = self._due_layers = self._slots = self._newest = self._whole = 0
+        self._flowing_frame = self._whole_frame = self._served_frame = self._content_frame = 0
+        self._tips, self._grown_frames = [0] * self._layer_count, [0] * self._layer_count
+        self._has_flowed = self._is_replanned = False
+
+    @property
+    def sent(self) -> int:
+        """How many layers the relay passes on."""
+        return min(self._layers, self._shedding.most)
+
+    def use(self, slots: Sequence[Sequence[int]], kept: int) -> None:
+        """The relay's own `slots`, by layer."""
+        self._layers, self._slots, self.kept = len(slots), sum(map(len, slots)), kept
+        self._is_replanned = self._has_flowed
+
+    def choose_feeders(
+        self, senders: dict[int, tuple[int, float]], upstream: Sequence[int], unusable: Sequence[int] = ()
+    ) -> None:
+        """`senders` has the layers and the loss of each that is heard. `upstream` is nearer a gateway.
+
+        From the `unusable`, only the base layer is owed, however many wait for the others.
+        """
+        by_loss = [_Sender(other, layers, loss) for other, (layers, loss) in senders.items() if layers]
+        by_loss.sort(key=lambda sender: sender.loss)
+        above = [sender for other in upstream for sender in by_loss if sender.relay == other] + by_loss
+        feeders, asked, self.needs = [NOBODY] * MAX_LAYERS, max([1, *self._asks]), 0
+        offered, self.pictures.expected = self.pictures.expected, 0
+        for layer in range(1, self._layer_count + 1):
+            passed_on = layer <= self._layers
+            best = next((each for each in (above if passed_on else by_loss) if each.layers >= layer), None)
+            if best is not None:
+                own = WATCHED if best.loss <= OWED_LOSS else STRAINED if best.loss <= HOPELESS_LOSS else SPARE
+                theirs = SPARE if layer > 1 and own != WATCHED and best.relay in unusable else PASSED_ON
+                need = theirs if passed_on else own if layer <= asked else SPARE
+                feeders[layer - 1], self.pictures.expected = best.relay, layer
+                self.needs |= need << NEED_BITS * (layer - 1)
+        former = FEEDERS.unpack(self.feeders)[offered - 1] if self.pictures.expected < offered else NOBODY
+        if former != NOBODY and former not in senders:
+            self.steadiness.note_break(self._flowing_frame)
+        self.feeders = FEEDERS.pack(*feeders)
+        self._due_layers = min(self.pictures.expected, max(asked, self._layers))
+        if (
+            self._is_replanned
+            and 0 < self.pictures.expected < offered
+            and not self.steadiness.notice.is_troubled
+        ):
+            self.pictures.note_cut(self._flowing_frame, self.pictures.expected)
+        self._is_replanned = False
+        self.steadiness.follow(self._flowing_frame, self.pictures.expected, asked)
+
+    def inject(self, layer: int, seq: int, payload: bytes) -> bool:
+        """Takes a packet from a gateway's cable, and says whether it is sound."""
+        if sound := 1 <= layer <= self._layer_count and PREFIX_BYTES <= len(payload) <= self._payload_bytes:
+            self._outbox.append(item(VIDEO, layer, seq, payload))
+        return sound
+
+    def tend(self, frame: int, flows: list[Flow], lossy: bool = True) -> None:
+        """Call at every wake."""
+        pictures, base = self.pictures, flows[0]
+        pictures.timely = 1
+        while pictures.timely < len(flows) and flows[pictures.timely].whole_age < self._timely_frames:
+            pictures.timely += 1
+        pictures.timely = min(pictures.timely, self.steadiness.quota(frame, pictures.layers))
+        pictures.allowed = 1 if self.steadiness.most == 1 else self.steadiness.allowed
+        pictures.least_rise = self.steadiness.least_rise(frame)
+        pictures.flowing = self._flowing_layers(frame, flows, lossy)
+        pictures.poll(frame)
+        if base.newest != self._newest:
+            if frame - self._flowing_frame > self._dark_frames:
+                self._served_frame = self._whole_frame = frame
+            self._newest, self._flowing_frame, self._has_flowed = base.newest, frame, True
+        if base.whole != self._whole and base.whole_age < max(self._timely_frames, self._keyframe_frames):
+            self._whole, self._whole_frame = base.whole, frame
+        if not self.pictures.is_seeking:
+            self._served_frame = frame
+        if pictures.timely >= self._due_layers or frame - self._flowing_frame > self._dark_frames:
+            self._content_frame = frame
+        if self._layers:
+            self._shedding.bear(
+                frame,
+                [flow.waiting for flow in flows],
+                [flow.waiting_age for flow in flows],
+                self._slots,
+                lossy,
+            )
+
+    def _flowing_layers(self, frame: int, flows: list[Flow], lossy: bool) -> int:
+        """Those below the first that has stopped coming, while the base layer goes on.
+
+        The last of one may come late, from behind a queue. With no loss to mend, its age gives it away.
+        """
+        flowing, grown = len(flows), self._grown_frames
+        for at, flow in enumerate(flows):
+            is_behind = flow.whole_age > max(self._timely_frames, flows[0].whole_age + self._dark_frames)
+            if flow.newest != self._tips[at]:
+                self._tips[at], grown[at] = flow.newest, frame
+            if at < flowing and (grown[0] - grown[at] > self._keyframe_frames or (is_behind and not lossy)):
+                flowing = at
+        return flowing
+
+    def longest_nap_frames(self, frame: int) -> int:
+        """A relay wakes in time for a picture that waits for repairs until the last moment."""
+        return min(self.naps.longest, max(self.naps.shortest, self.pictures.next_frame - frame))
+
+    def excuse(self, frame: int) -> None:
+        """Call while out of touch. One that has had no video yet is dark only once it has waited for it."""
+        if not self._has_flowed:
+            self._flowing_frame = self._whole_frame = self._served_frame = frame
+
+    def is_short(self, frame: int) -> bool:
+        """The base layer flows, but another that is asked for or passed on has come too late for a while."""
+        return frame - self._content_frame > self._short_frames
+
+    def is_dark(self, frame: int) -> bool:
+        """The base layer has stopped or is held up, or has brought no picture though a keyframe was due.
+
+        Its viewers may not know that yet.
+        """
+        return (
+            frame - self._flowing_frame > self._dark_frames
+            or frame - self._whole_frame > self._keyframe_frames
+            or frame - self._served_frame > self._keyframe_frames + self._dark_frames
+        )

@@ -1,0 +1,33 @@
+"""A gateway's cables to the head-ends and the controllers."""
+
+from lanterncast.nodes.relay.gateway import CLOCK_LAG_FRAMES, Gateway
+from lanterncast.nodes.relay.relay import Relay
+from lanterncast.protocol.messages.cable import HEAD_END, Feed, Message, Voucher
+from lanterncast.protocol.net.cables import Cables
+from lanterncast.protocol.net.config import Cluster
+
+
+class Uplink:
+    def __init__(self, cluster: Cluster, relay: Relay) -> None:
+        self._relay, self._gateway = relay, Gateway(relay)
+        self.cables = Cables(cluster, "gateway", relay.config.index, self.hear)
+
+    def report(self) -> None:
+        """Call each time the radio has had its answer."""
+        if report := self._relay.take_report():
+            self.cables.send("controller", report)
+            self.cables.send(HEAD_END, report)
+
+    def hear(self, message: Message) -> None:
+        if answer := self._gateway.hear(message):
+            self.cables.send(
+                HEAD_END if isinstance(answer, Voucher) else f"{HEAD_END} {answer.head_end_index}", answer
+            )
+
+
+class EmulatedUplink(Uplink):
+    def hear(self, message: Message) -> None:
+        """A head-end that is further on follows another hub. Its successor may start in an earlier frame, and
+        would then not wait out its leases."""
+        if not (isinstance(message, Feed) and message.frame > self._relay.frame + CLOCK_LAG_FRAMES):
+            super().hear(message)

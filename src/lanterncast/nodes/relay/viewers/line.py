@@ -1,0 +1,161 @@
+"""The line from a relay to its viewers' server, and the relay's end of it.
+
+Invariant: the relay never waits for the server, and its work does not grow with the crowd. It hands over each
+picture once, and hears the viewers' counts a few times a second at most.
+"""
+
+import socket
+import time
+from collections.abc import Callable, Sequence
+from typing import Final, NamedTuple, Protocol
+
+import msgspec
+
+from lanterncast.nodes.relay.viewers.news import MAX_WAITING_PICTURES, NEWS_EVERY_S, Counts, Label, News
+from lanterncast.protocol.net.transport import LENGTH, Deframer
+from lanterncast.video.stream.reassembly import Reassembler, WholePicture
+
+GATHER_S = 0.1
+"""The longest time between two messages while pictures come, unless the relay sleeps for longer."""
+MOST_PIECES = 1024
+"""That the system takes in one call."""
+
+_encode: Final = msgspec.msgpack.Encoder().encode
+_decode_counts = msgspec.msgpack.Decoder(Counts).decode
+
+
+class Upstream(Protocol):
+    """What the line needs of its relay."""
+
+    @property
+    def pictures(self) -> Reassembler: ...
+
+    def ask_state(self, access_point: int) -> str: ...
+
+
+class Poller(NamedTuple):
+    register: Callable[[socket.socket], object]
+    """From then on `ViewerLine.read` is called whenever that is readable."""
+    unregister: Callable[[socket.socket], object]
+
+
+class ViewerLine:
+    def __init__(
+        self,
+        relay: Upstream,
+        run_id: str,
+        access_points: int,
+        connect: Callable[[], socket.socket | None],
+        poller: Poller,
+        on_viewers: Callable[[int, Sequence[int]], None],
+    ) -> None:
+        """`connect` does not wait. `on_viewers` gets an access point's position and its counts of viewers."""
+        self._relay, self._run_id, self._positions = relay, run_id, range(access_points)
+        self._connect, self._poller, self._on_viewers = connect, poller, on_viewers
+        self._connection: socket.socket | None = None
+        self._point_ids: tuple[str | None, ...] | None = None
+        self._pictures, self._deframer = relay.pictures, Deframer()
+        self._unsent: list[memoryview] = []
+        self._watched: Counts = {}
+        self._waiting: list[WholePicture] = []
+        """If it overflows, the audience sees the gap and waits for a keyframe."""
+        self._tended_s = self._told_s = 0.0
+        self._told_layers = 0
+        """Kept up to date even with nobody watching, for the first who comes."""
+
+    @property
+    def works(self) -> bool:
+        """Whether a server has taken the line. Its launcher sees whether it keeps up."""
+        return self._connection is not None
+
+    def set_point_ids(self, point_ids: tuple[str | None, ...]) -> None:
+        self._point_ids, self._positions, self._told_layers = point_ids, range(len(point_ids)), -1
+
+    def tend(self) -> None:
+        """Call each time the radio has had its answer."""
+        if self._connection is not None and not self._watched and self._pictures.layers == self._told_layers:
+            return
+        now_s = time.monotonic()
+        asleep_s, self._tended_s = now_s - self._tended_s, now_s
+        while len(self._waiting) > MAX_WAITING_PICTURES:
+            self._waiting.pop(0)
+        if self._connection is None:
+            if now_s - self._told_s >= NEWS_EVERY_S:
+                self._told_s = now_s
+                self._open()
+        elif self._unsent:
+            self._send(self._unsent)
+        elif now_s + asleep_s - self._told_s > (GATHER_S if self._waiting else NEWS_EVERY_S):
+            self._told_s = now_s  # the next call would be too late
+            self._tell()
+
+    def read(self) -> None:
+        assert self._connection
+        try:
+            for counts in self._deframer.read(self._connection):
+                self._count(_decode_counts(counts))
+        except OSError:
+            self.close()
+
+    def close(self) -> None:
+        if self._connection:
+            self._poller.unregister(self._connection)
+            self._connection.close()
+        self._connection, self._deframer, self._unsent = None, Deframer(), []
+        self._count({position: (0,) * len(counts) for position, counts in self._watched.items()})
+
+    def _open(self) -> None:
+        self._connection = self._connect()
+        if self._connection:
+            self._poller.register(self._connection)
+            self._tell()
+
+    def _count(self, changes: Counts) -> None:
+        for position, counts in changes.items():
+            self._on_viewers(position, counts)
+        was_watched = bool(self._watched)
+        self._watched = {at: counts for at, counts in (self._watched | changes).items() if any(counts)}
+        self._pictures.on_picture = self._waiting.append if self._watched else None
+        if not self._watched:
+            self._waiting.clear()
+        elif not was_watched and not self._unsent:
+            self._waiting[:0] = missed = self._pictures.since_keyframe()
+            self._tell(len(missed))
+
+    def _tell(self, missed: int = 0) -> None:
+        """The video goes to the system straight from the inboxes that brought it."""
+        labels, pieces, size, source = list[Label](), list[memoryview](), 0, self._pictures
+        for picture in self._waiting:
+            shape: list[int] = []
+            for record in picture.records:
+                shape.append(record.slots)
+                shape.append(record.room)
+                shape.append(record.lend(pieces))
+                size += shape[-1]
+            early_ms = source.playout.delay_ms - picture.lag_ms
+            labels.append(Label(picture.number, picture.keyframe, early_ms, tuple(shape)))
+        self._waiting.clear()
+        self._told_layers = source.layers
+        refused = [self._relay.ask_state(position) == "refused" for position in self._positions]
+        news = _encode(
+            News(self._run_id, source.layers, refused, labels, missed, self._point_ids, source.payload_bytes)
+        )
+        pieces.insert(
+            0, memoryview(LENGTH.pack(LENGTH.size + len(news) + size) + LENGTH.pack(len(news)) + news)
+        )
+        self._send(pieces if len(pieces) <= MOST_PIECES else [memoryview(b"".join(pieces))])
+
+    def _send(self, pieces: list[memoryview]) -> None:
+        assert self._connection is not None
+        try:
+            sent = self._connection.sendmsg(pieces)
+        except BlockingIOError:
+            sent = 0
+        except OSError:
+            self.close()
+            return
+        while pieces and sent >= len(pieces[0]):
+            sent -= len(pieces.pop(0))
+        if pieces:
+            pieces[0] = pieces[0][sent:]
+        self._unsent = pieces

@@ -1,0 +1,141 @@
+"""A process that serves the viewers of some relays, as their access points would.
+
+It gives way to every node, and no relay waits for it. So a crowd that is too large for the machine costs
+its own pictures, and never the air.
+"""
+
+import asyncio
+import errno
+import logging
+import signal
+import socket
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import closing
+from functools import partial
+from typing import NamedTuple
+
+from lanterncast.model.errors import Unavailable
+from lanterncast.model.mesh import Layer
+from lanterncast.nodes.relay.viewers.door import Door
+from lanterncast.nodes.relay.viewers.news import Service
+from lanterncast.nodes.relay.viewers.relay_lines import RelayLines
+from lanterncast.nodes.relay.viewers.server import ViewerServer
+from lanterncast.nodes.relay.viewers.showing import Muxer
+from lanterncast.nodes.relay.viewers.socket_store import Memory, SocketStore
+from lanterncast.protocol.net.config import Address
+from lanterncast.protocol.net.connections import claim, listen, serve_near
+from lanterncast.protocol.net.processes import die_if_stuck, first_of, give_way
+from lanterncast.system.garbage import collect_in_short_pauses
+
+REBIND_S = 1
+
+log = logging.getLogger(__name__)
+
+
+class Post(NamedTuple):
+    """Where one relay's viewers are served."""
+
+    address: Address
+    access_points: Sequence[str]
+    front: Address | None = None
+    """Where a viewer who asks for another access point is sent."""
+    on_full: Callable[[], None] = lambda: None
+    """Called when there is no place for a newcomer, but that of another viewer."""
+
+
+async def run_viewers(
+    posts: Sequence[Post], layers: Sequence[Layer], secret: str, socket_store: SocketStore | None = None
+) -> None:
+    claims = [_claim(post.address) for post in posts]
+    left = socket_store.take_all() if socket_store else {}
+    listeners = [left.get(post.address.port) or _listen_unless_taken(post.address) for post in posts]
+    give_way()
+    die_if_stuck()
+    collect_in_short_pauses()
+    try:
+        await serve_viewers(
+            posts, listeners, layers, secret, socket_store, partial(_until_the_end, socket_store)
+        )
+    finally:
+        for each in claims:
+            each.close()
+
+
+async def _until_the_end(socket_store: SocketStore | None) -> None:
+    """Of the show. Any other SIGTERM kills it with no word to its viewers, since another may follow."""
+    if socket_store is None:
+        return await _never()
+    told = asyncio.Event()
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, told.set)
+    await told.wait()
+    if not socket_store.show_has_ended:
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)
+        signal.raise_signal(signal.SIGTERM)
+    return None
+
+
+async def _never() -> None:
+    await asyncio.Event().wait()
+
+
+async def serve_viewers(
+    posts: Sequence[Post],
+    listeners: Sequence[socket.socket | None],
+    layers: Sequence[Layer],
+    secret: str,
+    socket_store: SocketStore | None = None,
+    until_the_end: Callable[[], Awaitable[object]] = _never,
+) -> None:
+    """Until viewers have been told of the show's end, or until cancelled, which only cuts them off.
+
+    A post with no listener waits for its port. Its relay finds no server meanwhile, and reports that.
+    """
+    door, muxer, board = Door(len(posts)), Muxer(layers), RelayLines()
+    servers: dict[int, ViewerServer] = {}
+
+    def services() -> dict[int, Service]:
+        return {port: server.service() for port, server in servers.items()}
+
+    async def serve(post: Post, listener: socket.socket | None) -> None:
+        if not listener:
+            log.warning("another program has %s, so that relay's viewers wait until it is free", post.address)
+        while not listener:
+            await asyncio.sleep(REBIND_S)
+            listener = _listen_unless_taken(post.address)
+        if socket_store:
+            socket_store.keep(listener)
+        memory = Memory(socket_store, post.address.port) if socket_store else None
+        server = ViewerServer(
+            post.access_points, layers, muxer, door.connections, post.front, services, memory
+        )
+        servers[post.address.port] = server
+        relay = serve_near(post.address, secret, partial(server.follow, board))
+        chores = server.keep_telling(), server.hls.keep_tending()
+        await first_of(door.admit(listener, server.http, post.on_full), relay, *chores)
+
+    async def serve_all() -> None:
+        async with asyncio.TaskGroup() as tasks:
+            for post, listener in zip(posts, listeners, strict=True):
+                tasks.create_task(serve(post, listener))
+
+    async def end_show() -> None:
+        await until_the_end()
+        await asyncio.gather(*(server.end_show() for server in servers.values()))
+
+    with door, closing(board):
+        await first_of(serve_all(), end_show())
+
+
+def _claim(address: Address) -> socket.socket:
+    """Against every cluster. Waiting for another's port would take it at that one's next restart."""
+    return claim(address, "", f"a viewer server on {address.host}")
+
+
+def _listen_unless_taken(address: Address) -> socket.socket | None:
+    """Any other trouble, such as a wrong address, is raised."""
+    try:
+        return listen(address)
+    except Unavailable as error:
+        if getattr(error.__cause__, "errno", None) != errno.EADDRINUSE:
+            raise
+        return None

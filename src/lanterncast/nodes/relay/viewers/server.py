@@ -1,0 +1,421 @@
+"""One relay's viewer server: the page, its WebSocket, and live WebM for players.
+
+All that a viewer can change is how many layers it asks for. Viewers stay connected while their relay is
+restarted, so a crowd does not have to come back.
+"""
+
+import asyncio
+import logging
+import math
+import socket
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from functools import cache, lru_cache
+from typing import cast
+from urllib.parse import unquote
+
+import msgspec
+from aiohttp import WSMsgType, hdrs, web
+
+from lanterncast.model.mesh import Layer, Mesh, Radio
+from lanterncast.nodes.relay.hls.channel import HlsChannel
+from lanterncast.nodes.relay.hls.playlists import INDEX, split_file
+from lanterncast.nodes.relay.viewers import pages
+from lanterncast.nodes.relay.viewers.audience import Audience, Viewer
+from lanterncast.nodes.relay.viewers.door import Connection
+from lanterncast.nodes.relay.viewers.links import (
+    TRAILING,
+    Names,
+    elsewhere,
+    front_url,
+    preflight,
+    relay_down,
+    wrong_link,
+)
+from lanterncast.nodes.relay.viewers.news import MAX_WAITING_PICTURES, SERVED_PATH, Counts, News, Service
+from lanterncast.nodes.relay.viewers.pacer import Pacer
+from lanterncast.nodes.relay.viewers.picture_cache import Picture
+from lanterncast.nodes.relay.viewers.relay_lines import RelayLine, RelayLines, nearest_beat_s
+from lanterncast.nodes.relay.viewers.showing import BINARY, PADDING, PONG, TEXT, Muxer, Place, message
+from lanterncast.nodes.relay.viewers.socket_store import Memory
+from lanterncast.protocol.net.config import Address
+from lanterncast.protocol.net.processes import first_of
+from lanterncast.protocol.net.transport import Channel
+from lanterncast.system.hosts import host_name
+from lanterncast.system.proxies import asked_host
+from lanterncast.video.stream.picture import PICTURES_PER_S
+from lanterncast.video.stream.sizes import picture_size
+
+WRITE_EVERY_S = {5000: 0.2, 20: 0.165, 0: 0.06}
+"""From so many connections up. A write costs nearly the same whatever it holds, so a crowd gets fewer."""
+STATUS_EVERY_S = 0.5
+COUNT_EVERY_S = 0.5
+"""The relay, and so the mesh and the record, hear of viewers who come and go no more often."""
+SILENT_S = 1.5
+"""A relay that has said nothing for so long has no layers."""
+HOLD_S = 10
+"""How long viewers are kept for a relay that has died."""
+STARTING_S = 8
+"""How long a newcomer then waits for it. One who is turned away asks the front port again at once."""
+DISMISSALS_PER_S, LONGEST_DISMISSAL_S = 500, 3
+"""Players come back through the front port, so a process lets its crowd go a few at a time."""
+FAREWELL_S, ASKING_AGAIN_S = 1, 3.5
+"""At the show's end, how long it waits for pages to hang up, and for those who hold no connection to ask."""
+MAX_MESSAGE_BYTES = 64
+SET_BACK_S = 1
+"""Pictures that are due so much earlier than the last show that the network's clocks have been set back."""
+MAX_PADDING_KB = 64
+FORMAT_KEYS = ("codec", "codecs", "vcodec", "acodec", "format", "container")
+"""Any other unknown key is passed over, since links pick some up as they are shared."""
+
+_WEBM_RESPONSE = (
+    b"HTTP/1.1 200 OK\r\nContent-Type: video/webm\r\nCache-Control: no-store\r\nConnection: close\r\n\r\n"
+)
+
+_http_log = logging.getLogger(f"{__name__}.http")
+_http_log.disabled = True  # it would let anyone fill the log with tracebacks
+
+
+class ViewerServer:
+    def __init__(
+        self,
+        access_points: Sequence[str],
+        layers: Sequence[Layer],
+        muxer: Muxer,
+        crowd: Callable[[], int],
+        front: Address | None,
+        services: Callable[[], dict[int, Service]] = dict,
+        memory: Memory | None = None,
+    ) -> None:
+        """For the whole process, `crowd` gives the number of connections, and `services` each port's."""
+        self._services = services
+        self.http = web.Server(self._answer, access_log=None, logger=_http_log)
+        self._loop, self._layers = asyncio.get_running_loop(), layers
+        self._installed, self._front = tuple(access_points), front
+        self._positions: dict[str, int] = {}
+        self._connections: dict[Viewer, Connection] = {}
+        self._muxer, self._audience = muxer, Audience(muxer, self._count)
+        self.hls = HlsChannel(self._audience, muxer, front, memory)
+        self._set_point_ids(self._installed)
+        self._ladder: Sequence[int] = ()
+        """The slots of each layer in the latest picture."""
+        self._line = Channel[News](News, lambda _: None)
+        self._news = News("", 0, [False] * len(access_points), [])
+        self._heard_s = self._left_s = self._watched_s = self._loop.time()
+        self._relay_is_here, self._is_watched = asyncio.Event(), asyncio.Event()
+        self._has_news = asyncio.Event()
+        self._counts: Counts = {}
+        self._told: Counts = {}
+        self._pacer, self._crowd = Pacer(), crowd
+        self._counting = self._writing = False
+        self._latest: Picture | None = None
+        self._has_ended, self._polled_s = asyncio.Event(), -math.inf
+        """The second is when it last heard from an HLS player, or from one who waits for the relay."""
+
+    async def follow(self, board: RelayLines, connection: socket.socket) -> None:
+        """For one life of the relay."""
+        self._line.close()
+        self._line = line = RelayLine(board.picture_cache, self._hear)
+        await line.open(connection)
+        self._relay_is_here.set()
+        for held in self._connections.values():
+            held.stay()
+        self._told = {}
+        self._tell_counts()
+        await board.serve(line, connection)
+        if self._line is line:
+            self._relay_is_here.clear()
+            self._left_s = self._loop.time()
+
+    def service(self) -> Service:
+        """A relay speaks steadily only while it knows of a viewer."""
+        viewers = {position: counts for position, counts in self._told.items() if any(counts)}
+        is_silent = viewers and self._loop.time() - max(self._heard_s, self._watched_s) > SILENT_S
+        layers = 0 if is_silent or not self._relay_is_here.is_set() else self._news.available
+        return Service(layers, viewers, self._news.point_ids)
+
+    async def keep_telling(self) -> None:
+        while await self._is_watched.wait():
+            await asyncio.sleep(nearest_beat_s(self._loop.time() + STATUS_EVERY_S) - self._loop.time())
+            if not self._connections:
+                self._is_watched.clear()
+            now_s, abandoned = self._loop.time(), self._is_abandoned()
+            for viewer, connection in self._connections.items():
+                if viewer.is_stalled(now_s):
+                    connection.cut()
+                elif abandoned:
+                    connection.let_go(self._parting_s(viewer))
+                else:
+                    connection.set_idle(viewer.is_skipped(now_s))
+            if listening := [viewer for viewer in self._connections if viewer.place.websocket]:
+                self._tell(listening)
+
+    async def end_show(self) -> None:
+        """Returns once those who watch have been told, or have had their time."""
+        began_s = self._loop.time()
+        self._has_ended.set()
+        self.hls.end()
+        self._tell(listening := [viewer for viewer in self._connections if viewer.place.websocket])
+        if listening:
+            await asyncio.wait([self._connections[viewer].lost for viewer in listening], timeout=FAREWELL_S)
+        if began_s - self._polled_s < STARTING_S + ASKING_AGAIN_S:
+            await asyncio.sleep(began_s + ASKING_AGAIN_S - self._loop.time())
+
+    def _parting_s(self, viewer: Viewer) -> float:
+        """A page comes straight back here, so it need not wait."""
+        return 0 if viewer.place.websocket else min(self._crowd() / DISMISSALS_PER_S, LONGEST_DISMISSAL_S)
+
+    def _is_abandoned(self) -> bool:
+        return self._awaits_relay() and self._loop.time() - self._left_s > HOLD_S
+
+    def _awaits_relay(self) -> bool:
+        return not (self._relay_is_here.is_set() or self._has_ended.is_set())
+
+    def _hear(self, news: News, pictures: list[Picture]) -> None:
+        latest = self._latest if news.run_id == self._news.run_id else None
+        self._latest = pictures[-1] if pictures else latest
+        # The pictures' times begin again, which no player expects.
+        if news.run_id != self._news.run_id or (latest and pictures and _is_set_back(latest, pictures[-1])):
+            self._pacer = Pacer()
+            self._audience.forget_pictures()
+            self.hls.begin_again()
+            for viewer, connection in self._connections.items():
+                if viewer.place.number >= 0:
+                    connection.dismiss(self._parting_s(viewer))
+        if news.point_ids != self._news.point_ids:
+            self._set_point_ids(news.point_ids or self._installed)
+        self._news, self._heard_s = news, self._loop.time()
+        self._has_news.set()
+        if news.missed:
+            self._audience.show(pictures[: news.missed], self._heard_s)
+        for picture in pictures[news.missed :]:
+            self._pacer.add(picture, self._heard_s)
+        if not self._writing:
+            self._keep_writing()
+
+    def _set_point_ids(self, point_ids: Sequence[str | None]) -> None:
+        """The viewers of an access point that has left come back through the front port."""
+        before = self._positions
+        self._positions = {name: position for position, name in enumerate(point_ids) if name is not None}
+        self._names, left = Names(self._positions), dict(before.items() - self._positions.items()).values()
+        self.hls.forget(left)
+        for viewer, connection in self._connections.items():
+            if viewer.access_point in left:
+                connection.dismiss(self._parting_s(viewer))
+
+    def _keep_writing(self) -> None:
+        """After a write that found nothing, the next picture goes out as soon as it comes."""
+        now_s = self._loop.time()
+        pictures = self._pacer.take(now_s)
+        self._writing = bool(pictures)
+        if pictures:
+            self._audience.show(pictures, now_s)
+            self._ladder = pictures[-1].ladder
+            every_s = next(s for least, s in WRITE_EVERY_S.items() if self._crowd() >= least)
+            self._loop.call_at(nearest_beat_s(now_s + every_s), self._keep_writing)
+
+    def _count(self, access_point: int, counts: Sequence[int]) -> None:
+        self._counts[access_point] = tuple(counts)
+        if not self._counting:
+            self._keep_counting()
+
+    def _keep_counting(self) -> None:
+        self._counting = self._tell_counts()
+        if self._counting:
+            self._loop.call_later(COUNT_EVERY_S, self._keep_counting)
+
+    def _tell_counts(self) -> bool:
+        nobody = (0,) * len(self._layers)
+        if changes := {at: now for at, now in self._counts.items() if now != self._told.get(at, nobody)}:
+            if not any(map(any, self._told.values())):
+                self._watched_s = self._loop.time()
+            self._line.send(changes)
+            self._told |= changes
+        return bool(changes)
+
+    async def _answer(self, request: web.BaseRequest) -> web.StreamResponse:
+        door, _, typed = request.rel_url.raw_path.removeprefix("/").partition("/")
+        typed, file = split_file(door, typed)
+        door, typed = door.lower(), unquote(typed)
+        if (granted := preflight(request)) is not None:
+            return granted
+        if request.method not in (hdrs.METH_GET, hdrs.METH_HEAD):
+            return pages.plain(405, "viewers can only watch")
+        if request.rel_url.raw_path == SERVED_PATH:
+            return pages.response(200, msgspec.json.encode(self._services()), "application/json")
+        if door == "static" and typed in pages.STATIC:
+            return pages.static(typed)
+        if self._names.find(typed) is None:
+            await self._learn_names()
+        name = self._names.find(typed)
+        if door not in ("view", "watch", "socket", "hls") or name is None:
+            onward = self._front if door in ("view", "watch", "hls") else None
+            response = elsewhere(onward, host_name(asked_host(request.headers)), request.rel_url.raw_path_qs)
+            if response is None:
+                response = wrong_link("", self._names.nearest(typed) or self._positions)
+            response.force_close()
+            return response
+        if door == "hls":
+            return await self._hls(request, name, file.removeprefix("/").lower())
+        if self._is_abandoned() and not await self._comes_back(name):
+            return relay_down()
+        if door == "view":
+            return pages.view(front_url(self._front, host_name(asked_host(request.headers))))
+        wants = self._parse_layers(request.query.get("layers", str(len(self._layers))).rstrip(TRAILING))
+        if not wants:
+            return pages.plain(400, "layers must be a whole number from 1 up")
+        if any(
+            key.lower() in FORMAT_KEYS and not _is_our_format(value) for key, value in request.query.items()
+        ):
+            return pages.plain(400, "this stream is WebM with VP9 and Opus; /hls/AP_ID/index.m3u8 has H.264")
+        if request.method == hdrs.METH_HEAD:
+            return pages.response(200, b"", "video/webm")
+        return await (self._stream if door == "watch" else self._socket)(
+            request, self._positions[name], wants
+        )
+
+    async def _learn_names(self) -> None:
+        """A new server knows only the founding access points, until its relay has found it."""
+        if not self._has_news.is_set() and (left_s := self._heard_s + SILENT_S - self._loop.time()) > 0:
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._has_news.wait(), left_s)
+
+    async def _comes_back(self, name: str) -> bool:
+        """Or the show ends meanwhile, which the viewer is then told."""
+        self._polled_s = self._loop.time()
+        try:
+            await asyncio.wait_for(first_of(self._relay_is_here.wait(), self._has_ended.wait()), STARTING_S)
+        except TimeoutError:
+            return False
+        return name in self._positions
+
+    async def _hls(self, request: web.BaseRequest, name: str, file: str) -> web.Response:
+        """Those who are playing go on through the relay's death. A new player would get only black."""
+        self._polled_s = self._loop.time()
+        is_away = self._awaits_relay() if file == INDEX else self._is_abandoned()
+        waits = is_away and self.hls.is_new(request, self._positions[name], file)
+        if waits and (request.method == hdrs.METH_HEAD or not await self._comes_back(name)):
+            return relay_down()
+        response = await self.hls.answer(request, _connection(request), self._positions[name], file)
+        response.headers["Lanterncast-Layers"] = str(self.service().layers)
+        return response
+
+    def _parse_layers(self, text: str) -> int:
+        """It is an upper limit, so more than the mesh has means all."""
+        return min(_number(text), len(self._layers))
+
+    async def _stream(self, request: web.BaseRequest, position: int, wants: int) -> web.StreamResponse:
+        connection = _connection(request)
+        connection.become_stream().write(_WEBM_RESPONSE)
+        place = first_place(request.headers.get(hdrs.USER_AGENT, ""))
+        with self._watching(connection, position, wants, place):
+            await connection.lost
+        return web.Response()  # to nobody
+
+    async def _socket(self, request: web.BaseRequest, position: int, wants: int) -> web.StreamResponse:
+        name = next(name for name, at in self._positions.items() if at == position)
+        connection = _connection(request)
+        channel = web.WebSocketResponse(max_msg_size=MAX_MESSAGE_BYTES, compress=False, autoping=False)
+        await channel.prepare(request)
+        ladder = [{"mbps": layer.mbps, **picture_size(self._layers)._asdict()} for layer in self._layers]
+        hello = {"access_point": name, "ladder": ladder}
+        connection.become_stream().write(message(TEXT, msgspec.json.encode(hello)))
+        with self._watching(connection, position, wants, Place(websocket=True)) as viewer:
+            self._tell([viewer])
+            async for sent in channel:
+                if sent.type == WSMsgType.PING:
+                    _reply(viewer, message(PONG, bytes(sent.data)))
+                elif sent.type != WSMsgType.TEXT or not self._obey(viewer, sent.data):
+                    break
+        connection.cut()
+        return channel
+
+    def _obey(self, viewer: Viewer, text: str) -> bool:
+        """A page asks for a number of layers, or for kilobytes of padding with which to measure its link."""
+        if layers := self._parse_layers(text):
+            self._audience.change(viewer, layers)
+        elif (kilobytes := _number(text.removeprefix("pad "))) and kilobytes <= MAX_PADDING_KB:
+            _reply(viewer, _padding(kilobytes))
+        else:
+            return False
+        return True
+
+    @contextmanager
+    def _watching(self, connection: Connection, position: int, wants: int, place: Place) -> Iterator[Viewer]:
+        viewer = Viewer(connection.become_stream(), position, wants, place, len(self._layers))
+        if not self._connections and self._relay_is_here.is_set():  # It has had no reason to speak.
+            self._heard_s = self._loop.time()
+        self._connections[viewer] = connection
+        self._is_watched.set()
+        self._audience.join(viewer, self._loop.time())
+        try:
+            yield viewer
+        finally:
+            del self._connections[viewer]
+            self._audience.leave(viewer)
+
+    def _tell(self, viewers: Sequence[Viewer]) -> None:
+        """Also the page's sign of life."""
+        now_s = self._loop.time()
+        available, sent_ms = self._news.available * (now_s - self._heard_s < SILENT_S), round(now_s * 1000)
+        rates = _rates_mbps(tuple(self._layers), tuple(self._ladder))
+
+        def status(access_point: int, wants: int, ceiling: int) -> bytes:
+            refused = all(self._news.refused[access_point : access_point + 1])
+            ask = "granted" if wants <= available else "refused" if refused else "waiting"
+            fields = {"wants": wants, "available": available, "ceiling": ceiling, "ask": ask}
+            ended = {"ended": True} if self._has_ended.is_set() else {}
+            return message(TEXT, msgspec.json.encode(fields | {"mbps": rates, "sent_ms": sent_ms} | ended))
+
+        said: dict[tuple[int, int, int], bytes] = {}
+        for viewer in viewers:
+            key = viewer.access_point, viewer.wants, viewer.ceiling
+            viewer.outlet.write(said.get(key) or said.setdefault(key, status(*key)))
+
+
+@lru_cache
+def _rates_mbps(layers: tuple[Layer, ...], ladder: tuple[int, ...]) -> Sequence[float]:
+    video = Mesh("", Radio(), layers, (), (), ())
+    return video.rates_mbps([*ladder, *video.whole_ladder[len(ladder) :]])[1:]
+
+
+def first_place(user_agent: str) -> Place:
+    """Two players stop their clocks in an outage, and then sit through its gap in the stamps as well.
+
+    mpv jumps the gap if it has a sound track to follow. VLC never does, so its gaps are closed.
+    """
+    if user_agent.startswith(("libmpv", "mpv")):
+        return Place(websocket=False, is_player=True, has_sound=True)
+    is_player = user_agent.startswith(("Lavf", "VLC"))
+    return Place(websocket=False, is_player=is_player, closes_gaps=user_agent.startswith("VLC"))
+
+
+def _reply(viewer: Viewer, data: bytes) -> None:
+    if len(viewer.outlet.backlog) < MAX_WAITING_PICTURES:  # or asking could grow it without end
+        viewer.outlet.write(data)
+
+
+def _is_our_format(asked: str) -> bool:
+    return set(asked.lower().rstrip(TRAILING).split(",")) <= {"", "webm", "vp9", "opus"}
+
+
+def _number(text: str) -> int:
+    """0 for anything but a whole number."""
+    return int(text) if text.isascii() and text.isdigit() and len(text) < 10 else 0
+
+
+@cache
+def _padding(kilobytes: int) -> bytes:
+    return message(BINARY, PADDING * (1000 * kilobytes))
+
+
+def _connection(request: web.BaseRequest) -> Connection:
+    if request.transport is None or request.transport.is_closing():
+        raise web.HTTPGone
+    return cast(Connection, request.transport.get_protocol())
+
+
+def _is_set_back(before: Picture, after: Picture) -> bool:
+    """A relay that plays later than it did repeats some pictures, too."""
+    later_s = max(0, before.early_ms - after.early_ms) / 1000
+    return (before.number - after.number) / PICTURES_PER_S > later_s + SET_BACK_S

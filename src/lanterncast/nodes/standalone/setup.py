@@ -1,0 +1,149 @@
+"""Writing a network's folder, or bringing one up to date.
+
+Invariant: each file is replaced whole, and keys are saved before any site file has them. So if `setup` fails,
+it can be run again.
+"""
+
+import hashlib
+import logging
+import math
+import os
+import re
+import secrets
+import time
+from collections.abc import Iterator, Mapping
+from contextlib import suppress
+from dataclasses import replace
+from datetime import UTC, datetime
+from pathlib import Path
+
+import msgspec
+
+from lanterncast.model.errors import UserError
+from lanterncast.model.mesh import Mesh, Radio
+from lanterncast.model.mesh_file import mesh_json
+from lanterncast.nodes.controller.installation import install
+from lanterncast.nodes.relay.config import RelayConfig
+from lanterncast.nodes.standalone.network import (
+    KEYS_FILE,
+    NETWORK_FILE,
+    Keys,
+    Network,
+    SiteFile,
+    is_network,
+    load,
+    load_site,
+)
+from lanterncast.protocol.mac.keyring import key_frame
+from lanterncast.protocol.messages.signing import public_key, signing_key
+from lanterncast.protocol.net.config import MESH_FILE, new_secret
+from lanterncast.protocol.net.own_time import lifetime_s
+from lanterncast.system.durable import write_durably
+
+SITES_FOLDER = "sites"
+LEAST_LATENESS_NS = 20_000
+
+log = logging.getLogger(__name__)
+
+
+def network_in(folder: Path) -> Network | None:
+    """None if the folder is yet to be written."""
+    if is_network(folder):
+        return load(folder / NETWORK_FILE, Network)
+    if folder.is_file() or any(folder.glob("[!.]*")):
+        raise UserError(f"{folder} already exists, and is not the folder of a network with real radios")
+    return None
+
+
+def keys_for(folder: Path, radio: Radio, new_key_s: float | None) -> Keys:
+    """`new_key_s` is the Unix time from which radios are to use a new key.
+
+    Any key that is due by then stays, since roofs may have it. One that is due later goes, since a thief may.
+    """
+    if (folder / KEYS_FILE).exists() or (folder / SITES_FOLDER).exists():
+        keys = load(folder / KEYS_FILE, Keys)
+    else:
+        keys = Keys(int(time.time()) - 1, new_secret(), {0: secrets.token_bytes(32)}, secrets.token_bytes(32))
+    if new_key_s is None:
+        return keys
+    if not time.time() < new_key_s < keys.began_s + lifetime_s(radio):
+        raise UserError("--new-key-at must lie ahead, and before this folder's frame numbers run out")
+    now, first = (radio.frames(at_s - keys.began_s) for at_s in (time.time(), new_key_s))
+    if first in keys.radio:
+        log.warning("this key was drawn before, and stays; if it may be stolen too, give another time")
+        return keys
+    if first < (pending := max(keys.radio)):
+        due = datetime.fromtimestamp(keys.began_s + pending * radio.frame_ms / 1000, UTC)
+        words = "warning: this withdraws the key of %s UTC, so a roof that has that needs its new file too"
+        log.warning(words, f"{due:%F %T}")
+    kept = {at: key for at, key in keys.radio.items() if key_frame(keys.radio, now) <= at < first}
+    return msgspec.structs.replace(keys, radio=kept | {first: secrets.token_bytes(32)})
+
+
+def lateness_ns(mesh: Mesh) -> int:
+    """Each hop may add half of it to a clock's error. This lets time cross twice the mesh's depth."""
+    shares = 2 * max(mesh.hops().values()) + 4
+    if (allowed_ns := int(mesh.radio.guard_us * 1000 / shares)) < LEAST_LATENESS_NS:
+        raise UserError(
+            f"software cannot keep to a guard of {mesh.radio.guard_us:g} microseconds; this mesh needs "
+            f"longer slots, and a guard_us of at least {math.ceil(shares * LEAST_LATENESS_NS / 1000)}"
+        )
+    return allowed_ns
+
+
+def site_name(relay_id: str) -> str:
+    """For its files. No two relays have the same, whatever the file system."""
+    plain = re.sub(r"[^a-z0-9-]", "_", relay_id.lower())[:64]
+    return plain if plain == relay_id else f"{plain}.{hashlib.sha256(relay_id.encode()).hexdigest()[:12]}"
+
+
+def site_path(folder: Path, relay_id: str) -> Path:
+    return folder / SITES_FOLDER / f"{site_name(relay_id)}.json"
+
+
+def issued_sites(folder: Path, network: Network) -> Iterator[SiteFile]:
+    """What the last `setup` wrote. The folder's mesh file cannot say, since it may have been edited."""
+    for relay_id in network.viewers:
+        with suppress(UserError):
+            yield load_site(site_path(folder, relay_id))
+
+
+def site_files(network: Network, mesh: Mesh, keys: Keys) -> Iterator[SiteFile]:
+    late_ns, installation = lateness_ns(mesh), install(mesh)
+    plan_key = public_key(signing_key(keys.plans, mesh))
+    for relay, site in enumerate(mesh.relays):
+        config = RelayConfig.of(mesh, installation.site(relay), delay_s=float(network.settings.delay_s))
+        yield SiteFile(
+            id=site.id,
+            viewers=network.viewers[site.id],
+            access_points=tuple(mesh.access_points[point].id for point in mesh.access_points_at[relay]),
+            config=replace(config, lateness_ns=late_ns, salt=network.salt, plan_key=plan_key),
+            began_s=keys.began_s,
+            keys=keys.radio,
+            cables=network.cables(mesh, keys) if site.gateway else None,
+            peers=_hops_to_peers(mesh, relay) if site.gateway else {},
+        ).summed()
+
+
+def _hops_to_peers(mesh: Mesh, gateway: int) -> dict[int, int]:
+    alone = (msgspec.structs.replace(site, gateway=at == gateway) for at, site in enumerate(mesh.relays))
+    hops = replace(mesh, relays=tuple(alone)).hops()
+    return {peer: hops[peer] for peer in mesh.gateways if hops.get(peer)}
+
+
+def write_folder(folder: Path, network: Network, mesh: Mesh, keys: Keys, units: Mapping[Path, str]) -> None:
+    files = {folder / NETWORK_FILE: _text(network), folder / KEYS_FILE: _text(keys)}
+    files[folder / MESH_FILE] = mesh_json(mesh)
+    files |= {site_path(folder, site.id): _text(site) for site in site_files(network, mesh, keys)}
+    files |= {path: text.encode() for path, text in units.items()}
+    mask = os.umask(0o077)
+    try:
+        for path, content in files.items():
+            path.parent.mkdir(parents=True, exist_ok=True)
+            write_durably(path, content)
+    finally:
+        os.umask(mask)
+
+
+def _text(value: object) -> bytes:
+    return msgspec.json.format(msgspec.json.encode(value)) + b"\n"

@@ -1,0 +1,1 @@
+"""What nodes say to each other: packets on the air, messages, and the connections between processes."""

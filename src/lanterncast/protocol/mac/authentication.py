@@ -1,0 +1,100 @@
+"""The tag that ends every packet, and the refusal of packets that have been heard before.
+
+The tag covers the whole frame and epoch, so a packet says when it was sent, and needs no counter.
+
+Invariant: a radio takes each sender's packets only in the order of their slots, and each once. All that it
+has sent or taken since its boot fit one run of time, under one installed key, from `not_before_frame` on or
+in a later lap (`keyring`). A true packet that is too new for that leaves it *spent*. It and its relay then
+boot again, and so forget a recording, or whatever was said under a key that has been replaced.
+"""
+
+from collections.abc import Callable, Mapping
+from struct import pack
+
+from lanterncast.model.mesh import Radio
+from lanterncast.protocol.mac.codec import BadPacketError, Packet
+from lanterncast.protocol.mac.keyring import Keyring, Lap
+from lanterncast.protocol.mac.radio import FASTEST_DRIFT
+
+Timely = Callable[[int, int, int], bool]
+"""Given a true packet's sender, nominal time and arrival: whether the clock was read promptly enough."""
+Witness = Callable[[int, int, Lap], None]
+"""Given the nominal time, arrival and lap of each packet with a right tag, even one that is then refused."""
+
+
+def tagged_words(packet: Packet, data: bytes) -> bytes:
+    """`data` is the packet, encoded."""
+    return b"lanterncast air 1" + pack("<QQ", packet.frame, packet.epoch) + data
+
+
+class Authenticator:
+    def __init__(
+        self, radio: Radio, keys: Mapping[int, bytes], not_before_frame: int, lap: Lap, *, exact: bool
+    ) -> None:
+        """`keys` are by their first frames. `exact`: the local clock has the true time."""
+        self._keyring = Keyring(keys, lap)
+        self.not_before_frame = self._first_frame = max(not_before_frame, min(keys))
+        self.lap = max(lap, self._keyring.first_lap(not_before_frame))
+        """Both are for its next boot."""
+        self.is_spent = self._has_begun = False
+        self.is_live = exact
+        """What it has taken is known to be no recording, so it can go on into a later lap."""
+        self._radio, self._exact = radio, exact
+        self._last_slots: dict[int, tuple[int, int]] = {}
+        """By sender."""
+        self._newest = (0, 0) if exact else None
+        """A packet's nominal time, and its arrival by the local clock."""
+
+    def tagged(self, packet: Packet, data: bytes) -> bytes:
+        """Nothing, once it is spent, or in a frame that this lap had reached before its boot."""
+        self._reach(packet.frame)
+        if self.is_spent or packet.frame < self._first_frame:
+            return b""
+        return data + self._keyring.tag(self.lap, tagged_words(packet, data))
+
+    def enter(self, lap: Lap) -> None:
+        """If it is a later one."""
+        if lap > self.lap:
+            self.is_spent |= self._has_begun and not (self.is_live and lap.key_frame == self.lap.key_frame)
+            self.lap, self.not_before_frame, self._first_frame = lap, lap.key_frame, lap.key_frame
+
+    def admit(
+        self,
+        packet: Packet,
+        data: bytes,
+        tag: bytes,
+        arrival_ns: int,
+        is_timely: Timely | None,
+        witness: Witness | None = None,
+    ) -> None:
+        """Raises `BadPacketError`."""
+        radio, slot = self._radio, (packet.frame, packet.slot)
+        if not (lap := self._keyring.lap_of(packet.frame, tagged_words(packet, data), tag)):
+            raise BadPacketError("wrong tag")
+        nominal_ns = packet.frame * radio.frame_ns + packet.slot * radio.frame_ns // radio.slots
+        if lap.key_frame == self.lap.key_frame:  # Whatever its time, or rival gateways could not compare.
+            self.enter(lap)
+        if witness:
+            witness(nominal_ns, arrival_ns, lap)
+        then_ns, then_local_ns = self._newest or (nominal_ns, arrival_ns)
+        late_ns = arrival_ns - then_local_ns - (nominal_ns - then_ns)
+        drift_ns = 0 if self._exact else 2 * FASTEST_DRIFT * abs(arrival_ns - then_local_ns)
+        is_old = lap < self.lap or slot <= self._last_slots.get(packet.sender, (self._first_frame, -1))
+        if is_old or late_ns > drift_ns + radio.frame_ns / radio.slots:
+            raise BadPacketError("replayed")
+        if (is_early := -late_ns > drift_ns + radio.frame_ns) and self._exact:
+            raise BadPacketError("early")
+        self.is_spent |= is_early
+        self.enter(lap)
+        self._reach(packet.frame)
+        if self.is_spent:
+            raise BadPacketError("early")
+        self._last_slots[packet.sender] = slot
+        if is_timely and not is_timely(packet.sender, nominal_ns, arrival_ns):
+            raise BadPacketError("untimely")
+        if late_ns <= drift_ns and not self._exact:
+            self._newest = nominal_ns, arrival_ns
+
+    def _reach(self, frame: int) -> None:
+        self.enter(self._keyring.first_lap(frame))
+        self._has_begun, self.not_before_frame = True, max(self.not_before_frame, frame + 1)

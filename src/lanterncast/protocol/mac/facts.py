@@ -1,0 +1,199 @@
+"""How facts climb to a gateway. Each radio holds a fact until its next hop has acknowledged it.
+
+A radio holds only the latest fact on each subject, and one that is full acknowledges no more. So a crowd of
+facts waits where it arose, and never outgrows the number of subjects.
+
+A crowd can take seconds to pass, so facts have three ranks. A higher is sent first, and has room of its own.
+
+Invariant: a fact leaves a radio only when the next hop has it, or a later one on its subject, at no lower a
+rank. Only a radio's death, a loop of just `PASSES` hops or a wait so long that its date could be misread
+loses one, and its relay says it again by and by.
+"""
+
+import numpy as np
+
+from lanterncast.protocol.mac.fields import (
+    FACT_HEAD,
+    FACT_HEAD_BYTES,
+    ITEM,
+    ITEM_BYTES,
+    Octets,
+    copy,
+    nearest,
+    record_at,
+    wide,
+)
+from lanterncast.protocol.mac.radio import (
+    ACK,
+    ACK_BYTES,
+    ALERT,
+    FOREMOST,
+    MOST_NOTES,
+    NOBODY,
+    NOTE_HEADER_BYTES,
+    PASSES,
+    SUBJECT_SHIFT,
+)
+from lanterncast.protocol.mac.shunning import note_answered, note_asked
+from lanterncast.protocol.mac.state import (
+    FEW_NOTES,
+    MOST_FACTS,
+    RECENT_FACTS,
+    Radios,
+    new_item,
+    push,
+    store_item,
+)
+from lanterncast.system.native import native_borrowing
+
+ORDINARY, URGENT, FIRST = range(3)
+ROOM_PER_RANK = MOST_FACTS // 4
+"""A radio takes a neighbour's fact while it holds fewer than this for that rank and each below it. The rest
+is for its own relay's."""
+FIRST_WAIT_FRAMES, MOST_DOUBLINGS = 3, 2
+"""For an acknowledgement. The wait doubles with each try."""
+OLDEST_FRAMES, AHEAD_FRAMES = 0x7000, 0x400
+"""How far a fact's date may lie before and after the last frame that a radio has heard."""
+
+
+@native_borrowing
+def hold_fact(radios: Radios, relay: int, data: Octets, hops: int) -> bool:
+    """`data` is an item that has come 1 hop, or 0. Says whether the radio now has it, or a later one."""
+    radio, held, head = radios.each[relay], radios.facts[relay], record_at(data, ITEM_BYTES, FACT_HEAD)
+    now = wide(radio["heard_frame"])
+    frame = nearest(wide(head["frame"]), now)
+    _drop_stale(radios, relay, now)
+    if frame > now + AHEAD_FRAMES:
+        return True
+    tag, is_alert = wide(head["tag"]), record_at(data, 0, ITEM)["route"] == ALERT
+    rank = FIRST if tag & FOREMOST else URGENT if is_alert else ORDINARY
+    subject, place = wide(head["origin"]) << 16 | tag >> SUBJECT_SHIFT, 0
+    while place < radio["facts"] and held[place]["subject"] != subject:
+        place += 1
+    is_new = place == radio["facts"]
+    if is_new and place >= ((rank + 1) * ROOM_PER_RANK if hops else MOST_FACTS):
+        return False
+    radio["facts"] += is_new
+    fact = held[place]
+    kept = record_at(fact["item"], ITEM_BYTES, FACT_HEAD)
+    if is_new or frame >= fact["frame"]:
+        fact["subject"], fact["frame"] = subject, frame
+        fact["size"], fact["tries"], fact["due_frame"] = len(data), 0, 0
+        copy(fact["item"], 0, data, 0, len(data))
+        kept["tag"] = tag - tag % FOREMOST + (tag % FOREMOST + hops) % PASSES
+    fact["rank"] = rank if is_new else max(rank, wide(fact["rank"]))
+    kept["tag"] |= FOREMOST * (fact["rank"] == FIRST)
+    return True
+
+
+@native_borrowing
+def count_due(radios: Radios, relay: int, route: int, frame: int) -> int:
+    """How many wait to be sent, or sent again. One of the first rank is a crowd, and so is worth a slot."""
+    radio, count = radios.each[relay], 0
+    for fact in radios.facts[relay, : _sendable(radio)]:
+        if (fact["rank"] > ORDINARY) == (route == ALERT) and _is_due(radio, fact, frame):
+            count += 1 + FEW_NOTES * (fact["rank"] == FIRST)
+    return count
+
+
+@native_borrowing
+def add_facts(radios: Radios, packet: np.void, route: int, room: int) -> int:
+    """Returns the bytes that they take."""
+    radio, used = radios.each[packet["relay"]], 0
+    _drop_stale(radios, wide(packet["relay"]), wide(packet["frame"]))
+    highest, lowest = (FIRST, URGENT) if route == ALERT else (ORDINARY, ORDINARY)
+    for rank in range(highest, lowest - 1, -1):
+        for fact in radios.facts[packet["relay"], : _sendable(radio)]:
+            if fact["rank"] != rank or not _is_due(radio, fact, packet["frame"]):
+                continue
+            size = NOTE_HEADER_BYTES + fact["size"] - ITEM_BYTES
+            if used + size > room or packet["note_count"] == MOST_NOTES:
+                return used
+            record_at(fact["item"], 0, ITEM)["route"] = route
+            packet["notes"][packet["note_count"]] = store_item(radios, fact["item"][: fact["size"]])
+            fact["packet"], fact["place"] = radio["packets"] + 1, packet["note_count"]
+            fact["hop"], fact["due_frame"] = radio["order"]["next_hop"], packet["frame"] + _wait_frames(fact)
+            fact["tries"] = min(fact["tries"] + 1, MOST_DOUBLINGS)
+            packet["note_count"] += 1
+            if not used:
+                note_asked(radio, wide(packet["frame"]))
+            used += size
+    return used
+
+
+@native_borrowing
+def take_fact(radios: Radios, relay: int, sender: int, data: Octets) -> tuple[bool, bool]:
+    """Says whether the next hop may acknowledge it, and whether that is a gateway to which it is news.
+
+    A fact that comes from a neighbour just as it last did is one whose acknowledgement was lost. One that has
+    been round a loop has another count of passes. Next hops form loops for a moment after any cut.
+    """
+    radio, head = radios.each[relay], record_at(data, ITEM_BYTES, FACT_HEAD)
+    digest = _mix(_mix(0x811C9DC5, sender), wide(head["origin"]))
+    digest = _mix(_mix(digest, wide(head["frame"])), wide(head["tag"]) // FOREMOST)
+    for byte in data[ITEM_BYTES + FACT_HEAD_BYTES :]:
+        digest = _mix(digest, wide(byte))
+    place, digest = digest % RECENT_FACTS, _mix(digest, wide(head["tag"]))
+    if radio["recent_facts"][place] == digest:
+        return True, False
+    arrived = radio["order"]["next_hop"] == radios.numbers[relay]
+    if not (arrived or hold_fact(radios, relay, data, 1)):
+        return False, False
+    radio["recent_facts"][place] = digest
+    return True, bool(arrived)
+
+
+@native_borrowing
+def acknowledge(radios: Radios, relay: int, packet: np.void, notes: int) -> None:
+    """The facts among so many of the packet's first notes."""
+    address = new_item(radios, ACK, 0, wide(packet["relay"]), ACK_BYTES)
+    at = address % len(radios.store) + ITEM_BYTES
+    radios.store[at], radios.store[at + 1] = packet["count"], notes
+    push(radios.queues, radios.each[relay], relay, ACK, address, 1)
+
+
+@native_borrowing
+def hear_ack(radios: Radios, relay: int, sender: int, body: Octets) -> None:
+    radio, held, kept = radios.each[relay], radios.facts[relay], 0
+    note_answered(radio, sender)
+    for place in range(radio["facts"]):
+        fact = held[place]
+        if not (
+            fact["tries"] and fact["hop"] == sender and fact["packet"] == body[0] and fact["place"] < body[1]
+        ):
+            held[kept] = fact
+            kept += 1
+    radio["facts"] = kept
+
+
+@native_borrowing
+def _drop_stale(radios: Radios, relay: int, frame: int) -> None:
+    radio, held, kept = radios.each[relay], radios.facts[relay], 0
+    for place in range(radio["facts"]):
+        if frame - held[place]["frame"] <= OLDEST_FRAMES:
+            if kept < place:
+                held[kept] = held[place]
+            kept += 1
+    radio["facts"] = kept
+
+
+@native_borrowing
+def _sendable(radio: np.void) -> int:
+    """How many a radio holds, or none while it has no next hop."""
+    return wide(radio["facts"] * (radio["order"]["next_hop"] != NOBODY))
+
+
+@native_borrowing
+def _is_due(radio: np.void, fact: np.void, frame: int) -> bool:
+    return bool(fact["due_frame"] <= frame or fact["hop"] != radio["order"]["next_hop"])
+
+
+@native_borrowing
+def _wait_frames(fact: np.void) -> int:
+    return FIRST_WAIT_FRAMES << wide(fact["tries"])
+
+
+@native_borrowing
+def _mix(digest: int, number: int) -> int:
+    """A step of FNV-1a. The sender needs its own, or it would cancel the origin of a fact about itself."""
+    return (digest ^ number) * 0x01000193 & 0xFFFFFFFF

@@ -1,0 +1,85 @@
+"""The records of `radio` as numpy types, and the copying that compiled code needs for them."""
+
+import re
+from collections.abc import Callable
+from struct import Struct
+from typing import Any, cast
+
+import numba
+import numpy as np
+from numba.core import cgutils
+from numba.cpython.unsafe.numbers import trailing_zeros
+from numba.extending import intrinsic
+from numpy.typing import NDArray
+
+from lanterncast.protocol.mac import radio
+from lanterncast.system.native import native_borrowing
+from lanterncast.video.stream import packets
+
+Octets = NDArray[np.uint8]
+wide = cast(Callable[[Any], int], np.int64)
+"""A narrow field as a plain number. numba would compile a function again for each width."""
+lowest_bit = cast(Callable[[int], int], trailing_zeros)
+"""In compiled code: the position of the lowest bit that is set."""
+nearest = native_borrowing(radio.nearest)
+
+
+def _record(layout: Struct, names: str) -> np.dtype[np.void]:
+    """A string of bytes is taken for 16-bit numbers."""
+    fields = zip(names.split(), re.findall(r"(\d*)([A-Za-z])", layout.format), strict=True)
+    return np.dtype([(name, f"<{int(size) // 2}u2" if size else "<" + code) for name, (size, code) in fields])
+
+
+ITEM = _record(radio.ITEM, "route kind target size")
+SLOT = _record(radio.SLOT, "slot layer")
+FLOOD_HEAD = _record(radio.FLOOD_HEAD, "serial position wards")
+FACT_HEAD = _record(radio.FACT_HEAD, "origin frame tag")
+ORDER = _record(radio.ORDER, " ".join(radio.Order._fields))
+INBOX = _record(
+    radio.INBOX, "clock_ns heard stamp stamp_rest epoch frame lease thinking events overtaken overtaken_rest"
+)
+READING = _record(
+    radio.READING,
+    "sender boot packets bound rate rate_bound frame nominal_ns arrival_ns apart_ns spread lean",
+)
+BACKLOG = _record(radio.BACKLOG, "first second")
+FLOW = _record(radio.FLOW, "waiting waiting_age newest whole_age whole")
+PREFIX = _record(packets.PREFIX, "born offset")
+HEARD = _record(radio.HEARD, "sender packets missed frame promised firsts runs run_frames")
+RUN = _record(radio.RUN, "route kind target size")
+ENVELOPE = _record(radio.ENVELOPE, "relay size")
+
+ITEM_BYTES, SLOT_BYTES, ORDER_BYTES, RUN_BYTES = ITEM.itemsize, SLOT.itemsize, ORDER.itemsize, RUN.itemsize
+INBOX_BYTES, READING_BYTES, HEARD_BYTES = INBOX.itemsize, READING.itemsize, HEARD.itemsize
+FACT_HEAD_BYTES, FLOW_BYTES, PREFIX_BYTES = FACT_HEAD.itemsize, FLOW.itemsize, PREFIX.itemsize
+BACKLOG_BYTES, ENVELOPE_BYTES, FLOOD_HEAD_BYTES = BACKLOG.itemsize, ENVELOPE.itemsize, FLOOD_HEAD.itemsize
+
+
+def _place(context: Any, builder: Any, kind: Any, data: Any, at: Any) -> Any:
+    return builder.gep(context.make_array(kind)(context, builder, data).data, [at])
+
+
+@intrinsic
+def _record_at(context: Any, data: Any, at: Any, kind: Any) -> Any:
+    def build(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        place = _place(context, builder, signature.args[0], *arguments[:2])
+        return builder.bitcast(place, context.get_value_type(signature.return_type))
+
+    return kind.dtype(data, numba.int64, kind), build
+
+
+record_at = cast(Callable[[Octets, int, np.dtype[np.void]], np.void], _record_at)
+"""In compiled code: the record that lies at an offset of a byte array, unchecked and not copied."""
+
+
+@intrinsic
+def _copy(context: Any, target: Any, to: Any, source: Any, at: Any, size: Any) -> Any:
+    def build(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        into, out_of = (_place(context, builder, signature.args[k], *arguments[k : k + 2]) for k in (0, 2))
+        cgutils.raw_memmove(builder, into, out_of, arguments[4], 1)
+
+    return numba.void(target, numba.int64, source, numba.int64, numba.int64), build
+
+
+copy = cast(Callable[[Octets, int, Octets, int, int], None], _copy)
+"""In compiled code, unchecked: to an offset of one byte array, from an offset of another, so many bytes."""

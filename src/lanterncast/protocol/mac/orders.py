@@ -1,0 +1,170 @@
+"""Checking relays' orders, and putting them in force. A *batch* is a run of orders, each in an envelope."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from lanterncast.protocol.mac.buffer import drop_unsent, give_up_holes, give_up_late, inject, stock
+from lanterncast.protocol.mac.facts import hold_fact
+from lanterncast.protocol.mac.fields import (
+    ENVELOPE,
+    ENVELOPE_BYTES,
+    FACT_HEAD_BYTES,
+    FLOOD_HEAD_BYTES,
+    ITEM,
+    ITEM_BYTES,
+    ORDER,
+    ORDER_BYTES,
+    PREFIX_BYTES,
+    SLOT,
+    SLOT_BYTES,
+    Octets,
+    copy,
+    record_at,
+    wide,
+)
+from lanterncast.protocol.mac.filters import is_new_flood, take_stamp
+from lanterncast.protocol.mac.floods import push_flood
+from lanterncast.protocol.mac.radio import (
+    ALERT,
+    CALL,
+    FACT,
+    FLOOD,
+    HEADER_BYTES,
+    MAX_FACT_BYTES,
+    MAX_NOTE_BYTES,
+    MAX_ORDER_FRAMES,
+    NO_TURN,
+    NOTE_HEADER_BYTES,
+    OFFER,
+    STAMP_BYTES,
+    TABLE,
+    VIDEO,
+)
+from lanterncast.protocol.mac.state import Radios, push, store_item
+from lanterncast.system.native import native_borrowing
+
+
+@native_borrowing
+def make_batch(
+    radios: Radios, data: Octets, relays: NDArray[np.int64], ends: NDArray[np.int64], batch: Octets
+) -> int:
+    """Fills `batch` with the sound ones of the orders that end at `ends`, and returns its length."""
+    size = begin = 0
+    for k in range(len(relays)):
+        if _is_sound(radios, data[begin : ends[k]]):
+            envelope = record_at(batch, size, ENVELOPE)
+            envelope["relay"], envelope["size"] = relays[k], ends[k] - begin
+            copy(batch, size + ENVELOPE_BYTES, data, begin, ends[k] - begin)
+            size += ENVELOPE_BYTES + ends[k] - begin
+        begin = ends[k]
+    return size
+
+
+@native_borrowing
+def take_batch(radios: Radios, batch: Octets, frame: int) -> None:
+    """Call at the start of every frame: standing orders move on, and the batch's replace them.
+
+    Of the order of a relay that is elsewhere, only the video is noted.
+    """
+    for radio in radios.each:
+        move_on(radio["order"])
+    at = 0
+    while at < len(batch):
+        envelope = record_at(batch, at, ENVELOPE)
+        at += ENVELOPE_BYTES + envelope["size"]
+        relay, data = radios.rows[envelope["relay"]], batch[at - envelope["size"] : at]
+        if relay < 0:
+            _stock_video(radios, data, frame)
+        elif radios.each[relay]["live"]:
+            _take_order(radios, relay, data, frame)
+
+
+@native_borrowing
+def move_on(order: np.void) -> None:
+    """By a frame."""
+    if order["frames"]:
+        order["frames"] -= 1
+        order["start_ns"] += order["length_ns"]
+        order["frame"] += 1
+        order["lease"] -= order["lease"] > 0
+        order["lapsed"] += order["lapsed"] > 0
+        if order["turn_wait"] != NO_TURN:
+            order["turn_wait"] = (order["turn_wait"] or order["cycle"]) - 1
+
+
+@native_borrowing
+def read_slots(data: Octets, slots: NDArray[np.void]) -> int:
+    """Of an order. Returns where its items begin."""
+    at = ORDER_BYTES
+    for place in range(record_at(data, 0, ORDER)["slot_count"]):
+        slots[place] = record_at(data, at, SLOT)
+        at += SLOT_BYTES
+    return at
+
+
+@native_borrowing
+def _stock_video(radios: Radios, data: Octets, frame: int) -> None:
+    at = ORDER_BYTES + record_at(data, 0, ORDER)["slot_count"] * SLOT_BYTES
+    while at < len(data):
+        item = record_at(data, at, ITEM)
+        if item["route"] == VIDEO:
+            stock(radios, data[at : at + ITEM_BYTES + item["size"]], frame)
+        at += ITEM_BYTES + item["size"]
+
+
+@native_borrowing
+def _take_order(radios: Radios, relay: int, data: Octets, frame: int) -> None:
+    radio, order = radios.each[relay], record_at(data, 0, ORDER)
+    for layer in range(1, radios.layer_count + 1):  # One that is not sending has no other occasion.
+        give_up_holes(radios, relay, layer, frame)
+        give_up_late(radios, relay, layer, frame)
+    radio["order"], radio["layers"] = order, order["layers"]
+    take_stamp(radio, order["stamp"], order["stamp_rest"])
+    if order["next_hop"] == radios.numbers[relay]:  # Its uplink is back, so nobody would acknowledge them.
+        radio["facts"] = 0
+    for layer in range(order["layers"] + 1, radios.layer_count + 1):
+        drop_unsent(radios, relay, layer)
+    at = read_slots(data, radios.slots[relay])
+    while at < len(data):
+        item = record_at(data, at, ITEM)
+        route, size = wide(item["route"]), ITEM_BYTES + item["size"]
+        if route == VIDEO:
+            inject(radios, relay, data[at : at + size], frame)
+        elif route in (ALERT, FACT):
+            hold_fact(radios, relay, data[at : at + size], 0)
+        elif route != FLOOD:
+            push(radios.queues, radio, relay, route, store_item(radios, data[at : at + size]), 1)
+        elif is_new_flood(radio, data, at + ITEM_BYTES):
+            push_flood(radios, radio, relay, store_item(radios, data[at : at + size]))
+        at += size
+
+
+@native_borrowing
+def _is_sound(radios: Radios, data: Octets) -> bool:
+    if len(data) < ORDER_BYTES:
+        return False
+    order, frame_slots = record_at(data, 0, ORDER), radios.slots.shape[1]
+    at = ORDER_BYTES + order["slot_count"] * SLOT_BYTES
+    if at > len(data) or order["slot_count"] > frame_slots or order["turn_slot"] >= frame_slots:
+        return False
+    if order["frames"] > MAX_ORDER_FRAMES or order["layers"] > radios.layer_count:
+        return False
+    for place in range(order["slot_count"]):
+        slot = record_at(data, ORDER_BYTES + place * SLOT_BYTES, SLOT)
+        if slot["slot"] >= frame_slots or not 1 <= slot["layer"] <= radios.layer_count:
+            return False
+    most_note = min(MAX_NOTE_BYTES, radios.slot_bytes - HEADER_BYTES - STAMP_BYTES - NOTE_HEADER_BYTES)
+    while at + ITEM_BYTES <= len(data):
+        item = record_at(data, at, ITEM)
+        if item["route"] in (ALERT, FACT):
+            sound = FACT_HEAD_BYTES <= item["size"] <= MAX_FACT_BYTES
+        elif item["route"] == VIDEO:
+            sound = 1 <= item["kind"] <= radios.layer_count and item["target"] >= 0
+            sound &= PREFIX_BYTES <= item["size"] <= radios.payload_bytes
+        else:
+            sound = item["route"] in (FLOOD, CALL, TABLE, OFFER)
+            sound &= FLOOD_HEAD_BYTES * (item["route"] == FLOOD) <= item["size"] <= most_note
+        if not sound:
+            return False
+        at += ITEM_BYTES + item["size"]
+    return bool(at == len(data))

@@ -1,0 +1,69 @@
+"""Link reports and asks as they travel on the air. Each fits beside a full video payload.
+
+A fact is state, not an event: a later one on the same subject replaces it.
+"""
+
+import math
+from collections.abc import Sequence
+
+from lanterncast.protocol.mac.radio import FACT_HEAD, FOREMOST, MAX_FACT_BYTES, PASSES, SUBJECT_SHIFT, nearest
+from lanterncast.protocol.messages.cable import AskFact, Fact, Light, LinksFact, LinkState
+from lanterncast.protocol.messages.notes import ASKS, LINKS
+
+SHORT = 2 * FOREMOST
+"""A fact's tag is its page, above the `Light`, this bit and those that radios read."""
+PAGE_LINKS = 6
+
+UNJUDGED, DOWN = 31, 30
+"""A link's byte is a level, times 8, plus the doublings of its sample. The other levels are rates of loss."""
+LEAST_LOSS, LOSS_STEP, LEAST_SAMPLE = 0.003, 1.228, 8
+VIEWER_STEPS_PER_DOUBLING = 8
+
+
+def head(
+    origin: int, frame: int, page: int, light: Light, repeat: int, short: bool = False, foremost: bool = False
+) -> bytes:
+    tag = page << SUBJECT_SHIFT | (2 * light + short) * SHORT | foremost * FOREMOST | repeat % PASSES
+    return FACT_HEAD.pack(origin, frame & 0xFFFF, tag)
+
+
+def link_byte(state: LinkState | None) -> int:
+    if state is None or state.loss >= 1:
+        return (UNJUDGED if state is None else DOWN) << 3
+    level = round(math.log(state.loss / LEAST_LOSS, LOSS_STEP)) + 1 if state.loss else 0
+    return max(0, min(level, DOWN - 1)) << 3 | min(7, (state.packets // (2 * LEAST_SAMPLE)).bit_length())
+
+
+def ask_summary(asks: Sequence[int], viewers: int, layer_count: int) -> bytes:
+    """The viewers on a log scale, then a few bits a layer: how many access points ask for it."""
+    bits = _count_bits(layer_count)
+    counts = sum(min(2**bits - 1, asks.count(layer + 1)) << bits * layer for layer in range(layer_count))
+    scaled = min(255, round(math.log2(1 + viewers) * VIEWER_STEPS_PER_DOUBLING))
+    return bytes([scaled]) + counts.to_bytes((bits * layer_count + 7) // 8, "little")
+
+
+def read_fact(kind: int, body: bytes, now: int, layer_count: int) -> Fact | None:
+    if len(body) <= FACT_HEAD.size:
+        return None
+    origin, low_bits, tag = FACT_HEAD.unpack_from(body)
+    frame, rest = nearest(low_bits, now), body[FACT_HEAD.size :]
+    if kind == LINKS:
+        links, light = tuple(map(_link_state, rest)), Light(tag // (2 * SHORT) % len(Light))
+        return LinksFact(origin, frame, (tag >> SUBJECT_SHIFT) * PAGE_LINKS, links, light, bool(tag & SHORT))
+    if kind == ASKS:
+        counts, bits = int.from_bytes(rest[1:], "little"), _count_bits(layer_count)
+        asks = tuple((counts >> bits * layer) % 2**bits for layer in range(layer_count))
+        return AskFact(origin, frame, asks, round(2 ** (rest[0] / VIEWER_STEPS_PER_DOUBLING)) - 1)
+    return None
+
+
+def _count_bits(layer_count: int) -> int:
+    """Four, or as many as fit a fact."""
+    return min(4, 8 * (MAX_FACT_BYTES - FACT_HEAD.size - 1) // layer_count)
+
+
+def _link_state(byte: int) -> LinkState | None:
+    level, packets = byte >> 3, LEAST_SAMPLE << (byte & 7)
+    if level >= DOWN:
+        return LinkState(1, packets) if level == DOWN else None
+    return LinkState(round(LEAST_LOSS * LOSS_STEP ** (level - 1), 4) if level else 0, packets)

@@ -1,0 +1,82 @@
+"""The signatures on plans: Ed25519, under a *plan key* that only controllers and head-ends hold.
+
+The leader signs each commit that it sends a head-end, and the head-end signs each chunk that it cuts from
+one, and its copy of the orders. The operator's page signs what it asks for. A roof has only the public half.
+
+The emulator has no keys. Zeros of the same length stand in, and its relays never load `cryptography`.
+"""
+
+from hashlib import sha256
+from typing import Any, TypeVar
+
+import msgspec
+from msgspec.structs import replace
+
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.standing_orders import Request, StandingOrders
+from lanterncast.protocol.messages.cable import Choice, Commit, Committed, HeadEndStatus
+
+SIGNATURE_BYTES = 64
+CHUNK_USE, COMMIT_USE = b"lanterncast chunk 1", b"lanterncast commit 1"
+REQUEST_USE, CHOICE_USE, COPY_USE = b"lanterncast request 1", b"lanterncast choice 1", b"lanterncast orders 1"
+"""What is signed begins with one of these, so that none can pass for another."""
+
+Signed = TypeVar("Signed", bound=Committed | Request | Choice | HeadEndStatus)
+
+
+def signing_key(plan_key: bytes, mesh: Mesh) -> bytes:
+    """Each mesh has its own, since a row of an earlier one may be another relay's. No key gives none."""
+    return plan_key and sha256(b"signing " + plan_key + mesh.fingerprint.encode()).digest()
+
+
+def public_key(private: bytes) -> bytes:
+    from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+    return Ed25519PrivateKey.from_private_bytes(private).public_key().public_bytes_raw()
+
+
+def signature_of(data: bytes, private: bytes | None) -> bytes:
+    if not private:
+        return bytes(SIGNATURE_BYTES)
+    from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+    return Ed25519PrivateKey.from_private_bytes(private).sign(data)
+
+
+def is_genuine(data: bytes, signature: bytes, public: bytes | None) -> bool:
+    if public is None:
+        return True
+    from cryptography.exceptions import InvalidSignature
+    from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+
+    try:
+        Ed25519PublicKey.from_public_bytes(public).verify(signature, data)
+    except InvalidSignature:
+        return False
+    return True
+
+
+def signed(message: Signed, private: bytes | None) -> Signed:
+    return replace(message, signature=signature_of(_words(message), private)) if private else message
+
+
+def is_signed(message: Signed, private: bytes | None) -> bool:
+    return not private or is_genuine(_words(message), message.signature, public_key(private))
+
+
+def _words(message: Committed | Request | Choice | HeadEndStatus) -> bytes:
+    match message:
+        case Committed(commit, nonce):
+            return COMMIT_USE + _canonical((commit, nonce), tuple[Commit, int])
+        case Request():
+            return REQUEST_USE + _canonical(replace(message, signature=b""), Request)
+        case Choice(source, at_ns):
+            return CHOICE_USE + _canonical((source, at_ns), tuple[int | None, int])
+        case HeadEndStatus(serial=serial, orders=orders):
+            return COPY_USE + _canonical((serial, orders), tuple[int, StandingOrders | None])
+
+
+def _canonical(value: object, shape: Any) -> bytes:
+    """It is read back first, since a cable turns a whole number into a float where one is due."""
+    read_back = msgspec.msgpack.decode(msgspec.msgpack.encode(value), type=shape)
+    return msgspec.msgpack.encode(read_back, order="deterministic")

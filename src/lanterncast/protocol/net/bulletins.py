@@ -1,0 +1,94 @@
+"""What the controllers and head-ends know, as they tell it to any observer that holds the cluster's secret.
+
+Invariant: observing changes nothing in a node, and no node waits for an observer. Each bulletin stands alone,
+so one that is dropped costs only time.
+"""
+
+import asyncio
+import socket
+import zlib
+from collections.abc import Callable
+from contextlib import suppress
+
+import msgspec
+from msgspec import Struct
+
+from lanterncast.model.mesh import Link
+from lanterncast.protocol.net.config import Address
+from lanterncast.protocol.net.connections import dial
+from lanterncast.protocol.net.processes import first_of
+from lanterncast.protocol.net.reporting import Note
+from lanterncast.protocol.net.transport import Channel
+
+OBSERVER = "observer"
+"""What one dials a node's cable port as."""
+EVERY_S = 0.5
+LOSS_STEPS = 1000
+
+
+class Verdicts(Struct, frozen=True, array_like=True):
+    """What only a leader works out."""
+
+    dead: frozenset[int]
+    cut: frozenset[Link]
+    unfed: frozenset[int]
+    """The gateways that are alive, but get no video by cable."""
+    losses: list[int]
+    """In `LOSS_STEPS`. For each link in sorted order, from its first relay and then back."""
+
+
+class Survey(Struct, frozen=True, array_like=True):
+    """What a controller has heard of the mesh."""
+
+    mesh_digest: str
+    frame: int
+    epoch: int
+    """The newest that a gateway has run."""
+    is_fed: bool
+    """Whether any gateway has video."""
+    dark: frozenset[int]
+    """The relays whose last word was that they have none."""
+    asks: tuple[int, ...]
+    viewers: tuple[int, ...]
+    """For each access point, roughly."""
+    verdicts: Verdicts | None
+    is_cabled: bool = True
+    """Whether it hears any gateway. Nobody leads who does not."""
+
+
+class Bulletin(Struct, frozen=True, array_like=True):
+    run_id: str
+    notes: list[Note]
+    """The node's last on each subject."""
+    survey: Survey | None
+
+
+_decode = msgspec.msgpack.Decoder(Bulletin).decode
+
+
+async def publish(connection: socket.socket, write: Callable[[], Bulletin | None]) -> None:
+    """Until the observer has gone."""
+
+    async def keep_sending() -> None:
+        while True:
+            if not channel.unsent_bytes and (bulletin := write()):
+                channel.send(zlib.compress(msgspec.msgpack.encode(bulletin), 1))
+            await asyncio.sleep(EVERY_S)
+
+    channel = Channel[None](None, lambda _: None)
+    await channel.open(connection)
+    await first_of(channel.until_closed(), keep_sending())
+
+
+async def subscribe(node: Address, secret: str, hear: Callable[[Bulletin], None]) -> None:
+    """Until cancelled, through any restart of the node."""
+
+    def take(data: bytes) -> None:
+        with suppress(zlib.error, msgspec.DecodeError):
+            hear(_decode(zlib.decompress(data)))
+
+    while True:
+        channel = Channel[bytes](bytes, take)
+        await channel.open(await dial(node, secret, OBSERVER))
+        await channel.until_closed()
+        await asyncio.sleep(EVERY_S)

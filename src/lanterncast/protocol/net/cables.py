@@ -1,0 +1,209 @@
+"""The cables between the head-ends, the controllers and the gateways.
+
+Each node dials those that come before it in that order, and by number, except that gateways have no cables
+to each other. A message for a peer that is away, or too far behind, is dropped: the protocol sends it again.
+
+Reports, statuses, commits, alarms, heartbeats and the witness's rises go round a broken cable (`routes`).
+Video does not, and nor do claims and grants, by which a head-end judges its own cables.
+"""
+
+import asyncio
+import socket
+from collections import deque
+from collections.abc import Callable, Mapping
+from functools import partial
+from itertools import chain, takewhile
+
+from lanterncast.model.standing_orders import Request
+from lanterncast.protocol.messages.cable import (
+    CONTROLLER,
+    DRAINING,
+    GATEWAY,
+    HEAD_END,
+    LEAN,
+    Alarm,
+    Choice,
+    Committed,
+    Feed,
+    HeadEndStatus,
+    Heartbeat,
+    Message,
+    Report,
+    Rise,
+    is_among,
+    kind_of,
+)
+from lanterncast.protocol.net.bulletins import OBSERVER, Bulletin, Survey, publish
+from lanterncast.protocol.net.config import Address, Cluster
+from lanterncast.protocol.net.connections import REDIAL_S, dial, listen, serve
+from lanterncast.protocol.net.fec_channel import FecChannel
+from lanterncast.protocol.net.reporting import Cabled, last_notes, tell_conductor
+from lanterncast.protocol.net.request_line import OPERATOR, listen_to_operator
+from lanterncast.protocol.net.routes import BEAT_S, MISSED_BEATS, Beat, Route, Routed, Routes
+from lanterncast.protocol.net.transport import Channel, packed
+
+MAX_BACKLOG_BYTES = 256 << 10
+ROUTED = (Report, HeadEndStatus, Committed, Alarm, Heartbeat, Rise)
+KEPT_BEATS = 3 * MISSED_BEATS
+"""What was sent before a cut was noticed, and news of it had spread, goes again by the new route."""
+
+Carried = Message | Beat | Routed
+
+
+class Cables:
+    def __init__(
+        self, cluster: Cluster, kind: str, index: int, on_message: Callable[[Message], None]
+    ) -> None:
+        self.isolated = False
+        """While set, nothing goes in or out."""
+        self.cut: frozenset[str] = frozenset()
+        """The same for these kinds of peer, and for the cables to these peers."""
+        self.survey: Callable[[], Survey | None] = lambda: None
+        """For a controller's bulletins."""
+        self.hear_operator: Callable[[Request | Choice], None] = lambda _: None
+        self._cluster = cluster
+        self._name = f"{kind} {index}"
+        self._on_message = on_message
+        self._peers: dict[str, Channel[Carried]] = {}
+        self._lean: set[str] = set()
+        """The gateways whose lines, by their last reports, have no room for a copy of anything."""
+        self._strangers: set[str] = set()
+        self._routes = Routes(self._name)
+        self._detours: Mapping[str, Route] = {}
+        self._kept: deque[list[tuple[str, Message]]] = deque([[]], maxlen=KEPT_BEATS)
+
+    async def run(self) -> None:
+        """Keeps every cable of this node connected, until cancelled."""
+        cluster = self._cluster
+        self._tell_peers()
+        places = {
+            f"{HEAD_END} {head_end_index}": address
+            for head_end_index, address in enumerate(cluster.head_ends)
+        }
+        places |= {f"{CONTROLLER} {index}": place.cable for index, place in enumerate(cluster.controllers)}
+        dialled = dict(takewhile(lambda place: place[0] != self._name, places.items()))
+        listener = listen(places[self._name]) if self._name in places else None
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._keep_beating())
+            if listener:
+                tasks.create_task(serve(listener, cluster.secret, self._admit))
+            for name, address in dialled.items():
+                tasks.create_task(self._keep_dialling(name, address))
+
+    @property
+    def reached(self) -> set[str]:
+        """As `Routes.reached`."""
+        return self._routes.reached
+
+    def take_strangers(self) -> set[str]:
+        """The nodes of other runs that have dialled since the last call."""
+        strangers, self._strangers = self._strangers, set()
+        return strangers
+
+    @property
+    def kin(self) -> int:
+        """As `Routes.kin`."""
+        return self._routes.kin
+
+    def send(self, to: str, message: Message) -> None:
+        """To the peer of that name, or to every peer of that kind."""
+        if self.isolated:
+            return
+        detours: Mapping[str, Route] = {}
+        if isinstance(message, ROUTED):
+            detours = self._detours
+            self._kept[-1].append((to, message))
+            self._send_round(detours, to, message)
+        data, cap = packed(message), message.cap if isinstance(message, Feed) else None
+        for name in self._peers:
+            if is_among(name, (to,)) and name not in detours:
+                if cap == DRAINING:
+                    self._peers[name].give_up_lost()
+                self._put(name, data, once=cap == LEAN if isinstance(message, Feed) else name in self._lean)
+
+    def _send_round(self, detours: Mapping[str, Route], to: str, message: Message) -> None:
+        for name, route in detours.items():
+            if is_among(name, (to,)) and not self._is_blocked(name):
+                self._put(route[0], packed(Routed(self._name, route[1:], message)))
+
+    def _put(self, name: str, data: bytes, *, once: bool = False) -> None:
+        channel = self._peers.get(name)
+        if channel and not self._is_blocked(name) and channel.unsent_bytes < MAX_BACKLOG_BYTES:
+            (channel.send_once if once else channel.send_packed)(data)
+
+    def _is_blocked(self, name: str) -> bool:
+        return self.isolated or is_among(name, self.cut)
+
+    async def _keep_beating(self) -> None:
+        while True:
+            self.beat()
+            await asyncio.sleep(BEAT_S)
+
+    def beat(self) -> None:
+        """`run` calls this every `BEAT_S`."""
+        for name, beat in self._routes.beat(self._is_blocked).items():
+            channel = self._peers[name]
+            (channel.send_once if name in self._lean else channel.send_packed)(packed(beat))
+        before, self._detours = self._detours, self._routes.detours
+        if opened := {name: route for name, route in self._detours.items() if route != before.get(name)}:
+            for to, message in chain.from_iterable(self._kept):
+                self._send_round(opened, to, message)
+        self._kept.append([])
+
+    async def _keep_dialling(self, name: str, address: Address) -> None:
+        own_name = self._cluster.caller_name(self._name)
+        while True:
+            await self._carry(name, await dial(address, self._cluster.secret, own_name))
+            await asyncio.sleep(REDIAL_S)  # A dying peer's port can outlast its connections.
+
+    async def _admit(self, caller_name: str, connection: socket.socket) -> None:
+        if (name := self._cluster.name_in_run(caller_name)) == OPERATOR:
+            await listen_to_operator(connection, self.hear_operator)
+        elif name:
+            await self._carry(name, connection)
+        elif caller_name == OBSERVER:
+            await publish(connection, self._bulletin)
+        else:
+            self._strangers |= {caller_name.partition("@")[0]} - {OPERATOR}
+            connection.close()
+
+    def _bulletin(self) -> Bulletin | None:
+        is_cut_off = self.isolated or CONTROLLER in self.cut
+        return None if is_cut_off else Bulletin(self._cluster.run_id, last_notes(), self.survey())
+
+    async def _carry(self, name: str, connection: socket.socket) -> None:
+        channel = FecChannel[Carried](Carried, partial(self.receive, name))
+        near = connection.family == socket.AF_UNIX
+        await channel.open(connection)
+        self.plug(name, channel, near=near)
+        await channel.until_closed()
+        if self._peers.get(name) is channel:
+            del self._peers[name]
+            self._routes.disconnect(name)
+            self._tell_peers()
+
+    def plug(self, name: str, channel: Channel[Carried], *, near: bool) -> None:
+        """Whatever comes on the channel must be given to `receive`."""
+        if name in self._peers:
+            self._peers[name].close()
+        self._peers[name] = channel
+        self._routes.connect(name, near=near)
+        self._tell_peers()
+
+    def _tell_peers(self) -> None:
+        if not self._name.startswith(GATEWAY):
+            tell_conductor(Cabled(frozenset(self._peers)))
+
+    def receive(self, name: str, message: Carried) -> None:
+        if isinstance(message, Beat):
+            self._routes.hear(name, message)
+        elif self._is_blocked(name):
+            return
+        elif not isinstance(message, Routed):
+            if isinstance(message, Report):
+                (self._lean.add if message.feed_cap in (DRAINING, LEAN) else self._lean.discard)(name)
+            self._on_message(message)
+        elif ahead := message.ahead:
+            self._put(ahead[0], packed(Routed(message.sender, ahead[1:], message.message)))
+        elif kind_of(message.sender) not in self.cut:
+            self._on_message(message.message)

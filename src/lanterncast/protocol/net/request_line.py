@@ -1,0 +1,53 @@
+"""The line on which an operator's service reaches the controllers and head-ends, at their cable ports.
+
+Invariant: each node is sent the newest message when that changes, and when a connection to it is made.
+Nothing comes back on it: the answer to a request is read in the store.
+"""
+
+import asyncio
+import socket
+from collections.abc import Callable, Iterable
+
+from lanterncast.model.standing_orders import Request
+from lanterncast.protocol.messages.cable import Choice
+from lanterncast.protocol.net.config import Address, Cluster
+from lanterncast.protocol.net.connections import REDIAL_S, dial
+from lanterncast.protocol.net.processes import first_of
+from lanterncast.protocol.net.transport import Channel, packed
+
+OPERATOR = "operator"
+"""What it dials as."""
+
+
+class RequestLine:
+    def __init__(self) -> None:
+        self._newest = b""
+        self._channels: set[Channel[None]] = set()
+
+    def send(self, message: Request | Choice) -> None:
+        self._newest = packed(message)
+        for channel in self._channels:
+            channel.send_packed(self._newest)
+
+    async def run(self, cluster: Cluster, nodes: Iterable[Address]) -> None:
+        """Until cancelled, through any restart of the nodes."""
+
+        async def keep_open(node: Address) -> None:
+            while True:
+                channel = Channel[None](None, lambda _: None)
+                await channel.open(await dial(node, cluster.secret, cluster.caller_name(OPERATOR)))
+                self._channels.add(channel)
+                try:
+                    channel.send_packed(self._newest)
+                    await channel.until_closed()
+                finally:
+                    self._channels.discard(channel)
+                await asyncio.sleep(REDIAL_S)
+
+        await first_of(*map(keep_open, nodes))
+
+
+async def listen_to_operator(connection: socket.socket, hear: Callable[[Request | Choice], None]) -> None:
+    """Until it has gone."""
+    await (channel := Channel[Request | Choice](Request | Choice, hear)).open(connection)
+    await channel.until_closed()

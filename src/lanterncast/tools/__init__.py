@@ -1,0 +1,1 @@
+"""The operator's tools: the pages, the audit, maps and advice."""

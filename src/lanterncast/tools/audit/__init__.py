@@ -1,0 +1,6 @@
+"""The promises, checked from a record alone."""
+
+from lanterncast.tools.audit.report import Breach, Report
+from lanterncast.tools.audit.run import Audit, examine, run_audit
+
+__all__ = ["Audit", "Breach", "Report", "examine", "run_audit"]

@@ -1,0 +1,204 @@
+"""What the operator's orders promise: a drained relay sends no video, and no order costs a base picture."""
+
+import dataclasses
+from collections.abc import Iterator
+
+import numpy as np
+
+from lanterncast.model.alteration import differences
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.mesh_file import load_mesh
+from lanterncast.model.world import Why
+from lanterncast.tools.audit.beyond_the_air import without_disks
+from lanterncast.tools.audit.commits import Commits
+from lanterncast.tools.audit.extent import Extent
+from lanterncast.tools.audit.history import History
+from lanterncast.tools.audit.outages import MAX_OUTAGE_S
+from lanterncast.tools.audit.paths import Paths, running_from
+from lanterncast.tools.audit.report import Clause, Drain, Findings
+from lanterncast.tools.audit.shelf import Running
+from lanterncast.tools.audit.shortfalls import FAILING
+from lanterncast.tools.audit.spans import (
+    FOREVER,
+    Span,
+    covers,
+    intersect,
+    lasting,
+    subtract,
+    union,
+    value_at,
+)
+from lanterncast.tools.audit.window import Sent
+
+LOSSY = "its path lost enough to cost a picture by itself"
+NO_DISKS = "the controllers said that their disks took no writes"
+
+
+class Maintenance:
+    def __init__(self, extent: Extent, history: History, commits: Commits, findings: Findings) -> None:
+        self._history, self._commits, self._findings, self._mesh = history, commits, findings, history.mesh
+        self._limit = self._mesh.radio.frames(MAX_OUTAGE_S)
+        situations = list(lasting(history.situations))
+        self._with_majority = union((start, end) for start, end, now in situations if now.majority)
+        self._on_air = union((start, end) for start, end, now in situations if now.reachable)
+        self._able = intersect(self._with_majority, self._on_air)
+        """When a new plan could be committed and started."""
+        self.no_disks = without_disks(extent, history)
+
+    def check_silence(self, sent: Sent, unknown: list[Span]) -> None:
+        """A drain has 3 s to take hold, once there is a majority.
+
+        It holds at once in a plan that marks it, and in that plan's rescue.
+        """
+        for relay, spans in self._history.drained.items():
+            rows = np.flatnonzero((sent.relay == relay) & (sent.seq >= 0))
+            if not len(rows):
+                continue
+            due = subtract(union((self._surely_due(start), end) for start, end in spans), unknown)
+            late = [
+                covers(due, frame) or (covers(spans, frame) and self._marks(epoch, relay))
+                for frame, epoch in zip(sent.frame[rows].tolist(), sent.epoch[rows].tolist(), strict=True)
+            ]
+            if self.no_disks:
+                owed = union((self._deadline(start, self._able), end) for start, end in spans)
+                frames = set(sent.frame[rows[np.logical_not(late)]].tolist())
+                self._pass_over(Clause.DRAINED, NO_DISKS, sum(covers(owed, frame) for frame in frames))
+            sent.report(
+                self._findings, Clause.DRAINED, rows[late], lambda _: "sent video, though it was drained"
+            )
+
+    def check_harm(
+        self,
+        outages: dict[int, list[Span]],
+        paths: Paths,
+        aired: list[Span],
+        quiet: list[Span],
+        counted: Span,
+    ) -> None:
+        """`quiet` is when nothing has lately failed. An outage on sound paths is then the order's doing.
+
+        One on a path that a failure has struck is that failure's, and promise 4 judges it.
+        """
+        history, reach = self._history, self._limit + self._history.delay_frames
+        ordered = (history.faults[number][0] for number in history.maintenance)
+        judged = intersect(union((frame, frame + reach) for frame in ordered), [counted])
+        for relay, spans in outages.items() if judged else ():
+            relighting = union((end, end + reach) for _, end in history.unreachable[relay])
+            for start, end in (s for s in spans if covers(judged, s[0]) and not covers(relighting, s[0])):
+                if not (is_quiet := covers(quiet, start)) and paths.was_struck(relay, start, aired):
+                    continue
+                if not is_quiet or paths.may_cost_a_picture(relay, start):
+                    why, points = LOSSY if is_quiet else FAILING, history.housing.points_at(relay, start)
+                    self._findings.pass_over(Clause.ORDER_HARMS, why, points, end - start)
+                else:
+                    what = f"lost the base layer for {self._seconds(end - start):g} s to an operator's order"
+                    self._findings.add(Clause.ORDER_HARMS, start, relay, what)
+
+    def check_applied(self, at_launch: int | None, running: Running, judged: Span) -> None:
+        """Its mesh or a later one is stored after 3 s with a majority, and runs after 3 s with air too.
+
+        Or else its refusal is on record by then, and the mesh from before it is owed in the same way.
+        """
+        growth, files, mesh = self._history.growth, self._history.growth.files, self._mesh
+        later = frozenset(range(growth.at_launch.relays, len(mesh.relays)))
+        first = dataclasses.replace(
+            growth.mesh_of(0), access_points=mesh.access_points[:at_launch], retired=later
+        )
+        (applied, refused_in), epochs = self._with_restorations(first), [*files, *growth.lacking]
+
+        def reached(frame: int, must_run: bool) -> int:
+            ran = value_at(running, frame)
+            return max(
+                (e for e in epochs if (e <= ran if must_run else self._commits.frame(e) <= frame)), default=0
+            )
+
+        def mesh_from(epoch: int) -> Mesh:
+            return load_mesh(files[epoch], recorded=True) if epoch in files else first
+
+        def undone(number: int, due: int, must_run: bool) -> Iterator[tuple[int | None, str]]:
+            orders = [order for order in applied[number:] if order[0] <= due]
+            wanted, newest = [each for _, each in orders], reached(due, must_run)
+            in_force = mesh_from(newest)
+            is_late = newest not in growth.lacking and all(
+                left := [differences(in_force, each) for each in wanted]
+            )
+            # Any but the last may have come and gone, if a later one has since kept an old path standing.
+            came = (
+                not differences(mesh_from(epoch), each)
+                for frame, each in orders[:-1]
+                for epoch in (0, *files)
+                if reached(frame, must_run) <= epoch < newest
+            )
+            if is_late and not any(came):
+                yield None, f"an apply had yet to {'; '.join(left[0])}"
+            unstarted = self._history.situation_at(due).unstarted
+            for relay in sorted(unstarted.difference(*(each.retired for each in wanted))) if must_run else ():
+                yield relay, "was added, but not switched on"
+
+        for number, (start, _) in enumerate(applied):
+            for must_run, able in ((False, self._with_majority), (True, self._able)):
+                due = self._deadline(start, able)
+                if start < judged[0] or due >= judged[1] or refused_in[number] <= due:
+                    continue
+                if found := list(undone(number, due, must_run)):
+                    for relay, what in found:
+                        self._findings.add(Clause.NOT_APPLIED, due, relay, what)
+                    break
+
+    def _with_restorations(self, at_launch: Mesh) -> tuple[list[tuple[int, Mesh]], list[int]]:
+        """Each mesh that was ordered or is owed again, with its frame; and when each was refused."""
+        given = self._history.applied
+        orders, refused_in = list(given), [FOREVER] * len(given)
+        for back in self._history.take_backs:
+            for number in back.refused:
+                refused_in[number] = back.frame
+        for back in reversed(self._history.take_backs):
+            before = given[back.refused[0] - 1][1] if back.refused[0] else at_launch
+            orders.insert(back.place, (back.frame, before))
+            refused_in.insert(back.place, FOREVER)
+        return orders, refused_in
+
+    def drains(self, running: Running, counted: Span) -> list[Drain]:
+        return sorted(self._drains(running, counted), key=lambda drain: drain.frame)
+
+    def _drains(self, running: Running, counted: Span) -> Iterator[Drain]:
+        for relay, spans in self._history.drained.items():
+            for start, end in intersect(spans, [(0, counted[1])]):
+                idle = (frame for frame, epoch in running_from(running, start) if self._marks(epoch, relay))
+                safe = next(idle, FOREVER)
+                yield Drain(
+                    self._mesh.relays[relay].id,
+                    start,
+                    self._seconds(end - start),
+                    self._seconds(safe - start) if safe < end else None,
+                    self._stranded(start),
+                )
+
+    def _stranded(self, frame: int) -> int:
+        """The access points that would have no path even if all that has been added were on."""
+        history, mesh = self._history, self._mesh
+        now, ordered = history.situation_at(frame), history.growth.ordered_by(frame)
+        coming = history.growth.unbuilt_in(frame).intersection(mesh.links[: ordered.links])
+        off = now.amiss.relays - now.unstarted.intersection(range(ordered.relays))
+        joined = mesh.hops(now.amiss.links - coming, off, now.unfed, now.drained)
+        dark = (r for r, why in now.why_unreachable.items() if why is Why.MAINTENANCE and r not in joined)
+        return sum(len(history.housing.points_at(relay, frame)) for relay in dark)
+
+    def _marks(self, epoch: int, relay: int) -> bool:
+        return relay in self._commits.drained(epoch)
+
+    def _pass_over(self, clause: Clause, why: str, frames: int) -> None:
+        """An order that waits concerns the whole mesh."""
+        if frames:
+            self._findings.pass_over(clause, why, range(len(self._mesh.access_points)), frames)
+
+    def _surely_due(self, ordered: int) -> int:
+        """A drain cannot be stored without disks, so from its deadline until then it is not judged."""
+        return self._deadline(ordered, subtract(self._able, self.no_disks))
+
+    def _deadline(self, ordered: int, able: list[Span]) -> int:
+        able = intersect([(ordered, FOREVER)], able)
+        return next((start + self._limit for start, end in able if end - start >= self._limit), FOREVER)
+
+    def _seconds(self, frames: int) -> float:
+        return round(frames * self._mesh.radio.frame_ms / 1000, 3)

@@ -1,0 +1,438 @@
+"""One pass over a record: every check, then every figure."""
+
+import weakref
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+from contextlib import ExitStack
+from heapq import merge
+from itertools import chain
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from lanterncast.model.errors import UNJUDGEABLE, UserError
+from lanterncast.model.mesh import AccessPoint
+from lanterncast.model.mesh_file import load_mesh
+from lanterncast.model.plan import MAX_CYCLE_FRAMES
+from lanterncast.record.breach_mark import breach_seen_in
+from lanterncast.record.shows import Shows
+from lanterncast.system.durable import write_durably
+from lanterncast.tools.audit import quality, timing
+from lanterncast.tools.audit.audience import Crowd
+from lanterncast.tools.audit.beyond_the_air import Lines, Servers
+from lanterncast.tools.audit.claims import Claims
+from lanterncast.tools.audit.commits import Commits
+from lanterncast.tools.audit.darkness import Darkness
+from lanterncast.tools.audit.decoding import Chains, Decoding
+from lanterncast.tools.audit.extent import Extent
+from lanterncast.tools.audit.guarantees import Guarantees
+from lanterncast.tools.audit.head_end_waits import HeadEndWaits
+from lanterncast.tools.audit.hearing import Hearing
+from lanterncast.tools.audit.history import LEAD_S, SETTLE_S, History
+from lanterncast.tools.audit.ladders import worth_over_time
+from lanterncast.tools.audit.maintenance import Maintenance
+from lanterncast.tools.audit.outages import MAX_OUTAGE_S, check_outages, find_outages
+from lanterncast.tools.audit.paths import Paths
+from lanterncast.tools.audit.pictures import LATE_S, Footage
+from lanterncast.tools.audit.playout import Playout
+from lanterncast.tools.audit.repairs import Repairs, blame_of, near_failures
+from lanterncast.tools.audit.replay import Progress, Replay
+from lanterncast.tools.audit.report import PROMISES_PROPER, Clause, Excuse, Findings, Repair, Report
+from lanterncast.tools.audit.schedule import ScheduleCheck
+from lanterncast.tools.audit.service import Leeway, verified_service
+from lanterncast.tools.audit.shelf import Running
+from lanterncast.tools.audit.shortfalls import Shortfalls
+from lanterncast.tools.audit.snapshot import may_be_growing, snapshot
+from lanterncast.tools.audit.spans import FOREVER, Span, covers, intersect, subtract, union, value_at
+from lanterncast.tools.audit.spool import Service
+from lanterncast.tools.audit.starvation import find_starvations, pictures_aired
+from lanterncast.tools.audit.steadiness import Steadiness
+from lanterncast.tools.audit.unrecorded import Unrecorded
+from lanterncast.tools.audit.video import Video
+from lanterncast.tools.audit.viewing import Viewed, Viewing
+from lanterncast.tools.audit.weak_links import check_weak_links
+
+_SEEN = {
+    "collision": Clause.COLLISION,
+    "crash": Clause.CRASH,
+    "stall": Clause.HANG,
+    "standstill": Clause.STALL,
+}
+"""By a word in the mark that a real run leaves."""
+
+
+def run_audit(directory: Path | str, progress: Progress | None = None) -> Report:
+    """Examines a record, and leaves the result in it as report.json."""
+    report = examine(directory, progress).report
+    save_report(Path(directory), report)
+    return report
+
+
+def examine(directory: Path | str, progress: Progress | None = None) -> "Audit":
+    """Changes nothing on disk. A record too damaged or too empty to judge is a `UserError`."""
+    if not (Path(directory) / "mesh.json").is_file():
+        raise UserError(f"{directory} is not a record: it has no mesh.json")
+    audit = Audit(Path(directory), progress or (lambda _: None))
+    aired = audit.report.transmissions or audit.report.air_checked_from_frame
+    if audit.report.ok and not (aired and audit.counted[0] < audit.counted[1]):
+        raise UserError(f"{directory} {UNJUDGEABLE}: it holds no transmissions from a counted run")
+    return audit
+
+
+def save_report(directory: Path, report: Report) -> None:
+    write_durably(directory / "report.json", msgspec.json.format(msgspec.json.encode(report)) + b"\n")
+
+
+class Audit:
+    """The report, and the timelines from which it was worked out."""
+
+    def __init__(self, directory: Path, progress: Progress) -> None:
+        if may_be_growing(directory):
+            kept = ExitStack()  # For as long as this object, which reads plans as they are asked for.
+            weakref.finalize(self, kept.close)
+            directory = kept.enter_context(snapshot(directory))
+        self.mesh = mesh = load_mesh(directory / "mesh.json", recorded=True)
+        self._findings = findings = Findings(mesh)
+        self._extent = extent = Extent(directory, mesh.radio)
+        for why in extent.doubts:
+            findings.doubt(PROMISES_PROPER, why)
+        if extent.cut_at.keys() - {"commits.jsonl"} or "events.jsonl" in extent.lost_ends:
+            findings.doubt([0, *[-1] * ("events.jsonl" in extent.lost_ends)], extent.doubts[0])
+        self.history = History(extent, mesh, findings)
+        self.commits = Commits(extent, mesh, findings, self.history.growth)
+        for epoch in (epoch for epoch in self.history.growth.lacking if epoch in self.commits):
+            findings.doubt((*PROMISES_PROPER, 0), f"the record lacks meshes/{epoch}.json")
+        self._footage = Footage(extent.tables["pictures"], mesh, findings, extent.delay_frames)
+        self._unrecorded = Unrecorded(extent, self.history, self._footage, findings)
+        self._claims = Claims(extent.tables["served"], extent.lacking("served"), self.history, findings)
+        served = extent.tables["served"]
+        self.playout = (
+            Playout(served, self._footage, self._claims, self.history) if extent.delay_frames else None
+        )
+
+        end, self._first_frame = extent.end, extent.info.first_frame
+        if self._first_frame is None:
+            self._first_frame = timing.infer_first_frame(self.history, self._claims, end)
+        start = end if self._first_frame is None else max(self._first_frame, extent.start)
+        self.counted: Span = (min(start, end), end)
+        self._lines = Lines(extent, self.history)
+        settled = self._clear_of(
+            self.history.unsettled(by_weather=False) + extent.lacking("events.jsonl", "lost")
+        )
+
+        self._transmissions = 0
+        self._delays: list[int] = []
+        self.running, chains = self._replay_air(settled, progress)
+        """The newest epoch on the air, from each frame on."""
+        if extent.trimmed_before and not self._transmissions:
+            findings.doubt([1, 2, 3], "a size cap left no transmission in the frames that are judged")
+        self._received, servers = self._verify_service(chains), Servers(extent, mesh)
+        self.service = servers.pass_on(self._received)
+        """For each relay, the layers that its viewers could have from each frame on."""
+        self._unserved_ap_s = servers.cost_ap_s(self._received, self.counted, self.history.housing)
+        outages = find_outages(self.history, self.service, extent.seen_until)
+        self._outages = self._judged_from(
+            extent.info.joined_at if extent.info.keeps_outages else extent.start, outages
+        )
+        self._excused: list[Excuse] = []
+        viewed = [each for each in chains if isinstance(each, Viewed)]
+        self._aired = pictures_aired(mesh, viewed)
+        self._check_outages(Clause.OUTAGE, self._outages)
+        self._doubt_the_edges()
+        self._starved_frames = self._check_starvation(viewed)
+        self._maintenance = self._check_maintenance(servers)
+        self._blame = blame_of(self.history, self.commits, self.running, self.service, self.playout)
+        self.darkness = Darkness(self.history, self.service, self._blame, self.counted, servers.down)
+        self.worth = worth_over_time(mesh, self._footage, self.commits, self.running)
+        unsettled = self.history.unsettled() + extent.lacking("events.jsonl")  # More is maintenance now.
+        steady = self._clear_of(unsettled, extent.delay_frames)
+        self._failing = subtract([self.counted], steady)
+        if not extent.steady_under_loss:
+            steady = self._clear_of(unsettled + self._lossy() + extent.lacking("lost"))
+        steady = subtract(steady, extent.lacking("served"))
+        self.tallies: list[quality.Tally] = []
+        self._waits: Counter[int | None] = Counter()
+        """How many raises waited for each number of frames, or for ever."""
+        near, self.crowd = near_failures(self.history), Crowd(self.counted)
+        steadiness = Steadiness(self.history, self.commits, self.running, steady, self.counted)
+        for point, stretches in enumerate(map(self.stretches_of, range(len(mesh.access_points)))):
+            steadiness.check(point, switches := quality.unasked_switches(stretches), findings)
+            self.tallies.append(quality.Tally.of(mesh, stretches, switches, near))
+            self.crowd.add(stretches)
+            self._waits.update(quality.raise_waits(stretches))
+        guarantees = Guarantees(self.history, self.stretches_of, orders_last=extent.info.version >= 4)
+        quiet = subtract(self._quiet(servers), self._maintenance.no_disks)
+        shortfalls = Shortfalls(self.history, self.commits, self.running, quiet, findings)
+        guarantees.check(shortfalls)
+        if self.playout:  # Earlier releases owed nothing there.
+            check_weak_links(self.history, self._received, self.counted, shortfalls)
+        self._guarantees = list(guarantees.figures())
+        self._pacing = timing.Pacing(extent, mesh.radio, self.counted, findings)
+        self.clock = self._pacing.clock
+        seen = breach_seen_in(directory) or ""
+        for word, clause in _SEEN.items():
+            if word in seen.split() and not findings.counts[clause]:
+                findings.add(clause, None, None, f"the run saw {seen}, which the rest of its record lacks")
+        self.report = self._report()
+
+    def stretches_of(self, point: int) -> list[quality.Stretch]:
+        """While an access point is not in the mesh, it is unreachable and has no viewers."""
+        stays, found = self.history.housing.stays[point], []
+        if [stay[:2] for stay in stays] == [(0, FOREVER)]:
+            return self._stretches_at(point, stays[0][2], self.counted)
+        if self.counted[0] == self.counted[1]:
+            return self._stretches_at(point, self.mesh.access_points[point], self.counted)
+        for start, end, at in stays:
+            for span in intersect([(start, end)], [self.counted]):
+                found += self._stretches_at(point, at, span)
+        for span in subtract([self.counted], union(stay[:2] for stay in stays)):
+            absent = self._stretches_at(point, self.mesh.access_points[point], span)
+            found += (stretch._replace(reachable=False, viewers=(), is_absent=True) for stretch in absent)
+        return sorted(found, key=lambda stretch: stretch[:2])
+
+    def _stretches_at(self, point: int, at: AccessPoint, span: Span) -> list[quality.Stretch]:
+        worth = self.worth
+        if self.playout:
+            frames = self.playout.reaches_viewers(at.relay, np.array([frame for frame, _ in worth])).tolist()
+            worth = [(frame, each) for frame, (_, each) in zip(frames, worth, strict=True)]
+        return quality.stretches_of(point, self.history, self.service, worth, span, at)
+
+    def _check_outages(self, clause: Clause, spans: dict[int, list[Span]]) -> int:
+        extent, history, running, commits = self._extent, self.history, self.running, self.commits
+        first = extent.end if self._first_frame is None else min(self._first_frame, extent.end)
+        waits = HeadEndWaits(extent, history, self._received, self._aired)
+        excused, longest = check_outages(
+            clause, spans, waits, self._received, first, extent, history, running, commits, self._findings
+        )
+        self._excused += excused
+        return longest
+
+    def _doubt_the_edges(self) -> None:
+        """An outage may run on into the part of the show that a deputy carried, which no record has."""
+        info = self._extent.info
+        if info.left_at < FOREVER:
+            self._findings.doubt([4], "no record says how long the air stood still until a deputy went on")
+        if info.joined_at and any(covers(spans, info.joined_at) for spans in self._outages.values()):
+            self._findings.doubt([4], "no record says when the outage began with which this one opens")
+
+    def _check_maintenance(self, servers: Servers) -> Maintenance:
+        history, extent = self.history, self._extent
+        history.note_idle(lambda frame: self.commits.drained(value_at(self.running, frame)))
+        maintenance = Maintenance(extent, history, self.commits, self._findings)
+        if history.maintenance:
+            paths = Paths(history, self.commits, self.running, extent.tables["lost"])
+            maintenance.check_harm(self._outages, paths, self._aired, self._quiet(servers), self.counted)
+            judged = max(extent.start, extent.trimmed_before), extent.end
+            maintenance.check_applied(extent.info.access_points, self.running, judged)
+        return maintenance
+
+    def _quiet(self, servers: Servers) -> list[Span]:
+        """When nothing has lately failed. Links may lose packets, and change their loss."""
+        troubled = self.history.unsettled(by_weather=False)
+        troubled += chain(*servers.down, *map(self._extent.lacking, ("events.jsonl", "served")))
+        return intersect(self._clear_of(troubled, self._extent.delay_frames), [self.counted])
+
+    def _check_starvation(self, viewed: list[Viewed]) -> int | None:
+        if not self.playout:
+            return None
+        found = find_starvations(self.history, self._footage, self._unrecorded, viewed, self._checkable(0))
+        return self._check_outages(Clause.STARVATION, self._judged_from(0, found))
+
+    def _judged_from(self, start: int, breaks: dict[int, list[Span]]) -> dict[int, list[Span]]:
+        """One that the count's end cuts short is followed beyond it, if it then proves too long."""
+        end, limit = self._extent.end, self.mesh.radio.frames(MAX_OUTAGE_S)
+        seen = [(start, self._extent.seen_until)]
+        return {
+            relay: [
+                (a, b if b - a > limit >= end - a else min(b, end))
+                for a, b in intersect(own, seen)
+                if a < end
+            ]
+            for relay, own in breaks.items()
+        }
+
+    def _lossy(self) -> list[Span]:
+        """From one loss to the last that follows with no time to settle in between."""
+        settle, spans = self.mesh.radio.frames(SETTLE_S), []
+        for frames, _ in self._extent.tables["lost"].frames():
+            runs = np.split(frames, np.flatnonzero(np.diff(frames) > settle) + 1)
+            spans += [(int(run[0]), int(run[-1]) + 1) for run in runs]
+        return spans
+
+    def _clear_of(self, troubled: list[Span], delay_frames: int = 0) -> list[Span]:
+        settle = self.mesh.radio.frames(SETTLE_S) + delay_frames
+        lead = self.mesh.radio.frames(LEAD_S)
+        return subtract([(0, FOREVER)], union((start - lead, end + settle) for start, end in troubled))
+
+    def _replay_air(self, settled: list[Span], progress: Progress) -> tuple[Running, list[Chains | Viewed]]:
+        findings, extent = self._findings, self._extent
+        schedule = ScheduleCheck(extent, self.history, self.commits, settled, findings)
+        replay = Replay(extent, self.history, schedule, findings, progress)
+        chains: list[Chains | Viewed] = []
+        kills: dict[int, list[int]] = defaultdict(list)
+        for frame, action in self.history.faults if self.playout else ():
+            for relay in action.relays if action.do == "kill" else ():
+                kills[frame].append(relay)
+        for whole in extent.air:
+            hearing = Hearing(extent, self.history, self._footage, self._unrecorded, whole[0], findings)
+            decoding = (
+                Viewing(self._footage, hearing, self._claims, self.playout, self.counted, whole[0])
+                if self.playout
+                else Decoding(self._footage, hearing, self._claims, self.counted, whole[0])
+            )
+            replay.play(whole, hearing, decoding, kills)
+            chains.append(decoding.finish(whole[1]))
+            self._delays += [] if decoding.delay_frames is None else [decoding.delay_frames]
+        self._transmissions = replay.transmissions
+        unseen = ((frame, epoch) for frame, epoch in self.commits.planned() if not covers(extent.air, frame))
+        running, newest = Running(2), None
+        for frame, epoch in merge(unseen, schedule.running):
+            if newest is None or epoch > newest:
+                running.append((frame, newest := epoch))
+        return running, chains
+
+    def _checkable(self, short_s: float = LATE_S) -> list[Span]:
+        """Claims can be checked from the first keyframe whose packets were kept, until near the end."""
+        extent, footage, checkable = self._extent, self._footage, []
+        for start, end in extent.air:
+            first = footage.first_keyframe(start + 1, end) + footage.late_frames if start else 0
+            checkable.append((first, end - 1 - self.mesh.radio.frames(short_s)))
+        return subtract(union(checkable), extent.lacking("pictures"))
+
+    def _verify_service(self, chains: list[Chains | Viewed]) -> Service:
+        extent, footage, checkable = self._extent, self._footage, self._checkable()
+        leeway = Leeway.of(self.mesh.radio, footage, min(self.commits.cycle_frames, MAX_CYCLE_FRAMES))
+        false_rows = list(self.playout.false_rows) if self.playout else []
+        if self.playout and not self._extent.lacking("events.jsonl"):
+            why = "picture {}, sooner than due with no break".format
+            false_rows += [(frame, relay, why(picture)) for frame, relay, picture in self.playout.skips]
+        for frame, relay, why_false in false_rows:
+            if covers(checkable, frame) and not self._unrecorded.may_support(
+                relay, [(frame, frame + 1)], 2, leeway.lasting_frames
+            ):
+                self._findings.add(Clause.OVERCLAIM, frame, relay, f"says that it served {why_false}")
+        skipped = self.playout.skipped if self.playout and not extent.lacking("events.jsonl") else {}
+        return verified_service(
+            self.mesh,
+            extent,
+            self._claims,
+            chains,
+            checkable,
+            self._unrecorded,
+            leeway,
+            skipped,
+            self._findings,
+        )
+
+    def _report(self) -> Report:
+        mesh, counts, frame_s = self.mesh, self._findings.counts, self.mesh.radio.frame_ms / 1000
+        extent, darkness, tallies = self._extent, self.darkness, self.tallies
+        rates = [tally.mean_mbps for tally in tallies]
+        worst = _lowest(rates)
+        total_mbps, viewer_frames = np.sum([(0, 0), *(tally.viewer_totals for tally in tallies)], 0)
+        raises = self._waits.total()
+        granted = {wait: count for wait, count in self._waits.items() if wait is not None} or {0: 1}
+        p99_frames = np.percentile(list(granted), 99, weights=list(granted.values()), method="inverted_cdf")
+        outages = [
+            b - a
+            for spans in self._outages.values()
+            for a, b in intersect(spans, [(self.counted[0], FOREVER)])
+        ]
+        repairs = Repairs(
+            self.history,
+            self.commits,
+            self.running,
+            self.service,
+            tallies,
+            self._outages,
+            darkness,
+            self._blame,
+            self.counted,
+        )
+        dark_by_reason = darkness.seconds_by_reason(darkness.spells)
+        video = Video(self._footage, self.history, self.counted)
+        weak = quality.base_shares_behind_weak_links(self.history, self.service, self.counted)
+        never = "the run never began to count: some reachable access point never had the base layer"
+        return Report(
+            ok=not counts,
+            verdicts=self._findings.verdicts(),
+            not_shown=self._findings.not_shown,
+            excused=self._excused,
+            not_judged=self._findings.not_judged(),
+            failing_s=round(sum(end - start for start, end in self._failing) * frame_s, 3),
+            whole=extent.finished and not (extent.gaps or extent.trimmed_before or extent.cut_at),
+            first_frame=None if self._first_frame is None else max(self._first_frame, extent.start),
+            last_frame=self.counted[1] - 1,
+            cold_start_s=None
+            if self._first_frame is None or extent.info.joined_at
+            else round(self._first_frame * frame_s, 3),
+            access_points=len(rates),
+            worst_served_mbps=_rounded(worst),
+            worst_served_ap=None if worst is None else mesh.access_points[rates.index(worst)].id,
+            worst_served_video_mbps=None
+            if worst is None
+            else video.mbps_at(self.stretches_of(rates.index(worst))),
+            video_mbps=video.mbps(),
+            new_pictures_per_s=video.per_s(Shows.NEW),
+            repeats_per_s=video.per_s(Shows.REPEAT),
+            source_outages=video.source_outages(extent),
+            backup_source_s=video.backup_source_s(extent),
+            slow_lines=self._lines.slow(self.counted),
+            unserved_ap_s=self._unserved_ap_s,
+            worst_served_leaves_out=rates.count(None),
+            unreachable_aps=sum(tally.ever_unreachable for tally in tallies),
+            worst_5s_mbps=_rounded(_lowest(tally.worst_window_mbps for tally in tallies)),
+            base_only_share=quality.base_only_share(tallies),
+            frozen_share_p99=quality.frozen_share_p99(tallies),
+            viewer_mean_mbps=_rounded(total_mbps / viewer_frames if viewer_frames else None),
+            began_at=began.isoformat(timespec="milliseconds") if (began := self.clock.began_at) else None,
+            viewers_peak=self.crowd.peak()[0],
+            viewer_hours=round(self.crowd.viewer_frames * frame_s / 3600, 6),
+            longest_outage_s=round(max(outages, default=0) * frame_s, 3),
+            delay_s=extent.info.delay_s or LATE_S,
+            longest_starvation_s=None
+            if self._starved_frames is None
+            else round(self._starved_frames * frame_s, 3),
+            weak_aps=len(weak),
+            weak_base_share_min=_rounded(_lowest(weak)),
+            dark_ap_s=round(sum(dark_by_reason.values()), 3),
+            dark_aps_max=darkness.most_at_once(),
+            dark_ap_s_by_reason=dark_by_reason,
+            collisions=counts[Clause.COLLISION],
+            epochs=len(self.commits),
+            epochs_run=len(self.running),
+            delay_ms_max=max(self._delays) * mesh.radio.frame_ms if self._delays else None,
+            raises=raises,
+            ask_to_service_p99_s=round(float(p99_frames) * frame_s, 3),
+            asks_unmet_share=round(1 - (raises - self._waits[None]) / raises, 4) if raises else 0.0,
+            unasked_switches_per_min_max=max((tally.most_switches for tally in tallies), default=0),
+            control_share=round(self.commits.control_share, 4),
+            real_time_factor=self._pacing.real_time_factor,
+            longest_stall_s=self._pacing.longest_stall_s,
+            transmissions=self._transmissions,
+            air_checked_from_frame=extent.trimmed_before,
+            air_gaps=extent.gaps,
+            repairs=self._judged(repairs.of_relays_and_links),
+            head_end_failures=self._judged(repairs.of_the_head_end),
+            other_failures=self._judged(repairs.others),
+            dark_ap_s_without_failure=repairs.dark_ap_s_without_failure,
+            dark=darkness.access_points(darkness.spells),
+            maintenance=self._maintenance.drains(self.running, self.counted),
+            guarantees=self._guarantees,
+            breach_counts={clause.value[1]: counts[clause] for clause in Clause if counts[clause]},
+            breaches=self._findings.breaches(),
+            notes=extent.notes + [never] * (self._first_frame is None),
+        )
+
+    def _judged(self, failures: list[Repair]) -> list[Repair]:
+        """One from before a size cap's start is listed only if someone was still dark for it."""
+        return [failure for failure in failures if failure.frame >= self._extent.start or failure.dark_aps]
+
+
+def _lowest(values: Iterable[float | None]) -> float | None:
+    return min((value for value in values if value is not None), default=None)
+
+
+def _rounded(mbps: float | None) -> float | None:
+    return None if mbps is None else round(float(mbps), 4)

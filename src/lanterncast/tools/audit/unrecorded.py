@@ -1,0 +1,100 @@
+"""Pictures whose packets went on the air, and whose rows may have been lost with their head-end.
+
+A head-end sends rows to the air's machine and packets to the gateways. If it loses the first line for good,
+its last packets are on record without their rows. The record then cannot tell them from packets that a
+gateway made up, so they are neither a breach nor shown to be none. That holds only for the numbers that
+directly follow a head-end's last picture, and only where it was lost from outside or the air ended.
+"""
+
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
+import numpy as np
+from numpy.typing import NDArray
+
+from lanterncast.tools.audit.delivery import Frames
+from lanterncast.tools.audit.extent import Extent
+from lanterncast.tools.audit.history import History
+from lanterncast.tools.audit.pictures import SEQ_BITS, Footage
+from lanterncast.tools.audit.report import Findings
+from lanterncast.tools.audit.spans import FOREVER, Span, union
+from lanterncast.tools.audit.tables import Ints
+
+NOTICE_S = 6.0
+"""A head-end that has been silent for so long is on record as lost."""
+
+
+@dataclass
+class _Tail:
+    picture_frame: int
+    """Of the last picture on record."""
+    lost_frame: int
+    newest_keys: Ints
+    last_had: Ints
+    """For each relay, when it last heard a base packet that followed. A gateway has all that aired."""
+    keys: Ints = field(default_factory=lambda: np.empty(0, np.int64))
+    """Of those packets."""
+
+
+class Unrecorded:
+    def __init__(self, extent: Extent, history: History, footage: Footage, findings: Findings) -> None:
+        self._footage, self._findings, self._late = footage, findings, footage.late_frames
+        self._slots = np.array(history.mesh.whole_ladder)
+        self._gateways, relays = list(history.mesh.gateways), len(history.mesh.relays)
+        notice, end = history.mesh.radio.frames(NOTICE_S), extent.tables["sent"].end
+        losses = [(frame - notice, frame) for frame in history.head_ends_lost]
+        losses += [(start - notice, end) for start, _ in extent.lacking("events.jsonl")]
+        if extent.info.mode == "run":
+            touched = (frame + 1 for frame, action in history.faults if action.head_ends)
+            losses.append((max([end - notice, *touched]), end))
+        self._tails = [
+            _Tail(frame, lost, footage.newest_keys(frame + 1), np.full(relays, frame))
+            for since, lost in losses
+            for frame in self._last_pictures(since, lost + self._late)
+        ]
+
+    def may_hold(self, key: Ints, frame: Ints) -> NDArray[np.bool_]:
+        """Whether each packet, sent in that frame, can be of such a picture. Any that can casts doubt."""
+        found, layer = np.zeros(len(key), np.bool_), (key >> SEQ_BITS) - 1
+        for tail in self._tails if len(key) else ():
+            ahead, frames = key - tail.newest_keys[layer], frame - tail.picture_frame + self._late
+            fits = (frames > 0) & (frame <= tail.lost_frame + 2 * self._late)  # Queued, then sent again.
+            fits &= (ahead > 0) & (ahead <= frames * self._slots[layer])
+            fits[fits] = ~self._footage.existed(key[fits], np.full(fits.sum(), FOREVER))
+            if fits.any():
+                tail.keys = np.union1d(tail.keys, key[fits])
+                tail.last_had[self._gateways] = tail.last_had[self._gateways].clip(frame[fits].max())
+                why = f"a lost head-end's pictures after frame {tail.picture_frame} are not on record"
+                self._findings.doubt([3, 4], why)
+            found |= fits
+        return found
+
+    def note_hearers(self, keys: Ints, heard: Frames) -> None:
+        """`heard` has, for each of `keys` and each relay, when it was first heard."""
+        for tail in (tail for tail in self._tails if len(tail.keys)):
+            own = heard[np.isin(keys, tail.keys) & (keys >> SEQ_BITS == 1)]
+            tail.last_had = np.maximum(tail.last_had, own.max(axis=0, where=own < FOREVER, initial=0))
+
+    def may_support(self, relay: int, unsupported: list[Span], layers: int, notice_frames: int) -> list[Span]:
+        """Of a relay's claims that the record does not support, those that begin where its rows end.
+
+        They hold only while it went on hearing. A picture's upper layers get their rows later than its base.
+        """
+        lead = self._late * (layers > 1)
+        return union(
+            (start, min(end, int(tail.last_had[relay]) + notice_frames))
+            for tail in self._tails
+            if len(tail.keys)
+            for start, end in unsupported
+            if -lead <= start - tail.picture_frame <= notice_frames
+        )
+
+    def may_feed(self, relay: int) -> list[Span]:
+        """When a relay heard base packets of such pictures."""
+        return [(tail.picture_frame, int(tail.last_had[relay])) for tail in self._tails if len(tail.keys)]
+
+    def _last_pictures(self, start: int, end: int) -> Iterator[int]:
+        """The frames of those in this span that the next does not directly follow."""
+        pictures = self._footage.none.then(*self._footage.parts(start, end + self._late))
+        last = ~np.append(pictures.unbroken, False)[1:] & (pictures.frame < end)
+        yield from pictures.frame[last].tolist()

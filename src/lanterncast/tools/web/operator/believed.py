@@ -1,0 +1,65 @@
+"""What the controllers believe about the mesh, from their surveys.
+
+Invariant: only a leader gives verdicts, and the last one's stand until there is another.
+"""
+
+from collections.abc import Mapping
+from typing import NamedTuple
+
+import numpy as np
+
+from lanterncast.model.mesh import Link, Mesh, Way, link
+from lanterncast.protocol.net.bulletins import LOSS_STEPS, Survey
+
+
+class Belief(NamedTuple):
+    dead: frozenset[int] = frozenset()
+    cut: frozenset[Link] = frozenset()
+    """Other than the links of the dead."""
+    unfed: frozenset[int] = frozenset()
+    dark: frozenset[int] = frozenset()
+
+
+class Believed:
+    def __init__(self, mesh: Mesh) -> None:
+        self.belief = Belief()
+        self.losses: Mapping[Link, float] = {}
+        """In each link's worse direction. Each change makes a new one."""
+        self.way_losses: Mapping[Way, float] = {}
+        self._ways: list[Way] = []
+        self.take_mesh(mesh)
+
+    def take_mesh(self, mesh: Mesh) -> None:
+        """A new link is taken to lose what the file says."""
+        new, self._relays = set(mesh.links[len(self._ways) // 2 :]), len(mesh.relays)
+        self.losses = {**self.losses, **{ends: loss for ends, loss in mesh.link_loss if ends in new}}
+        self.way_losses = {**self.way_losses, **{w: p for w, p in mesh.way_loss.items() if link(*w) in new}}
+        self._ways = [way for ends in sorted(mesh.links) for way in (ends, ends[::-1])]
+        self._rates = np.array([self.way_losses.get(way, 0.0) for way in self._ways])
+
+    def hear(self, survey: Survey) -> None:
+        ways = len(survey.verdicts.losses) if survey.verdicts else len(self._ways)
+        if ways != len(self._ways) or max(survey.dark, default=0) >= self._relays:
+            return  # An `apply` has reached only one of us so far.
+        self.belief = self.belief._replace(dark=survey.dark)
+        if verdicts := survey.verdicts:
+            cut = frozenset(ends for ends in verdicts.cut if verdicts.dead.isdisjoint(ends))
+            self.belief = Belief(verdicts.dead, cut, verdicts.unfed, survey.dark)
+            self._follow_losses(np.array(verdicts.losses) / LOSS_STEPS)
+
+    def _follow_losses(self, rates: np.ndarray) -> None:
+        changed = np.flatnonzero(rates != self._rates).tolist()
+        if changed:
+            self._rates, each, worse = rates, dict(self.way_losses), dict(self.losses)
+            for at in changed:
+                way, rate = self._ways[at], float(rates[at])
+                _put(each, way, rate)
+                _put(worse, link(*way), max(rate, float(rates[at ^ 1])))
+            self.way_losses, self.losses = each, worse
+
+
+def _put(losses: dict[Way, float], way: Way, rate: float) -> None:
+    if rate:
+        losses[way] = rate
+    else:
+        losses.pop(way, None)

@@ -1,0 +1,124 @@
+"""Who is without the base layer, for how long and why, whether reachable or not."""
+
+from collections.abc import Set
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from lanterncast.model.plan import Conditions
+from lanterncast.model.score import unusable_links
+from lanterncast.model.world import Why, World
+from lanterncast.tools.web.operator.moves import Moves
+
+NO_SERVER = "no viewer server"
+"""An outage that is known to lie past the relay."""
+STARTING = "starting"
+"""An `apply` has brought its roof, which is not yet owed a picture."""
+WHYS = (*(why.value for why in Why), NO_SERVER, STARTING)
+AIR_STOPPED = "air stopped"
+"""One more reason, which takes no air time and so adds to no total."""
+
+
+class DarkGroup(Struct, frozen=True):
+    """The access points that are dark now for one reason."""
+
+    why: str
+    count: int
+    longest_s: float
+    access_points: list[str]
+    """Those dark for longest first."""
+
+
+class Darkness:
+    """Every array has an entry for each access point. Time is counted only while the run is."""
+
+    def __init__(self, world: World, homes: NDArray[np.intp]) -> None:
+        self.now = np.zeros(len(homes), dtype=bool)
+        self.spell_s = np.zeros(len(homes))
+        """How long each has been dark without a break."""
+        self.added_s = np.zeros(len(homes))
+        """What the last sample added to that. It is negative when news comes late of a spell's end."""
+        self.why = np.zeros(len(homes), dtype=np.intp)
+        """As a position in `WHYS`: why each is dark, or would be."""
+        self.total_s = np.zeros(len(WHYS))
+        """Access-point seconds so far, for each of `WHYS`."""
+        self.peak_total_s = np.zeros(len(WHYS))
+        """The most that each has been, for counters, which may never fall."""
+        self._same_why_s = np.zeros(len(homes))
+        """The part of `spell_s` that has had the present reason."""
+        self._lit_s = np.full(len(homes), np.inf)
+        """The time since each was last counted as dark, before which no new spell can begin."""
+        self._world, self._homes, self._mesh_why = world, homes, self.why
+        self._explained: frozenset[int] | None = None
+
+    @property
+    def count(self) -> int:
+        return int(self.now.sum())
+
+    def take_homes(self, homes: NDArray[np.intp], move: Moves) -> None:
+        self._homes, self._explained, self._lit_s = homes, None, move(self._lit_s)
+        self.now, self.why, self.added_s = move(self.now), move(self.why), move(self.added_s)
+        self.spell_s, self._same_why_s = move(self.spell_s), move(self._same_why_s)
+
+    def sample(
+        self,
+        layers: NDArray[np.intp],
+        counted_s: float,
+        since_s: NDArray[np.float64],
+        unserved: Set[int],
+        installing: Set[int],
+    ) -> None:
+        """`since_s` is how long ago each began to get its `layers`, or 0 if that is unknown.
+
+        News comes late, so that is where a spell starts or ends. If unknown, it is at the sample before.
+        """
+        world, why_before = self._world, self.why
+        if world.reachable() is not self._explained:  # Every event makes a new one.
+            self._explained, reasons = world.reachable(), _reasons(world)
+            whys = [WHYS.index(reasons.get(relay, Why.OUTAGE).value) for relay in range(len(world.relays))]
+            self._mesh_why = np.array(whys, dtype=np.intp)[self._homes]
+        past_the_relay = np.isin(self._homes, list(unserved & world.reachable()))
+        self.why = np.where(past_the_relay, WHYS.index(NO_SERVER), self._mesh_why)
+        self.why[np.isin(self._homes, list(installing))] = WHYS.index(STARTING)
+        was_dark, self.now = self.now, layers == 0
+        began, ended = self.now & ~was_dark, was_dark & ~self.now
+        since_s = np.where(since_s > 0, since_s, counted_s)
+        self.added_s = np.select(
+            [began, ended, self.now],
+            [
+                np.minimum(since_s, self._lit_s + counted_s),
+                np.maximum(counted_s - since_s, -self._same_why_s),
+                counted_s,
+            ],
+        )
+        self._lit_s = np.where(self.now, 0, self._lit_s + counted_s - self.added_s)
+        self.spell_s = (self.spell_s + self.added_s) * self.now
+        self._same_why_s = (self._same_why_s * (self.why == why_before) + self.added_s) * self.now
+        self.total_s += np.bincount(np.where(ended, why_before, self.why), self.added_s, minlength=len(WHYS))
+        self.peak_total_s = np.maximum(self.peak_total_s, self.total_s)
+
+    def counts(self) -> NDArray[np.intp]:
+        """How many are dark now for each of `WHYS`."""
+        return np.bincount(self.why[self.now], minlength=len(WHYS))
+
+    def groups(self, most_named: int | None = None) -> list[DarkGroup]:
+        points, groups = self._world.mesh.access_points, []
+        for position, why in enumerate(WHYS):
+            dark = np.flatnonzero(self.now & (self.why == position))
+            if len(dark):
+                dark = dark[np.argsort(-self.spell_s[dark], kind="stable")]
+                names = [points[point].id for point in dark[:most_named].tolist()]
+                groups.append(DarkGroup(why, len(dark), round(float(self.spell_s[dark[0]]), 1), names))
+        return groups
+
+
+def _reasons(world: World) -> dict[int, Why]:
+    """A drain is to blame only if it leaves no way round. If that way has failed since, the failure is."""
+    reasons, mesh = world.why_unreachable(), world.mesh
+    behind = {relay for relay, why in reasons.items() if why is Why.MAINTENANCE}
+    if behind := behind - (off := world.down_relays() & (world.drained | world.unstarted)):
+        never_usable = mesh.retired_links | unusable_links(Conditions.of(mesh))
+        with_a_way_round = mesh.hops(never_usable, off | mesh.retired, drained=world.drained)
+        reasons |= dict.fromkeys(behind.intersection(with_a_way_round), Why.CUT_OFF)
+    return reasons

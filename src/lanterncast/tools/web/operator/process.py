@@ -1,0 +1,117 @@
+"""The operator's page as a process of its own, which dials only controllers, head-ends and viewer servers."""
+
+import asyncio
+import socket
+import time
+from collections.abc import Awaitable, Callable
+from functools import partial
+
+from msgspec import structs
+
+from lanterncast.model.errors import UserError
+from lanterncast.model.mesh import Mesh
+from lanterncast.nodes.controller.installation import install
+from lanterncast.nodes.controller.store.reader import committed
+from lanterncast.protocol.messages.cable import CONTROLLER, HEAD_END
+from lanterncast.protocol.net.bulletins import EVERY_S, Bulletin, subscribe
+from lanterncast.protocol.net.config import MESH_FILE, Cluster
+from lanterncast.protocol.net.processes import first_of
+from lanterncast.tools.web.front.certificate import Certificate
+from lanterncast.tools.web.front.entrance import Ways
+from lanterncast.tools.web.front.process import door_to, say_how_to_unlock
+from lanterncast.tools.web.operator.ailments import Node
+from lanterncast.tools.web.operator.port import operator_server
+from lanterncast.tools.web.operator.reported_view import SILENT_S, ReportedView
+from lanterncast.tools.web.operator.viewer_poll import ViewerPoll
+
+
+class Page:
+    def __init__(self, cluster: Cluster, mesh: Mesh, *, has_hub: bool = True) -> None:
+        self._has_hub = has_hub
+        self._cluster, self._mesh, self._rescue = cluster, mesh, install(mesh).rescue
+        self._ways = Ways.planned(cluster, mesh)
+        self._viewer_poll = ViewerPoll(self._ways.addresses)
+        self._take: Callable[[socket.socket], Awaitable[object]] | None = None
+
+    async def serve(self, listener: socket.socket, host: str) -> None:
+        """Until cancelled, through any number of runs."""
+
+        async def follow_runs() -> None:
+            while True:
+                await self._follow_a_run()
+
+        cluster, certificate = self._cluster, Certificate(self._cluster.store_secret)  # No roof has that.
+        door = door_to(
+            self._mesh,
+            lambda: self._ways,
+            self._dial,
+            host,
+            cluster.page_credential,
+            certificate,
+            is_published=cluster.settings.publish_map,
+            has_real_roofs=not self._has_hub,
+        )
+        say_how_to_unlock(listener, host, certificate)
+        await first_of(door.serve(listener), self._viewer_poll.run(), follow_runs())
+
+    async def _dial(self) -> socket.socket:
+        if not self._take:
+            raise ConnectionError("no controller has been heard")
+        ours, theirs = socket.socketpair()
+        await self._take(theirs)
+        return ours
+
+    async def _follow_a_run(self) -> None:
+        """Until it has fallen silent and another is heard, since each counts its frames from 0."""
+        cluster, reported_view = (
+            self._cluster,
+            ReportedView(self._cluster, self._mesh, self._rescue, has_hub=self._has_hub),
+        )
+        bulletins = asyncio.Queue[tuple[Node, Bulletin]]()
+        surveyed = asyncio.Event()
+
+        def hear(node: Node, bulletin: Bulletin) -> None:
+            bulletins.put_nowait((node, bulletin))
+
+        async def read_bulletins() -> None:
+            run_id, heard_s = None, 0.0
+            while True:
+                node, bulletin = await bulletins.get()
+                if bulletin.survey and bulletin.survey.mesh_digest != self._mesh.digest:
+                    raise UserError(f"controller {node.number} runs another mesh; copy its {MESH_FILE} here")
+                if run_id in (None, bulletin.run_id):
+                    run_id, heard_s = bulletin.run_id, time.monotonic()
+                    reported_view.hear(node, bulletin, heard_s)
+                    if bulletin.survey:
+                        surveyed.set()
+                elif time.monotonic() - heard_s > SILENT_S:
+                    return
+
+        async def read_commits() -> None:
+            async for commit, _ in committed(cluster):
+                reported_view.hear_commit(commit)
+                self._ways = structs.replace(Ways.of(reported_view), down={})
+                self._viewer_poll.ask_at(self._ways.addresses)
+
+        async def show() -> None:
+            await surveyed.wait()
+            await asyncio.sleep(SILENT_S / 2)  # Or all who have yet to answer would be shown as down.
+            reported_view.look(time.monotonic(), self._viewer_poll.fresh())
+            async with operator_server(
+                reported_view, settings=cluster.settings, takes_orders=bool(reported_view.ordering)
+            ) as self._take:
+                try:
+                    while True:
+                        await asyncio.sleep(EVERY_S / 2)
+                        reported_view.look(time.monotonic(), self._viewer_poll.fresh())
+                finally:
+                    self._take = None
+
+        places = {
+            Node(HEAD_END, head_end_index): address
+            for head_end_index, address in enumerate(cluster.head_ends)
+        }
+        places |= {Node(CONTROLLER, number): place.cable for number, place in enumerate(cluster.controllers)}
+        lines = (subscribe(address, cluster.secret, partial(hear, node)) for node, address in places.items())
+        ordering = [reported_view.ordering.run()] if reported_view.ordering else []
+        await first_of(read_bulletins(), read_commits(), show(), *lines, *ordering)

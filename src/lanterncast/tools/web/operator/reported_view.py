@@ -1,0 +1,272 @@
+"""A city as its own nodes know it. This is the `RunView` of a page that has no emulator to ask.
+
+Invariant: all that it shows was said by a controller, a head-end or a viewer server, or follows from that and
+the running plan. Only the emulator could count collisions or make a fault, so this claims and does neither.
+"""
+
+import math
+from collections import defaultdict, deque
+from collections.abc import Mapping, Sequence, Set
+from itertools import starmap
+
+from lanterncast.model.errors import UserError
+from lanterncast.model.mesh import Link, Mesh, Way, link
+from lanterncast.model.plan import Plan, padded
+from lanterncast.model.reason import Reason
+from lanterncast.model.scenario import Cause, Event
+from lanterncast.model.score import heard_layers
+from lanterncast.model.world import Action, Cable, State, World
+from lanterncast.nodes.controller.installation import install
+from lanterncast.nodes.relay.viewers.news import Service
+from lanterncast.protocol.messages.cable import CONTROLLER, HEAD_END, Commit
+from lanterncast.protocol.messages.store import Awaited
+from lanterncast.protocol.net.bulletins import EVERY_S, Bulletin, Survey
+from lanterncast.protocol.net.config import Cluster
+from lanterncast.protocol.net.reporting import Cabled, HeadEndWaits, Lined, MemberState, Recording, Sourced
+from lanterncast.record.shows import Lineup, SourceState
+from lanterncast.tools.audit.outages import LAUNCH_S
+from lanterncast.tools.web.front.entrance import Ways
+from lanterncast.tools.web.operator.ailments import Ailments, Node
+from lanterncast.tools.web.operator.believed import Belief, Believed
+from lanterncast.tools.web.operator.ordering import Ordering
+from lanterncast.tools.web.operator.run import Ailment, running_rescue
+from lanterncast.tools.web.operator.standing import Standing
+
+SILENT_S = 4 * EVERY_S
+"""A controller or head-end that has sent no bulletin for so long counts as down."""
+
+
+class ReportedView:
+    is_emulated = False
+    collisions = real_time_factor = beyond_reach = None
+    longest_still_s = 0.0
+    misconfigured: Set[int] = frozenset()
+    unserved: Set[int] = frozenset()
+    out_of_reach: Mapping[str, str] = {}
+    unasked: Mapping[Cause, int] = {}
+    restarts: Sequence[float] = ()
+
+    def __init__(self, cluster: Cluster, mesh: Mesh, rescue: Plan | None, *, has_hub: bool = True) -> None:
+        self.ordering = None if has_hub else Ordering(cluster, mesh)
+        """Under the emulator orders go by the air's page, since they must be on its record."""
+        self.world = World(mesh, len(cluster.controllers), head_ends=len(cluster.head_ends))
+        self.delay_s, self.ending = cluster.settings.delay_s, False
+        self.frame = self.running_epoch = 0
+        self.first_frame: int | None = None
+        """From when this page counts, which may be long after the launch."""
+        self.commits: deque[Plan] = deque(maxlen=16)
+        self.reasons: deque[tuple[int, Reason]] = deque(maxlen=self.commits.maxlen)
+        self.served, self.served_since = [0] * len(mesh.relays), [0] * len(mesh.relays)
+        self.watching: dict[int, Sequence[int]] = {}
+        self.addresses = Ways.planned(cluster, mesh).addresses
+        self._cluster, self._mesh, self._rescue = cluster, mesh, rescue
+        self._standing, self._ailments, self._believed = (
+            Standing(self.world),
+            Ailments(self.world),
+            Believed(mesh),
+        )
+        self._heard_s: dict[Node, float] = {}
+        self._surveys: dict[int, Survey] = {}
+        self._survey: Survey | None = None
+        self._has_hub, self._frame_0_s = has_hub, 0.0
+        self._sources: dict[int, Sourced] = {}
+        self._imagined: object = None
+        self._planned_for: tuple[Plan | None, frozenset[Link], frozenset[int]] | None = None
+        self._planned, self._joined = [1] * len(mesh.relays), set[int]()
+
+    @property
+    def belief(self) -> Belief:
+        belief = self._believed.belief
+        if self._survey and not self._survey.is_cabled:
+            return belief._replace(dead=belief.dead.union(self._mesh.gateways))
+        return belief
+
+    @property
+    def losses(self) -> Mapping[Link, float]:
+        return self._believed.losses
+
+    @property
+    def way_losses(self) -> Mapping[Way, float]:
+        return self._believed.way_losses
+
+    @property
+    def leader(self) -> int | None:
+        return self._standing.leader
+
+    @property
+    def active_head_end(self) -> int | None:
+        return self._standing.active_head_end
+
+    @property
+    def store_waits(self) -> Awaited | None:
+        return self._standing.store_waits
+
+    @property
+    def rescue(self) -> Plan | None:
+        return running_rescue(self._rescue, self.running_epoch, self.commits)
+
+    def ailments(self) -> Sequence[Ailment]:
+        return self._ailments.look(self.frame, store_waits=self.store_waits is not None)
+
+    def take_events(self) -> Sequence[tuple[Action, Cause | None]]:
+        return ()
+
+    def source_state(self) -> SourceState:
+        """A head-end that replays a clip has no lineup. No node counts the pictures."""
+        said = (self._sources.get(head_end_index) for head_end_index in self.world.working_head_ends())
+        lineups: dict[bool, Lineup] = {note.standing_by: note.lineup for note in said if note}
+        lineup, survey = lineups.get(False), self._survey
+        is_fed = survey and (survey.is_fed if survey.is_cabled else self.world.working_head_ends())
+        found = SourceState("up" if is_fed else "none", 0, math.nan, math.nan, lineup, lineups.get(True))
+        return found._replace(state=lineup.state) if is_fed and lineup else found
+
+    def viewer_address(self, relay: int) -> tuple[str, int] | None:
+        return self.addresses.get(relay)
+
+    def choose_source(self, source: int | None) -> None:
+        if not self.ordering:
+            raise UserError("this page only looks, so it cannot choose a source")
+        self.ordering.choose_source(source)
+
+    async def perform(self, event: Event) -> Action:
+        if not self.ordering:
+            raise UserError(f"this page only looks, so it cannot carry out `{event.do}`")
+        return await self.ordering.give(event, self.world)
+
+    def hear(self, node: Node, bulletin: Bulletin, now_s: float) -> None:
+        self._heard_s[node] = now_s
+        self._standing.forget(node)
+        for note in bulletin.notes:
+            if isinstance(note, Cabled | HeadEndWaits | Lined | Recording | MemberState):
+                self._ailments.hear(node, note)
+            elif isinstance(note, Sourced):
+                self._sources[node.number] = note
+            else:
+                self._standing.hear(node, note)
+        if bulletin.survey:
+            self._surveys[node.number] = bulletin.survey
+
+    def hear_commit(self, commit: Commit) -> None:
+        if commit.mesh_fingerprint == (mesh := commit.orders.mesh_in(self._mesh)).fingerprint:
+            if mesh is not self._mesh:
+                self._take_mesh(mesh)
+            self.commits.append(commit.plan)
+            self.reasons.append((commit.plan.epoch, commit.reason))
+            world, drained = self.world, commit.orders.drained_in(self._mesh)
+            world.least_mbps = commit.orders.least_mbps_in(self._mesh)
+            if drained != world.drained:
+                world.apply(Action("undrain", drains=tuple(world.drained)))
+                world.apply(Action("drain", drains=tuple(drained)))
+            world.guaranteed = {name for name, mbps in commit.orders.least_mbps if mbps}
+            if self.ordering:
+                self.ordering.hear_commit(commit.orders, commit.plan)
+
+    def _take_mesh(self, mesh: Mesh) -> None:
+        if mesh.revisions != self._mesh.revisions:
+            self._rescue = install(mesh).rescue
+        self._mesh, self.watching, self.addresses = mesh, {}, Ways.planned(self._cluster, mesh).addresses
+        self.world.apply(Action("apply", mesh=mesh))
+        self.world.unstarted.clear()  # No node can tell a roof that has yet to start from a dead one.
+        self.commits, self._imagined = (
+            deque((padded(p, mesh) for p in self.commits), self.commits.maxlen),
+            None,
+        )
+        self._believed.take_mesh(mesh)
+        for each in (self.served, self.served_since, self._planned):
+            each += [0] * (len(mesh.relays) - len(each))
+
+    def look(self, now_s: float, words: Mapping[int, Service]) -> None:
+        """Brings all of it up to date. `words` are by relay, from the viewer servers that answer."""
+        world = self.world
+        for kind, states in ((CONTROLLER, world.controllers), (HEAD_END, world.head_ends)):
+            silences_s = (now_s - self._heard_s.get(Node(kind, n), -math.inf) for n in range(len(states)))
+            states[:] = [State.LIVE if silent_s < SILENT_S else State.DEAD for silent_s in silences_s]
+        if heard := self._surveys.keys() & world.working_controllers():
+            survey = self._surveys[min(heard, key=lambda number: (number != self.leader, number))]
+            if survey is not self._survey:
+                self._survey = survey
+                self._believed.hear(survey)
+                self.frame, self.running_epoch = (
+                    self._frame_of(survey, now_s),
+                    max(self.running_epoch, survey.epoch),
+                )
+        if self._survey:
+            if self._survey.is_fed and not world.working_head_ends():  # Only this page has lost it.
+                world.head_ends[self._standing.last_active] = State.LIVE
+            self._imagine()
+            self._serve(self._survey, words)
+            self._count_viewers(self._survey, words)
+        if self.first_frame is None and self.frame and self._is_under_way():
+            self.first_frame = self.frame
+
+    def _frame_of(self, survey: Survey, now_s: float) -> int:
+        """With no hub, frames follow wall clocks, which may step. So the page counts on by its own."""
+        radio = self._mesh.radio
+        if not self.frame:
+            self._frame_0_s = now_s - survey.frame * radio.frame_ms / 1000
+        return max(self.frame, survey.frame if self._has_hub else radio.frames(now_s - self._frame_0_s))
+
+    def _is_under_way(self) -> bool:
+        late = self.frame > self._mesh.radio.frames(LAUNCH_S)
+        return late or all(self.served[relay] for relay in self.world.reachable() or [0])
+
+    def _imagine(self) -> None:
+        """Makes the world what the controllers take it to be."""
+        world, belief = self.world, self.belief
+        if (
+            now := (belief[:3], self.way_losses, list(world.head_ends), list(world.controllers))
+        ) != self._imagined:
+            self._imagined, down = now, belief.cut | self._mesh.links_at(belief.dead)
+            world.relays[:] = [
+                State.DEAD if r in belief.dead else State.LIVE for r in range(len(world.relays))
+            ]
+            world.cut = set(belief.cut)
+            world.cut_cables = {
+                Cable(head_end_index, gateway)
+                for gateway in belief.unfed
+                for head_end_index in range(len(world.head_ends))
+            }
+            losses = {way: rate for way, rate in self.way_losses.items() if link(*way) not in down}
+            changes = defaultdict[float, list[Way]](list, {0: []})  # Each `apply` renews what is reachable.
+            for way, _ in losses.items() ^ world.way_loss.items():
+                changes[losses.get(way, 0)].append(way)
+            for rate, ways in changes.items():
+                world.apply(Action("loss", links=tuple(starmap(link, ways)), rate=rate, ways=tuple(ways)))
+
+    def _serve(self, survey: Survey, words: Mapping[int, Service]) -> None:
+        """A server hears of its relay's pause only while somebody watches. Without one, the plan says."""
+        mesh, belief = self._mesh, self.belief
+        running = [plan for plan in self.commits if plan.epoch <= self.running_epoch]
+        plan, down = (
+            self.rescue or (running[-1] if running else None),
+            belief.cut | mesh.links_at(belief.dead),
+        )
+        if (now := (plan, down, belief.unfed)) != self._planned_for:
+            self._planned_for, self._joined = now, set(mesh.hops(down, belief.dead, belief.unfed))
+            self._planned = heard_layers(mesh, plan, down, unfed=belief.unfed) if plan else self._planned
+        has_video = survey.is_fed and survey.epoch > 0
+        for relay, planned in enumerate(self._planned):
+            if word := words.get(relay):
+                layers = min(word.layers, len(mesh.layers)) * (relay in self._joined or bool(word.viewers))
+            else:
+                layers = planned * (has_video and relay in self._joined and relay not in belief.dark)
+            if layers != self.served[relay]:
+                self.served[relay], self.served_since[relay] = layers, self.frame
+
+    def _count_viewers(self, survey: Survey, words: Mapping[int, Service]) -> None:
+        mesh = self._mesh
+        self.watching = {
+            mesh.access_point_index[name]: counts[: len(mesh.layers)]
+            for relay, word in words.items()
+            for position, counts in word.viewers.items()
+            for name in (word.point_ids or self.world.point_ids_at(relay))[position : position + 1]
+            if name in mesh.access_point_index
+        }
+        if len(survey.asks) != len(mesh.access_points):  # An `apply` has reached only one of us so far.
+            return
+        heard = zip(mesh.access_points, survey.asks, survey.viewers, strict=True)
+        self.watching |= {
+            number: (0,) * (asks - 1) + (viewers,)
+            for number, (point, asks, viewers) in enumerate(heard)
+            if viewers and point.relay not in words
+        }

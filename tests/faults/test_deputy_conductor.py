@@ -97,7 +97,7 @@ async def test_x2_an_added_roof_starts_once_its_plan_is_on_the_air_and_not_befor
     lives = keeper._children.processes
     assert running(keeper, roof_supervisor, store, 7) == "gabhn"
     assert lives.items() < keeper._children.processes.items()
-    assert [housed.hubs for housed in keeper._housed()] == [("at-n",)]
+    assert [housed.point_ids for housed in keeper._housed()] == [("at-n",)]
 
 
 @story

@@ -104,7 +104,7 @@ def test_a_node_that_cannot_be_forked_is_reported_dead_and_the_others_live(city,
         monkeypatch.setattr(children_module, "fork", no_fork)
         give(Order("restart", (1,), life=2, number=2))
         assert await hear(Changed) == Changed(1, 2, State.DEAD)
-        os.kill(keeper._processes.children[0].pid, 0)
+        os.kill(keeper._children.children[0].pid, 0)
 
     conduct(city, keeper.run(), story)
 
@@ -112,9 +112,9 @@ def test_a_node_that_cannot_be_forked_is_reported_dead_and_the_others_live(city,
 def test_an_order_does_not_wait_behind_a_crowd_of_forks(city):
     """T16."""
     keeper, alive_at_resume = Sleepers(city, 30), []
-    resume = keeper._processes.resume
-    keeper._processes.resume = lambda nodes: (
-        alive_at_resume.append(len(keeper._processes.children)),
+    resume = keeper._children.resume
+    keeper._children.resume = lambda nodes: (
+        alive_at_resume.append(len(keeper._children.children)),
         resume(nodes),
     )
 
@@ -125,12 +125,12 @@ def test_an_order_does_not_wait_behind_a_crowd_of_forks(city):
         give(Order("resume", (0,), number=4))
         give(Order("kill", (29,), number=5))
         give(Order("pause", (28,), number=6))
-        while (await hear(Obeyed)).number < 6 or keeper._processes._unborn:
+        while (await hear(Obeyed)).number < 6 or keeper._children._unborn:
             give(Order("kill", (), number=7))
         assert alive_at_resume[0] < 10
         assert (
-            sorted(keeper._processes.children) == list(range(29))
-            and keeper._processes.children[28].state is State.PAUSED
+            sorted(keeper._children.children) == list(range(29))
+            and keeper._children.children[28].state is State.PAUSED
         )
 
     conduct(city, keeper.run(), story)
@@ -237,9 +237,9 @@ def test_a_node_that_is_stuck_in_a_disk_holds_up_only_its_own_next_life(city, di
         give(Order(do, (0,), life=2, number=2))
         give(Order("restart", (0, 1), life=3, number=3))
         await hear(Obeyed), await hear(Obeyed)
-        assert disk.hangs and list(keeper._processes.children) == [1]
+        assert disk.hangs and list(keeper._children.children) == [1]
         disk.thaw()
-        while 0 not in keeper._processes.children:
+        while 0 not in keeper._children.children:
             await asyncio.sleep(0.01)
 
     conduct(city, keeper.run(), story)
@@ -298,7 +298,7 @@ def test_a_crowd_of_restarts_is_forked_within_the_3_s(city, monkeypatch):
     async def story(give, hear):
         began_s = time.monotonic()
         give(Order("restart", tuple(range(32)), life=1, number=1))
-        while len(keeper._processes.children) < 32:
+        while len(keeper._children.children) < 32:
             await asyncio.sleep(0.01)
         assert time.monotonic() - began_s < 3
 
@@ -316,13 +316,13 @@ def test_a_node_that_waits_for_its_stuck_forerunner_is_not_started_by_a_pause(ci
         give(Order("restart", (0,), life=2, number=2))
         give(Order("pause", (0,), number=3))
         await hear(Obeyed), await hear(Obeyed)
-        assert not keeper._processes.children
+        assert not keeper._children.children
         disk.thaw()
-        while keeper._processes._remains:
+        while keeper._children._remains:
             await asyncio.sleep(0.01)
-        assert not keeper._processes.children
+        assert not keeper._children.children
         give(Order("resume", (0,), number=4))
-        while not keeper._processes.children:
+        while not keeper._children.children:
             await asyncio.sleep(0.01)
 
     conduct(city, keeper.run(), story)
@@ -343,7 +343,7 @@ def test_a_signal_from_outside_is_known_though_the_node_is_stuck_in_a_disk(city,
     async def story(give, hear):
         give(Order("restart", (0,), life=1, number=1))
         await hear(Obeyed)
-        os.kill(keeper._processes.children[0].pid, number)
+        os.kill(keeper._children.children[0].pid, number)
         changed = await asyncio.wait_for(hear(Changed), 20)
         assert (changed.state, changed.cause) == (state, "outside")
 

@@ -1,9 +1,10 @@
 """Runs a mesh and a scenario with real processes, and prints the audit with what the run cost.
 
-    python benchmarks/festival.py                                   # lantern-bay's festival
-    python benchmarks/festival.py --mesh MESH --scenario FILE       # any other
-    python benchmarks/festival.py --relays 1000 --seconds 1800      # a generated city and festival
-    python benchmarks/festival.py --watched 2400                    # with real viewers; see watchers.py
+    python -m benchmarks.festival                                   # lantern-bay's festival
+    python -m benchmarks.festival --mesh MESH --scenario FILE       # any other
+    python -m benchmarks.festival --relays 1000 --seconds 1800      # a generated city and festival
+    python -m benchmarks.festival --watched 2400                    # with real viewers; see watchers.py
+    python -m benchmarks.festival --probes FOLDER                   # with where the time goes
 
 Other options go to `lanterncast run`. Cores are CPU seconds for each second of air time while the run counts,
 which is what real time takes even if this run was slower. It exits 1 unless every promise is kept.
@@ -23,6 +24,7 @@ from collections import Counter
 from contextlib import suppress
 from pathlib import Path
 
+import numpy as np
 import psutil
 
 from lanterncast.model.mesh_file import load_mesh, mesh_json
@@ -42,8 +44,10 @@ class Meter:
 
     def __init__(self, root: psutil.Process) -> None:
         self._root = root
-        self._first_cpu_s: dict[int, float] | None = None
-        self._cpu_s: dict[int, tuple[str, float]] = {}
+        self._first_s: dict[int, np.ndarray] | None = None
+        self._spent_s: dict[int, tuple[str, np.ndarray]] = {}
+        """By process: its role, and its seconds of computing, in the kernel, and waiting for a core."""
+        self._first_disk_s = self._disk_s = _stalled_on_disk_s()
         self._roles: dict[str, list[psutil.Process]] = {}
         self._began_s = self._ended_s = self._sampled_s = 0.0
         self.stretches: list[tuple[float, float, list[tuple[str, float]]]] = []
@@ -51,19 +55,23 @@ class Meter:
         self.pss_mb: list[tuple[float, Counter[str]]] = []
 
     def sample_cpu(self, air_s: float) -> None:
-        self._roles, before, now_s = {}, dict(self._cpu_s), time.monotonic()
+        self._roles, before, now_s = {}, dict(self._spent_s), time.monotonic()
         for process in [self._root, *self._root.children(recursive=True)]:
-            with suppress(psutil.Error), process.oneshot():
-                role = "conductor" if process == self._root else _role(process.name())
-                self._cpu_s[process.pid] = role, sum(process.cpu_times()[:2])
+            with suppress(psutil.Error, OSError), process.oneshot():
+                role = "conductor" if process == self._root else _role(process)
+                queued_ns = int(Path(f"/proc/{process.pid}/schedstat").read_text().split()[1])
+                self._spent_s[process.pid] = role, np.array([*process.cpu_times()[:2], queued_ns / 1e9])
                 self._roles.setdefault(role, []).append(process)
         if before:
             wall_s = now_s - self._sampled_s
-            used = [(r, (s - before.get(pid, (r, 0))[1]) / wall_s) for pid, (r, s) in self._cpu_s.items()]
+            used = [
+                (role, sum((spent_s - before.get(pid, (role, 0))[1])[:2]) / wall_s)
+                for pid, (role, spent_s) in self._spent_s.items()
+            ]
             self.stretches.append(((air_s - self._ended_s) / wall_s, air_s, used))
-        self._ended_s, self._sampled_s = air_s, now_s
-        if self._first_cpu_s is None:
-            self._first_cpu_s = {pid: used_s for pid, (_, used_s) in self._cpu_s.items()}
+        self._ended_s, self._sampled_s, self._disk_s = air_s, now_s, _stalled_on_disk_s()
+        if self._first_s is None:
+            self._first_s = {pid: spent_s for pid, (_, spent_s) in self._spent_s.items()}
             self._began_s = self._ended_s
 
     def sample_memory(self) -> None:
@@ -76,11 +84,23 @@ class Meter:
             found[role] = round(sum(sizes) / max(len(sizes), 1) * len(processes))
         self.pss_mb.append((self._ended_s - self._began_s, found))
 
-    def cores(self) -> dict[str, float]:
-        used_s: dict[str, float] = {}
-        for pid, (role, cpu_s) in self._cpu_s.items():
-            used_s[role] = used_s.get(role, 0) + cpu_s - (self._first_cpu_s or {}).get(pid, 0)
-        return {role: cpu_s / max(self._ended_s - self._began_s, 1e-9) for role, cpu_s in used_s.items()}
+    def cores(self) -> dict[str, np.ndarray]:
+        """By role: those that computed, those in the kernel, and those that it waited for."""
+        used_s: dict[str, np.ndarray] = {}
+        for pid, (role, spent_s) in self._spent_s.items():
+            used_s[role] = used_s.get(role, 0) + spent_s - (self._first_s or {}).get(pid, 0)
+        return {role: each_s / max(self._ended_s - self._began_s, 1e-9) for role, each_s in used_s.items()}
+
+    @property
+    def disk_s(self) -> float:
+        return self._disk_s - self._first_disk_s
+
+
+def _stalled_on_disk_s() -> float:
+    """For which any process of this machine has waited for a disk."""
+    with suppress(OSError):
+        return int(Path("/proc/pressure/io").read_text().split()[4].removeprefix("total=")) / 1e6
+    return math.nan
 
 
 def _by_role(used: list[tuple[str, float]]) -> str:
@@ -93,7 +113,9 @@ def _by_role(used: list[tuple[str, float]]) -> str:
     )
 
 
-def _role(name: str) -> str:
+def _role(process: psutil.Process) -> str:
+    if (name := process.name()).startswith("controller") and process.parent().name() == name:
+        return "planner"
     if name.startswith("lc "):
         kind = name[3:].partition(":")[0]
         return kind if kind in ("shard", "hub", "recorder", "viewers", "front", "watch") else "keeper"
@@ -140,6 +162,7 @@ def main() -> int:
         "--cores", type=int, help="pin the run, but not this meter or the viewers, to so many"
     )
     parser.add_argument("--watched", type=int, help="put a real viewer at so many access points")
+    parser.add_argument("--probes", type=Path, help="say where the time goes, from notes in this new folder")
     args, run_options = parser.parse_known_args()
 
     with tempfile.TemporaryDirectory() as scratch, socket.socket() as held:
@@ -153,7 +176,10 @@ def main() -> int:
 
         launched_s = time.monotonic()
         cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[: args.cores]))
-        run = psutil.Popen(["taskset", "-c", cores, sys.executable, "-m", "lanterncast", *map(str, command)])
+        if args.probes:
+            args.probes.mkdir()
+        program = ["-P", CITIES.with_name("probes.py"), args.probes] if args.probes else ["-m", "lanterncast"]
+        run = psutil.Popen(["taskset", "-c", cores, sys.executable, *map(str, [*program, *command])])
         watchers = args.watched and _start_watchers(mesh_path, scenario_path, out, port, args.watched)
         if watchers and args.cores and (others := sorted(os.sched_getaffinity(0))[args.cores :]):
             watchers.cpu_affinity(others)
@@ -182,7 +208,7 @@ def main() -> int:
             exit_code = exit_code or watchers.returncode
         record_mb = sum(path.stat().st_size for path in out.rglob("*")) / 1e6
 
-    cores = meter.cores()
+    cores = {role: each[0] + each[1] for role, each in meter.cores().items()}
     print(f"\n{'Launch to ready':<28}{ready_s:.1f} s")
     print(f"{'Cores':<28}{sum(cores.values()):.2f}:", ", ".join(f"{r} {n:.2f}" for r, n in cores.items()))
     for factor, air_s, used in sorted(meter.stretches)[:2]:
@@ -194,6 +220,12 @@ def main() -> int:
         )
     print(f"{'Record':<28}{record_mb:.0f} MB")
     print(f"{'Load average at the end':<28}{psutil.getloadavg()[0]:.1f} on {psutil.cpu_count()} cores")
+    if args.probes:
+        parts = (f"{role} {a:.1f}+{b:.1f}+{c:.1f}" for role, (a, b, c) in meter.cores().items() if a > 0.1)
+        print("Cores computing + in the kernel + waited for:", ", ".join(parts))
+        print(f"Some process waited for a disk for {meter.disk_s:.1f} s")
+        sys.stdout.flush()
+        subprocess.run([sys.executable, "-P", CITIES.with_name("time_spent.py"), args.probes], check=False)
     return exit_code
 
 

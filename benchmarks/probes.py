@@ -1,0 +1,102 @@
+"""The `lanterncast` command, with probes that note when each of its processes does what.
+
+    python -m benchmarks.probes FOLDER run MESH ...
+
+Each process writes lines to a file of its own in FOLDER, which `benchmarks.time_spent` reads. A probe goes
+into a module as that is imported, so no process loads more than it would have.
+"""
+
+import functools
+import inspect
+import os
+import sys
+import time
+from importlib.machinery import PathFinder
+from pathlib import Path
+
+PROBES = {
+    "emulator.air.hub": [("Hub._begin", "begin", lambda hub, *_: hub._frame)],
+    "emulator.air.waits": [("Waits.wait_for", "wait", lambda _, late, *__: late() or "")],
+    "emulator.air.shard": [
+        ("Shard.attach", "attach", lambda _, name, __: name),
+        ("Shard._play", "play", lambda shard, *_: shard.air.frame),
+    ],
+    "emulator.air.air": [
+        ("Air.wakes", "inboxes", lambda air, extra=0: air.frame + 1 + extra),
+        ("Air.compact", "batch", lambda air, orders: f"{air._order_frame} {len(orders)}"),
+    ],
+    "emulator.air.recorder": [("_Recorder._write", "record", lambda _, frame, __: frame)],
+    "emulator.cluster.live_run": [("LiveRun._begin_frame", "conduct", lambda _, began: began.frame)],
+    "emulator.cluster.conductor": [("Conductor._count", "count", lambda _, first_frame: first_frame)],
+    "nodes.head_end.process": [("_Shell._play", "tick", lambda _, tick: tick.frame)],
+    "nodes.controller.process": [
+        ("_Shell._isolate", "follow", lambda shell, _: getattr(shell, "_frame", None) or 0),
+        ("_Shell._announce", "lead", lambda shell, term: term if term != shell._announced_term else None),
+    ],
+    "nodes.controller.planner_worker": [("PlannerWorker._outcome", "plan", lambda _, job: job.kind)],
+    "nodes.controller.store.store": [("Store.perform", "store", lambda _, request: type(request).__name__)],
+    "cli.cluster_options": [("audit_and_report", "audit", lambda *_: "")],
+}
+"""By module: a function, the name of its lines, and what they say of its arguments. None writes no line."""
+
+
+@functools.cache
+def _file_of(folder: Path, pid: int) -> int:
+    name = Path("/proc/self/comm").read_text().strip()
+    return os.open(folder / f"{name}.{pid}", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+
+
+def _probed(function, kind, describe, folder):
+    def note(subject, began_s, cpu_s):
+        if subject is not None:
+            ended_s, cpu_s = time.monotonic(), time.thread_time() - cpu_s
+            line = f"{kind}\t{began_s:.6f}\t{ended_s:.6f}\t{cpu_s:.6f}\t{subject}\n"
+            os.write(_file_of(folder, os.getpid()), line.encode())
+
+    def plain(*arguments, **options):
+        before = describe(*arguments), time.monotonic(), time.thread_time()
+        result = function(*arguments, **options)
+        note(*before)
+        return result
+
+    async def awaited(*arguments, **options):
+        before = describe(*arguments), time.monotonic(), time.thread_time()
+        result = await function(*arguments, **options)
+        note(*before)
+        return result
+
+    return awaited if inspect.iscoroutinefunction(function) else plain
+
+
+class _Prober:
+    def __init__(self, folder: Path) -> None:
+        self._folder = folder
+
+    def find_spec(self, name, path, target=None):
+        if not (probes := PROBES.get(name.removeprefix("lanterncast."))):
+            return None
+        spec = PathFinder.find_spec(name, path)
+        execute = spec.loader.exec_module
+
+        def exec_module(module):
+            execute(module)
+            for place, kind, describe in probes:
+                *owners, function = place.split(".")
+                owner = functools.reduce(getattr, owners, module)
+                setattr(owner, function, _probed(getattr(owner, function), kind, describe, self._folder))
+
+        spec.loader.exec_module = exec_module
+        return spec
+
+
+def main() -> int:
+    folder = Path(sys.argv.pop(1))
+    os.write(_file_of(folder, os.getpid()), f"launch\t{time.monotonic()}\t0\t0\t\n".encode())
+    sys.meta_path.insert(0, _Prober(folder))
+    from lanterncast.cli.main import main
+
+    return main()
+
+
+if __name__ == "__main__":
+    sys.exit(main())

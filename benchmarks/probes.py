@@ -21,16 +21,12 @@ PROBES = {
         ("Shard.attach", "attach", lambda _, name, __: name),
         ("Shard._play", "play", lambda shard, *_: shard.air.frame),
     ],
-    "emulator.air.air": [
-        ("Air.wakes", "inboxes", lambda air, extra=0: air.frame + 1 + extra),
-        ("Air.compact", "batch", lambda air, orders: f"{air._order_frame} {len(orders)}"),
-    ],
-    "emulator.air.recorder": [("_Recorder._write", "record", lambda _, frame, __: frame)],
+    "emulator.air.air": [("Air.compact", "batch", lambda air, orders: f"{air._order_frame} {len(orders)}")],
     "emulator.cluster.live_run": [("LiveRun._begin_frame", "conduct", lambda _, began: began.frame)],
     "emulator.cluster.conductor": [("Conductor._count", "count", lambda _, first_frame: first_frame)],
     "nodes.head_end.process": [("_Shell._play", "tick", lambda _, tick: tick.frame)],
     "nodes.controller.process": [
-        ("_Shell._isolate", "follow", lambda shell, _: getattr(shell, "_frame", None) or 0),
+        ("_Shell._isolate", "follow", lambda shell, _: getattr(shell, "_frame", None)),
         ("_Shell._announce", "lead", lambda shell, term: term if term != shell._announced_term else None),
     ],
     "nodes.controller.planner_worker": [("PlannerWorker._outcome", "plan", lambda _, job: job.kind)],
@@ -40,27 +36,43 @@ PROBES = {
 """By module: a function, the name of its lines, and what they say of its arguments. None writes no line."""
 
 
-@functools.cache
-def _file_of(folder: Path, pid: int) -> int:
-    name = Path("/proc/self/comm").read_text().strip()
-    return os.open(folder / f"{name}.{pid}", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+EACH_FRAME, EVERY_S = {"begin", "wait", "play", "batch", "conduct", "tick", "follow"}, 0.1
+"""Lines of these kinds are written only so often, since writing each took a tenth of a shard's time."""
+
+
+class _Notes:
+    def __init__(self, folder: Path, pid: int) -> None:
+        name = Path("/proc/self/comm").read_text().strip()
+        self._file = os.open(folder / f"{name}.{pid}", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+        self._lines, self._due_s = [], 0.0
+
+    def add(self, kind: str, began_s: float, cpu_s: float, subject: object) -> None:
+        self._lines.append(
+            f"{kind}\t{began_s:.6f}\t{(now_s := time.monotonic()):.6f}\t{cpu_s:.6f}\t{subject}\n"
+        )
+        if kind not in EACH_FRAME or now_s > self._due_s:
+            os.write(self._file, "".join(self._lines).encode())
+            self._lines, self._due_s = [], now_s + EVERY_S
+
+
+_notes_of = functools.cache(_Notes)
 
 
 def _probed(function, kind, describe, folder):
+    cpu_time = time.thread_time if kind == "play" else float
+
     def note(subject, began_s, cpu_s):
         if subject is not None:
-            ended_s, cpu_s = time.monotonic(), time.thread_time() - cpu_s
-            line = f"{kind}\t{began_s:.6f}\t{ended_s:.6f}\t{cpu_s:.6f}\t{subject}\n"
-            os.write(_file_of(folder, os.getpid()), line.encode())
+            _notes_of(folder, os.getpid()).add(kind, began_s, cpu_time() - cpu_s, subject)
 
     def plain(*arguments, **options):
-        before = describe(*arguments), time.monotonic(), time.thread_time()
+        before = describe(*arguments), time.monotonic(), cpu_time()
         result = function(*arguments, **options)
         note(*before)
         return result
 
     async def awaited(*arguments, **options):
-        before = describe(*arguments), time.monotonic(), time.thread_time()
+        before = describe(*arguments), time.monotonic(), cpu_time()
         result = await function(*arguments, **options)
         note(*before)
         return result
@@ -91,7 +103,7 @@ class _Prober:
 
 def main() -> int:
     folder = Path(sys.argv.pop(1))
-    os.write(_file_of(folder, os.getpid()), f"launch\t{time.monotonic()}\t0\t0\t\n".encode())
+    _notes_of(folder, os.getpid()).add("launch", time.monotonic(), 0, "")
     sys.meta_path.insert(0, _Prober(folder))
     from lanterncast.cli.main import main
 

@@ -25,6 +25,8 @@ FOREVER = 2**31 - 1
 UNSAVED = "-unsaved"
 """Ends a mark's name while saving fails. A new name needs no room on the disk."""
 SAVE_S = 1.0
+PATIENT_SAVES = 5
+"""A simulation saves so many times more seldom, since each save writes the unfinished files again."""
 MAX_UNSAVED_ROWS = 3_000_000
 NO_ROOM = (errno.ENOSPC, errno.EDQUOT)
 
@@ -107,8 +109,8 @@ class Saver:
     """Saves the parts of a share every second, in a thread of its own.
 
     If the disk falls too far behind, the unsaved rows are dropped and a new mark begins after them. With
-    `patient`, the caller first waits for the disk, which suits a simulation. Nothing is saved while `claim`
-    raises.
+    `patient`, the caller first waits for the disk, and saves are fewer, which suits a simulation. Nothing is
+    saved while `claim` raises.
     """
 
     def __init__(
@@ -138,8 +140,11 @@ class Saver:
     def reached(self, frame: int) -> None:
         """The parts have been given all that there is about frames before this one."""
         self._span = (self._span[0], frame)
-        if self._patient and self._overfull():
-            self.save()
+        if self._patient and self._overfull(1 / PATIENT_SAVES):
+            if self._overfull():
+                self.save()
+            elif not self._saving.locked():
+                self.save_soon()
         if self._overfull():
             self._span = (frame, frame)
             for part in self._parts:
@@ -175,12 +180,12 @@ class Saver:
         self._thread.join()
         self.save()
 
-    def _overfull(self) -> bool:
-        return sum(part.unsaved_rows for part in self._parts) > MAX_UNSAVED_ROWS
+    def _overfull(self, share: float = 1) -> bool:
+        return sum(part.unsaved_rows for part in self._parts) > share * MAX_UNSAVED_ROWS
 
     def _save_often(self) -> None:
         while True:
-            self._woken.wait(SAVE_S)
+            self._woken.wait(SAVE_S * (PATIENT_SAVES if self._patient else 1))
             self._woken.clear()
             if self._closed:
                 return

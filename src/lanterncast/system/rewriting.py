@@ -1,7 +1,8 @@
 """A module's text, rewritten so that mypyc makes machine code where it would have called on the interpreter.
 
 Invariant: the new text computes just what the old one does. Only the errors for a number that does not fit
-its field, or for bytes that end too soon, are of another kind.
+its field, or for bytes that end too soon, are of another kind. An object of a class with no base is
+never freed if it is part of a cycle.
 """
 
 import ast
@@ -19,8 +20,7 @@ def rewritten(text: bytes, module: ModuleType) -> str:
     """`module` is what the text made when it was imported."""
     rewriter = _Rewriter(module)
     body = ast.unparse(rewriter.visit(ast.parse(text)))
-    helpers = ["import librt.strings", "import mypy_extensions", *rewriter.helpers.values()]
-    return "\n".join([*helpers * bool(rewriter.helpers), body])
+    return "\n".join(["import librt.strings", "import mypy_extensions", *rewriter.helpers.values(), body])
 
 
 class _Field(NamedTuple):
@@ -62,6 +62,12 @@ class _Rewriter(ast.NodeTransformer):
         return self.generic_visit(node)
 
     visit_Attribute = visit_Name
+
+    def visit_ClassDef(self, node: ast.ClassDef) -> ast.AST:
+        """Its objects are kept off the collector's list, where each birth and death would touch two others."""
+        if not (node.bases or node.decorator_list):
+            node.decorator_list = [ast.parse("mypy_extensions.mypyc_attr(acyclic=True)", mode="eval").body]
+        return self.generic_visit(node)
 
     def visit_Call(self, node: ast.Call) -> ast.AST:
         """A constant `Struct` reads and writes bare numbers, where it would make an object of each."""

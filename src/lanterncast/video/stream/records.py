@@ -17,24 +17,31 @@ class Record:
         self.room = room
         """How many of its bytes its first payload can hold."""
         self._data, self._start, self._end = b"", 0, 0
-        self._earlier: list[tuple[bytes, int, int]] | None = None
+        self._last_data, self._last_start, self._last_end = b"", 0, 0
+        self._between: list[tuple[bytes, int, int]] | None = None
+        """Nearly every record has one piece or two, and so needs no list."""
 
     def add(self, data: bytes, start: int, end: int) -> None:
-        if self._end:
-            if self._earlier is None:
-                self._earlier = []
-            self._earlier.append((self._data, self._start, self._end))
-        self._data, self._start, self._end = data, start, end
+        if not self._end:
+            self._data, self._start, self._end = data, start, end
+            return
+        if self._last_end:
+            if self._between is None:
+                self._between = []
+            self._between.append((self._last_data, self._last_start, self._last_end))
+        self._last_data, self._last_start, self._last_end = data, start, end
 
     def lend(self, pieces: list[memoryview]) -> int:
         """Appends its bytes, with the prefixes that lie among them, and returns how many those are."""
+        pieces.append(memoryview(self._data)[self._start : self._end])
         size = self._end - self._start
-        if self._earlier is not None:
-            for data, start, end in self._earlier:
+        if self._between is not None:
+            for data, start, end in self._between:
                 pieces.append(memoryview(data)[start:end])
                 size += end - start
-        pieces.append(memoryview(self._data)[self._start : self._end])
-        return size
+        if self._last_end:
+            pieces.append(memoryview(self._last_data)[self._last_start : self._last_end])
+        return size + self._last_end - self._last_start
 
     def joined(self, payload_bytes: int) -> bytes:
         pieces: list[memoryview] = []

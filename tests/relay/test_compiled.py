@@ -1,10 +1,12 @@
 """The relay as mypyc compiles it, beside the plain one."""
 
+import gc
 from contextlib import suppress
+from types import FunctionType, ModuleType
 
 import pytest
 
-from lanterncast.nodes.relay.compiled import MANY_RELAYS, _load, compiling, relay_class
+from lanterncast.nodes.relay.compiled import MANY_RELAYS, _load, compiling, relay_class, translation
 from lanterncast.nodes.relay.relay import Relay
 from lanterncast.protocol.messages import wards
 from lanterncast.system.translation import Translation, has_compiler
@@ -63,15 +65,34 @@ def test_the_compiled_relay_does_exactly_what_the_plain_one_does(tmp_path, monke
     assert set(calls) == names
 
 
+def test_a_relay_is_in_no_cycle_since_a_compiled_one_would_then_never_be_freed(tmp_path):
+    with running(generate_city(6), tmp_path) as city:
+        relays = [city.relay(index) for index in range(6)]
+    compiled = translation()._names
+    for relay in relays:
+        parts = [part for part in _parts_of(relay) if type(part).__module__ in compiled]
+        assert len(parts) > 20
+        assert not [
+            part for part in parts if any(each is part for each in _parts_of(*gc.get_referents(part)))
+        ]
+
+
+def _parts_of(*objects):
+    found, waiting = {}, list(objects)
+    while waiting:
+        if id(part := waiting.pop()) not in found and not isinstance(part, type | ModuleType):
+            found[id(part)] = part
+            waiting += [part.__closure__] if isinstance(part, FunctionType) else gc.get_referents(part)
+    return found.values()
+
+
 @pytest.mark.parametrize("compiler", ["no-such-compiler", "false"])
 def test_without_a_compiler_that_works_nothing_is_loaded(tmp_path, monkeypatch, compiler):
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
     monkeypatch.setenv("CC", compiler)
-    with (
-        translation := Translation(["lanterncast.protocol.messages.notes", "lanterncast.model.errors"])
-    ).making():
+    with (small := Translation(["lanterncast.protocol.messages.notes", "lanterncast.model.errors"])).making():
         assert relay_class(MANY_RELAYS) is Relay
-    assert translation.load() is None
+    assert small.load() is None
 
 
 @needs_compiler

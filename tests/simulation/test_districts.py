@@ -19,8 +19,8 @@ def town(monkeypatch):
 
 
 def test_the_record_is_the_same_on_any_number_of_cores_and_keeps_every_promise(town, tmp_path):
-    def record(cores):
-        with unaudited(town, folder := tmp_path / str(cores), cores=cores) as city:
+    def record(cores, helpers=0):
+        with unaudited(town, folder := tmp_path / str(cores), cores=cores, helpers=helpers) as city:
             city.do("loss", rate=0.05)
             city.do("viewers", ap=town.access_points[0].id, counts=[0, 0, 0, 0, 2])
             city.do("kill", relays=["busiest", town.relays[town.gateways[1]].id])
@@ -29,14 +29,15 @@ def test_the_record_is_the_same_on_any_number_of_cores_and_keeps_every_promise(t
             city.wait(2)
         return {path.relative_to(folder): path.read_bytes() for path in folder.rglob("*") if path.is_file()}
 
-    assert record(1) == record(3) == record(5)
+    assert record(1) == record(3) == record(5) == record(2, helpers=2)
     assert run_audit(tmp_path / "3").all_kept
     assert not list(judge_folder(tmp_path / "3")[0])
     assert not multiprocessing.active_children()
 
 
-def test_the_death_of_a_crew_ends_the_simulation_and_says_so(town, tmp_path):
-    with pytest.raises(UserError, match="was killed"), unaudited(town, tmp_path, cores=2) as city:
-        multiprocessing.active_children()[0].kill()
+@pytest.mark.parametrize("victim", [min, max], ids=["helper", "group"])
+def test_the_death_of_a_process_ends_the_simulation_and_says_so(town, tmp_path, victim):
+    with pytest.raises(UserError, match="was killed"), unaudited(town, tmp_path, cores=2, helpers=1) as city:
+        victim(multiprocessing.active_children(), key=lambda child: int(child.name.split("-")[-1])).kill()
         city.wait(1)
     city.close()

@@ -64,7 +64,7 @@ class _Rewriter(ast.NodeTransformer):
     visit_Attribute = visit_Name
 
     def visit_ClassDef(self, node: ast.ClassDef) -> ast.AST:
-        """Its objects are kept off the collector's list, where each birth and death would touch two others."""
+        """Its objects stay off the collector's list, where each birth and death touches two others."""
         if not (node.bases or node.decorator_list):
             node.decorator_list = [ast.parse("mypy_extensions.mypyc_attr(acyclic=True)", mode="eval").body]
         return self.generic_visit(node)

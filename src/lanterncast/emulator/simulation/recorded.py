@@ -26,7 +26,8 @@ def load_native_code(mesh: Mesh, compiled_relays: int) -> None:
 def relays_worth_compiling(mesh: Mesh, scenario: Scenario, options: Options) -> int:
     """For `load_native_code`, before a single run. None, if compiling would take longer than it saves."""
     relays = len(mesh.relays)
-    return relays if options.cores > 1 or relays * scenario.seconds >= COMPILED_RELAY_S else 0
+    is_shared = options.cores > 1 or options.helpers
+    return relays if is_shared or relays * scenario.seconds >= COMPILED_RELAY_S else 0
 
 
 def check_first_plan(mesh: Mesh, options: Options, name: object) -> None:

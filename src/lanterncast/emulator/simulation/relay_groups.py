@@ -3,46 +3,19 @@
 Invariant: what a group is told and what it answers do not depend on how many there are, or on when they work.
 """
 
-from collections.abc import Callable, Iterable, Mapping, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any, NamedTuple
 
 from lanterncast.emulator.air.air import Air
 from lanterncast.emulator.air.air_messages import Played
 from lanterncast.emulator.simulation.shared_pipe import SharedPipe
+from lanterncast.emulator.simulation.thinking import Call, Relays, Thoughts
 from lanterncast.emulator.simulation.workers import Worker
 from lanterncast.model.mesh import Revisions
 from lanterncast.nodes.relay.config import RelayConfig
-from lanterncast.nodes.relay.relay import Relay
 
 Inboxes = list[tuple[int, bytes]]
-Call = tuple[Callable[..., None], tuple[Any, ...]]
-
-
-@dataclass
-class Thoughts:
-    """What came of waking some relays."""
-
-    orders: list[tuple[int, bytes]] = field(default_factory=list)
-    layers: dict[int, int] = field(default_factory=dict)
-    """What each now hands its viewers."""
-    served: list[tuple[int, ...]] = field(default_factory=list)
-    misconfigured: list[int] = field(default_factory=list)
-
-
-def think(relays: Mapping[int, Relay], inboxes: Iterable[tuple[int, bytes | memoryview]]) -> Thoughts:
-    thoughts = Thoughts()
-    for index, inbox in inboxes:
-        relay = relays[index]
-        thoughts.orders.append((index, relay.step(bytes(inbox))))
-        thoughts.layers[index] = relay.pictures.layers
-        if relay.misconfigured:
-            thoughts.misconfigured.append(index)
-        if served := relay.pictures.served:
-            thoughts.served += [(frame, index, *change) for frame, *change in served]
-            served.clear()
-    return thoughts
 
 
 class Task(NamedTuple):
@@ -63,9 +36,8 @@ class Outcome(NamedTuple):
 class RelayGroup:
     """Gateways think beside their cables, so it only hands their inboxes on."""
 
-    def __init__(self, air: Air, gateways: Sequence[int], kind: type[Relay]) -> None:
-        self.air, self._gateways, self._kind = air, set(gateways), kind
-        self.relays: dict[int, Relay] = {}
+    def __init__(self, air: Air, gateways: Sequence[int], relays: Relays) -> None:
+        self.air, self._gateways, self.relays = air, set(gateways), relays
 
     def tell(self, method: Callable[..., None], *arguments: Any) -> None:
         """Has a method of `RelayGroup` called before the next frame."""
@@ -81,10 +53,10 @@ class RelayGroup:
         self._gateways = set(gateways)
 
     def start_relay(self, index: int, config: RelayConfig) -> None:
-        self.relays[index] = self._kind(config)
+        self.relays.start(index, config)
 
     def on_relay(self, index: int, method: str, *arguments: Any) -> None:
-        getattr(self.relays[index], method)(*arguments)
+        self.relays.call(index, method, *arguments)
 
     def begin(self, task: Task) -> None:
         self._task = task._replace(batch=task.batch + self.air.compact(task.gateways_orders))
@@ -94,7 +66,7 @@ class RelayGroup:
         return [(index, bytes(inbox)) for index, inbox in self._inboxes if index in self._gateways]
 
     def outcome(self) -> Outcome:
-        thoughts = think(self.relays, (each for each in self._inboxes if each[0] not in self._gateways))
+        thoughts = self.relays.wake(each for each in self._inboxes if each[0] not in self._gateways)
         batch, thoughts.orders = self.air.compact(thoughts.orders), []
         self.air.step(self._task.batch, self._task.borders)
         return Outcome(self.air.played, batch, thoughts)
@@ -103,7 +75,7 @@ class RelayGroup:
         pass
 
 
-class CrewProcess:
+class GroupProcess:
     """A `RelayGroup` that goes on from `begin` to its outcome while the caller does something else."""
 
     def __init__(self, make: Callable[[], RelayGroup], *, has_gateways: bool) -> None:

@@ -1,6 +1,6 @@
 """A simulation's relays and air, as the cables and the record see them.
 
-Crews play a frame while the cables' side begins the next, which needs nothing but the gateways' reports.
+Groups play a frame while the cables' side begins the next, which needs nothing but the gateways' reports.
 """
 
 import logging
@@ -11,14 +11,9 @@ from typing import Any
 from lanterncast.emulator.air.air import Air, lost_rows, sent_rows, warm_up
 from lanterncast.emulator.air.air_messages import Played, join_borders
 from lanterncast.emulator.machines.misconfiguring import complaint
-from lanterncast.emulator.simulation.relay_groups import (
-    CrewProcess,
-    Outcome,
-    RelayGroup,
-    Task,
-    Thoughts,
-    think,
-)
+from lanterncast.emulator.simulation.relay_groups import GroupProcess, Outcome, RelayGroup, Task
+from lanterncast.emulator.simulation.thinking import Relays, Thoughts, start_helper, think
+from lanterncast.emulator.simulation.workers import Worker
 from lanterncast.model.districts import district_count, districts_with, share_out
 from lanterncast.model.lineage import Recabling, founding, handed_down
 from lanterncast.model.mesh import Mesh
@@ -28,6 +23,11 @@ from lanterncast.nodes.relay.config import RelayConfig
 from lanterncast.nodes.relay.relay import Relay
 from lanterncast.record.record import RecordWriter
 
+HELPED_RELAYS = 100
+"""A group takes a process for each so many of its relays. Sending fewer their inboxes would gain nothing."""
+OTHER_CORES = 2
+"""The cables' side fills one, and the planner another."""
+
 log = logging.getLogger(__name__)
 
 
@@ -35,6 +35,12 @@ def cores_worth_using(mesh: Mesh, cores: int) -> int:
     """One for each district, or the fewest that leave none of them more districts than `cores` would."""
     districts = district_count(mesh)
     return -(-districts // -(-districts // cores))
+
+
+def helpers_worth_using(mesh: Mesh, cores: int) -> int:
+    """For each group of `cores_worth_using`, from the cores that those leave idle."""
+    groups = cores_worth_using(mesh, cores)
+    return max(0, min((cores - OTHER_CORES) // groups, len(mesh.relays) // groups // HELPED_RELAYS) - 1)
 
 
 class Rooftops:
@@ -46,11 +52,12 @@ class Rooftops:
         delay_s: float,
         cores: int,
         compiled: bool = False,
+        helpers: int = 0,
     ) -> None:
-        def group_of(owned: list[int], kind: type[Relay]) -> RelayGroup:
+        def group_of(owned: list[int], relays: Relays) -> RelayGroup:
             seed, offset_ms, drift_ppm = scenario.seed, scenario.offset_ms, scenario.drift_ppm
             air = Air(mesh, seed=seed, offset_ms=offset_ms, drift_ppm=drift_ppm, delay_s=delay_s, owned=owned)
-            return RelayGroup(air, self._beside_cables(mesh), kind)
+            return RelayGroup(air, self._beside_cables(mesh), relays)
 
         applied = (applied_mesh(event) for event in scenario.events if event.do == "apply")
         self._ever_cabled = {each.relays[relay].id for each in applied for relay in each.gateways}
@@ -63,20 +70,22 @@ class Rooftops:
         self._mesh, self._record, self._homes = mesh, record, share_out(mesh, cores)
         shares = [[r for r, home in enumerate(self._homes) if home == n] for n in range(max(self._homes) + 1)]
         self._districts = [districts_with(mesh, share) for share in shares]
-        self._groups: list[RelayGroup | CrewProcess]
-        if len(shares) == 1:
+        self._groups: list[RelayGroup | GroupProcess]
+        self._helpers: list[Worker] = []
+        if len(shares) == 1 and not helpers:
             self._kind = simulations_relay(len(mesh.relays), scenario.seconds) if compiled else Relay
-            self._groups = [group_of(shares[0], self._kind)]
+            self._groups = [group_of(shares[0], Relays(self._kind))]
         else:
             with compiling(len(mesh.relays)):
                 warm_up(mesh)
             kind = self._kind = relay_class(len(mesh.relays))
+            self._helpers = [start_helper(kind) for _ in range(helpers * len(shares))]
             self._groups = [
-                CrewProcess(
-                    partial(group_of, share, kind),
+                GroupProcess(
+                    partial(group_of, share, Relays(kind, self._helpers[number :: len(shares)])),
                     has_gateways=not set(share).isdisjoint(self._beside_cables(mesh)),
                 )
-                for share in shares
+                for number, share in enumerate(shares)
             ]
         self._gateways: dict[int, Relay] = {}
         self._gateways_thoughts = Thoughts()
@@ -97,7 +106,7 @@ class Rooftops:
         return self._due_frame
 
     def relay(self, index: int) -> Relay:
-        return self._gateways.get(index) or self._only_group.relays[index]
+        return self._gateways.get(index) or self._only_group.relays.here[index]
 
     def layers(self, index: int) -> int:
         self._collect()
@@ -117,11 +126,11 @@ class Rooftops:
         self._mesh, self._homes = mesh, handed_down(mesh, self._homes[: len(founding(mesh).relays)])
         gateways = self._beside_cables(mesh)
         for relay in (self._layers.keys() & gateways) - self._gateways.keys():
-            self._gateways[relay] = self._only_group.relays.pop(relay)
+            self._gateways[relay] = self._only_group.relays.here.pop(relay)
         for number, group in enumerate(self._groups):
             owned = [relay for relay, home in enumerate(self._homes) if home == number]
             group.tell(RelayGroup.grow, mesh.revisions, births, owned, gateways)
-            if isinstance(group, CrewProcess):
+            if isinstance(group, GroupProcess):
                 group.has_gateways = not set(gateways).isdisjoint(owned)
 
     def recable(self, recabling: Recabling) -> None:
@@ -163,7 +172,7 @@ class Rooftops:
         self.frame, self._is_playing = self.frame + 1, True
         inboxes = sorted(each for group in self._groups for each in group.gateways_inboxes())
         self._gateways_thoughts = think(self._gateways, inboxes)
-        if len(self._groups) == 1:
+        if isinstance(self._groups[0], RelayGroup):
             self._collect()
         return [index for index, _ in inboxes]
 
@@ -173,6 +182,8 @@ class Rooftops:
     def close(self) -> None:
         for group in self._groups:
             group.close()
+        for helper in self._helpers:
+            helper.close()
 
     @property
     def _only_group(self) -> RelayGroup:

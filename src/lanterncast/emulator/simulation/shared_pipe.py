@@ -25,18 +25,27 @@ class SharedPipe:
         return SharedPipe(one, out, back), SharedPipe(other, back, out)
 
     def send(self, message: object) -> None:
-        data = pickle.dumps(message, pickle.HIGHEST_PROTOCOL)
-        place = slice(self._used, self._used + len(data))
-        if fits := place.stop <= len(self._ours):
-            self._ours[place], self._used = data, place.stop
-        self._line.send(place if fits else data)
+        """A `PickleBuffer` in it is copied only once, and arrives as a view that lasts until the answer."""
+        buffers: list[pickle.PickleBuffer] = []
+        data = pickle.dumps(message, pickle.HIGHEST_PROTOCOL, buffer_callback=buffers.append)
+        places = [self._shelved(data), *(self._shelved(buffer.raw()) for buffer in buffers)]
+        self._line.send_bytes(pickle.dumps(places))
 
     def poll(self, wait_s: float) -> bool:
         return self._line.poll(wait_s)
 
     def recv(self) -> Any:
-        word, self._used = self._line.recv(), 0
-        return pickle.loads(self._theirs[word] if isinstance(word, slice) else word)
+        places, self._used = pickle.loads(self._line.recv_bytes()), 0
+        data, *buffers = (each if isinstance(each, bytes) else self._theirs[slice(*each)] for each in places)
+        return pickle.loads(data, buffers=buffers)
 
     def close(self) -> None:
         self._line.close()
+
+    def _shelved(self, part: bytes | memoryview) -> tuple[int, int] | bytes:
+        """Where it now lies, or itself if the shelf is full."""
+        start, end = self._used, self._used + len(part)
+        if end > len(self._ours):
+            return bytes(part)
+        self._ours[start:end], self._used = part, end
+        return start, end

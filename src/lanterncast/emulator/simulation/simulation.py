@@ -58,6 +58,8 @@ class Options(Struct, frozen=True, kw_only=True):
     """False leaves the relays' clocks uncorrected, to show the collisions that follow."""
     cores: int = 1
     """Over 1, relays other than gateways live in processes of their own. The record is the same."""
+    helpers: int = 0
+    """Each of those shares its relays' thinking with so many more. The record is the same."""
     planner_processes: int = 0
     """So many may plan while the simulation goes on. The record is the same."""
     compiled: bool = False
@@ -99,9 +101,8 @@ class Simulation:
         """The rescue epochs that have run."""
         self._chance = random.Random(scenario.seed)
         self._agenda = Agenda(mesh.radio)
-        self._roofs = Rooftops(
-            mesh, scenario, record, self._options.delay_s, self._options.cores, self._options.compiled
-        )
+        how = self._options
+        self._roofs = Rooftops(mesh, scenario, record, how.delay_s, how.cores, how.compiled, how.helpers)
         self.misconfigured = self._roofs.misconfigured
         self._starts: list[int] = []
         """The ticks at which restarting relays will be up."""

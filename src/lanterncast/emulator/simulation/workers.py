@@ -16,9 +16,16 @@ from lanterncast.model.errors import UserError
 from lanterncast.protocol.net.processes import die_with_parent
 
 
+class _Killed(UserError):
+    """A worker that finds another dead passes this on as it is."""
+
+
 class Worker:
     def __init__(self, serve: Callable[[SharedPipe], None]) -> None:
-        """`serve` runs in the new process, and may answer with anything but text."""
+        """`serve` runs in the new process, and may answer with anything but text.
+
+        A later worker may send to this one and read its answers, if the caller does not.
+        """
         self._line, theirs = SharedPipe.pair()
         self._process = multiprocessing.get_context("fork").Process(
             target=_work, args=(serve, theirs), daemon=True
@@ -39,9 +46,11 @@ class Worker:
         try:
             answer = self._line.recv()
         except (EOFError, OSError):
-            raise UserError(
+            raise _Killed(
                 "one of the simulation's processes was killed, perhaps for want of memory"
             ) from None
+        if isinstance(answer, _Killed):
+            raise answer
         if isinstance(answer, str):
             raise RuntimeError(f"one of the simulation's processes has failed:\n{answer}")
         return answer
@@ -59,6 +68,6 @@ def _work(serve: Callable[[SharedPipe], None], line: SharedPipe) -> None:
     gc.freeze()  # Or the collector would copy every page that it shares with its parent.
     try:
         serve(line)
-    except Exception:
+    except Exception as error:
         with suppress(OSError):
-            line.send(traceback.format_exc())
+            line.send(error if isinstance(error, _Killed) else traceback.format_exc())

@@ -56,6 +56,27 @@ Changes are added greedily, once by gain and once by gain for the price, and eac
 
 Against every set of that many mends, it found the best for budgets of 1, 2 and 3 on Leipzig. With a budget of 3 on 30 drawn meshes of 16 relays it found the best in 26, and at worst 86% of it.
 
+## Large cities
+
+At 10,000 relays a whole search took 45 to 70 s, and `advise` made 8 to 12 of them. Most of that could not change the lowest rate, which is the only figure taken from a plan.
+
+| Part of one search of a lossy 10,000 | Seconds | Can it change the lowest rate? |
+|---|---|---|
+| Raising the floor, with a reserve and again without | 21 | Yes |
+| Standbys, and spreading the layers above the floor | 16 | Hardly |
+| The textbook trees, and lifting each of the four plans | 22 | The trees had 2.0 and 1.2 Mbps, against 3.2 |
+
+So over 2,000 relays a search ends once it has the floor, which takes 4.5 s on metro and 11 s on that city, for the same rate. Today's mesh gets three of those and one whole search.
+A change that only gives paths is fitted into today's plan as a running cluster would fit it, with new turns where two now clash. One change in so large a city seldom raises the rate, so a search of its own would mostly show luck.
+Small meshes keep their whole searches, and have the fitted plan as one more candidate.
+
+| Mesh | CPU seconds before | After | Wall seconds after, on four shared cores | The advice |
+|---|---|---|---|---|
+| metro, 9,000 relays | 390 | 52 | 16 | The same two options and figures |
+| A generated 10,000 on real links | 824 | 112 | 34 | The same six |
+
+The cost is that a plan from such a short search has no reserve. I did not build a search that sets out from today's plan: today's would then need the same further search, or its luck would show as a gain.
+
 ## Checks
 
 `plan`, with its default 10 s, gave the stated rate for 10 of 11 meshes that `advise` wrote for Leipzig, NYC Mesh, lantern-bay and old-town. For the other it found a slot more.

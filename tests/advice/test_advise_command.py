@@ -1,5 +1,6 @@
 import json
 from dataclasses import replace
+from itertools import pairwise
 from pathlib import Path
 
 import pytest
@@ -10,7 +11,8 @@ from lanterncast.cli.main import main
 from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Mesh, Radio, Site
 from lanterncast.model.mesh_file import mesh_json
 from lanterncast.planner.what_if import score_under_loss
-from lanterncast.tools.advice import trials
+from lanterncast.tools.advice import advice, trials
+from lanterncast.tools.advice.changes import Change, changed
 from tests.advice.test_sifting import by_trying_it
 
 ODD = "<b>[red]é"
@@ -84,8 +86,10 @@ def test_no_work_is_advised_at_a_barred_relay_or_beyond_the_range(advise):
     assert changes and all(each["kind"] == "gateway" and each["relays"] != ["b"] for each in changes)
 
 
-def test_a_lossy_link_that_costs_a_layer_is_mended_for_the_rate_alone(advise, monkeypatch):
+@pytest.mark.parametrize("large_relays", [0, trials.LARGE_RELAYS])
+def test_a_lossy_link_that_costs_a_layer_is_mended_for_the_rate_alone(advise, monkeypatch, large_relays):
     """The plans are made in other processes, as for a large mesh."""
+    monkeypatch.setattr(trials, "LARGE_RELAYS", large_relays)
     monkeypatch.setattr(trials, "SMALL_RELAYS", 0)
     monkeypatch.setattr(trials, "MOST_WORKERS", 1)
     mesh = replace(STREET, radio=Radio(slots=47)).with_way_loss({(1, 2): 0.18})
@@ -93,6 +97,33 @@ def test_a_lossy_link_that_costs_a_layer_is_mended_for_the_rate_alone(advise, mo
     (option,) = found["options"]
     assert option["what"] == found["purchase"]["what"] == "Mend the link from a to b, which loses 18%"
     assert found["today"]["floor_mbps"] < option["floor_mbps"]
+
+
+def test_a_large_mesh_gets_the_same_advice_from_few_searches(advise, monkeypatch):
+    def figures(found):
+        return [(each["what"], each["gain"], each["floor_mbps"]) for each in found["options"]]
+
+    thorough, searched = figures(advise()), []
+    monkeypatch.setattr(trials, "LARGE_RELAYS", 0)
+    monkeypatch.setattr(advice, "trial", lambda mesh, how: searched.append(mesh) or trials.trial(mesh, how))
+    found = advise()
+    assert figures(found) == thorough
+    assert len(searched) - len(trials.SPARING.today) < len(thorough)
+    for option in found["options"]:
+        mesh = api.load(option["mesh"])
+        assert api.broken_rules(mesh, api.load_plan(option["plan"], mesh)) == []
+
+
+def test_a_plan_is_fitted_to_a_link_that_makes_relays_with_one_turn_interfere():
+    sites = tuple(Site(f"r{n}", 300 * n, 0, gateway=not n) for n in range(12))
+    points = tuple(AccessPoint(f"ap{n}", n, 5) for n in range(12))
+    mesh = Mesh("chain", Radio(interference_m=1), DEFAULT_LAYERS, sites, tuple(pairwise(range(12))), points)
+    plan, before = trials.trial(mesh, trials.Search())
+    near = next(n for n in range(3, 12) if plan.rows[n].turns == plan.rows[0].turns)
+    linked = changed(mesh, [Change("link", (0, near))])
+    assert api.broken_rules(linked, plan)
+    fitted, after = trials.carried_over(linked, plan)
+    assert api.broken_rules(linked, fitted) == [] and after.floor_mbps == before.floor_mbps
 
 
 def test_the_text_and_the_page_keep_names_as_text_and_say_who_is_left_out(advise, capsys):
@@ -131,12 +162,13 @@ def test_a_mesh_with_nothing_to_gain_or_no_plan_says_so(advise):
 
 @pytest.mark.parametrize(("unlucky", "mbps"), [({0}, 6), ({0, 1}, 5.6)])
 def test_a_search_that_comes_out_a_slot_lower_gets_a_second_chance(advise, monkeypatch, unlucky, mbps):
-    def best_plan(mesh, *, steps, seed):
+    def best_plan(mesh, *, steps, seed, **how):
         plan = api.plan(mesh, steps=steps, seed=seed)
         thinned = structs.replace(plan, ladder=(1, 2, 2, 4, 5))
         return thinned if seed in unlucky and len(mesh.links) > len(STREET.links) else plan
 
     monkeypatch.setattr(trials, "best_plan", best_plan)
+    monkeypatch.setattr(advice, "carried_over", lambda mesh, plan: None)
     assert [each["floor_mbps"] for each in advise("--price", "link=1")["options"]] == [mbps]
 
 

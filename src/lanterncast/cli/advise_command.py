@@ -8,12 +8,13 @@ import re
 from pathlib import Path
 
 from lanterncast.cli.arguments import between
-from lanterncast.cli.progress import progress_bar
+from lanterncast.cli.progress import counting
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import MAX_METRES
 from lanterncast.model.mesh_file import load_mesh, mesh_json
 from lanterncast.model.plan import plan_json
 from lanterncast.model.stand_ins import as_built, for_file, standing_in
+from lanterncast.system.garbage import collect_rarely
 from lanterncast.tools.advice.advice import Advice, Option, advise
 from lanterncast.tools.advice.changes import KINDS, Kind, in_words
 from lanterncast.tools.advice.market import DISH_RANGE_M, Market, usual_range_m
@@ -73,10 +74,10 @@ def run(args: argparse.Namespace) -> int:
         frozenset(mesh.relay_index[name] for name in args.not_at),
         args.dish_range_m,
     )
-    with progress_bar() as bar:
-        task = bar.add_task("planning changed meshes", total=None)
-        advice = advise(market, args.top, lambda done, total: bar.update(task, completed=done, total=total))
-    _check_folder(folder, args.mesh)  # The search can take minutes.
+    collect_rarely()
+    with counting("plans of changed meshes") as progress:
+        advice = advise(market, args.top, progress)
+    _check_folder(folder, args.mesh)  # The search can take a minute.
     written = _write(advice, folder)
     if args.json:
         print(json.dumps(written))

@@ -29,7 +29,10 @@ RAISING_SHARE = 0.25
 
 
 def best_plan(mesh: Mesh, conditions: Conditions | None = None, **options: Any) -> Plan:
-    """Takes `find_plan`'s arguments. It also raises UserError if the guard is too short for the mesh."""
+    """Takes `find_plan`'s arguments. It also raises UserError if the guard is too short for the mesh.
+
+    With `rivals=False` the plainer ways are tried only if the search's plan is too deep for the guard.
+    """
     plan = planned(_best_plan, mesh, now := conditions or Conditions.of(mesh), **options)
     if not mesh.backhaul or options.get("method", "search") != "search":
         return plan
@@ -47,6 +50,7 @@ def _best_plan(
     method: Method = "search",
     whole_layers: bool = False,
     progress: Progress | None = None,
+    rivals: bool = True,
     **options: Any,
 ) -> Plan:
     warm_up()
@@ -75,7 +79,7 @@ def _best_plan(
     for plainer in [each for each in METHODS[::-1] if method == "search" and (reserve or each != method)]:
         left = None if seconds is None else seconds - (time.monotonic() - began)
         in_time, mbps = merit(best)
-        if in_time and (mbps == mesh.layers[-1].mbps or (left is not None and left <= 0)):
+        if in_time and (not rivals or mbps == mesh.layers[-1].mbps or (left is not None and left <= 0)):
             break
         with suppress(UserError):
             rival = find_plan(seconds=left and max(0, left), reserve=False, method=plainer, **options)

@@ -5,28 +5,31 @@ which changes get a plan.
 """
 
 import math
+from collections import defaultdict
 from collections.abc import Callable
 from concurrent.futures import Executor, Future
-from typing import NamedTuple
+from functools import cache, cached_property, partial
+from typing import Any, NamedTuple, TypeVar
 
 from lanterncast.model.errors import UserError
-from lanterncast.model.plan import Plan
-from lanterncast.model.score import Score
-from lanterncast.planner.search.first_plan import warm_up
+from lanterncast.model.mesh import Mesh
+from lanterncast.planner.local import repair
+from lanterncast.planner.search import first_plan
 from lanterncast.tools.advice import shopping, shortlist
 from lanterncast.tools.advice.changes import KINDS, changed
 from lanterncast.tools.advice.market import Market
 from lanterncast.tools.advice.paths import Paths, Reach
 from lanterncast.tools.advice.shopping import Basket
-from lanterncast.tools.advice.trials import STEPS, Trial, carried_over, planners, trial
+from lanterncast.tools.advice.trials import Found, Search, Trial, carried_over, effort_for, planners, trial
 
 RATE_WEIGHT = 0.25
 """What the whole top rate counts for at a lit access point, beside a first picture at a dark one."""
 RATE_TRIALS_BY_RELAYS, MOST_RATE_TRIALS = 2000, 30
 """A smaller mesh is planned sooner, so more changes are tried for its rate."""
 
+T = TypeVar("T")
 Progress = Callable[[int, int], None]
-"""Told how many plans are done, and of how many so far."""
+"""Told, from any thread, how many plans are done, and of how many so far."""
 
 
 class Option(NamedTuple):
@@ -50,24 +53,23 @@ class Advice(NamedTuple):
 
 def advise(market: Market, count: int, progress: Progress = lambda done, total: None) -> Advice:
     """Raises UserError if no plan fits the mesh as it is."""
-    warm_up()
+    first_plan.warm_up()
+    repair.warm_up()
     paths = Paths.of(market.mesh)
     with planners(market.mesh) as pool:
         plans = _Plans(market, pool, progress)
-        # A gain must not be a search's good luck, so the mesh as it is gets a longer one too, and more seeds.
-        for steps, seed in ((STEPS, 0), (None, 0), (STEPS, 1)):
-            plans.start((), steps, seed)
         singles = shortlist.for_paths(market, paths, count)
-        plans.start_each([(change,) for change in singles])
+        plans.expect([(change,) for change in singles])
         spends = market.budget < math.inf
         baskets = [shopping.fill(market, paths, thrifty=thrifty) for thrifty in (True, False) if spends]
-        plans.start_each(baskets)
+        plans.expect(baskets)
         first, hopes = plans.first(), []
         if first.score.floor_mbps < market.mesh.layers[-1].mbps:
             tries = min(MOST_RATE_TRIALS, 3 + RATE_TRIALS_BY_RELAYS // len(market.mesh.relays))
             hopes = shortlist.for_rate(market, paths, first.plan, tries)
+        plans.search([(change,) for change in hopes])
         weighed = plans.weigh([(change,) for change in singles + hopes])
-        options = [each for each in weighed if each.changes[0] in singles or _is_faster(each, plans.today())]
+        options = [each for each in weighed if each.changes[0] in singles or _is_faster(each, plans.today)]
         purchase = _purchase(market, paths, plans, options, baskets) if spends else None
         options.sort(key=lambda option: (-option.gain / option.price, KINDS.index(option.changes[0].kind)))
         options = shortlist.best_and_varied(
@@ -76,7 +78,7 @@ def advise(market: Market, count: int, progress: Progress = lambda done, total: 
             lambda option: option.changes[0].kind,
             (lambda o: o.reach.reachable, lambda o: -o.reach.cut_off, lambda o: o.trial.score.floor_mbps),
         )
-        return Advice(market, plans.today(), options, purchase, plans.count)
+        return Advice(market, plans.today, options, purchase, plans.count)
 
 
 def gain(today: Option, after: Trial, reach: Reach) -> float:
@@ -95,7 +97,7 @@ def _purchase(
     market: Market, paths: Paths, plans: "_Plans", options: list[Option], baskets: list[Basket]
 ) -> Option | None:
     """Only a plan shows what raises the rate, so the best change that does is tried as a start too."""
-    faster = [option for option in options if _is_faster(option, plans.today())]
+    faster = [option for option in options if _is_faster(option, plans.today)]
     if faster:
         start = max(faster, key=lambda option: option.gain).changes
         baskets = [*baskets, shopping.fill(market, paths, start, thrifty=True)]
@@ -104,59 +106,84 @@ def _purchase(
 
 
 class _Plans:
-    """The searches so far, by the set of changes that each is for."""
+    """The plans that are made or under way, by the set of changes that each is for."""
 
     def __init__(self, market: Market, pool: Executor, progress: Progress) -> None:
         self._market, self._pool, self._progress = market, pool, progress
-        self._searches: dict[Basket, list[Future[tuple[Plan, Score] | UserError]]] = {}
+        self._effort = effort_for(market.mesh)
+        self._mesh_with = cache(partial(changed, market.mesh))
+        self._jobs: list[Future[Any]] = []
+        self._searches: defaultdict[Basket, list[Future[Found | UserError]]] = defaultdict(list)
+        self._carried: dict[Basket, Future[Found | None]] = {}
+        for search in self._effort.today:
+            self._start((), search)
 
     @property
     def count(self) -> int:
         return sum(map(len, self._searches.values()))
 
-    def start(self, changes: Basket, steps: int | None = STEPS, seed: int = 0) -> None:
-        search = self._pool.submit(trial, changed(self._market.mesh, changes), steps, seed)
-        self._searches.setdefault(changes, []).append(search)
-
-    def start_each(self, baskets: list[Basket]) -> None:
+    def search(self, baskets: list[Basket]) -> None:
         for changes in baskets:
-            if changes not in self._searches:
-                self.start(changes)
+            if not self._searches[changes]:
+                self._start(changes, self._effort.change)
+
+    def expect(self, baskets: list[Basket]) -> None:
+        """They are going to be weighed, so whatever they are sure to need may begin."""
+        if self._effort.searches_all:
+            self.search(baskets)
 
     def first(self) -> Trial:
         """The soonest plan of the mesh as it is."""
         found = self._searches[()][0].result()
-        return self.today().trial if isinstance(found, UserError) else Trial(self._market.mesh, *found)
+        return self.today.trial if isinstance(found, UserError) else Trial(self._market.mesh, *found)
 
+    @cached_property
     def today(self) -> Option:
-        if not (trials := self._trials(())):
+        if not (best := self._best(())):
             raise UserError(str(self._searches[()][0].result()))
-        return Option((), 0, max(trials, key=lambda each: each.merit), Paths.of(self._market.mesh).reach, 0)
+        return Option((), 0, best, Paths.of(self._market.mesh).reach, 0)
 
     def weigh(self, baskets: list[Basket]) -> list[Option]:
         """Those that have a plan and gain something."""
-        baskets = list(dict.fromkeys(baskets))
-        self.start_each(baskets)
-        today, options = self.today(), []
-        for changes in baskets:  # Two searches of one mesh often differ by a slot.
-            if (best := self._best(changes, today)) and len(self._searches[changes]) == 1:
-                fall = today.trial.score.floor_mbps - best.score.floor_mbps
-                if 0 < round(fall / best.mesh.radio.slot_mbps, 3) <= 1:
-                    self.start(changes, seed=1)
+        baskets, today, options = list(dict.fromkeys(baskets)), self.today, []
+        self.expect(baskets)
         for changes in baskets:
-            if best := self._best(changes, today):
+            if changes not in self._carried:
+                self._carried[changes] = self._submit(carried_over, changes, today.trial.plan)
+        self.search([changes for changes in baskets if self._slots_lost(changes) > 0])
+        for changes in baskets:  # Two searches of one mesh often differ by a slot.
+            if 0 < self._slots_lost(changes) <= 1 and len(self._searches[changes]) == 1:
+                self._start(changes, self._effort.change._replace(seed=1))
+        for changes in baskets:
+            if best := self._best(changes):
                 reach = Paths.of(best.mesh).reach
                 options.append(
                     Option(changes, self._market.price(*changes), best, reach, gain(today, best, reach))
                 )
         return [option for option in options if option.gain > 0]
 
-    def _best(self, changes: Basket, today: Option) -> Trial | None:
-        carried = carried_over(changed(self._market.mesh, changes), today.trial.plan)
-        return max(filter(None, [*self._trials(changes), carried]), key=lambda each: each.merit, default=None)
+    def _slots_lost(self, changes: Basket) -> float:
+        """From today's lowest rate, by the best plan so far."""
+        if not (best := self._best(changes)):
+            return math.inf
+        return round(
+            (self.today.trial.score.floor_mbps - best.score.floor_mbps) / best.mesh.radio.slot_mbps, 3
+        )
 
-    def _trials(self, changes: Basket) -> list[Trial]:
-        results = [search.result() for search in self._searches[changes]]
-        self._progress(sum(each.done() for some in self._searches.values() for each in some), self.count)
-        mesh = changed(self._market.mesh, changes)
-        return [Trial(mesh, *found) for found in results if not isinstance(found, UserError)]
+    def _best(self, changes: Basket) -> Trial | None:
+        results: list[Found | UserError | None] = [search.result() for search in self._searches[changes]]
+        results += [self._carried[changes].result()] if changes in self._carried else []
+        trials = (Trial(self._mesh_with(changes), *found) for found in results if isinstance(found, tuple))
+        return max(trials, key=lambda each: each.merit, default=None)
+
+    def _start(self, changes: Basket, search: Search) -> None:
+        self._searches[changes].append(self._submit(trial, changes, search))
+
+    def _submit(self, work: Callable[[Mesh, Any], T], changes: Basket, given: object) -> Future[T]:
+        self._jobs.append(job := self._pool.submit(work, self._mesh_with(changes), given))
+        job.add_done_callback(lambda _: self._tell_progress())
+        self._tell_progress()
+        return job
+
+    def _tell_progress(self) -> None:
+        self._progress(sum(job.done() for job in self._jobs), len(self._jobs))

@@ -6,6 +6,7 @@ from types import FunctionType, ModuleType
 
 import pytest
 
+from lanterncast.emulator.simulation.recorded import relays_to_compile_for
 from lanterncast.nodes.relay.compiled import MANY_RELAYS, _load, compiling, relay_class, translation
 from lanterncast.nodes.relay.relay import Relay
 from lanterncast.protocol.messages import wards
@@ -84,6 +85,11 @@ def _parts_of(*objects):
             found[id(part)] = part
             waiting += [part.__closure__] if isinstance(part, FunctionType) else gc.get_referents(part)
     return found.values()
+
+
+def test_many_runs_of_a_small_city_are_worth_compiling_for_but_not_one_or_very_short_ones():
+    assert relays_to_compile_for([(100, 60)] * 8) >= MANY_RELAYS
+    assert relays_to_compile_for([(100, 60)]) == relays_to_compile_for([(10, 20)] * 500) == 0
 
 
 @pytest.mark.parametrize("compiler", ["no-such-compiler", "false"])

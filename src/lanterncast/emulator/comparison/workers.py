@@ -23,7 +23,7 @@ from lanterncast.emulator.comparison import provenance
 from lanterncast.emulator.comparison.playing import play
 from lanterncast.emulator.comparison.results import Result
 from lanterncast.emulator.comparison.runs import Run
-from lanterncast.emulator.simulation.recorded import load_native_code
+from lanterncast.emulator.simulation.recorded import load_native_code, relays_to_compile_for
 from lanterncast.model.errors import UserError
 from lanterncast.nodes.relay.compiled import relay_class
 from lanterncast.planner.methods import METHODS
@@ -105,7 +105,8 @@ class Workers:
 
     def prepare(self, runs: Sequence[Run]) -> None:
         """Loads once the code that each run would."""
-        relays = max(run.case.relays for run in runs)
+        sizes = [(run.case.relays, run.case.seconds) for run in runs]
+        relays = relays_to_compile_for(sizes) or max(sizes)[0]
         load_native_code(runs[0].case.draw(runs[0].seed).mesh, relays)
         relay_class(relays)
         tables.warm_up()

@@ -1,6 +1,6 @@
 """A simulation from launch to a closed record, as `simulate`, `compare` and the API run one."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
 
@@ -12,7 +12,7 @@ from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import ladder_of
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.scenario import Scenario
-from lanterncast.nodes.relay.compiled import COMPILED_RELAY_S, compiling
+from lanterncast.nodes.relay.compiled import COMPILED_RELAY_S, LOADED_RELAY_S, MANY_RELAYS, compiling
 from lanterncast.record.record import RecordWriter
 
 
@@ -24,10 +24,15 @@ def load_native_code(mesh: Mesh, compiled_relays: int) -> None:
 
 
 def relays_worth_compiling(mesh: Mesh, scenario: Scenario, options: Options) -> int:
-    """For `load_native_code`, before a single run. None, if compiling would take longer than it saves."""
-    relays = len(mesh.relays)
-    is_shared = options.cores > 1 or options.helpers
-    return relays if is_shared or relays * scenario.seconds >= COMPILED_RELAY_S else 0
+    """For `load_native_code`, before a single run. It is 0 if compiling would take longer than it saves."""
+    is_shared = options.cores > 1 or options.helpers > 0
+    return relays_to_compile_for([(len(mesh.relays), scenario.seconds)]) or len(mesh.relays) * is_shared
+
+
+def relays_to_compile_for(runs: Iterable[tuple[int, float]]) -> int:
+    """The same before several runs, each given by its relays and seconds. Small cities count too."""
+    sizes = (relays * seconds for relays, seconds in runs)
+    return MANY_RELAYS * (sum(size for size in sizes if size >= LOADED_RELAY_S) >= COMPILED_RELAY_S)
 
 
 def check_first_plan(mesh: Mesh, options: Options, name: object) -> None:

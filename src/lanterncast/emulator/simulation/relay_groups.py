@@ -86,7 +86,11 @@ class GroupProcess:
     def tell(self, method: Callable[..., None], *arguments: Any) -> None:
         self._calls.append((method, arguments))
 
-    def begin(self, task: Task) -> None:
+    def send_calls(self) -> None:
+        """Without waiting for the next frame."""
+        self.begin(None)
+
+    def begin(self, task: Task | None) -> None:
         calls, self._calls = self._calls, []
         self._worker.send((calls, task, self.has_gateways))
 
@@ -106,6 +110,9 @@ def _serve(make: Callable[[], RelayGroup], line: SharedPipe) -> None:
         calls, task, has_gateways = line.recv()
         for method, arguments in calls:
             method(group, *arguments)
+        if task is None:
+            group.relays.wake([])  # Its helpers are told too.
+            continue
         group.begin(task)
         if has_gateways:
             line.send(group.gateways_inboxes())

@@ -18,7 +18,7 @@ from lanterncast.model.districts import district_count, districts_with, share_ou
 from lanterncast.model.lineage import Recabling, founding, handed_down
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.scenario import Scenario, applied_mesh
-from lanterncast.nodes.relay.compiled import compiling, relay_class, simulations_relay
+from lanterncast.nodes.relay.compiled import compiling, simulations_relay
 from lanterncast.nodes.relay.config import RelayConfig
 from lanterncast.nodes.relay.relay import Relay
 from lanterncast.record.record import RecordWriter
@@ -78,7 +78,7 @@ class Rooftops:
         else:
             with compiling(len(mesh.relays)):
                 warm_up(mesh)
-            kind = self._kind = relay_class(len(mesh.relays))
+            kind = self._kind = simulations_relay(len(mesh.relays), scenario.seconds * compiled)
             self._helpers = [start_helper(kind) for _ in range(helpers * len(shares))]
             self._groups = [
                 GroupProcess(
@@ -175,6 +175,12 @@ class Rooftops:
         if isinstance(self._groups[0], RelayGroup):
             self._collect()
         return [index for index, _ in inboxes]
+
+    def get_ready(self) -> None:
+        """The groups may boot their relays while the first plan is made."""
+        for group in self._groups:
+            if isinstance(group, GroupProcess):
+                group.send_calls()
 
     def finish(self) -> None:
         self._collect()

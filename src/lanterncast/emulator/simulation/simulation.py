@@ -109,6 +109,7 @@ class Simulation:
         self._relays = [_RelayNode() for _ in mesh.relays]
         for index, node in enumerate(self._relays):
             self._boot_relay(index, node)
+        self._roofs.get_ready()
         self.head_ends = HeadEnds(
             self.world,
             self._agenda,

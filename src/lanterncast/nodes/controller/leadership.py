@@ -32,10 +32,10 @@ longer to stand. A leader whose swap takes longer falls silent, in case only it 
 
 def suspicion_frames(radio: Radio) -> int:
     """A leader that has been silent for so long may be gone."""
-    return MISSED_HEARTBEATS * _heartbeat_frames(radio)
+    return MISSED_HEARTBEATS * heartbeat_frames(radio)
 
 
-def _heartbeat_frames(radio: Radio) -> int:
+def heartbeat_frames(radio: Radio) -> int:
     return max(1, radio.frames(HEARTBEAT_S))
 
 
@@ -51,7 +51,7 @@ class Leadership:
         self.stretch = 1.0
         """By how much longer a swap may take, between controllers that are far apart."""
         self._index, self._count, self._run_id = index, count, run_id
-        self._heartbeat_frames, self._suspicion_frames = _heartbeat_frames(radio), suspicion_frames(radio)
+        self._heartbeat_frames, self._suspicion_frames = heartbeat_frames(radio), suspicion_frames(radio)
         self._reconnect_frames = radio.frames(RECONNECT_S)
         self._revision = 0
         self._head: Head | None = None

@@ -1,9 +1,10 @@
 """A controller's process: its state machine, on cables, a member of the store and planner processes."""
 
 import asyncio
-import functools
 import logging
+import sys
 import time
+from functools import partial
 from pathlib import Path
 
 from lanterncast.model.mesh import Mesh
@@ -13,6 +14,7 @@ from lanterncast.nodes.controller.controller import Controller
 from lanterncast.nodes.controller.effects import Answer, Effect, PlanJob, ReadStore, StoreRead, SwapStore
 from lanterncast.nodes.controller.installation import install
 from lanterncast.nodes.controller.planner_worker import PlannerWorker
+from lanterncast.nodes.controller.step_thread import StepThread
 from lanterncast.nodes.controller.store.binary import find_etcd
 from lanterncast.nodes.controller.store.store import Store
 from lanterncast.nodes.controller.survey import Surveyor
@@ -34,12 +36,13 @@ from lanterncast.protocol.messages.cable import (
 )
 from lanterncast.protocol.messages.signing import is_signed, signed, signing_key
 from lanterncast.protocol.messages.tenure import Bystander
+from lanterncast.protocol.net.bulletins import Survey
 from lanterncast.protocol.net.cables import Cables
 from lanterncast.protocol.net.config import Cluster
 from lanterncast.protocol.net.orders_line import OrdersLine
 from lanterncast.protocol.net.own_time import OwnTime
 from lanterncast.protocol.net.reporting import Leading, MemberState, StoreWaits, tell_conductor
-from lanterncast.protocol.net.ticks import ticks
+from lanterncast.protocol.net.ticks import Tick, ticks
 from lanterncast.protocol.net.watermark import Watermark
 from lanterncast.system.garbage import collect_in_short_pauses
 
@@ -47,6 +50,8 @@ NICENESS = {"first": 0, "repair": 0, "improve": 10, "search": 10, "renew": 19}
 """Each kind of job has a process to itself, so a repair waits behind no other kind. Trials take that of the
 first plan, which is idle by then."""
 TURNOVER_LOOK_S = 0.5
+SWITCH_S = 0.0003
+"""For so long the state machine may keep the interpreter from the loop, which asks after each system call."""
 
 log = logging.getLogger(__name__)
 
@@ -68,6 +73,7 @@ async def run_controller(
 ) -> None:
     """Until killed, or a `UserError` says that no plan fits the mesh or that the store cannot be used."""
     collect_in_short_pauses()
+    sys.setswitchinterval(SWITCH_S)
     store = Store(cluster, index, state_dir, watermark, find_etcd())
     await _Shell(cluster, mesh, index, store, own, turnover).run()
 
@@ -101,7 +107,7 @@ class _Shell:
             reserve=settings.reserve,
             first_seconds=settings.first_plan_seconds,
         )
-        plan = functools.partial(jobs.run_job, mesh, options=options)
+        plan = partial(jobs.run_job, mesh, options=options)
         waits = settings.method not in METHODS
         self._workers = {
             kind: PlannerWorker(plan, self._step, nice, may_wait=waits) for kind, nice in NICENESS.items()
@@ -110,12 +116,14 @@ class _Shell:
         self._frame: int | None = None
         self._announced_term, self._surveyor = 0, Surveyor(mesh, self._controller)
         self._cables.hear_operator = self._hear_operator
-        self._cables.survey = lambda: self._surveyor.survey(self._frame or 0)
+        self._cables.survey = self._survey
+        self._thread, self._has_led = StepThread(mesh.radio), False
 
     async def run(self) -> None:
         async with self._tasks as tasks:
             for worker in self._workers.values():
                 tasks.create_task(worker.run())
+            tasks.create_task(self._thread.run())  # It begins once the planners have been forked.
             tasks.create_task(self._store.run(lambda whom: tell_conductor(StoreWaits(self._index, whom))))
             is_disks = self._store.is_disks
             tasks.create_task(
@@ -124,32 +132,35 @@ class _Shell:
             tasks.create_task(self._cables.run())
             name = f"{CONTROLLER} {self._index}"
             async for tick in self._own.ticks() if self._own else ticks(self._cluster, name):
-                self._frame = self._store.readers.frame = tick.frame
-                self._isolate(self._index in tick.isolated)
-                store = self._store
-                self._controller.note_reach(
-                    self._cables.kin, store.stretch, has_slow_disk=store.has_slow_disk
-                )
-                if orders := self._orders.read():
-                    self._controller.hear_stored(orders)
-                self._step(None)
+                await self._tick(tick)
+
+    async def _tick(self, tick: Tick) -> None:
+        def step() -> None:
+            self._controller.note_reach(kin, stretch, has_slow_disk=has_slow_disk)
+            self._think(tick.frame, None)
+
+        self._frame = self._store.readers.frame = tick.frame
+        self._isolate(self._index in tick.isolated)
+        kin, stretch, has_slow_disk = self._cables.kin, self._store.stretch, self._store.has_slow_disk
+        if orders := self._orders.read():
+            self._thread.do(partial(self._controller.hear_stored, orders))
+        if heartbeat := self._thread.overdue_heartbeat(tick.frame):
+            self._cables.send(CONTROLLER, heartbeat)  # The head-end is left to watch for darkness meanwhile.
+        await self._thread.tick(tick.frame, step)
+
+    async def _survey(self) -> Survey:
+        return await self._thread.ask(partial(self._surveyor.survey, self._frame or 0))
 
     def _isolate(self, isolated: bool) -> None:
         self._cables.isolated = self._store.peers.isolated = isolated
 
     def _hear_operator(self, message: Request | Choice) -> None:
         if isinstance(message, Request) and is_signed(message, self._signing_key):
-            self._controller.hear_request(message)
+            self._thread.do(partial(self._controller.hear_request, message))
 
     def _hear(self, message: Message) -> None:
         if (self._own and not self._own.admits(message)) or self._frame is None:
             return
-        if isinstance(message, HeadEndStatus) and not self._is_genuine(message):
-            return
-        if self._turnover and isinstance(message, HeadEndStatus):
-            self._turnover.hear(message)
-        if isinstance(message, Report):
-            self._surveyor.hear(self._frame, message)
         if isinstance(message, Rise):
             if message.answer:
                 self._store.witnesses.hear_round(message.nonce, *message.answer)
@@ -157,7 +168,7 @@ class _Shell:
             self._cables.send(
                 f"{HEAD_END} {message.head_end_index}", self._arbiter.answer(message, self._frame)
             )
-        else:
+        elif not self._thread.is_overrun:
             self._step(message)
 
     def _is_genuine(self, status: HeadEndStatus) -> bool:
@@ -165,18 +176,36 @@ class _Shell:
         is_news = status.orders or status.serial > self._controller.stored_serial
         return not is_news or is_signed(status, self._signing_key)
 
-    def _step(self, event: Message | Answer | None) -> None:
+    def _step(self, event: Message | Answer) -> None:
         assert self._frame is not None
-        for effect in self._controller.step(self._frame, event):
-            self._perform(effect)
-        if not self._controller.leading:
+        self._thread.do(partial(self._think, self._frame, event))
+
+    def _think(self, frame: int, event: Message | Answer | None) -> None:
+        """This runs on the state machine's thread."""
+        if isinstance(event, HeadEndStatus) and not self._is_genuine(event):
+            return
+        if self._turnover and isinstance(event, HeadEndStatus):
+            self._thread.on_loop(partial(self._turnover.hear, event))
+        if isinstance(event, Report):
+            self._surveyor.hear(frame, event)
+        effects, leading = self._controller.step(frame, event), self._controller.leading
+        if effects or leading != self._has_led:
+            self._thread.on_loop(partial(self._act, frame, effects, leading=leading))
+        self._has_led = leading
+
+    def _act(self, frame: int, effects: list[Effect], *, leading: bool) -> None:
+        for effect in effects:
+            self._perform(frame, effect)
+        if not leading:
+            self._thread.note_heartbeat(frame, None)
             self._announce(0)
 
-    def _perform(self, effect: Effect) -> None:
+    def _perform(self, frame: int, effect: Effect) -> None:
         match effect:
             case Heartbeat():
                 self._cables.send(CONTROLLER, effect)
                 self._cables.send(HEAD_END, effect)
+                self._thread.note_heartbeat(frame, effect)
                 self._announce(effect.term)
             case Committed():
                 self._cables.send(HEAD_END, signed(effect, self._signing_key))

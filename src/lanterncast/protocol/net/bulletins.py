@@ -7,7 +7,7 @@ so one that is dropped costs only time.
 import asyncio
 import socket
 import zlib
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
 import msgspec
@@ -66,12 +66,12 @@ class Bulletin(Struct, frozen=True, array_like=True):
 _decode = msgspec.msgpack.Decoder(Bulletin).decode
 
 
-async def publish(connection: socket.socket, write: Callable[[], Bulletin | None]) -> None:
+async def publish(connection: socket.socket, write: Callable[[], Awaitable[Bulletin | None]]) -> None:
     """Until the observer has gone."""
 
     async def keep_sending() -> None:
         while True:
-            if not channel.unsent_bytes and (bulletin := write()):
+            if not channel.unsent_bytes and (bulletin := await write()):
                 channel.send(zlib.compress(msgspec.msgpack.encode(bulletin), 1))
             await asyncio.sleep(EVERY_S)
 

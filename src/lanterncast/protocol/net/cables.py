@@ -10,7 +10,7 @@ Video does not, and nor do claims and grants, by which a head-end judges its own
 import asyncio
 import socket
 from collections import deque
-from collections.abc import Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from functools import partial
 from itertools import chain, takewhile
 
@@ -58,7 +58,7 @@ class Cables:
         """While set, nothing goes in or out."""
         self.cut: frozenset[str] = frozenset()
         """The same for these kinds of peer, and for the cables to these peers."""
-        self.survey: Callable[[], Survey | None] = lambda: None
+        self.survey: Callable[[], Awaitable[Survey]] | None = None
         """For a controller's bulletins."""
         self.hear_operator: Callable[[Request | Choice], None] = lambda _: None
         self._cluster = cluster
@@ -167,9 +167,10 @@ class Cables:
             self._strangers |= {caller_name.partition("@")[0]} - {OPERATOR}
             connection.close()
 
-    def _bulletin(self) -> Bulletin | None:
+    async def _bulletin(self) -> Bulletin | None:
+        survey = await self.survey() if self.survey else None
         is_cut_off = self.isolated or CONTROLLER in self.cut
-        return None if is_cut_off else Bulletin(self._cluster.run_id, last_notes(), self.survey())
+        return None if is_cut_off else Bulletin(self._cluster.run_id, last_notes(), survey)
 
     async def _carry(self, name: str, connection: socket.socket) -> None:
         channel = FecChannel[Carried](Carried, partial(self.receive, name))

@@ -17,7 +17,7 @@ This is one run. A second, which was also profiled, ran at 0.69 in its worst 5 s
 | 61.2 s of air | 67.3 s, and 0.75 of real time in the worst 5 s | 10 s, at 5.1 cores of 32 | | | | See below. |
 | A frame: the shards play | | 0.1 ms | 4.1 ms | 5.8 ms | 7.7 ms | No shard was last in more than 13% of frames. A shard waits 1.8 ms a frame for a core. |
 | A frame: their relays have answered | | 1.4 ms | 9.5 ms | 13.8 ms | 16.8 ms | None was last in more than 10%. The 413 relays of a frame wake together, and each waits 0.9 ms for a core. |
-| Audit | 194 s | 8 s | | | | It is one process. The record lacked 62% of its frames, so a whole one would take longer. |
+| Audit | 194 s | 8 s | | | | It is one process. The record lacked 69% of its frames, so a whole one would take longer. |
 
 | Single steps, in ms | Typical | Slowest 1% | Slowest |
 |---|---|---|---|
@@ -44,6 +44,10 @@ This is one run. A second, which was also profiled, ran at 0.69 in its worst 5 s
 | All | 20.8 | 3.9 | | 5.1 | |
 
 No process waited for a disk for as much as 0.05 s. Of the 67.3 s, the hub waited 43.1 s for shards, 5.6 s for the conductor and 0.4 s for the head-end. The processes held 29.7 GB, of which the relays had 23.2.
-The lead changed hands 14 times while the run counted, though the scenario kills one leader. The worst-served rate was 1.89 Mbps.
+The lead changed hands 15 times while the run counted, though the scenario kills one leader. The worst-served rate was 1.89 Mbps.
 
 `rough.py`'s city of 4,000 relays on masts, with seed 3, ran at 0.957 in its worst 5 s, on 20.9 cores and 30.8 GB.
+
+## The next question
+
+Do the changes to the conductor, the shards and the leader reach real time, and does it help to favour the shards in the system's scheduler, or to ask relays for their orders earlier?

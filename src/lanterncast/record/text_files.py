@@ -7,12 +7,15 @@ written whole or dropped whole.
 import os
 import shutil
 import threading
+import time
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
 
 from lanterncast.system.durable import attempt, make_folder, sync, write_durably
 
+REST_S = 0.03
+"""Between two prompt writes. Each takes the interpreter from the thread that appends."""
 ROW_BYTES = 100
 """A plan counts as so many rows as would take its memory."""
 
@@ -49,6 +52,7 @@ class TextFiles:
                 added = self._added
                 attempt(self._write)  # The saver meets the same error, and reports it.
                 self._tried = added
+                time.sleep(REST_S)
 
         threading.Thread(target=keep_writing, name="record-text", daemon=True).start()
 

@@ -102,7 +102,10 @@ class Shard(Replica):
         self._orders: dict[int, bytes] = {}
         self._loop = asyncio.get_running_loop()
         self._nap: asyncio.TimerHandle | None = None
-        self._loop.add_reader(self._poller, self._take_answers)
+        self._bell = select.epoll()
+        """Rings for `_poller`, except in a nap. Handing that to the loop anew would walk all its sockets."""
+        self._bell.register(self._poller, select.EPOLLIN)
+        self._loop.add_reader(self._bell, self._take_answers)
 
     async def attach(self, name: str, connection: socket.socket) -> None:
         if name == HEARTBEAT:
@@ -248,11 +251,11 @@ class Shard(Replica):
             self._nap.cancel()
         if len(self._awaited) > _FEW_ANSWERS:  # Waking for each of them would cost more than reading it.
             if not self._nap:
-                self._loop.remove_reader(self._poller)
+                self._bell.modify(self._poller, 0)
             self._nap = self._loop.call_later(_NAP_S, self._take_answers)
         elif self._nap:
             self._nap = None
-            self._loop.add_reader(self._poller, self._take_answers)
+            self._bell.modify(self._poller, select.EPOLLIN)
 
     def _send(self, radio: _Radio, *pieces: bytes | memoryview) -> None:
         was_blocked, connection, pieces = bool(radio.unsent), radio.connection, (radio.unsent, *pieces)

@@ -11,7 +11,12 @@ from lanterncast.emulator.machines.keeper_messages import FromKeeper, Roster, Ta
 from lanterncast.nodes.hosting.roles import Role, roles_of
 from lanterncast.protocol.net.config import Cluster
 from lanterncast.protocol.net.connections import DEAD_PEER_S, REDIAL_S
-from lanterncast.protocol.net.transport import Channel
+from lanterncast.protocol.net.reporting import Scripted
+from lanterncast.protocol.net.transport import Channel, packed
+
+GATHER_S = 0.05
+"""Scripted viewers that follow others within this time go to their keeper together, at its end. A large
+city has a thousand changes a second, and after each write the conductor must wait for the page's thread."""
 
 
 class Keepers:
@@ -27,6 +32,7 @@ class Keepers:
         self._processes: dict[Role, str] = {}
         self._heard = Counter[Role]()
         self._welcome: Welcome | None = None
+        self._gathered: dict[Channel[FromKeeper], bytearray] = {}
 
     @property
     def absent(self) -> list[Role]:
@@ -38,12 +44,37 @@ class Keepers:
         self.send_all(welcome)
 
     def send(self, role: Role, message: ToKeeper) -> None:
-        if role in self._channels:
-            self._channels[role].send(message)
+        if not (channel := self._channels.get(role)):
+            return
+        if not isinstance(message, Scripted):
+            self._send_gathered(channel)
+            channel.send(message)
+        elif channel in self._gathered:
+            self._gathered[channel] += packed(message)
+        else:
+            channel.send(message)
+            self._gather(channel)
 
     def send_all(self, message: ToKeeper) -> None:
-        for channel in self._channels.values():
-            channel.send(message)
+        for role in self._channels:
+            self.send(role, message)
+
+    def _gather(self, channel: Channel[FromKeeper]) -> None:
+        def end() -> None:
+            if self._send_gathered(channel):
+                self._gather(channel)
+            else:
+                del self._gathered[channel]
+
+        self._gathered[channel] = bytearray()
+        asyncio.get_running_loop().call_later(GATHER_S, end)
+
+    def _send_gathered(self, channel: Channel[FromKeeper]) -> bool:
+        """Returns whether there was anything."""
+        if data := bytes(self._gathered.get(channel, b"")):
+            self._gathered[channel].clear()
+            channel.send_packed(data)
+        return bool(data)
 
     def hang_up(self, role: Role) -> None:
         """A keeper that still runs will dial again."""

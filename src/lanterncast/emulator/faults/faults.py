@@ -22,6 +22,7 @@ from lanterncast.emulator.faults.nodes import Node, action_on
 from lanterncast.emulator.faults.order_client import OrderClient
 from lanterncast.emulator.faults.orders import Orders, processes_after
 from lanterncast.emulator.faults.roofs import Roofs, as_in_the_file, on_the_links
+from lanterncast.emulator.faults.weather_log import WeatherLog
 from lanterncast.emulator.machines.keeper_messages import Changed, Order, Roster, ToKeeper
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.scenario import ORDERS, Cause, Disk, Verb
@@ -112,6 +113,7 @@ class Faults:
         self._rosters: dict[Role, Roster] = {}
         self._hand_overs = 0
         self._pending: deque[_Pending] = deque()
+        self._weather_log = WeatherLog()
 
     @property
     def under_way(self) -> bool:
@@ -182,17 +184,17 @@ class Faults:
         """The hub has begun `frame` with this many more of our messages."""
         for _ in range(applied):
             pending = self._pending.popleft()
-            if len(losses := [action for action, _ in pending.actions if action.do == "loss"]) > 1:
-                log.info("%6.2f s: %d changes of loss", losses[0].at, len(losses))
+            names_loss = self._weather_log.note([action for action, _ in pending.actions])
             for action, cause in pending.actions:
                 self._on_event(frame, action, cause)
                 self._recorded_orders += [(frame, action)] * (action.do in ORDERS)
-                if action.do != "viewers" and (action.do != "loss" or len(losses) == 1):
+                if action.do != "viewers" and (action.do != "loss" or names_loss):
                     why = pending.why and f" ({pending.why})"
                     log.info("%6.2f s: %s%s", action.at, self.in_words(action), why)
             for role, order in pending.orders:
                 self.orders.give(role, order)
             pending.done.set()
+        self._weather_log.tell_if_due(self.at)
         if self._recorded_orders and not self._awaits_order():
             taken, self._recorded_orders = self._recorded_orders, []
             self.order_client.follow_world(taken)

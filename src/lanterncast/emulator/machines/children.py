@@ -24,6 +24,7 @@ from lanterncast.protocol.net.passing import Outbox
 from lanterncast.protocol.net.processes import (
     end_groups,
     fork,
+    has_changed_child,
     is_gone,
     one_signal_for_all_children,
     signal_group,
@@ -37,7 +38,6 @@ REMAINS_S = 3
 
 _LOOK_S = 0.05
 _decode_note = msgspec.msgpack.Decoder(Note).decode
-_ANY_CHANGE = os.WEXITED | os.WSTOPPED | os.WCONTINUED
 
 Passed = Scripted | Housed | Chosen | Ordered
 """What a node is told, and told again whenever it starts or is continued."""
@@ -181,9 +181,9 @@ class ChildProcesses:
                 self.pass_on(node, self._passed(node))
 
     def notice_changes(self) -> None:
+        if not has_changed_child():
+            return
         with suppress(ChildProcessError):
-            if not os.waitid(os.P_ALL, 0, _ANY_CHANGE | os.WNOHANG | os.WNOWAIT):
-                return
             nodes = {child.pid: node for node, child in self.children.items()}
             with one_signal_for_all_children():
                 while (change := os.waitpid(-1, os.WNOHANG | os.WUNTRACED | os.WCONTINUED))[0]:

@@ -10,6 +10,8 @@ import psutil
 from lanterncast.protocol.net.processes import DISK_S, state_of
 
 _STOPPED = signal.SIGSTOP << 8 | 0x7F
+_LOOKS_AT_A_TIME = 4
+"""The air waits for the launcher's loop, and a large city has a hundred children."""
 
 
 async def watch_main_threads(pids: Callable[[], Collection[int]], notice: Callable[[int, int], None]) -> None:
@@ -17,7 +19,13 @@ async def watch_main_threads(pids: Callable[[], Collection[int]], notice: Callab
     dying: dict[int, int] = {}
     while True:
         await asyncio.sleep(DISK_S)
-        states = {pid: state_of(pid) for pid in pids()}
+        suspects = set()
+        for count, pid in enumerate(list(pids()), start=1):
+            if state_of(pid)[0] in ("T", "Z"):
+                suspects.add(pid)
+            if count % _LOOKS_AT_A_TIME == 0:
+                await asyncio.sleep(0)
+        states = {pid: state_of(pid) for pid in (pids() if suspects else ()) if pid in suspects}
         was_dying, dying = dying, {pid: status for pid, (state, status) in states.items() if state == "Z"}
         for pid, (state, _) in states.items():
             if pid in dying and pid in was_dying:

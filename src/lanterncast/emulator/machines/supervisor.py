@@ -30,6 +30,7 @@ from lanterncast.protocol.net.processes import (
     end_groups,
     first_of,
     fork,
+    has_changed_child,
     one_signal_for_all_children,
     run_loop,
     signal_group,
@@ -238,6 +239,8 @@ class Supervisor:
         asyncio.get_running_loop().call_later(wait_s, self._restart, part)
 
     def _notice_changes(self) -> None:
+        if not has_changed_child():
+            return
         for pid in list(self._running):
             changed, status = os.waitpid(pid, os.WNOHANG | os.WUNTRACED | os.WCONTINUED)
             if changed:

@@ -14,7 +14,7 @@ import socket
 import ssl
 import struct
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from contextlib import ExitStack, suppress
 from typing import Any
 
@@ -129,13 +129,16 @@ async def accept(listener: socket.socket) -> socket.socket:
         await _until_readable(listener)
 
 
-async def serve(
+def serve(
     listener: socket.socket,
     secret: str,
     on_peer: Callable[[str, socket.socket], Awaitable[None]],
     on_wrong_release: Callable[[WrongRelease], None] = lambda refusal: None,
-) -> None:
-    """Runs `on_peer(name, connection)` for each peer that is admitted, near or far, until cancelled."""
+) -> Coroutine[Any, Any, None]:
+    """Runs `on_peer(name, connection)` for each peer that is admitted, near or far, until cancelled.
+
+    The near door opens with this call. A neighbour that found only the port open would pay for TLS for good.
+    """
     peers = asyncio.TaskGroup()
 
     async def greet(connection: socket.socket, room: asyncio.Semaphore) -> None:
@@ -169,16 +172,19 @@ async def serve(
             else:
                 peers.create_task(greet(connection, room))
 
-    with listener, socket.socket(socket.AF_UNIX) as near:
-        near.setblocking(False)
-        doors = [listener]
-        with suppress(OSError):  # If the name is taken, diallers fall back on the network.
-            near.bind(_near_name(listener.getsockname(), secret))
-            near.listen(MAX_HANDSHAKES)
-            doors.append(near)
-        async with peers:
-            for door in doors:
-                peers.create_task(keep_accepting(door))
+    async def keep_serving() -> None:
+        with listener, near:
+            async with peers:
+                for door in doors:
+                    peers.create_task(keep_accepting(door))
+
+    doors, near = [listener], socket.socket(socket.AF_UNIX)
+    near.setblocking(False)
+    with suppress(OSError):  # If the name is taken, diallers fall back on the network.
+        near.bind(_near_name(listener.getsockname(), secret))
+        near.listen(MAX_HANDSHAKES)
+        doors.append(near)
+    return keep_serving()
 
 
 async def serve_near(

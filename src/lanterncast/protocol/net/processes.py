@@ -114,6 +114,15 @@ def stop_groups(leaders: Collection[int]) -> None:
     _wait_unless_stuck(leaders, has_stopped, DISK_S)
 
 
+def has_changed_child() -> bool:
+    """Whether any has ended, stopped or been continued. That is left for the caller to collect."""
+    with suppress(ChildProcessError):
+        return bool(
+            os.waitid(os.P_ALL, 0, os.WEXITED | os.WSTOPPED | os.WCONTINUED | os.WNOHANG | os.WNOWAIT)
+        )
+    return False
+
+
 def is_gone(leader: int) -> bool:
     """Collects what has ended of a child's group."""
     with suppress(ChildProcessError):

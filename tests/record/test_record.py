@@ -6,8 +6,9 @@ import pytest
 
 from lanterncast.model.errors import UserError
 from lanterncast.record import tables
-from lanterncast.record.record import RecordWriter
+from lanterncast.record.record import AirWriter, RecordWriter
 from lanterncast.record.tables import COLUMNS, TableWriter, trimmed_before
+from lanterncast.system import durable
 from tests.audit.stage import Stage, city
 
 
@@ -60,3 +61,17 @@ def test_pacing_keeps_both_ends_of_a_stall(tmp_path):
             record.pace(frame, frame / 100 + 4 * (frame > 5))
     paces = [json.loads(line) for line in (tmp_path / "pacing.jsonl").read_text().splitlines()]
     assert [pace["frame"] for pace in paces] == [0, 5, 6]
+
+
+@pytest.mark.parametrize(("relays", "is_whole"), [(4000, True), (100, False)])
+def test_more_of_a_large_citys_rows_may_wait_for_the_disk(tmp_path, monkeypatch, relays, is_whole):
+    """F1023: 4,000 lossy relays make more rows between two saves than were allowed to wait."""
+    monkeypatch.setattr(durable, "SAVE_S", 3600)
+    writer = AirWriter(tmp_path, relays=relays)
+    rows = np.zeros(36_000, list(COLUMNS["lost"].items()))
+    for frame in range(100):
+        rows["frame"] = frame
+        writer.lost.add(rows)
+        writer.reached(frame + 1)
+    writer.close()
+    assert (durable.whole_spans(tmp_path, "air") == [(0, 100)]) == is_whole

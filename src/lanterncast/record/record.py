@@ -99,7 +99,9 @@ class AirWriter:
         cap_bytes: int | None = None,
         patient: bool = False,
         claim: Callable[[], None] = lambda: None,
+        relays: int = 0,
     ) -> None:
+        """The more `relays` there are, the more rows may wait for the disk."""
         part = f"from{first_frame}"
         self.sent = TableWriter(directory, "sent", part, cap_bytes, saved_elsewhere=True)
         self.lost = TableWriter(directory, "lost", part, saved_elsewhere=True)
@@ -111,6 +113,7 @@ class AirWriter:
             patient,
             lambda: self.lost.ends | self.sent.ends,
             claim,
+            relays,
         )
 
     @property

@@ -28,6 +28,8 @@ SAVE_S = 1.0
 PATIENT_SAVES = 5
 """A simulation saves so many times more seldom, since each save writes the unfinished files again."""
 MAX_UNSAVED_ROWS = 3_000_000
+UNSAVED_ROWS_PER_RELAY = 4000
+"""A large city may have so many instead. On lossy links it makes them in about 5 s."""
 NO_ROOM = (errno.ENOSPC, errno.EDQUOT)
 
 Share = Literal["air", "main"]
@@ -122,8 +124,9 @@ class Saver:
         patient: bool,
         ends: Callable[[], dict[str, End]] = dict,
         claim: Callable[[], None] = lambda: None,
+        relays: int = 0,
     ) -> None:
-        self._claim = claim
+        self._claim, self._relays = claim, relays
         self._ends, self._ends_name = ends, f"{share}-{first_frame}.json"
         self._folder, self._share, self._parts, self._patient = directory / "whole", share, parts, patient
         self._span = (first_frame, first_frame)
@@ -181,15 +184,18 @@ class Saver:
         self.save()
 
     def _overfull(self, share: float = 1) -> bool:
-        return sum(part.unsaved_rows for part in self._parts) > share * MAX_UNSAVED_ROWS
+        most_rows = max(MAX_UNSAVED_ROWS, UNSAVED_ROWS_PER_RELAY * self._relays)
+        return sum(part.unsaved_rows for part in self._parts) > share * most_rows
 
     def _save_often(self) -> None:
+        took_s = 0.0
         while True:
-            self._woken.wait(SAVE_S * (PATIENT_SAVES if self._patient else 1))
+            self._woken.wait(max(SAVE_S * (PATIENT_SAVES if self._patient else 1) - took_s, 0))
             self._woken.clear()
             if self._closed:
                 return
             self.save()
+            took_s = time.monotonic() - self._began_s
 
     def _mark(self, span: tuple[int, int], ends: dict[str, End]) -> None:
         if (self._name(span), ends) == (self._mark_name, self._marked_ends):

@@ -80,7 +80,9 @@ class _Recorder(Replica):
 
     def _write(self, frame: int, districts: list[Played]) -> None:
         if self._writer is None:
-            self._writer = AirWriter(self._directory, frame, self._cap_bytes, claim=self._claim)
+            self._writer = AirWriter(
+                self._directory, frame, self._cap_bytes, claim=self._claim, relays=len(self._mesh.relays)
+            )
         self._writer.sent.add(sent := sent_rows(districts))
         self._writer.lost.add(lost_rows(districts))
         self._next_frame = frame + 1

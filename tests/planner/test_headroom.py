@@ -173,3 +173,15 @@ def test_in_a_wet_city_every_sender_gets_its_slots_and_less_loss_needs_no_repair
     assert 2 <= score(mesh, wet).floor_mbps < score(mesh, dry).floor_mbps
     assert not len(Draft(mesh, wet, lossy(mesh, rates)).lacking())
     assert repaired(mesh, wet, lossy(mesh, {pair: rate * 0.9 for pair, rate in rates.items()})) is wet
+
+
+def test_f1242_a_mast_pays_for_the_number_of_its_lossy_listeners_and_a_roof_with_a_few_does_not():
+    """On the emulated air, 15 slots of video take 15 for 3 listeners that lose 12%, and 22 for 80."""
+
+    def slots(listeners):
+        links = [(0, roof) for roof in range(1, listeners + 1)]
+        mesh = drawn(links, dict.fromkeys(range(1, listeners + 1), 2), slots=120, layers=(1, 14))
+        now = lossy(mesh, dict.fromkeys(links, 0.12))
+        return int(Draft(mesh, find_plan(mesh, now, steps=1), now).air.need[0].sum())
+
+    assert slots(3) == price(15, 0.12) and 22 <= slots(80) <= 26

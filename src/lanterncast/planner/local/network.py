@@ -16,14 +16,17 @@ from lanterncast.model.plan import Conditions
 from lanterncast.planner.graphs import Flags, Floats, Ints
 from lanterncast.planner.local.reach import Links, flood
 from lanterncast.planner.local.table import links_of
-from lanterncast.planner.price import price
+from lanterncast.planner.price import as_shared, price
+
+FEW_LINKS = 3
+"""A relay with more usable links than this is less likely to be the child of each neighbour."""
 
 
 class Network(NamedTuple):
     links: Links
     """Those that are usable, and the fewest others that join every relay which can be joined."""
     loss: Floats
-    """For each entry of `links.to`, the loss on the way there."""
+    """For each entry of `links.to`, the loss that is paid for on the way there (`price.as_shared`)."""
     back: Floats
     """The same on the way back."""
     live: Flags
@@ -72,12 +75,10 @@ class Network(NamedTuple):
 
 def network_of(mesh: Mesh, conditions: Conditions, parent: Ints) -> Network:
     """Among weak links of one price it prefers those to a `parent`, so that noise moves nobody."""
-    nobody, losses = (
-        np.zeros(len(parent), bool),
-        _loss_by_edge(mesh, conditions.losses, conditions.lesser_losses),
-    )
-    worse = np.maximum(*losses)
-    loss, back = (each + conditions.margin * (worse <= USABLE_LOSS) for each in losses)
+    nobody = np.zeros(len(parent), bool)
+    worse, *priced = _loss_by_edge(mesh, conditions.losses, conditions.lesser_losses)
+    loss, back = (each + conditions.margin * (worse <= USABLE_LOSS) for each in priced)
+    worse = worse.copy()
     every = Network(links_of(mesh), loss, back, nobody, nobody)
     worse[_edges(mesh, list(conditions.down_links))] = 1
     near, used = every.near, worse <= USABLE_LOSS
@@ -100,13 +101,17 @@ def _joined(links: Links) -> Flags:
 
 
 @lru_cache(maxsize=2)
-def _loss_by_edge(mesh: Mesh, losses: Losses, lesser: Losses) -> tuple[Floats, Floats]:
-    loss, back = np.zeros((2, mesh.adjacency.nnz))
-    both = _edges(mesh, [pair for pair, _ in losses])
-    loss[both] = back[both] = [rate for _, rate in losses]
-    there, returning = _edges(mesh, [way for way, _ in lesser])
-    loss[there] = back[returning] = np.minimum(loss[there], [rate for _, rate in lesser])
-    return loss, back
+def _loss_by_edge(mesh: Mesh, losses: Losses, lesser: Losses) -> tuple[Floats, Floats, Floats]:
+    """The loss in each link's worse direction, and the losses that are paid for there and back."""
+    worse, (near, to) = np.zeros(mesh.adjacency.nnz), np.divmod(_edge_keys(mesh), len(mesh.relays))
+    worse[_edges(mesh, [pair for pair, _ in losses])] = [rate for _, rate in losses]
+    loss, there = worse.copy(), _edges(mesh, [way for way, _ in lesser])[0]
+    loss[there] = np.minimum(loss[there], [rate for _, rate in lesser])
+    usable = worse <= USABLE_LOSS
+    choices = np.bincount(near[usable], minlength=len(mesh.relays))[to[usable]]
+    shared = as_shared(near[usable], loss[usable], np.minimum(1, FEW_LINKS / choices))
+    loss[usable] = shared.clip(0, WEAK_LOSS)
+    return worse, loss, loss[np.argsort(to, kind="stable")]
 
 
 def _edges(mesh: Mesh, pairs: list[Way]) -> Ints:

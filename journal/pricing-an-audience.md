@@ -41,5 +41,5 @@ broke promise 4 in a rescue (F1036). Hindsight uses the same price, so on masts 
 
 At 1.7 the first plan on real links has a slot more. Elsewhere the ladder stays as it was, and squalls and bursts make more senders shed. The slack pays for those.
 
-**Spare slots for weak links.** Upper layers cross a weak link only in free slots, and I guessed that slots handed out for squalls were in the way. Letting it take those gave 8 more relays a second layer in seven repairs, of 175 behind weak links, at up to twice the rows.
+**Spare slots for weak links.** Upper layers cross a weak link only in free slots, and I guessed that slots handed out for squalls were in the way. Letting it take those gave 5 more relays a second layer in seven repairs, of 172 behind weak links, at up to twice the rows.
 Round a mast the frame is simply full.

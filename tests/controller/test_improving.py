@@ -3,8 +3,8 @@
 from msgspec.structs import replace
 
 from lanterncast.model.plan import Conditions, Plan
-from lanterncast.nodes.controller.effects import PlanDone
-from lanterncast.nodes.controller.improving import Improving
+from lanterncast.nodes.controller.effects import PlanDone, PlanJob
+from lanterncast.nodes.controller.improving import RAISE_WAIT_S, Improving
 from lanterncast.planner.local.climb import STYLES
 from lanterncast.protocol.messages.cable import Commit
 from tests.controller.control_room import GRID
@@ -12,6 +12,7 @@ from tests.controller.control_room import GRID
 CALM = Conditions.of(GRID)
 ONE, SEVERAL = GRID.links_at([14]), GRID.links_at([8, 27])
 SERVED = (5,) * len(GRID.relays)
+REPAIR = PlanJob("repair", None, CALM, 0)
 
 
 class Leader:
@@ -70,6 +71,7 @@ def test_after_a_single_failure_the_search_waits_for_the_repair_and_for_a_while_
     leader.searches(3000)
     assert leader.lose(ONE) is None
     assert leader.job(mending=True) is None
+    leader.improving.proposed(leader.frame, PlanDone(REPAIR, leader.newest.plan, 1, SERVED, 3.6, False))
     jobs = leader.searches(600)
     assert (jobs[0].style, jobs[0].lossless, jobs[-1].lossless) == (0, True, False)
 
@@ -87,34 +89,61 @@ def test_while_several_failures_are_mended_only_the_search_runs_and_the_next_rep
     assert (again.earlier, again.lossless) == (found, False)
 
 
-def test_no_improvement_overtakes_a_search_or_comes_before_a_find_has_been_brought_up_to_date():
+def test_a_find_is_brought_up_to_date_before_any_lesser_improvement_is_begun_or_committed():
     leader = Leader()
-    leader.finish(leader.job())
-    job = leader.job()
-    leader.frame += 1000
-    assert (job.kind, leader.job(busy=["search"])) == ("search", None)
-    found = leader.finish(job, 4.4)
+    search, improvement = leader.job(), leader.job(busy=["search"])
+    assert (search.kind, improvement.kind) == ("search", "improve")
+    found = leader.finish(search, 4.4)
+    assert leader.improving.is_outdone(PlanDone(improvement, found, 1, SERVED, 4.0, False))
     again = leader.job()
     assert (again.kind, again.earlier, again.enough_mbps) == ("search", found, 4.4)
+    assert leader.job(busy=["search"]) is None
 
 
-def test_a_new_raise_does_not_wait_for_a_search_to_end():
+def test_f1240_a_single_failure_voids_no_find_and_a_repair_that_nobody_waits_for_sets_out_from_it():
     leader = Leader()
-    leader.finish(leader.job())
-    assert leader.job().kind == "search"
-    leader.frame += 100
-    raised, base_only = replace(CALM, asks=(5,) * len(CALM.asks)), (1,) * len(SERVED)
+    found = leader.finish(leader.job(), 4.4)
+    assert leader.lose(ONE) is None
+    improving, now = leader.improving, leader.conditions
+    assert improving.start_for_repair(leader.frame, leader.newest, now, is_urgent=False) is found
+    assert leader.job().earlier is found
 
-    def beside_the_search():
-        return leader.improving.job(
-            leader.frame, leader.newest, raised, base_only, {"search"}, 0, mending=False
-        )
 
-    job = beside_the_search()
-    assert job.kind == "improve"
+def test_f1240_links_that_keep_changing_do_not_hold_the_search_to_its_first_style():
+    leader, styles = Leader(), set()
+    for count in range(2 * len(STYLES)):
+        leader.lose(SEVERAL if count % 2 else SEVERAL | ONE)
+        styles.add((job := leader.job(mending=True)).style)
+        leader.finish(job)
+    assert styles == set(range(len(STYLES)))
+
+
+def beside_a_search(leader, asks, received):
+    leader.frame += 10
+    now = replace(CALM, asks=asks)
+    return leader.improving.job(leader.frame, leader.newest, now, received, {"search"}, 0, mending=False)
+
+
+def test_a_raise_is_tried_at_once_unless_many_already_go_without_that_layer():
+    leader, size, two_layers = Leader(), len(CALM.asks), (2,) * len(SERVED)
+    leader.conditions = replace(CALM, asks=(2,) * size)
+    leader.searches(3000)
+    job = beside_a_search(leader, (3,) * 10 + (2,) * (size - 10), two_layers)
+    assert job.kind == "improve" and job.raises
     leader.finish(job)
-    leader.frame += 100
-    assert beside_the_search() is None
+    assert beside_a_search(leader, (3,) * 11 + (2,) * (size - 11), two_layers) is None
+    leader.frame += GRID.radio.frames(RAISE_WAIT_S)
+    assert beside_a_search(leader, (3,) * 11 + (2,) * (size - 11), two_layers).kind == "improve"
+
+
+def test_f1241_a_raise_whose_improvement_was_overtaken_is_handed_to_the_next_repair():
+    leader = Leader()
+    leader.finish(beside_a_search(leader, (4,) * len(CALM.asks), (4,) * len(SERVED)))
+    job = beside_a_search(leader, (5,) * len(CALM.asks), (4,) * len(SERVED))
+    leader.finish(job)
+    assert job.raises and not leader.improving.guarded(leader.frame, REPAIR).raises
+    leader.improving.dropped(PlanDone(job, replace(job.plan, cycle_frames=2), 1, SERVED, 6.0, False))
+    assert leader.improving.guarded(leader.frame, REPAIR).raises
 
 
 def test_few_epochs_a_minute_go_to_steps_that_raise_no_rate():

@@ -10,6 +10,9 @@ from lanterncast.nodes.controller import jobs
 from lanterncast.nodes.controller.effects import PlanJob
 from lanterncast.nodes.controller.jobs import BrokenPlan, PlannerOptions, run_job, vet
 from tests.controller.control_room import GRID
+from tests.planner.test_improve import BASE_ONLY_FORK, FORK
+from tests.planner.test_repair import planned
+from tests.planner.test_search import drawn
 
 CALM = Conditions.of(GRID)
 
@@ -86,3 +89,22 @@ def test_no_plan_leans_on_relays_that_may_be_dead_and_the_patch_lights_them():
     if_dead = structs.replace(CALM, down_links=GRID.links_at(unheard))
     assert score(GRID, plan, if_dead).floor_mbps < score(GRID, done.plan, if_dead).floor_mbps
     assert score(GRID, done.patched, CALM).floor >= 1
+
+
+def test_f1241_a_repair_serves_the_waiting_raises_that_cost_nobody_anything():
+    mesh, options = drawn(FORK, {3: 2, 4: 2}, slots=8), PlannerOptions(reserve=False)
+    job = PlanJob("repair", planned(mesh, BASE_ONLY_FORK), Conditions.of(mesh), 0)
+    assert run_job(mesh, job, options).received[3:] == (1, 1)
+    assert run_job(mesh, structs.replace(job, raises=True), options).received[3:] == (2, 2)
+
+
+def test_a_repair_takes_its_other_start_only_if_that_spares_those_who_are_to_be_spared():
+    mesh, options = drawn(FORK, {3: 2, 4: 2}, slots=8), PlannerOptions(reserve=False)
+
+    def serving(*asks):
+        job = PlanJob("improve", planned(mesh, BASE_ONLY_FORK), Conditions(asks, (1, 1)), 0)
+        return run_job(mesh, job, options).plan
+
+    job = PlanJob("repair", serving(2, 1), Conditions((1, 2), (1, 1)), 0, earlier=serving(1, 2))
+    assert run_job(mesh, job, options).received[3:] == (1, 2)
+    assert run_job(mesh, structs.replace(job, lossless=True), options).received[3:] == (2, 1)

@@ -86,6 +86,8 @@ class PlanJob(Struct, frozen=True):
     """Those that `conditions` follow. They are committed with the result."""
     chores: bool = True
     """An improvement may also take steps that raise nobody's rate, such as rebuilding the reserve."""
+    raises: bool = False
+    """Raises are waiting. A repair serves those that cost nobody anything, unless the dark wait for it."""
     outgrown: bool = False
     """The mesh has gained relays or links since `plan` was made."""
     is_trial: bool = False

@@ -1,9 +1,11 @@
 """When the leader looks for a better plan.
 
-Three kinds of job do that, each in a process of its own. A *search* raises the lowest rate, and runs again
-and again while that is below the top. An *improvement* serves raises and rebuilds the reserve. A *renewal*
-plans afresh once the links have long been still. While large failures are being mended only the search runs,
-and what it finds is a start for the next repair.
+Three kinds of job do that side by side, each in a process of its own. A *search* raises the lowest rate, and
+runs again and again while that is below the top. An *improvement* serves raises and rebuilds the reserve. A
+*renewal* plans afresh once the links have long been still.
+
+A newer epoch voids no search. Its result is kept as the *find*, and the next repair or the next search brings
+that up to date, whichever ends first. Likewise a raise is served by the next improvement or repair.
 
 Invariant: while no link fails or returns, they take a layer in use from a relay only once a minute.
 """
@@ -17,6 +19,7 @@ from numpy.typing import NDArray
 
 from lanterncast.model.mesh import USABLE_LOSS, Link, Mesh
 from lanterncast.model.plan import Conditions, Plan
+from lanterncast.nodes.controller.cables import radio_links
 from lanterncast.nodes.controller.effects import JobKind, PlanDone, PlanFailed, PlanJob
 from lanterncast.planner.local.climb import STYLES
 from lanterncast.protocol.messages.cable import PROMISE_S, STEADY_S, Commit
@@ -24,11 +27,14 @@ from lanterncast.protocol.messages.cable import PROMISE_S, STEADY_S, Commit
 IMPROVEMENTS: tuple[JobKind, ...] = ("search", "improve", "renew")
 SHORTEST_WAIT_S, LONGEST_WAIT_S = 0.2, 10.0
 """The wait between improvements doubles while they find nothing. That between searches grows by the shortest
-each time that every style has been tried in vain."""
+each time that every style has been tried in vain. It starts again when a link fails or returns, and when a
+loss changes while the lowest rate is below its highest."""
 RAISE_WAIT_S = 0.8
-"""From the last improvement until a raise overtakes a search. Raises that come meanwhile share an epoch."""
+"""Raises above the lowest rate are tried only so often, since a crowded city refuses most of them."""
 CHORES_S = STEADY_S / 4
 """After the first two, an epoch goes to the reserve only so often."""
+FEW_REFUSED = 3
+"""A raise is above the lowest rate if more access points than this already go without the same layer."""
 PLANS_REMEMBERED = 8
 
 
@@ -74,12 +80,14 @@ class Improving:
         self._lowest_mbps = self._highest_mbps = 0.0
         """Now, and the highest so far. A search that gets back there stops."""
         self._searched_at = self._misses = 0
+        """The misses pick the style of the next search, and how long it waits."""
         self._improved_at = self._idle_frames = 0
         self._chores_at = -self._frames(CHORES_S)
         self._tidy_until = 0
         """No chore was found, and nothing has changed since. Looking again would only hold up raises."""
-        self._raised = False
-        """Since the last improvement began, somebody has come to ask for more than they get."""
+        self.has_raise = False
+        """Somebody has come to ask for a layer that most get, and no job has yet answered that."""
+        self._asks_at = 0
         self._renew_at = self._frames(STEADY_S)
         self._spared_until: dict[int, int] = {}
         self._added: dict[Link, int | None] = {}
@@ -97,6 +105,7 @@ class Improving:
         def outdoes(one: Commit, other: Commit) -> bool:
             return one.floor_mbps >= other.floor_mbps and one.down_links <= other.down_links
 
+        self._lowest_mbps = self._lowest_mbps or commit.floor_mbps
         kept = [each for each in self._earlier if not outdoes(commit, each)]
         if not any(outdoes(each, commit) for each in kept):
             self._earlier = [*kept[: PLANS_REMEMBERED - 1], commit]
@@ -104,13 +113,15 @@ class Improving:
     def disturbed(self, frame: int) -> None:
         """The links or their losses have changed."""
         self._idle_frames, self._tidy_until, self._renew_at = 0, 0, frame + self._frames(STEADY_S)
+        if self._lowest_mbps < self._highest_mbps:
+            self._misses %= len(STYLES)
 
     def finished(self, frame: int, result: PlanDone | PlanFailed) -> None:
         job, before = result.job, self._found
         changed = result if isinstance(result, PlanDone) and result.plan != job.plan else None
         if job.orders.mesh_in(self._mesh).uncabled != self._mesh.uncabled:
             return
-        if isinstance(result, PlanDone) and not changed:
+        if isinstance(result, PlanDone) and not changed and job.kind != "search":
             self._notice_rate(result.floor_mbps)
         if job.kind == "repair":
             self._failure.needed_repair |= changed is not None
@@ -130,13 +141,21 @@ class Improving:
             self._lead = result.lead if isinstance(result, PlanDone) else ()
             self._lead_relays = len(job.orders.mesh_in(self._mesh).relays)
             missed = not changed or (before is not None and changed.floor_mbps <= before.floor_mbps)
-            self._misses += missed and job.conditions.down_links == self._down_links
+            self._misses += missed
+
+    def is_outdone(self, done: PlanDone) -> bool:
+        """Whether its epoch would only hold up a better find."""
+        return self._found is not None and done.floor_mbps < self._found.floor_mbps
+
+    def dropped(self, done: PlanDone) -> None:
+        """A result will not be committed, so the raises that it served are still waiting."""
+        self.has_raise |= done.job.raises and done.plan != done.job.plan
 
     def proposed(self, frame: int, done: PlanDone) -> None:
         """A result of any kind is about to be committed."""
         self._idle_frames, self._tidy_until, lifts = 0, 0, done.floor_mbps > self._lowest_mbps
         self._notice_rate(done.floor_mbps)
-        if done.job.kind in IMPROVEMENTS:
+        if done.job.kind in IMPROVEMENTS or not self._failure.is_recent(frame):
             self._spared_until |= dict.fromkeys(done.losers, frame + self._frames(STEADY_S))
         if done.job.kind == "improve" and done.job.chores and not lifts:
             self._chores_at = max(self._chores_at + self._frames(CHORES_S), frame)
@@ -146,7 +165,12 @@ class Improving:
             self._found = None
 
     def start_for_repair(
-        self, frame: int, newest: Commit, conditions: Conditions, ends_rescue: bool = False
+        self,
+        frame: int,
+        newest: Commit,
+        conditions: Conditions,
+        ends_rescue: bool = False,
+        is_urgent: bool = True,
     ) -> Plan | None:
         """Another plan to repair beside the running one: that which was made for the most similar links.
 
@@ -155,14 +179,20 @@ class Improving:
         """
         self._notice_links(frame, newest, conditions)
         returned, self._returned = self._returned, False
-        large = self._failure.is_recent(frame) and self._failure.needed_repair
-        fits = ends_rescue and newest.down_links == self._down_links
-        if fits or self._failure.is_single(frame) or not (returned or large or ends_rescue):
+        is_single = self._failure.is_single(frame)
+        if (ends_rescue and newest.down_links == self._down_links) or (is_single and is_urgent):
             return None
-        found, earlier = self._found, self._best_earlier(newest) if returned else None
+        found, earlier = self._found, self._best_earlier(newest) if returned and not is_single else None
         starts = [(found.job.conditions.down_links, found.plan)] if found else []
         starts += [(earlier.down_links, earlier.plan)] if earlier else []
         return min(starts, key=lambda start: len(start[0] ^ self._down_links))[1] if starts else None
+
+    def guarded(self, frame: int, job: PlanJob) -> PlanJob:
+        """The job, with whom it may take no layer from, and with the raises that are waiting."""
+        raises = self.has_raise and job.kind in ("repair", "improve")
+        self.has_raise &= job.kind != "improve"
+        spared = frozenset(relay for relay, until in self._spared_until.items() if until > frame)
+        return structs.replace(job, spared=spared, lossless=self._failure.is_small(frame), raises=raises)
 
     def job(
         self,
@@ -177,23 +207,22 @@ class Improving:
     ) -> PlanJob | None:
         """`received`: the layers that `newest` gives each relay, if known. No `busy` kind can start."""
         self._notice_links(frame, newest, conditions)
+        self._notice_asks(frame, conditions.asks, received)
         if mending and self._failure.is_single(frame):
             return None
-        self._notice_asks(frame, conditions.asks, received)
         kind = self._due(frame, busy, mending)
         if kind is None:
             return None
+        has_chores = not self.has_raise and frame >= max(self._chores_at, self._tidy_until)
         job = PlanJob(
             kind,
             newest.plan,
             conditions,
             seed,
-            spared=frozenset(relay for relay, until in self._spared_until.items() if until > frame),
             earlier=best.plan if (best := self._best_earlier(newest)) else None,
-            lossless=self._failure.is_small(frame),
-            chores=kind == "renew" or frame >= max(self._chores_at, self._tidy_until),
+            chores=kind == "renew" or has_chores,
         )
-        self._raised &= kind != "improve"
+        job = self.guarded(frame, job)
         if kind == "renew":
             self._renew_at = frame + self._frames(STEADY_S)
         if kind != "search":
@@ -218,13 +247,11 @@ class Improving:
         if conditions.down_links is not self._down_links and conditions.down_links != self._down_links:
             lost = conditions.down_links - self._down_links - newest.down_links
             self._failure.add(frame, lost, conditions.down_links, self._frames(PROMISE_S))
-            if lost and self._failure.is_single(frame):  # Its search is to stay near the running plan.
-                self._found = None
             self._returned |= not conditions.down_links >= self._down_links
-            self._down_links, self._misses = conditions.down_links, 0
+            self._down_links = conditions.down_links
             broken = self._down_links - {pair for pair, loss in conditions.losses if loss > USABLE_LOSS}
             if broken != self._broken:  # Links that are near the usable loss come and go with no failure.
-                self._broken, self._spared_until = broken, {}
+                self._broken, self._spared_until, self._misses = broken, {}, self._misses % len(STYLES)
 
     def _notice_rate(self, lowest_mbps: float) -> None:
         if lowest_mbps < self._lowest_mbps:
@@ -232,40 +259,43 @@ class Improving:
         self._lowest_mbps, self._highest_mbps = lowest_mbps, max(lowest_mbps, self._highest_mbps)
 
     def _notice_asks(self, frame: int, asks: tuple[int, ...], received: Sequence[int]) -> None:
-        if received and frame >= self._improved_at + self._frames(SHORTEST_WAIT_S) and asks != self._asks:
+        if received and frame >= self._asks_at and asks is not self._asks:
+            self._asks_at = frame + self._frames(SHORTEST_WAIT_S / 2)
             before, self._asks = _as_array(self._asks), asks
             added = max(len(self._mesh.relays) - len(received), 0)  # A repair may be older than they are.
             now, given = _as_array(asks), np.pad(_as_array(received), (0, added))[self._relays]
-            self._raised = self._raised or bool(np.any((given > 0) & (now > given) & (now > before)))
-            if np.any(now > given):
-                self._idle_frames = 0
+            short = (given > 0) & (now > given)
+            if np.any(raised := short & (now > before)):
+                refused = np.bincount(given[short & ~raised], minlength=len(self._mesh.layers))
+                self.has_raise |= bool(refused[given[raised]].min() <= FEW_REFUSED)
+            if np.any(short) and np.any(now != before):
+                self._idle_frames = min(self._idle_frames, self._frames(RAISE_WAIT_S))
 
     def _due(self, frame: int, busy: Set[JobKind], mending: bool) -> JobKind | None:
-        """Searches and improvements take turns, since the epoch of one would overtake the other.
-
-        But a raise does not wait long for a search, unless that is only bringing a find up to date.
-        """
-        if "improve" in busy:
-            return None
-        if "search" in busy:
-            overdue = self._raised and frame >= self._improved_at + self._frames(RAISE_WAIT_S)
-            return "improve" if overdue and not (mending or self._found) else None
         wanted = self._lowest_mbps < self._mesh.layers[-1].mbps
         wait_s = min(SHORTEST_WAIT_S * (self._misses // len(STYLES)), LONGEST_WAIT_S)
         may_search = self._found or (wanted and frame >= self._searched_at + self._frames(wait_s))
-        idle = frame < self._improved_at + self._idle_frames
-        hopeful = self._found or (not self._misses and self._failure.is_recent(frame))
-        if may_search and (mending or idle or hopeful or self._searched_at < self._improved_at):
+        if may_search and "search" not in busy:
             return "search"
-        if not (mending or idle):
+        if mending or self._found or "improve" in busy:
+            return None
+        if self.has_raise or frame >= self._improved_at + self._idle_frames:
             return "improve"
-        return "renew" if not mending and frame >= self._renew_at and "renew" not in busy else None
+        return "renew" if frame >= self._renew_at and "renew" not in busy else None
 
     def _best_earlier(self, newest: Commit) -> Commit | None:
         """Of the plans that left out no link that is up now."""
         fitting = [each for each in reversed(self._earlier) if each.down_links <= self._down_links]
         best = max(fitting, key=lambda each: each.floor_mbps, default=newest)
         return best if best.plan.epoch < newest.plan.epoch else None
+
+
+def is_untouched(done: PlanDone, down_links: Set[Link]) -> bool:
+    """Whether no link has come back since it was planned, and its tree has none of those that were lost."""
+    then, rows = done.job.conditions.down_links, done.plan.rows
+    if not then <= down_links or radio_links(lost := down_links - then) != lost:
+        return False
+    return not any(rows[a].parent == b or rows[b].parent == a for a, b in lost)
 
 
 def _relays_of_points(mesh: Mesh) -> NDArray[np.int64]:

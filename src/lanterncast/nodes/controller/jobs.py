@@ -3,6 +3,8 @@
 Invariant: the plan in every `PlanDone` keeps `model.rules`, and has the turns of the plan that it follows.
 """
 
+from itertools import accumulate
+
 from msgspec import Struct, structs
 
 from lanterncast.model.mesh import Layer, Mesh, Radio, Site
@@ -20,7 +22,7 @@ from lanterncast.planner.local import repair
 from lanterncast.planner.local.climb import STYLES
 from lanterncast.planner.local.draft import Draft
 from lanterncast.planner.local.honour import honour
-from lanterncast.planner.local.improve import Found, improve, search, with_raises
+from lanterncast.planner.local.improve import Found, improve, search, with_free_raises, with_raises
 from lanterncast.planner.local.judge import Judge
 from lanterncast.planner.local.outcome import outcome
 from lanterncast.planner.local.replan import for_guarantees
@@ -35,6 +37,8 @@ from lanterncast.protocol.messages.cable import OVERDUE_S
 IMPROVE_STEPS = 200
 GUARANTEE_STEPS = 60
 """Of a search afresh for guarantees that repairs could not meet."""
+FEW_SHARE = 0.005
+"""Of the access points, those that may have raised their asks since a plan was made."""
 SMALL_CITY = 150
 """A window would take in all of so few relays, and spare nobody. So their repairs do not wait for one."""
 
@@ -137,7 +141,7 @@ def _run(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> PlanDone:
         done = done if found.plan is job.plan else vet(mesh, job, found.plan)
     if job.kind in ("first", "renew") and options.method in METHODS and _is_slow(mesh, done):
         done = vet(mesh, job, quickened(mesh, done.plan, job.conditions))
-    if job.plan and done.losers & job.spared:
+    if job.plan and job.kind != "repair" and done.losers & job.spared:
         done = vet(mesh, job, job.plan)
     return structs.replace(done, lead=found.lead)
 
@@ -190,7 +194,7 @@ def _plan(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> Plan:
     if job.kind == "repair":
         waited_for = job.ends_rescue or bool(job.dark)
         hurried = waited_for or options.method != "search" or len(mesh.relays) <= SMALL_CITY
-        return _repair(mesh, job, whole_layers, hurried=hurried)
+        return _repair(mesh, job, options, whole_layers, hurried=hurried)
     if options.method != "search":
         return running
     return improve(
@@ -209,21 +213,31 @@ def _plan(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> Plan:
     )
 
 
-def _repair(mesh: Mesh, job: PlanJob, whole_layers: bool, *, hurried: bool) -> Plan:
-    """Two are compared by the sum of their rates, since the lowest may be that of one new raise."""
-
-    def lacking_mbps(plan: Plan) -> float:
-        return sum((mesh.layers[-1].mbps + rate) * n for rate, n in outcome(mesh, plan, job.conditions).rates)
-
-    plans = [
-        repair.repair(
-            mesh, each, job.conditions, whole_layers=whole_layers, hurried=hurried or each is not job.plan
-        )
+def _repair(mesh: Mesh, job: PlanJob, options: PlannerOptions, whole_layers: bool, *, hurried: bool) -> Plan:
+    """The running plan repaired, or the job's other start if that then serves better."""
+    now = job.conditions
+    own, *others = (
+        repair.repair(mesh, each, now, whole_layers=whole_layers, hurried=hurried or each is not job.plan)
         for each in job.starts
-    ]
-    if job.earlier:
-        plans[-1] = with_raises(mesh, plans[-1], job.conditions, whole_layers=whole_layers)
-    return min(plans, key=lacking_mbps) if plans[1:] else plans[0]
+    )
+    if job.ends_rescue:
+        return with_raises(mesh, own, now, whole_layers=whole_layers) if job.earlier else own
+    raises = job.raises and not job.dark and options.method == "search"
+    if not (others or raises):
+        return own
+    judge = Judge(Draft(mesh, own, now, job.seed, whole_layers), options.reserve, job.spared, job.lossless)
+    plans = [with_raises(mesh, each, now, whole_layers=whole_layers) for each in others]
+    plans = [own, *(each for each in plans if judge.spares(Draft(mesh, each, now)))]
+    best = min(plans, key=lambda plan: _lack(mesh, plan, now)) if plans[1:] else own
+    return with_free_raises(judge) if raises and best is own else best
+
+
+def _lack(mesh: Mesh, plan: Plan, conditions: Conditions) -> tuple[float, float]:
+    """Smaller is better: the lowest rate but for a few, which may be new raises, and then the sum of all."""
+    top, rates = mesh.layers[-1].mbps, outcome(mesh, plan, conditions).rates
+    counted = zip(rates, accumulate(n for _, n in rates), strict=True)
+    lowest = next((rate for (rate, _), n in counted if n > FEW_SHARE * len(conditions.asks)), -top)
+    return lowest, sum((top + rate) * n for rate, n in rates)
 
 
 def vet(mesh: Mesh, job: PlanJob, plan: Plan) -> PlanDone:

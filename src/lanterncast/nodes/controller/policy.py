@@ -8,7 +8,7 @@ Once `RETURNING`, the next repair is committed whatever it changes, and ends the
 Invariant: every proposal was planned from the newest commit, and takes the next ordinary epoch. A repair
 that brings anybody the base layer waits only for the rest of the same news and for the repair before it. It
 is dropped only if later news shows that it would leave many dark. Improvements delay no repair, and are
-dropped if the plan or the links have moved.
+not committed if the plan has moved, or if they lean on a link that has failed since.
 """
 
 import logging
@@ -23,7 +23,7 @@ from lanterncast.model.standing_orders import StandingOrders
 from lanterncast.nodes.controller.beliefs import Beliefs
 from lanterncast.nodes.controller.cables import radio_links
 from lanterncast.nodes.controller.effects import JobKind, PlanDone, PlanFailed, PlanJob
-from lanterncast.nodes.controller.improving import IMPROVEMENTS, Improving
+from lanterncast.nodes.controller.improving import IMPROVEMENTS, Improving, is_untouched
 from lanterncast.nodes.controller.installation import Installation
 from lanterncast.nodes.controller.lease_length import sender_hops
 from lanterncast.nodes.controller.obeying import Obeying
@@ -141,9 +141,12 @@ class Policy:
             )  # The planner failed.
         for kind in ("first", "repair", *IMPROVEMENTS):
             done = self._results.pop(kind, None)
-            if done is None or not self._is_current(done.job, running):
+            if done is None:
                 continue
-            if kind in IMPROVEMENTS and self._is_lighting_up(frame):
+            if not self._is_current(done.job, running) or (
+                kind in IMPROVEMENTS and self._is_untimely(frame, done)
+            ):
+                self.improving.dropped(done)
                 continue
             if running and kind == "repair" and self.watch.is_outdated(done, running.plan):
                 continue  # The same news calls for the next.
@@ -323,9 +326,8 @@ class Policy:
         )
 
     def _improvement(self, frame: int, newest: Commit, settled: bool) -> PlanJob | None:
-        mending = (
-            not settled or frame < self._repair_at + self._frames(UNHURRIED_S) or self._is_lighting_up(frame)
-        )
+        calm_at = self._repair_at + self._frames(UNHURRIED_S) * (not self.improving.has_raise)
+        mending = not settled or frame < calm_at or self._is_lighting_up(frame)
         busy = self._under_way | self._results.keys()
         job = self.improving.job(
             frame, newest, self._conditions(), self._received, busy, self._jobs + 1, mending=mending
@@ -367,8 +369,16 @@ class Policy:
         must_end = self._state in _IN_RESCUE and not may_lie_beneath
         if job.plan.epoch != running.plan.epoch or job.ends_rescue != must_end:
             return False
-        as_ordered = job.orders == running.orders == self.obeying.orders
-        return job.kind not in IMPROVEMENTS or (as_ordered and job.conditions.down_links == self._links.down)
+        return job.kind not in IMPROVEMENTS or job.orders == running.orders == self.obeying.orders
+
+    def _is_untimely(self, frame: int, done: PlanDone) -> bool:
+        """Whether an improvement would hold up a repair or a better plan, or would need a repair itself."""
+        assert done.job.plan
+        if self._is_lighting_up(frame) or self.improving.is_outdone(done):
+            return True
+        then, now = done.job.conditions.down_links, self._links.down
+        is_settled = self._settled == (done.job.plan.epoch, self._links)
+        return then != now and not (is_settled and is_untouched(done, now))
 
     def _settle(self, epoch: int, job: PlanJob) -> None:
         now = job.conditions
@@ -384,14 +394,14 @@ class Policy:
             return PlanJob(kind, None, conditions, seed=0, orders=self.obeying.orders)
         self._jobs += 1
         conditions, ends = self._conditions(), self._state is State.RETURNING
-        rival = self.improving.start_for_repair(frame, newest, conditions, ends)
+        rival = self.improving.start_for_repair(frame, newest, conditions, ends, bool(self._reach.stranded))
         dark, orders = (
             self.watch.darkness.begin_patch(frame, newest.plan, newest.lease_frames),
             self.obeying.orders,
         )
         self._links = self._links._replace(unheard=self.watch.darkness.unheard)
         rival = None if self.watch.darkness.many_wait else rival
-        return PlanJob(
+        job = PlanJob(
             kind,
             newest.plan,
             conditions,
@@ -403,6 +413,7 @@ class Policy:
             earlier=rival,
             orders=orders,
         )
+        return self.improving.guarded(frame, job)
 
 
 def _outstanding_lease(running: Commit | None, head_end: HeadEndStatus | None) -> int:

@@ -61,11 +61,11 @@ class Judge:
     def prefers(self, found: Draft, to_mbps: float) -> bool:
         """Whether a search has passed this lowest rate. Only a wider ladder is worth a layer in use."""
         wider = found.ladder.tolist() > self.draft.ladder.tolist()
-        return self.accepts(found) and (wider or self._leaves_use(found)) and found.lowest_mbps() > to_mbps
+        return self.accepts(found) and (wider or self.leaves_use(found)) and found.lowest_mbps() > to_mbps
 
     def is_setback(self, other: Draft) -> bool:
         """Whether it has a thinner ladder and also takes a layer in use, which no single raise is worth."""
-        return other.ladder.tolist() < self.draft.ladder.tolist() and not self._leaves_use(other)
+        return other.ladder.tolist() < self.draft.ladder.tolist() and not self.leaves_use(other)
 
     def keeps(self, change: Callable[[], object], layer: int, *, worth: Callable[[Standing], bool]) -> bool:
         """Makes a change for the sake of `layer`, and undoes it unless it succeeds and is worth it.
@@ -88,7 +88,7 @@ class Judge:
     def is_as_fair(self, standing: Standing) -> bool:
         return standing.rank <= self.standing.rank
 
-    def _leaves_use(self, other: Draft) -> bool:
+    def leaves_use(self, other: Draft) -> bool:
         return bool((other.heard() >= self._in_use).all())
 
     def _standing(self, received: Ints) -> Standing:

@@ -28,7 +28,6 @@ from lanterncast.model.plan import Conditions, Plan, load_plan, plan_json
 from lanterncast.model.row import Row
 from lanterncast.model.scenario import Event, Scenario, load_scenario, parse_scenario, scenario_jsonl
 from lanterncast.model.score import Score, unusable_links
-from lanterncast.model.stand_ins import as_built, for_file, plan_to_run, to_run
 from lanterncast.planner.backhaul.planning import changed, planned
 from lanterncast.planner.best_plan import best_plan
 from lanterncast.planner.bound import floor as bounding
@@ -41,7 +40,7 @@ from lanterncast.planner.methods import METHODS, OWN_METHOD
 from lanterncast.planner.own_scheduler import BrokenRule, Scheduler, own_plan
 from lanterncast.planner.price import price
 from lanterncast.planner.utility import Utility, plan_for_utility
-from lanterncast.planner.what_if import as_carried, conditions_of, on_real_network
+from lanterncast.planner.what_if import as_carried, conditions_of
 from lanterncast.tools.audit.report import Report
 from lanterncast.tools.maps.generate import generate_city
 from lanterncast.tools.maps.nights.nights import Night, generate_night
@@ -71,9 +70,7 @@ def plan(
     `method` may be a scheduler of your own. With a `utility` of Mbps, the aim is its sum over the viewers.
     """
     _check(mesh, conditions, options)
-    return for_file(
-        mesh, _planned(as_built(mesh), conditions or Conditions.of(mesh), method, utility, options)
-    )
+    return _planned(mesh, conditions or Conditions.of(mesh), method, utility, options)
 
 
 def _planned(
@@ -92,7 +89,7 @@ def _planned(
 
 def reachable(mesh: Mesh, conditions: Conditions) -> dict[int, int]:
     """The relays that usable links join to a live gateway, with their hops."""
-    return scoring.reachable(as_built(mesh), conditions)
+    return scoring.reachable(mesh, conditions)
 
 
 def interferers(mesh: Mesh, relay: int) -> list[int]:
@@ -128,15 +125,13 @@ def improve(mesh: Mesh, plan: Plan, conditions: Conditions, *, steps: int, seed:
     checks.check_relays(mesh, options.get("spared", ()), "each spared relay")
     if options.get("earlier") is not None:
         checks.check_plan(mesh, options["earlier"])
-        _, options["earlier"] = on_real_network(mesh, options["earlier"])
     return _changed(_improved, mesh, plan, conditions, steps=steps, seed=seed, **options)
 
 
 def _changed(
     step: Callable[..., Plan], mesh: Mesh, plan: Plan, conditions: Conditions | None, **options: Any
 ) -> Plan:
-    built, start = on_real_network(mesh, plan)
-    found = for_file(mesh, changed(step, built, start, conditions or Conditions.of(mesh), **options))
+    found = changed(step, mesh, plan, conditions or Conditions.of(mesh), **options)
     return plan if found == plan else found
 
 
@@ -189,8 +184,6 @@ def simulate(
     checks.check_number(delay_s, "delay_s", most=MOST_DELAY_S)
     if delay_s < LEAST_DELAY_S:
         raise UserError(f"delay_s must be at least {LEAST_DELAY_S}")
-    mesh = to_run(mesh, f"mesh {mesh.name!r}")
-    plan = plan and plan_to_run(mesh, plan, "the plan")
     scenario = parse_scenario(_scenario_text(scenario, seed).decode(), mesh)
     # These options never leave the process, so they can hold a function in place of its name.
     planner = PlannerOptions(
@@ -210,7 +203,7 @@ def floor_bound(mesh: Mesh, conditions: Conditions | None = None, **options: Any
     _check(mesh, conditions, options)
     checks.check_whole(options.get("reached", 0), "reached", most=len(mesh.layers))
     checks.check_number(options.get("reached_mbps", 0), "reached_mbps", most=math.inf)
-    return bounding.floor_bound(as_built(mesh), conditions, **options)
+    return bounding.floor_bound(mesh, conditions, **options)
 
 
 def broken_rules(mesh: Mesh, plan: Plan) -> list[str]:
@@ -240,6 +233,7 @@ def conditions(
     usual = Conditions.of(mesh)
     dead = [_position(mesh.relay_index, name, "relay") for name in dead_relays]
     down, lost = mesh.links_at(dead) | {_link(mesh, names) for names in cut_links}, dict(usual.losses)
+    down |= {_link(mesh, names, backhaul=True) for names in cut_backhaul}
     lesser = dict(usual.lesser_losses)
     for names, share in (losses or {}).items():
         checks.check_number(share, f"the loss of link {names!r}", most=1)
@@ -267,7 +261,6 @@ def conditions(
         lesser_losses=tuple(lesser.items()),
         drained=frozenset(_position(mesh.relay_index, name, "relay") for name in drained),
         least_mbps=tuple(sorted(item for item in least.items() if item[1])),
-        down_backhaul=frozenset(_link(mesh, names, backhaul=True) for names in cut_backhaul),
     )
 
 
@@ -310,7 +303,6 @@ def _scenario_text(scenario: Scenario, seed: int | None = None) -> bytes:
 def _as_carried(mesh: Mesh, plan: Plan, conditions: Conditions | None) -> tuple[Mesh, Plan, Conditions]:
     _check(mesh, conditions, {}, plan)
     now = conditions or conditions_of(mesh, plan)
-    mesh, plan = on_real_network(mesh, plan)
     return mesh, as_carried(mesh, plan, now), now
 
 
@@ -333,7 +325,7 @@ def _link(mesh: Mesh, names: tuple[str, str], *, backhaul: bool = False) -> Link
     a, b = (_position(mesh.relay_index, name, "relay") for name in names)
     if b not in (mesh.backhaul_at.get(a, ()) if backhaul else mesh.neighbours[a]):
         raise UserError(f"no {'backhaul ' * backhaul}link joins {names[0]!r} and {names[1]!r}")
-    return link(a, b)
+    return mesh.backhaul_at[a][b].name if backhaul else link(a, b)
 
 
 def _position(index: Mapping[str, int], name: str, kind: str) -> int:

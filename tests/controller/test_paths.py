@@ -7,7 +7,7 @@ from dataclasses import replace
 import pytest
 
 from lanterncast.model.backhaul import Backhaul
-from lanterncast.model.mesh import Layer, Mesh, Radio, Site, link
+from lanterncast.model.mesh import DEFAULT_LAYERS, Layer, Mesh, Radio, Site, link
 from lanterncast.nodes.controller.cables import cable, video_hops
 from lanterncast.nodes.controller.lifelines import lifelines
 from lanterncast.nodes.controller.paths import APART, Barred, Paths
@@ -47,6 +47,7 @@ def test_after_any_changes_the_hops_and_their_order_are_those_of_a_plain_search(
         relays, links = range(len(mesh.relays)), [*mesh.links, *map(cable, mesh.gateways), (0, 99)]
         if with_backhaul:
             mesh = replace(mesh, backhaul=(Backhaul(tuple(chance.sample(relays, 2)), 100),))
+            links.append(mesh.backhaul[0].name)
         paths, parts, leaves = Paths(mesh), [frozenset()] * 3, frozenset()
         for _ in range(40):
             parts, leaves = (
@@ -61,6 +62,14 @@ def test_after_any_changes_the_hops_and_their_order_are_those_of_a_plain_search(
             assert (paths.apart is apart) == (paths.apart == apart)
             some = {relay for relay in found if chance.random() < 0.3}
             assert with_backhaul or paths.nearest_first(some) == [relay for relay in found if relay in some]
+
+
+def test_a_leaf_that_is_wired_passes_video_on_by_backhaul_alone():
+    sites = tuple(Site(f"r{n}", 0, 0, not n) for n in range(4))
+    mesh = Mesh("fork", Radio(), DEFAULT_LAYERS, sites, ((0, 1), (1, 2)), (), backhaul=(Backhaul((1, 3), 9),))
+    paths, one = Paths(mesh), frozenset({1})
+    steps = [(one, one), (one, frozenset()), (frozenset(), frozenset()), (one, one)]
+    assert [paths.follow(set(), *step).apart for step in steps] == [{2}, {2, 3}, set(), {2}]
 
 
 class Watched(list):

@@ -3,7 +3,7 @@
 They are told what the air lost and nothing else of it, and must send and hand over just what its radios do.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 
 import pytest
 
@@ -45,6 +45,7 @@ class Shadow:
         self.packets, self.dropped, self.handed_bytes = [], Counter(), 0
         self._mesh, self._delay_s, self._radios, self._boots = mesh, delay_s, {}, Counter()
         self._on_air, self._lost = [], set()
+        self.across, self._on_backhaul = [], defaultdict(list)
         for name in ("boot", "silence", "compact", "wakes", "step"):
             monkeypatch.setattr(Air, name, self._following(getattr(Air, name), getattr(self, f"_{name}")))
 
@@ -55,7 +56,10 @@ class Shadow:
     def _boot(self, air, _, relay):
         self._boots[relay] += 1
         self._radios[relay] = OneRadio(
-            config_of(self._mesh, relay, self._delay_s), {0: KEY}, self._boots[relay]
+            config_of(self._mesh, relay, self._delay_s),
+            {0: KEY},
+            self._boots[relay],
+            backhaul=tuple(self._mesh.backhaul_at.get(relay, {}).values()),
         )
         self._radios[relay].dropped = self.dropped
 
@@ -97,6 +101,26 @@ class Shadow:
                 self._on_air.append((frame, at, relay, int(row["error_ns"]), data, hearers))
         self._deliver(frame + 1, 0)
         assert not rows
+        self._cross_backhaul(air, frame)
+
+    def _cross_backhaul(self, air, frame):
+        radio, rows = self._mesh.radio, air.backhaul()
+        for far, data in self._on_backhaul.pop(frame, ()):
+            if far in self._radios:
+                self._radios[far].hear_across(data, frame * radio.frame_ns)
+        sent = [
+            (relay, *each) for relay in sorted(self._radios) for each in self._radios[relay].send_across()
+        ]
+        for (relay, far, data), row in zip(sent, rows, strict=True):
+            self.across.append(
+                packet := decode(data[:-TAG_BYTES], radio, len(self._mesh.layers), frame, int(row["epoch"]))
+            )
+            video = ((row["layer"], row["seq"] % WRAP),) if row["layer"] else None
+            ours = relay, far, packet.frame, packet.epoch, len(data), packet.video and packet.video.covers
+            assert ours == (row["relay"], row["to"], frame, row["epoch"], row["bytes"], video)
+            if not row["lost"]:
+                delay_frames = self._mesh.backhaul_at[relay][far].delay_frames(radio.frame_ms)
+                self._on_backhaul[frame + 1 + delay_frames].append((far, data))
 
     def _check(self, data, row):
         radio, frame, epoch = self._mesh.radio, int(row["frame"]), int(row["epoch"])

@@ -9,7 +9,6 @@ from lanterncast.model.backhaul import Backhaul
 from lanterncast.model.errors import UserError
 from lanterncast.model.plan import Plan
 from lanterncast.model.row import Row
-from lanterncast.model.stand_ins import as_built
 from lanterncast.tools.maps.exports import geojson
 from tests.maps.test_importing import gateways, noted
 
@@ -131,11 +130,8 @@ def test_two_sites_may_have_both_kinds_of_link(imported):
     assert ((1, 2) in mesh.links, len(mesh.backhaul), gateways(mesh)) == (True, 1, {"oak"})
 
 
-def test_a_part_that_only_backhaul_feeds_gets_a_stand_in(imported):
-    mesh, notes = imported(SITES, with_fibre("mbps", "2") + "oak,fir,vpn,4\n", islands="drop")
-    assert ([site.id for site in mesh.relays if site.stand_in], gateways(mesh)) == (["fir"], {"oak", "fir"})
-    assert noted(notes, "would bring them less") == ["fir (4 Mbps)"]
-    mesh, _ = imported(SITES, with_fibre("mbps", "50"), stand_ins=False, islands="drop")
+def test_a_part_that_only_backhaul_feeds_is_kept_and_gets_no_gateway(imported):
+    mesh, _ = imported(SITES, with_fibre("mbps", "50"), islands="drop")
     assert (gateways(mesh), len(mesh.hops())) == ({"oak"}, 4)
 
 
@@ -146,30 +142,29 @@ def test_backhaul_that_cannot_carry_the_base_layer_feeds_nobody(imported, headin
 
 def test_a_tunnel_from_a_server_with_no_position_lands_at_a_real_gateway(imported):
     mesh, notes = imported(SITES + "server,,,yes\n", with_fibre("mbps") + "server,ash,vpn,\n")
-    assert (gateways(mesh), any(site.stand_in for site in mesh.relays)) == ({"oak", "ash"}, False)
+    assert gateways(mesh) == {"oak", "ash"}
     assert (mesh.backhaul, noted(notes, "Backhaul links to a site")) == ((), ["ash to server"])
 
 
 def test_an_exported_map_gives_its_backhaul_back(imported):
     mesh, _ = imported(SITES, with_fibre("mbps,delay,loss,loss_back", "50,4,0.01,0.02"))
     idle = Plan(epoch=1, cycle_frames=1, rows=(Row(),) * 4)
-    again, _ = imported(geojson(as_built(mesh), idle, mesh.origin).decode())
+    again, _ = imported(geojson(mesh, idle, mesh.origin).decode())
     assert (again.links, again.backhaul) == (mesh.links, mesh.backhaul)
-    assert [site.id for site in again.relays if site.stand_in] == ["ash"]
 
 
-def test_the_command_names_the_stand_ins(tmp_path, capsys):
+def test_the_command_counts_the_backhaul(tmp_path, capsys):
     (tmp_path / "sites.csv").write_text(SITES)
     (tmp_path / "links.csv").write_text(with_fibre("mbps", ""))
     command = ["import", *(str(tmp_path / name) for name in ("sites.csv", "links.csv"))]
     command += ["--out", str(tmp_path / "mesh.json")]
     assert main(command) == 0
-    assert "1 of the gateways stand in for it: ash." in capsys.readouterr().out
+    assert "Backhaul links: 1, with an assumed capacity for 1." in capsys.readouterr().out
     assert (
         main([*command, "--json", "--backhaul-mbps", "20", "--capacity-unit", "Mbps", "--scale", "100"]) == 0
     )
     said = json.loads(capsys.readouterr().out)
-    assert (said["backhaul_links"], said["stand_ins"]) == (1, ["ash"])
+    assert said["backhaul_links"] == 1
 
 
 @pytest.mark.parametrize(
@@ -189,4 +184,4 @@ def test_j1152_no_path_leads_over_backhaul_that_is_not_usable(tmp_path, capsys, 
     files = [str(tmp_path / name) for name in ("sites.csv", "links.csv")]
     assert main(["import", *files, "--out", str(tmp_path / "mesh.json"), "--json"]) == 0
     said = json.loads(capsys.readouterr().out)
-    assert (said["relays_joined"], said["stand_ins"]) == (2, [])
+    assert said["relays_joined"] == 2

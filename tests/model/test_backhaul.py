@@ -2,6 +2,7 @@
 
 import json
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -9,11 +10,12 @@ from lanterncast.model.backhaul import Backhaul
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh_file import mesh_json, parse_mesh
 from lanterncast.model.plan import Conditions, Plan, load_plan, plan_json
+from lanterncast.model.resolving import resolve
 from lanterncast.model.row import Row
 from lanterncast.model.rules import broken_rules
-from lanterncast.model.scenario import parse_action, parse_scenario
+from lanterncast.model.scenario import parse_action, parse_event, parse_scenario
 from lanterncast.model.score import score
-from lanterncast.model.stand_ins import as_built, for_file, plan_to_run, standing_in, to_run
+from lanterncast.model.world import World
 
 DISH = {"ends": ["c", "b"], "mbps": 100}
 
@@ -70,7 +72,7 @@ def test_a_bad_backhaul_link_is_refused_with_its_cause(backhaul, cause):
 def test_backhaul_joins_relays_and_adds_no_interference():
     mesh, without = mesh_with(DISH), mesh_with()
     assert mesh.hops() == {0: 0, 1: 1, 2: 2, 3: 3}
-    assert mesh.hops(down_backhaul={(1, 2)}) == mesh.hops(drained={1}) == without.hops() == {0: 0, 1: 1}
+    assert mesh.hops({(2, 1)}) == mesh.hops(drained={1}) == without.hops() == {0: 0, 1: 1}
     assert (mesh.interference != without.interference).nnz == 0
 
 
@@ -149,8 +151,8 @@ def test_a_backhaul_link_carries_no_more_than_its_mbps():
         ({"mbps": 0.8, "loss": 0.2}, {}, 1),
         ({"mbps": 0.79}, {}, 0),
         ({"loss_back": 0.21}, {}, 0),
-        ({}, {"backhaul_losses": (((1, 2), 0.3),)}, 0),
-        ({}, {"down_backhaul": frozenset({(1, 2)})}, 0),
+        ({}, {"losses": (((2, 1), 0.3),)}, 0),
+        ({}, {"down_links": frozenset({(2, 1)})}, 0),
         ({}, {"dead_relays": frozenset({2})}, 0),
         ({}, {"drained": frozenset({1})}, 0),
     ],
@@ -160,46 +162,40 @@ def test_only_usable_backhaul_makes_an_access_point_reachable(dish, now, reachab
     assert score(mesh, ACROSS, replace(Conditions.of(mesh), **now)).access_points == reachable
 
 
-def with_stand_in():
-    file = document(DISH)
+@pytest.mark.parametrize(("backhaul", "gateways"), [((DISH,), (0,)), ((), (0, 2))])
+def test_a_file_that_was_imported_with_stand_ins_opens_with_the_gateways_that_it_needs(backhaul, gateways):
+    file = document(*backhaul)
     file["relays"][2] |= {"gateway": True, "stand_in": True}
-    return parse_mesh(json.dumps(file))
+    assert parse_mesh(json.dumps(file)).gateways == gateways
 
 
-def test_a_stand_in_is_a_gateway_in_the_file_and_not_as_built():
-    mesh = with_stand_in()
-    assert (mesh.gateways, as_built(mesh).gateways) == ((0, 2), (0,))
-    assert mesh_json(standing_in(as_built(mesh))) == mesh_json(mesh)
-    assert broken_rules(as_built(mesh), ACROSS) == broken_rules(mesh, for_file(mesh, ACROSS)) == []
-
-
-def test_a_run_is_given_no_backhaul_and_says_what_that_means(caplog):
-    assert to_run(with_stand_in(), "file").hops().keys() == {0, 1, 2, 3}
-    assert "Gateways stand in for them at 1 of the relays" in caplog.text
-    assert "dark" not in caplog.text
-    mesh = to_run(mesh_with(DISH), "file")
-    assert b"backhaul" not in mesh_json(mesh)
-    assert "Only backhaul reaches 1 of the access points, and those stay dark" in caplog.text
-    plan = plan_to_run(mesh, ACROSS, "plan")
-    assert broken_rules(mesh, plan) == []
-    assert [row.most_layers for row in plan.rows] == [3, 0, 0, 0]
-
-
-def scenario(*events):
-    lines = ({"seconds": 9}, *({"at": 1} | event for event in events))
-    return parse_scenario("\n".join(map(json.dumps, lines)), to_run(mesh_with(DISH), "file"))
-
-
-def test_what_a_scenario_does_to_backhaul_is_left_out_and_never_done_to_the_air(caplog):
-    (kept,) = scenario(
-        {"do": "loss", "rate": 0.5, "backhaul": [["b", "c"]]},
-        {"do": "cut", "backhaul": [["c", "b"]], "links": [["a", "b"]]},
-        {"do": "mend", "backhaul": ["all"]},
-    ).events
-    assert (kept.do, kept.links, kept.backhaul) == ("cut", (("a", "b"),), None)
-    assert "what 3 of the events do to it is left out" in caplog.text
+def test_an_event_may_name_only_backhaul_that_the_mesh_has():
     with pytest.raises(UserError, match="no backhaul link from 'a' to 'b'"):
-        scenario({"do": "cut", "backhaul": [["a", "b"]]})
-    for named in ([], ["all"]):
-        with pytest.raises(UserError, match="does not cross backhaul"):
-            parse_action({"do": "loss", "rate": 0.5, "backhaul": named}, mesh_with(), 3, 1)
+        parse_scenario('{"seconds": 9}\n{"at": 1, "do": "cut", "backhaul": [["a", "b"]]}', mesh_with(DISH))
+    with pytest.raises(UserError, match="throttle needs 'backhaul'"):
+        parse_action({"do": "throttle", "mbps": 1}, mesh_with(DISH), 3, 1)
+    lossy = parse_action({"do": "loss", "rate": 0.5, "backhaul": ["all"]}, mesh_with(), 3, 1)
+    assert resolve(World(mesh_with()), lossy).links == ()
+
+
+def test_an_event_acts_on_the_kind_of_link_that_it_names():
+    mesh = mesh_with(DISH, {"ends": ["a", "b"], "mbps": 50, "loss": 0.05})
+    world = World(mesh)
+
+    def do(verb, **fields):
+        action = resolve(world, parse_event({"at": 0, "do": verb} | fields, mesh, 3, "event"))
+        recorded = msgspec.to_builtins(action.named(mesh))
+        assert resolve(world, parse_event(recorded, mesh, 3, "record")) == action
+        world.apply(action)
+        return sorted(world.reachable())
+
+    assert do("cut", links=[["a", "b"]]) == [0, 1, 2, 3]
+    assert do("cut", backhaul=[["a", "b"]]) == [0]
+    assert do("mend", links=["all"]) == [0, 1, 2, 3]
+    assert world.cut == {(1, 0)}
+    assert do("loss", rate=0.3, backhaul=[["c", "b"]], one_way=True) == [0, 1]
+    assert (world.way_loss, world.backhaul_loss) == ({}, {(0, 1): 0.05, (1, 0): 0.05, (2, 1): 0.3})
+    assert do("loss", rate=0) == [0, 1]
+    assert do("loss", rate=0, backhaul=["all"]) == [0, 1, 2, 3]
+    assert do("throttle", backhaul=[["b", "c"]], mbps=0.7) == [0, 1]
+    assert do("throttle", backhaul=[["b", "c"]]) == [0, 1, 2, 3]

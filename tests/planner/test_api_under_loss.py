@@ -95,8 +95,8 @@ def test_the_example_ranks_no_scheduler_above_the_search_on_lossy_links(capsys):
 
 
 def test_a_stand_in_is_rated_by_the_backhaul_that_really_feeds_it(tmp_path, capsys):
-    sites = tuple(structs.replace(s, gateway=True, stand_in=True) if s.id == "r4" else s for s in DRY.relays)
-    document = json.loads(mesh_json(replace(DRY, relays=sites, links=LINKS[:3] + LINKS[4:])))
+    document = json.loads(mesh_json(replace(DRY, links=LINKS[:3] + LINKS[4:])))
+    document["relays"][4] |= {"gateway": True, "stand_in": True}
     mesh = parse_mesh(json.dumps(document | {"backhaul": [{"ends": ["r3", "r4"], "mbps": 2}]}))
     said, filed = by_the_command(tmp_path, capsys, mesh, "search")
     now, own = api.conditions(mesh), api.plan(mesh, steps=20)

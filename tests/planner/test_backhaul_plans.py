@@ -141,7 +141,7 @@ def test_a_step_that_only_moves_slots_is_no_change():
 def test_in_the_rescue_every_backhaul_link_carries_the_base_layer():
     rescue = rescue_plan(RING, site_turns(RING), 4)
     assert api.broken_rules(RING, rescue) == []
-    assert [row.backhaul for row in rescue.rows] == [((4, 1),), (), ((4, 1),), (), ((2, 1),)]
+    assert [row.backhaul for row in rescue.rows] == [((4, 1),), (), ((4, 1),), (), ((0, 1), (2, 1))]
     for cut in RING.links:
         assert all(heard_layers(RING, rescue, {cut}))
 
@@ -169,9 +169,8 @@ def test_plans_stay_valid_and_light_everybody_through_random_failures(seed):
         now = structs.replace(
             Conditions.of(mesh),
             dead_relays=dead,
-            down_links=mesh.links_at(dead),
-            down_backhaul=frozenset(each.pair for each in mesh.backhaul if chance.random() < 0.2),
-            backhaul_losses=tuple((each.ends, 0.3) for each in mesh.backhaul if chance.random() < 0.2),
+            down_links=mesh.links_at(dead) | {each.name for each in mesh.backhaul if chance.random() < 0.2},
+            losses=(*mesh.link_loss, *((each.name, 0.3) for each in mesh.backhaul if chance.random() < 0.2)),
             drained=frozenset(chance.sample(relays, chance.randint(0, 2))),
         )
         for step in (api.repair, lambda *given: api.improve(*given, steps=0, seed=0)):

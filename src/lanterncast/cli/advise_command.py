@@ -13,7 +13,6 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import MAX_METRES
 from lanterncast.model.mesh_file import load_mesh, mesh_json
 from lanterncast.model.plan import plan_json
-from lanterncast.model.stand_ins import as_built, for_file, standing_in
 from lanterncast.system.garbage import collect_rarely
 from lanterncast.tools.advice.advice import Advice, Option, advise
 from lanterncast.tools.advice.changes import KINDS, Kind, in_words
@@ -58,7 +57,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> int:
-    mesh = as_built(load_mesh(args.mesh))
+    mesh = load_mesh(args.mesh)
     if len(prices := dict(args.price)) < len(args.price):
         raise UserError("--price names one kind twice")
     for name in args.not_at:
@@ -130,7 +129,7 @@ def _write(advice: Advice, folder: Path) -> dict[str, object]:
     def saved(name: str, option: Option) -> dict[str, object]:
         (mesh, plan, score), reach = option.trial, option.reach
         paths = {part: folder / f"{name}.{part}.json" for part in ("mesh", "plan")}
-        file, plan = mesh_json(filed := standing_in(mesh), mesh.added_roofs), for_file(filed, plan)
+        file = mesh_json(mesh, mesh.added_roofs)
         for path, content in (paths["mesh"], file), (paths["plan"], plan_json(plan, mesh)):
             with (folder / SUMS).open("ab") as sums:
                 sums.write(_sum_line(path, content))

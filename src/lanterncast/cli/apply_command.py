@@ -20,10 +20,9 @@ from lanterncast.model.alteration import (
 )
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
-from lanterncast.model.mesh_file import mesh_json, parse_mesh
+from lanterncast.model.mesh_file import load_mesh, mesh_json, parse_mesh
 from lanterncast.model.plan import Conditions
 from lanterncast.model.score import left_out_words, score
-from lanterncast.model.stand_ins import load_mesh_to_run
 from lanterncast.model.stranding import Hindrances
 from lanterncast.model.world import Action, World
 
@@ -47,7 +46,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(args: argparse.Namespace) -> int:
     if not 0 <= args.seconds < math.inf:
         raise UserError("--seconds must be a number, 0 or more")
-    cluster, file = Remote(args), load_mesh_to_run(args.mesh)
+    cluster, file = Remote(args), load_mesh(args.mesh)
     installed = parse_mesh(json.dumps(cluster.get("/mesh?installed")))
     before = altered(installed, msgspec.convert(cluster.get("/mesh?alteration"), Alteration | None))
     after = altered(before, alteration(before, file))

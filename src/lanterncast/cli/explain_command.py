@@ -14,12 +14,10 @@ from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Plan
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import score_figures
-from lanterncast.model.stand_ins import as_built
 from lanterncast.model.terms import TERMS
 from lanterncast.planner.what_if import (
     Loss,
     Prospect,
-    on_real_network,
     prospect,
     score_under_loss,
     worst_losses,
@@ -65,7 +63,7 @@ def run(args: argparse.Namespace) -> int:
     if args.gateway and args.no_gateway:
         raise UserError("give --gateway or --no-gateway, not both")
     mesh, plan = load_mesh_and_plan(args.mesh, args.plan)
-    roofs = [_roof(as_built(mesh), name) for name in dict.fromkeys(args.gateway)]
+    roofs = [_roof(mesh, name) for name in dict.fromkeys(args.gateway)]
     out = args.out or Path(f"{args.plan.stem}.html")
     check_replaceable(out)
     if broken := broken_rules(mesh, plan):
@@ -74,7 +72,6 @@ def run(args: argparse.Namespace) -> int:
             print(msgspec.json.encode({"broken": broken[:RULES_SHOWN]}).decode())
         return 1
 
-    mesh, plan = on_real_network(mesh, plan)
     losses = worst_losses(mesh, plan, args.top, whole_layers=args.whole_layers)
     with progress_bar() as bar:
         prospects = [

@@ -9,7 +9,6 @@ from lanterncast.cli.map_options import write_output
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Origin
 from lanterncast.model.rules import broken_rules
-from lanterncast.planner.what_if import on_real_network
 from lanterncast.record.meshes import load_mesh_and_plan, numbering
 from lanterncast.tools.maps.emane import SLOT_MS, emane_curve, emane_events, emane_schedule
 from lanterncast.tools.maps.exports import geojson
@@ -69,7 +68,7 @@ def run(args: argparse.Namespace) -> int:
                 f"The schedule is for the air, so join the backhaul links ({len(mesh.backhaul):,}) apart."
             )
     else:
-        files = {args.out: geojson(*on_real_network(mesh, plan), origin or Origin(0, 0))}
+        files = {args.out: geojson(mesh, plan, origin or Origin(0, 0))}
     for path, content in files.items():
         write_output(path, content, [args.mesh, args.plan])
     names, note = list(map(str, files)), " ".join(notes)

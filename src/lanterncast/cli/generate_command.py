@@ -8,7 +8,6 @@ from lanterncast.cli.map_options import in_words, mesh_counts, write_output
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh_file import load_mesh, mesh_json
 from lanterncast.model.scenario import Scenario, scenario_jsonl
-from lanterncast.model.stand_ins import air_alone
 from lanterncast.tools.maps.generate import SHAPES, generate_city
 from lanterncast.tools.maps.nights.nights import NIGHTS, generate_night
 from lanterncast.tools.maps.scenarios import KINDS, generate_scenario
@@ -68,7 +67,7 @@ def run(args: argparse.Namespace) -> int:
             raise UserError(
                 f"a scenario is for a mesh file: lanterncast generate {args.what} MESH --out FILE"
             )
-        scenario = generate_scenario(air_alone(load_mesh(args.mesh)), args.what, seconds, args.seed)
+        scenario = generate_scenario(load_mesh(args.mesh), args.what, seconds, args.seed)
         write_output(args.out, scenario_jsonl(scenario), [args.mesh])
         counts = _event_counts(scenario)
     print(

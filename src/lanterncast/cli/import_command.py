@@ -13,8 +13,7 @@ from lanterncast.cli.arguments import between
 from lanterncast.cli.map_options import in_words, mesh_counts, write_output
 from lanterncast.model.mesh import DEFAULT_LAYERS
 from lanterncast.model.mesh_file import mesh_json
-from lanterncast.model.plan import Conditions
-from lanterncast.model.score import unusable_backhaul
+from lanterncast.model.score import is_usable
 from lanterncast.system.garbage import collect_rarely
 from lanterncast.tools.maps.importing import ImportOptions, Note, import_mesh
 from lanterncast.tools.maps.importing.backhaul import USUAL_MBPS
@@ -66,11 +65,6 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help=f"of a fibre, dish or tunnel whose file gives no capacity (default: {USUAL_MBPS:g})",
     )
     add("--capacity-unit", type=str.lower, choices=tuple(MBPS_IN), help="where a file does not say")
-    add(
-        "--no-stand-ins",
-        action="store_true",
-        help="make no gateway in a part that only backhaul feeds; a run then gives it no video",
-    )
     add(
         "--column",
         action="append",
@@ -188,22 +182,22 @@ def run(args: argparse.Namespace) -> int:
         ip_version=args.ip,
         capacity_unit=args.capacity_unit or "",
         backhaul_mbps=args.backhaul_mbps,
-        stand_ins=not args.no_stand_ins,
     )
     collect_rarely()
     mesh, notes = import_mesh(files, options)
     write_output(args.out, mesh_json(mesh), files)
-    counts, hops = mesh_counts(mesh), mesh.hops(down_backhaul=unusable_backhaul(mesh, Conditions.of(mesh)))
+    counts, hops = (
+        mesh_counts(mesh),
+        mesh.hops({each.name for each in mesh.backhaul if not is_usable(mesh, each)}),
+    )
     served = [point for point in mesh.access_points if point.relay in hops]
     farthest = max(served, key=lambda point: hops[point.relay], default=None)
-    stand_ins = [site.id for site in mesh.relays if site.stand_in]
     if args.json:
         result = {
             "out": str(args.out),
             **counts,
             "lossy_links": len(mesh.link_loss),
             "backhaul_links": len(mesh.backhaul),
-            "stand_ins": stand_ins,
             "relays_joined": len(hops),
             "origin": mesh.origin,
             "farthest_access_point": farthest and farthest.id,
@@ -219,12 +213,6 @@ def run(args: argparse.Namespace) -> int:
     if mesh.backhaul:
         assumed = sum(each.assumed for each in mesh.backhaul)
         print(f"Backhaul links: {len(mesh.backhaul):,}, with an assumed capacity for {assumed:,}.")
-    if stand_ins:
-        print(
-            f"No video crosses backhaul yet, so {len(stand_ins):,} of the gateways stand in for it:", end=" "
-        )
-        print(", ".join(stand_ins[: None if args.verbose else HEADINGS_SHOWN]), end="")
-        print("." if args.verbose or len(stand_ins) <= HEADINGS_SHOWN else ", ... (-v lists all)")
     if losses := [loss for _, loss in mesh.link_loss]:
         typical = f"{statistics.median(losses):.1%} at the median, and {max(losses):.1%} at worst"
         print(f"The files give a loss for {len(losses):,} of the links: {typical}.")

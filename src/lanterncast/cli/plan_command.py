@@ -22,14 +22,14 @@ from lanterncast.model.score import (
     reachable,
     score_figures,
 )
-from lanterncast.model.stand_ins import as_built, for_file
+from lanterncast.nodes.controller.recovery import longest_recovery_s
 from lanterncast.planner.best_plan import best_plan
 from lanterncast.planner.bound.floor import Bound, floor_bound
 from lanterncast.planner.methods import METHODS
 from lanterncast.planner.own_scheduler import own_plan
 from lanterncast.planner.search.first_plan import PlannerBug, warm_up
 from lanterncast.planner.what_if import score_under_loss
-from lanterncast.tools.web.report.plan import assumptions, backhaul_words, recovery_s, thinning, warnings
+from lanterncast.tools.web.report.plan import assumptions, backhaul_words, thinning, warnings
 
 DEFAULT_SECONDS = 10
 BOUND_SHARE, MOST_BOUND_SECONDS = 0.25, 5
@@ -59,7 +59,7 @@ def run(args: argparse.Namespace) -> int:
     for option in ("seconds", "steps", "bound_seconds"):
         if (value := getattr(args, option)) is not None and not 0 <= value < math.inf:
             raise UserError(f"--{option.replace('_', '-')} must be a number, 0 or more")
-    mesh = as_built(file := load_mesh(args.mesh))
+    mesh = load_mesh(args.mesh)
     if args.out.is_dir() or not args.out.parent.is_dir():
         raise UserError(f"{args.out}: not a file in an existing folder")
     if args.out.exists() and args.out.samefile(args.mesh):
@@ -100,7 +100,7 @@ def run(args: argparse.Namespace) -> int:
         except PlannerBug as fault:
             bar.console.print(f"lanterncast: no plan written, because of a bug: {fault}", markup=False)
             return 1
-        args.out.write_bytes(plan_json(for_file(file, plan), file))
+        args.out.write_bytes(plan_json(plan, mesh))
         bar.remove_task(task)
         bar.add_task("looking for a bound on the rate", total=None)
         result = score_under_loss(mesh, plan)
@@ -123,8 +123,8 @@ def run(args: argparse.Namespace) -> int:
 def _lines(mesh: Mesh, plan: Plan, result: Score, bound: Bound) -> list[str]:
     verdict = "proven best" if bound.mbps <= result.floor_mbps else f"at most {bound.mbps:g}"
     verdict = "on assumed capacities" if assumptions(mesh) else verdict
-    seconds = recovery_s(mesh, plan)
-    recovery = [f"worst recovery of the base layer: {seconds:g} s, if everything reboots"] if seconds else []
+    seconds = longest_recovery_s(mesh, plan)
+    recovery = [f"worst recovery of the base layer: {seconds:g} s, if everything reboots"]
     left_out = left_out_words(mesh, result)
     lines = [
         f"{result.floor_mbps:g} Mbps, {verdict}, which {left_out}: "
@@ -171,7 +171,7 @@ def _figures(mesh: Mesh, plan: Plan, result: Score, bound: Bound) -> dict[str, o
         "relays_behind_unusable_links": unusable[0],
         "access_points_behind_unusable_links": unusable[1],
         "warnings": warnings(mesh, plan),
-        "worst_recovery_s": recovery_s(mesh, plan),
+        "worst_recovery_s": longest_recovery_s(mesh, plan),
         "floor_bound": bound.floor,
         "floor_mbps_bound": bound.mbps,
         "capacities_assumed": bool(assumptions(mesh)),

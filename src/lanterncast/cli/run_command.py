@@ -19,8 +19,8 @@ from lanterncast.emulator.cluster.viewer_ports import ports_for_added_roofs
 from lanterncast.emulator.machines.closer import closing_files_if_killed
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
+from lanterncast.model.mesh_file import load_mesh
 from lanterncast.model.scenario import MAX_CONTROLLERS, MAX_HEAD_ENDS
-from lanterncast.model.stand_ins import load_mesh_to_run
 from lanterncast.nodes.hosting.roles import roles_of
 from lanterncast.protocol.net.config import MAX_GROUPS
 from lanterncast.system.durable import in_time
@@ -56,7 +56,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> int:
-    mesh = load_mesh_to_run(args.mesh)
+    mesh = load_mesh(args.mesh)
     job = options.job_from(args, mesh, args.controllers, args.head_ends)
     return run_here(args, mesh, job, args.state, args.shards)
 

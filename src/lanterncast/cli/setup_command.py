@@ -19,8 +19,8 @@ from lanterncast.emulator.cluster.layout import DEFAULT_PORT, hosts_of_gateways,
 from lanterncast.emulator.cluster.units import unit_name, unit_text
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
+from lanterncast.model.mesh_file import load_mesh
 from lanterncast.model.scenario import MAX_CONTROLLERS, MAX_HEAD_ENDS
-from lanterncast.model.stand_ins import load_mesh_to_run
 from lanterncast.nodes.hosting.roles import roles_of
 from lanterncast.nodes.standalone.network import Network
 from lanterncast.nodes.standalone.setup import network_in
@@ -87,7 +87,7 @@ def run(args: argparse.Namespace) -> int:
         raise UserError("--interface needs --head-end, and takes no --air, --relays or --no-clock-discipline")
     if not args.interface and (args.new_key_at or not (args.air and args.relays)):
         raise UserError("give --air and --relays, or else --interface, which --new-key-at needs")
-    mesh = load_mesh_to_run(args.mesh)
+    mesh = load_mesh(args.mesh)
     if len(args.controllers) > MAX_CONTROLLERS or len(args.relays or ()) > MAX_GROUPS:
         raise UserError(
             f"a cluster has at most {MAX_CONTROLLERS} controllers and {MAX_GROUPS} groups of relays"

@@ -15,8 +15,7 @@ from lanterncast.emulator.trial.namespaces import check_machine
 from lanterncast.emulator.trial.wiring import MOST_RELAYS
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
-from lanterncast.model.mesh_file import mesh_json
-from lanterncast.model.stand_ins import load_mesh_to_run
+from lanterncast.model.mesh_file import load_mesh, mesh_json
 from lanterncast.nodes.controller.installation import install
 from lanterncast.nodes.controller.process import preload
 from lanterncast.nodes.relay.config import RelayConfig
@@ -47,7 +46,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> int:
     check_machine()
-    mesh = load_mesh_to_run(args.mesh) if args.mesh else village()
+    mesh = load_mesh(args.mesh) if args.mesh else village()
     if not mesh.access_points or len(mesh.relays) > MOST_RELAYS:
         raise UserError(f"a trial needs an access point, and takes at most {MOST_RELAYS} relays")
     if args.out and (args.out.is_file() or any(args.out.glob("*"))):

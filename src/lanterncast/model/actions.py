@@ -1,10 +1,12 @@
 """What is done to a run: events with their names resolved, and the states between which they move nodes."""
 
+from collections.abc import Sequence
 from enum import Enum
 from typing import NamedTuple
 
 from msgspec import Struct, json
 
+from lanterncast.model.backhaul import is_backhaul
 from lanterncast.model.mesh import Link, Mesh, Way
 from lanterncast.model.mesh_file import mesh_json
 from lanterncast.model.scenario import FIELDS, Disk, Event, Verb
@@ -45,7 +47,7 @@ class Action(Struct, frozen=True):
     head_ends: tuple[int, ...] = ()
     disk: Disk = "kept"
     links: tuple[Link, ...] | None = ()
-    """None only for `loss` on every link."""
+    """They may be of either kind. It is None only for `loss` on every link that uses the air."""
     rate: float = 0
     burst_ms: float = 0
     misconfigured: bool = False
@@ -66,6 +68,20 @@ class Action(Struct, frozen=True):
     Likewise an `apply` that only follows the store, or takes another back."""
     taken_back: int | None = None
     """Of a refusal that comes after its `apply` went on record, the frame of that."""
+    backhaul_ways: tuple[Way, ...] = ()
+    """These are to backhaul links what `ways` are to the others."""
+    mbps: float | None = None
+    """Of a `throttle`, unless that ends one."""
+
+    @property
+    def is_one_way(self) -> bool:
+        return bool(self.ways or self.backhaul_ways)
+
+    def ends_by_kind(self) -> tuple[Sequence[Way], Sequence[Way]]:
+        """Returns its links on the air and its backhaul links, each in the direction that it acts on."""
+        links = self.links or ()
+        on_air = self.ways or [ends for ends in links if not is_backhaul(ends)]
+        return on_air, self.backhaul_ways or [ends[::-1] for ends in links if is_backhaul(ends)]
 
     @property
     def head_end(self) -> bool:
@@ -82,8 +98,7 @@ class Action(Struct, frozen=True):
         if self.do == "guarantee":
             return Event(self.at, self.do, ap=self.ap, least_mbps=self.least_mbps)
         takes, sites = FIELDS[self.do], mesh.relays
-        pairs = self.ways or self.links
-        links = None if pairs is None else tuple((sites[a].id, sites[b].id) for a, b in pairs)
+        links, backhaul = (tuple((sites[a].id, sites[b].id) for a, b in ends) for ends in self.ends_by_kind())
         return Event(
             self.at,
             self.do,
@@ -93,13 +108,15 @@ class Action(Struct, frozen=True):
             controllers=self.controllers if "controllers" in takes else None,
             head_end=self.head_end,
             disk=self.disk,
-            links=links if "links" in takes else None,
+            links=links if "links" in takes and self.links is not None else None,
             rate=self.rate if "rate" in takes else None,
             burst_ms=self.burst_ms,
             misconfigured=self.misconfigured,
             head_ends=self.head_ends or None,
             cables=tuple((a, 1 if b is None else sites[b].id) for a, b in self.cables) or None,
-            one_way=bool(self.ways),
+            one_way=self.is_one_way,
+            backhaul=backhaul if backhaul or self.do == "throttle" else None,
+            mbps=self.mbps,
         )
 
     def in_words(self, mesh: Mesh, head_ends: int = 1) -> str:
@@ -114,11 +131,10 @@ class Action(Struct, frozen=True):
             )
         sites = mesh.relays
         relays = [sites[relay].id for relay in self.relays + self.drains]
-        links = (
-            ["every link"]
-            if self.links is None
-            else [f"{sites[a].id} to {sites[b].id}" for a, b in self.ways or self.links]
+        on_air, across = (
+            [f"{sites[a].id} to {sites[b].id}" for a, b in ends] for ends in self.ends_by_kind()
         )
+        links = ["every link"] if self.links is None else on_air + [f"the backhaul from {x}" for x in across]
         names = [
             *(relays if len(relays) <= 3 else [f"{len(relays)} relays"]),
             *(links if len(links) <= 2 else [f"{len(links)} links"]),
@@ -133,4 +149,6 @@ class Action(Struct, frozen=True):
             ),
         ]
         verb = f"loss of {self.rate * 100:g}% on" if self.do == "loss" else self.do
-        return f"{'one-way ' * bool(self.ways)}{verb} {', '.join(names) or 'nothing'}"
+        if self.do == "throttle":
+            verb = f"a limit of {self.mbps:g} Mbps on" if self.mbps else "no more limit on"
+        return f"{'one-way ' * self.is_one_way}{verb} {', '.join(names) or 'nothing'}"

@@ -11,6 +11,7 @@ from weakref import WeakValueDictionary, ref
 
 from msgspec import Struct, structs
 
+from lanterncast.model.backhaul import Backhaul, backhaul_link
 from lanterncast.model.errors import UserError
 from lanterncast.model.lineage import founding, revised
 from lanterncast.model.mesh import MAX_RELAYS, AccessPoint, Link, Mesh, Revision, Revisions, Way, link
@@ -51,6 +52,7 @@ def alteration(mesh: Mesh, wanted: Mesh) -> Alteration | None:
     place = [mesh.relay_index[site.id] for site in wanted.relays]
     retired = frozenset(range(len(mesh.relays))) - {p for r, p in enumerate(place) if r not in wanted.retired}
     kept = {link(place[a], place[b]) for a, b in wanted.standing_links} | mesh.links_at(retired)
+    kept |= {backhaul_link(place[a], place[b]) for a, b in (each.ends for each in wanted.standing_backhaul)}
     points, usual = (
         (structs.replace(p, relay=place[p.relay]) for p in wanted.access_points),
         set(mesh.access_points),
@@ -61,7 +63,7 @@ def alteration(mesh: Mesh, wanted: Mesh) -> Alteration | None:
     changed = {way for way, _ in now.items() ^ then.items() if link(*way) in kept and retired.isdisjoint(way)}
     parts = (
         retired,
-        frozenset(mesh.links) - kept,
+        frozenset(mesh.links).union(each.name for each in mesh.backhaul) - kept,
         frozenset(mesh.access_point_index.keys() - wanted.access_point_index.keys()),
         tuple(sorted((p for p in points if p not in usual), key=lambda p: index.get(p.id, len(index)))),
         mesh.revisions,
@@ -111,7 +113,11 @@ def new_links(before: Mesh, after: Mesh) -> set[Link]:
     """Those that have been added, put back, or surveyed to lose less."""
     surveyed = dict(after.link_loss)
     mended = {ends for ends, loss in before.link_loss if loss > surveyed.get(ends, 0)}
-    return set(after.standing_links).difference(set(before.standing_links) - mended)
+    rated = {each.name: each for each in after.backhaul}
+    for each in before.backhaul:
+        now = rated.get(each.name, each)
+        mended.update([each.name] * (now.worse_loss < each.worse_loss or now.mbps > each.mbps))
+    return set(after.all_standing).difference(set(before.all_standing) - mended)
 
 
 def adds_a_way(before: Mesh, after: Mesh) -> bool:
@@ -124,7 +130,7 @@ def bridged(mesh: Mesh, last: Mesh) -> Mesh:
     """With all that stands in the `last` mesh left standing. It is `mesh` if that removes nothing."""
     change = alteration(mesh, mesh) or Alteration(mesh.digest, frozenset(), frozenset(), frozenset(), ())
     held = {relay for relay in mesh.retired - last.retired if relay < len(last.relays)}
-    links = (mesh.retired_links | mesh.links_at(held)) - {*last.standing_links}
+    links = (mesh.retired_links | mesh.links_at(held)) - {*last.all_standing}
     retired = mesh.retired - held
     uncabled = mesh.uncabled - (set(last.gateways) - last.retired)
     uncabled |= held.intersection(mesh.gateways).difference(last.gateways)
@@ -167,12 +173,24 @@ def _revision(mesh: Mesh, wanted: Mesh) -> Revision:
     ]
     lossy = (way for ends in new for way in (ends, ends[::-1]) if way in wanted.way_loss)
     gateways = sorted(place[relay] for relay in wanted.gateways if place[relay] < len(mesh.relays))
+    backhaul = [_placed(each, place, mesh) for each in wanted.standing_backhaul]
+    had = {each.name: each for each in mesh.backhaul}
     return Revision(
         sites,
         tuple((place[a], place[b]) for a, b in new),
         tuple(((place[a], place[b]), wanted.way_loss[a, b]) for a, b in lossy),
         cabled=tuple(relay for relay in gateways if not mesh.relays[relay].gateway),
+        backhaul=tuple(each for each in backhaul if each.name not in had),
+        rerated=tuple(each for each in backhaul if had.get(each.name, each) != each),
     )
+
+
+def _placed(wanted: Backhaul, place: Sequence[int], mesh: Mesh) -> Backhaul:
+    """Returns a link by the mesh's numbers, and with its ends in the mesh's order if that has it."""
+    a, b = (place[end] for end in wanted.ends)
+    if (had := mesh.backhaul_at.get(a, {}).get(b)) and had.ends != (a, b):
+        return structs.replace(wanted, ends=had.ends, loss=wanted.loss_back, loss_back=wanted.loss)
+    return structs.replace(wanted, ends=(a, b))
 
 
 def differences(before: Mesh, after: Mesh) -> list[str]:
@@ -181,6 +199,7 @@ def differences(before: Mesh, after: Mesh) -> list[str]:
     both = points.keys() & new_points.keys()
     moved = {name for name in both if points[name][0] != new_points[name][0]}
     recabled = [name for name, is_gateway in sites.items() if new_sites.get(name, is_gateway) != is_gateway]
+    backhaul, new_backhaul = map(_backhaul_by_id, (before, after))
     kinds = (
         ("add the relays", new_sites.keys() - sites),
         ("remove the relays", sites.keys() - new_sites),
@@ -192,6 +211,9 @@ def differences(before: Mesh, after: Mesh) -> list[str]:
             "change the link_loss of",
             {name for name, losses in links.items() if new_links.get(name, losses) != losses},
         ),
+        ("add the backhaul links", new_backhaul.keys() - backhaul),
+        ("remove the backhaul links", backhaul.keys() - new_backhaul),
+        ("change the backhaul links", {n for n, was in backhaul.items() if new_backhaul.get(n, was) != was}),
         ("add the access points", new_points.keys() - both),
         ("remove the access points", points.keys() - both),
         ("move the access points", {f"{name} to {new_points[name][0]}" for name in moved}),
@@ -214,6 +236,15 @@ def _by_id(
     )
 
 
+def _backhaul_by_id(mesh: Mesh) -> dict[str, tuple[float, float, dict[str, float]]]:
+    """Returns each link's Mbps, its delay, and its loss from each end."""
+    losses = [
+        {mesh.relays[end].id: each.loss_from(end) for end in each.ends} for each in mesh.standing_backhaul
+    ]
+    pairs = zip(mesh.standing_backhaul, losses, strict=True)
+    return {_link_name(list(loss)): (each.mbps, each.delay_ms, loss) for each, loss in pairs}
+
+
 def _obstacles(mesh: Mesh, wanted: Mesh) -> Iterator[str]:
     if (wanted.radio, wanted.layers) != (mesh.radio, mesh.layers):
         yield "change the radio or the layers"
@@ -222,6 +253,10 @@ def _obstacles(mesh: Mesh, wanted: Mesh) -> Iterator[str]:
         yield f"number more than {MAX_RELAYS:,} relays, with those that it has removed"
     if moved := [at.id for at in wanted.relays if places.get(at.id, (at.x, at.y)) != (at.x, at.y)]:
         yield f"change the place of {_named(moved)}"
+    base, now = mesh.layers[0].mbps, _backhaul_by_id(wanted)
+    wide = (name for name, (mbps, *_) in _backhaul_by_id(mesh).items() if mbps >= base)
+    if thinned := [name for name in wide if name in now and now[name][0] < base]:
+        yield f"make the backhaul from {_named(thinned)} thinner than the base layer, though it can remove it"
 
 
 def _link_name(ends: Sequence[str]) -> str:

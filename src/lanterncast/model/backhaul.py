@@ -1,11 +1,29 @@
-"""A backhaul link: a fibre, dish or tunnel that joins two relays off the shared channel."""
+"""A backhaul link: a fibre, dish or tunnel that joins two relays off the shared channel.
 
+Two relays may have a link of each kind. So a set of links names a backhaul link with its *higher* end first,
+and a relay names the neighbour at the far end of one by that relay's number plus `ACROSS`.
+"""
+
+import math
 from collections.abc import Container, Iterable, Iterator, Sequence
 from typing import Annotated
 
 from msgspec import Meta, Struct
 
 MAX_DELAY_MS = 2000
+ACROSS = 0x8000
+"""It is above every relay's number, and leaves that within 16 bits."""
+USABLE_BASES = 2
+"""A backhaul link is usable only if it carries so many times the base layer."""
+
+
+def backhaul_link(a: int, b: int) -> tuple[int, int]:
+    """Returns the name of the backhaul link between two relays."""
+    return (a, b) if a > b else (b, a)
+
+
+def is_backhaul(name: tuple[int, int]) -> bool:
+    return name[0] > name[1]
 
 
 class Backhaul(Struct, frozen=True, omit_defaults=True):
@@ -24,8 +42,12 @@ class Backhaul(Struct, frozen=True, omit_defaults=True):
 
     @property
     def pair(self) -> tuple[int, int]:
-        """Its ends, the lower first. Sets of backhaul links hold these."""
+        """Its ends, the lower first."""
         return min(self.ends), max(self.ends)
+
+    @property
+    def name(self) -> tuple[int, int]:
+        return backhaul_link(*self.ends)
 
     @property
     def worse_loss(self) -> float:
@@ -33,6 +55,10 @@ class Backhaul(Struct, frozen=True, omit_defaults=True):
 
     def loss_from(self, sender: int) -> float:
         return self.loss if sender == self.ends[0] else self.loss_back
+
+    def delay_frames(self, frame_ms: float) -> int:
+        """What is sent in frame f is heard in frame f + 1 plus this."""
+        return math.ceil(round(self.delay_ms / frame_ms, 6))
 
 
 _Share = Annotated[float, Meta(ge=0, le=1)]

@@ -8,7 +8,7 @@ from weakref import WeakSet
 import msgspec
 
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import Mesh, link
+from lanterncast.model.mesh import Mesh
 from lanterncast.model.mesh_file import mesh_json, parse_mesh
 from lanterncast.model.plan import Conditions, Plan
 from lanterncast.model.rules import broken_rules
@@ -64,15 +64,11 @@ def check_conditions(mesh: Mesh, conditions: Conditions) -> None:
             )
         for count in counts:
             check_whole(count, f"each of the conditions' {what}")
-    for pair in {*conditions.down_links, *dict(conditions.losses)}.difference(mesh.links):
+    backhaul = (each.name for each in mesh.backhaul)
+    for pair in {*conditions.down_links, *dict(conditions.losses)}.difference(mesh.links, backhaul):
         raise UserError(f"the conditions name a link {pair}, which mesh {mesh.name!r} lacks")
     for pair, share in conditions.losses:
         check_number(share, f"the loss of link {pair}", most=1)
-    named = {*conditions.down_backhaul, *(link(*way) for way, _ in conditions.backhaul_losses)}
-    for pair in named.difference(each.pair for each in mesh.backhaul):
-        raise UserError(f"the conditions name a backhaul link {pair}, which mesh {mesh.name!r} lacks")
-    for way, share in conditions.backhaul_losses:
-        check_number(share, f"the loss of backhaul link {way}", most=1)
     check_relays(mesh, conditions.dead_relays, "each dead relay")
     check_relays(mesh, conditions.drained, "each drained relay")
     for point, mbps in conditions.least_mbps:

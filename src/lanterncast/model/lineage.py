@@ -15,7 +15,8 @@ from functools import lru_cache
 
 from msgspec import Struct
 
-from lanterncast.model.mesh import AddedRoofs, Mesh, Revision, Revisions, link
+from lanterncast.model.backhaul import ACROSS
+from lanterncast.model.mesh import AddedRoofs, Link, Mesh, Revision, Revisions, link
 from lanterncast.model.mesh_file import mesh_json
 
 
@@ -46,8 +47,10 @@ def revised(mesh: Mesh, revisions: Revisions) -> Mesh:
 @lru_cache(maxsize=4)
 def _revised(mesh: Mesh, revisions: Revisions) -> Mesh:
     ways = [way for revision in revisions for way in revision.links]
+    rated = [*mesh.backhaul, *(each for one in revisions for each in (*one.backhaul, *one.rerated))]
     grown = replace(
         mesh,
+        backhaul=tuple({each.name: each for each in rated}.values()),
         relays=(*mesh.relays, *(site for revision in revisions for site in revision.relays)),
         links=(*mesh.links, *(link(*way) for way in ways)),
         listed_backward=mesh.listed_backward | {(b, a) for a, b in ways if a > b},
@@ -55,6 +58,12 @@ def _revised(mesh: Mesh, revisions: Revisions) -> Mesh:
         revisions=revisions,
     ).with_way_loss(mesh.way_loss | {way: loss for revision in revisions for way, loss in revision.losses})
     return grown.with_gateways([*grown.gateways, *(relay for each in revisions for relay in each.cabled)])
+
+
+def links_since(mesh: Mesh, earlier: Mesh) -> list[Link]:
+    """Returns the links of either kind that the mesh has gained since an earlier one of its lineage."""
+    backhaul = mesh.backhaul[len(earlier.backhaul) :]
+    return [*mesh.links[len(earlier.links) :], *(each.name for each in backhaul)]
 
 
 def installed_gateways(mesh: Mesh) -> frozenset[int]:
@@ -76,11 +85,16 @@ def revisions_until(mesh: Mesh, relay: int) -> Revisions:
 
 @lru_cache(maxsize=4)
 def neighbours_by_age(mesh: Mesh) -> tuple[tuple[int, ...], ...]:
-    """For each relay, the founders by number and then the rest as linked. Reports and sites list them so."""
+    """For each relay, the founders by number and then the rest as linked. Reports and sites list them so.
+
+    Those across backhaul have `ACROSS` added.
+    """
     listed = [*founding(mesh).neighbours]
+    for relay, links in founding(mesh).backhaul_at.items():
+        listed[relay] += tuple(far + ACROSS for far in sorted(links))
     listed += [()] * (len(mesh.relays) - len(listed))
-    for a, b in (way for revision in mesh.revisions for way in revision.links):
-        listed[a], listed[b] = (*listed[a], b), (*listed[b], a)
+    for relay, neighbour in (each for revision in mesh.revisions for each in revision.new_neighbours):
+        listed[relay] += (neighbour,)
     return tuple(listed)
 
 
@@ -88,7 +102,7 @@ def installed_neighbours(mesh: Mesh, relay: int) -> tuple[int, ...]:
     """Those that it knows when it boots."""
     later = mesh.revisions[len(revisions_until(mesh, relay)) :]
     listed = neighbours_by_age(mesh)[relay]
-    return listed[: len(listed) - sum(relay in way for revision in later for way in revision.links)]
+    return listed[: len(listed) - sum(near == relay for each in later for near, _ in each.new_neighbours)]
 
 
 def handed_down(mesh: Mesh, founders: Sequence[int]) -> list[int]:
@@ -96,7 +110,7 @@ def handed_down(mesh: Mesh, founders: Sequence[int]) -> list[int]:
     groups = list(founders)
     for revision, added in newcomers(mesh):
         earlier = defaultdict(list)
-        for way in revision.links:
+        for way in (*revision.links, *(each.ends for each in revision.backhaul)):
             earlier[max(way)].append(min(way))
         for relay in added:
             groups.append(groups[nearest(mesh, relay, earlier[relay])])

@@ -17,9 +17,7 @@ from numpy.typing import NDArray
 from scipy import sparse
 from scipy.spatial import KDTree
 
-from lanterncast.model.backhaul import (
-    Backhaul,
-)
+from lanterncast.model.backhaul import ACROSS, Backhaul, backhaul_link
 from lanterncast.model.errors import UserError
 from lanterncast.model.row import Row
 
@@ -35,7 +33,7 @@ WEAK_LOSS = 0.6
 """The most that a link which is not usable may lose and still be weak, in each direction."""
 
 Link = tuple[int, int]
-"""Two relays, the lower first."""
+"""Two relays, the lower first. The name of a backhaul link has the higher first."""
 Way = tuple[int, int]
 """One direction of a link: its sender, and then its hearer."""
 
@@ -50,6 +48,11 @@ Losses = tuple[tuple[Link, float], ...]
 
 def link(a: int, b: int) -> Link:
     return (a, b) if a < b else (b, a)
+
+
+def link_to(relay: int, neighbour: int) -> Link:
+    """Returns the link of either kind that leads to a neighbour, which is named as the relay names it."""
+    return link(relay, neighbour) if neighbour < ACROSS else backhaul_link(relay, neighbour - ACROSS)
 
 
 class Radio(Struct, frozen=True):
@@ -73,6 +76,10 @@ class Radio(Struct, frozen=True):
         """What one slot in every frame carries of the stream."""
         return self.payload_bytes * 8 / self.frame_ms / 1000
 
+    def frame_bytes(self, mbps: float) -> int:
+        """Returns what a backhaul link of this capacity carries in a frame."""
+        return int(round(mbps * self.frame_ms * 125, 6))
+
     def frames(self, seconds: float) -> int:
         return round(seconds * 1000 / self.frame_ms)
 
@@ -92,8 +99,6 @@ class Site(Struct, frozen=True, omit_defaults=True):
     x: float
     y: float
     gateway: bool = False
-    stand_in: bool = False
-    """It is a gateway only in place of the backhaul that really feeds it."""
 
 
 class AccessPoint(Struct, frozen=True, omit_defaults=True):
@@ -126,6 +131,15 @@ class Revision(Struct, frozen=True, omit_defaults=True):
     """The earlier relays that it makes gateways."""
     crowded_out: frozenset[int] = frozenset()
     """The gateways for which the rescue had no slots when it was admitted."""
+    backhaul: tuple[Backhaul, ...] = ()
+    rerated: tuple[Backhaul, ...] = ()
+    """The backhaul links that it adds, and the earlier ones whose capacity, loss or delay it changes."""
+
+    @property
+    def new_neighbours(self) -> list[tuple[int, int]]:
+        """Each end of each link that it adds, with its name for the other end."""
+        ends = [(a, b, 0) for a, b in self.links] + [(*each.ends, ACROSS) for each in self.backhaul]
+        return [(near, far + kind) for a, b, kind in ends for near, far in ((a, b), (b, a))]
 
 
 Revisions = tuple[Revision, ...]
@@ -160,8 +174,6 @@ class Mesh:
     """If its file was taken from an altered mesh, the installed one's digest. So it never has that digest."""
     backhaul: tuple[Backhaul, ...] = ()
     """At most one between any two relays, which may have a link as well."""
-    idle_backhaul: tuple[Backhaul, ...] = ()
-    """What `stand_ins.air_alone` has left out. A scenario may still name it."""
     slow_links: tuple[tuple[Link, float], ...] = ()
     """Those that a map rated below the channel, with their Mbps. Plans take no account of that."""
 
@@ -170,6 +182,18 @@ class Mesh:
         return [
             ends for ends in self.links if ends not in self.retired_links and self.retired.isdisjoint(ends)
         ]
+
+    @property
+    def standing_backhaul(self) -> list[Backhaul]:
+        gone = self.retired_links
+        return [
+            each for each in self.backhaul if each.name not in gone and self.retired.isdisjoint(each.ends)
+        ]
+
+    @property
+    def all_standing(self) -> list[Link]:
+        """The names of the standing links of both kinds."""
+        return self.standing_links + [each.name for each in self.standing_backhaul]
 
     @cached_property
     def way_loss(self) -> dict[Way, float]:
@@ -256,6 +280,24 @@ class Mesh:
         return found
 
     @cached_property
+    def joined_to(self) -> tuple[tuple[int, ...], ...]:
+        """For each relay, the relays that links of either kind join it to."""
+        if not self.backhaul:
+            return self.neighbours
+        return tuple(tuple(dict.fromkeys(other for other, _ in links)) for links in self.links_from)
+
+    @cached_property
+    def links_from(self) -> tuple[tuple[tuple[int, Link], ...], ...]:
+        """For each relay, the other end and the name of each of its links of either kind."""
+        return tuple(
+            (
+                *((other, link(relay, other)) for other in near),
+                *((other, each.name) for other, each in self.backhaul_at.get(relay, {}).items()),
+            )
+            for relay, near in enumerate(self.neighbours)
+        )
+
+    @cached_property
     def interference(self) -> sparse.csr_array:
         """Who interferes with whom, in the same form: within range, or within two links."""
         places = np.array([(site.x, site.y) for site in self.relays], dtype=float)
@@ -296,7 +338,9 @@ class Mesh:
         return a in self.neighbours[b] or a in self.backhaul_at.get(b, ())
 
     def links_at(self, relays: Iterable[int]) -> frozenset[Link]:
-        """Those that go down with these relays."""
+        """Those of either kind that go down with these relays."""
+        if self.backhaul:
+            return frozenset(name for relay in relays for _, name in self.links_from[relay])
         return frozenset(link(relay, other) for relay in relays for other in self.neighbours[relay])
 
     def hops(
@@ -306,7 +350,6 @@ class Mesh:
         unfed: Container[int] = (),
         drained: Container[int] = (),
         cabled: Iterable[int] = (),
-        down_backhaul: Container[Link] = (),
     ) -> dict[int, int]:
         """Links of either kind from the nearest gateway, for each relay joined to one, nearest first.
 
@@ -324,7 +367,7 @@ class Mesh:
                     todo.append(other)
             if relay in backhaul_at and relay not in drained:
                 for other, each in backhaul_at[relay].items():
-                    if other not in found and other not in down_relays and each.pair not in down_backhaul:
+                    if other not in found and other not in down_relays and each.name not in down_links:
                         found[other] = found[relay] + 1
                         todo.append(other)
         return found

@@ -43,7 +43,9 @@ class Conditions(Struct, frozen=True):
     viewers: tuple[int, ...]
     """For each access point; only breaks ties."""
     down_links: frozenset[Link] = frozenset()
+    """They may be of either kind."""
     losses: Losses = ()
+    """A backhaul link that is not listed loses what the mesh file says."""
     dead_relays: frozenset[int] = frozenset()
     """Their links are in `down_links` too. This tells a dead gateway from one that still serves its own."""
     lesser_losses: tuple[tuple[Way, float], ...] = ()
@@ -54,10 +56,6 @@ class Conditions(Struct, frozen=True):
     """Each access point that has a guarantee, with it."""
     margin: float = 0
     """Slots are priced as if every usable link lost so much more."""
-    down_backhaul: frozenset[Link] = frozenset()
-    """The backhaul links that are cut. Those of dead relays are down without being listed."""
-    backhaul_losses: tuple[tuple[Way, float], ...] = ()
-    """Each direction of a backhaul link whose loss is not the mesh file's."""
 
     @staticmethod
     def of(mesh: Mesh) -> "Conditions":

@@ -1,14 +1,17 @@
 """From an event to the action that it stands for now: who "busiest", "leader" or "all" are."""
 
 from collections.abc import Container, Iterable, Iterator, Sequence
+from itertools import starmap
 from typing import TypeVar
 
 from lanterncast.model.actions import TRANSITIONS, Action, Cable, State
 from lanterncast.model.alteration import alteration, altered, check_new_ids, check_rescue
+from lanterncast.model.backhaul import backhaul_link
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh, Way, link
 from lanterncast.model.plan import Plan, relays_below
 from lanterncast.model.scenario import MAX_CONTROLLERS, Event, applied_mesh, unknown_names
+from lanterncast.model.score import is_across
 from lanterncast.model.stranding import Hindrances
 from lanterncast.model.world import World
 
@@ -45,17 +48,21 @@ def resolve(
         drains = tuple(r for r in relays if (r in world.drained_by_order) == (event.do == "undrain"))
         return _unless_it_strands(world, event, Action(event.do, event.at, drains=drains))
     controllers = _controllers(world, event.controllers or (), leader)
-    everywhere = ("all",) if event.one_way else ()
-    ways = _ways(world, everywhere if event.links is None else event.links, plan)
-    links, head_ends = tuple(dict.fromkeys(link(*way) for way in ways)), _head_ends(world, event, active)
+    is_everywhere = event.links is None and event.backhaul is None
+    ways = _ways(world, ("all",) if is_everywhere and event.one_way else event.links or (), plan)
+    across, head_ends = _backhaul_ways(world, event.backhaul or (), plan), _head_ends(world, event, active)
+    links = tuple(dict.fromkeys([*starmap(link, ways), *starmap(backhaul_link, across)]))
+    if event.do == "throttle":
+        return Action(event.do, event.at, links=links, mbps=event.mbps)
     if event.do == "loss":
         return Action(
             event.do,
             event.at,
-            links=None if event.links is None and not event.one_way else links,
+            links=None if is_everywhere and not event.one_way else links,
             rate=event.rate or 0,
             burst_ms=event.burst_ms,
             ways=ways if event.one_way else (),
+            backhaul_ways=across if event.one_way else (),
         )
     if event.do in ("cut", "mend"):
         changed = tuple(ends for ends in links if (ends in world.cut) == (event.do == "mend"))
@@ -189,10 +196,28 @@ def _ways(world: World, names: Sequence[tuple[str, str] | str], plan: Plan | Non
     """Links, each in the direction in which it is named. The busiest runs from the parent."""
     if "all" in names:
         return tuple(map(world.mesh.as_listed, world.mesh.links))
-    index = world.mesh.relay_index
+    return _named_ways(world, names, plan, across=False)
+
+
+def _backhaul_ways(
+    world: World, names: Sequence[tuple[str, str] | str], plan: Plan | None
+) -> tuple[Way, ...]:
+    if "all" in names:
+        return tuple(each.ends for each in world.mesh.backhaul)
+    return _named_ways(world, names, plan, across=True)
+
+
+def _named_ways(
+    world: World, names: Sequence[tuple[str, str] | str], plan: Plan | None, *, across: bool
+) -> tuple[Way, ...]:
+    mesh, index = world.mesh, world.mesh.relay_index
     found = [(index[ends[0]], index[ends[1]]) for ends in names if not isinstance(ends, str)]
-    parents = ((relay, plan.rows[relay].parent) for relay in _busiest(world, plan) if plan)
-    feeds = ((parent, r) for r, parent in parents if parent is not None and (r, parent) not in found)
+    feeds = (
+        (parent, relay)
+        for relay in _busiest(world, plan)
+        if plan and (parent := plan.rows[relay].parent) is not None and (relay, parent) not in found
+        if is_across(mesh, plan, parent, relay) == across
+    )
     return _with_next(found, feeds, names.count("busiest"))
 
 

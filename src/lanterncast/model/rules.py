@@ -7,13 +7,7 @@ import numpy as np
 from lanterncast.model.mesh import Mesh, link
 from lanterncast.model.plan import MAX_CYCLE_FRAMES, Conditions, Ladder, Plan, ladder_of
 from lanterncast.model.row import Row
-from lanterncast.model.score import (
-    layers_passed,
-    reachable,
-    received_layers,
-    unusable_backhaul,
-    unusable_links,
-)
+from lanterncast.model.score import all_unusable, layers_passed, reachable, received_layers
 
 
 def broken_rules(mesh: Mesh, plan: Plan, since: Plan | None = None) -> list[str]:
@@ -56,7 +50,7 @@ def broken_rules(mesh: Mesh, plan: Plan, since: Plan | None = None) -> list[str]
 
 def left_dark(mesh: Mesh, plan: Plan, conditions: Conditions) -> list[str]:
     """One line for each relay with a reachable access point that the tree brings no base layer."""
-    received = received_layers(mesh, plan, unusable_links(conditions), unusable_backhaul(mesh, conditions))
+    received = received_layers(mesh, plan, all_unusable(mesh, conditions))
     return [
         f"relay {mesh.relays[relay].id!r} is reachable, but gets no base layer"
         for relay in reachable(mesh, conditions)

@@ -1,7 +1,6 @@
 """A scenario: how long a run lasts, and what happens to it. One JSON object a line."""
 
 import difflib
-import logging
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -14,9 +13,6 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.files import decode_json, read_text
 from lanterncast.model.mesh import Mbps, Mesh, link
 from lanterncast.model.mesh_file import parse_mesh
-from lanterncast.model.stand_ins import NOT_CARRIED, air_alone, to_run
-
-log = logging.getLogger(__name__)
 
 MAX_CONTROLLERS = 9
 MAX_HEAD_ENDS = 2
@@ -26,7 +22,7 @@ MAX_VIEWERS = 1_000_000_000
 
 Verb = Literal[
     "viewers", "kill", "pause", "resume", "restart", "cut", "mend", "isolate", "rejoin", "loss", "hand_over",
-    "drain", "undrain", "guarantee", "apply",
+    "drain", "undrain", "guarantee", "apply", "throttle",
 ]  # fmt: skip
 ORDERS: tuple[Verb, ...] = ("drain", "undrain", "guarantee", "apply")
 """They reach the controllers and the store. None is a failure."""
@@ -46,6 +42,7 @@ FIELDS: dict[Verb, tuple[str, ...]] = {
     "isolate": _NODES[1:],
     "rejoin": _NODES[1:],
     "loss": ("rate", "burst_ms", "links", "one_way", "backhaul"),
+    "throttle": ("backhaul", "mbps"),
     "hand_over": (),
     "drain": ("relays", "may_strand"),
     "undrain": ("relays",),
@@ -87,6 +84,8 @@ class Event(Struct, frozen=True, omit_defaults=True):
     """If given, the order is refused if it would leave any other access point with no path."""
     backhaul: tuple[tuple[str, str] | str, ...] | None = None
     """Backhaul links, named as `links` are. A `loss` that names only these leaves the air as it is."""
+    mbps: Annotated[float, Meta(gt=0, le=1e6)] | None = None
+    """What throttled links really carry. Without it they carry what the mesh file says again."""
 
 
 class Scenario(Struct, frozen=True):
@@ -119,27 +118,13 @@ def parse_scenario(
     meshes = [mesh]
     for place, fields in lines:
         event = _parse_for_any(fields, meshes, header, place)
-        meshes += [to_run(_mesh_of(event, place), place)] if event.do == "apply" else []
+        meshes += [applied_mesh(event, place)] if event.do == "apply" else []
         if events and event.at < events[-1].at:
             raise UserError(
                 f"{place}: at {event.at:g} comes after {events[-1].at:g}; put events in time order"
             )
         events.append(event)
-    return msgspec.structs.replace(
-        header, events=_on_air([e for e in events if e.at <= header.seconds], where)
-    )
-
-
-def _on_air(events: list[Event], where: Path | str) -> tuple[Event, ...]:
-    """Without what they do to backhaul links, which no run has."""
-    if count := sum(event.backhaul is not None for event in events):
-        log.warning(
-            "warning: %s: %s, so what %d of the events do to it is left out.", where, NOT_CARRIED, count
-        )
-    kept = (event for event in events if event.backhaul is None or event.links or event.cables)
-    return tuple(
-        event if event.backhaul is None else msgspec.structs.replace(event, backhaul=None) for event in kept
-    )
+    return msgspec.structs.replace(header, events=tuple(e for e in events if e.at <= header.seconds))
 
 
 def _parse_for_any(fields: dict[str, Any], meshes: list[Mesh], header: Scenario, place: str) -> Event:
@@ -151,10 +136,6 @@ def _parse_for_any(fields: dict[str, Any], meshes: list[Mesh], header: Scenario,
 
 
 def applied_mesh(event: Event, where: str = "apply") -> Mesh:
-    return air_alone(_mesh_of(event, where))
-
-
-def _mesh_of(event: Event, where: str) -> Mesh:
     return parse_mesh(msgspec.json.encode(event.mesh).decode(), where)
 
 
@@ -192,8 +173,6 @@ def parse_event(
 
 def parse_action(fields: dict[str, Any], mesh: Mesh, controllers: int, head_ends: int) -> Event:
     """An event for now. A file may have added fields, but here one could only be a wish that goes unmet."""
-    if fields.get("backhaul") or ("backhaul" in fields and not fields.keys() & {"links", "cables"}):
-        raise UserError(f"action: {NOT_CARRIED}, so the run has no backhaul link to act on")
     event = parse_event(fields | {"at": 0}, mesh, controllers, "action", head_ends)
     for name in sorted(fields.keys() - {"frame", "cause", "by_id", *Event.__struct_fields__}):
         raise UserError(f"action: {event.do} takes no {name!r}")
@@ -244,7 +223,7 @@ def _missing_or_extra(event: Event) -> Iterator[str]:
         if not set(given) & set(takes):
             yield f"{event.do} needs {takes[0]!r} or {takes[1]!r}"
     else:
-        needs = ("rate",) if event.do == "loss" else (name for name in takes if name != "may_strand")
+        needs = takes[:1] if event.do in ("loss", "throttle") else (n for n in takes if n != "may_strand")
         yield from (f"{event.do} needs {name!r}" for name in needs if name not in given)
 
 
@@ -264,12 +243,11 @@ def unknown_names(event: Event, mesh: Mesh, controllers: int) -> Iterator[str]:
                 yield f"link {ends!r} is not a pair of relays, 'busiest' or 'all'"
         elif not all(end in index for end in ends) or not _linked(mesh, *ends):
             yield f"mesh {mesh.name!r} has no link from {ends[0]!r} to {ends[1]!r}"
-    built = {each.pair for each in (*mesh.backhaul, *mesh.idle_backhaul)} if event.backhaul else set()
     for ends in event.backhaul or ():
         if isinstance(ends, str):
-            if ends != "all":
-                yield f"backhaul link {ends!r} is not a pair of relays or 'all'"
-        elif not all(end in index for end in ends) or link(index[ends[0]], index[ends[1]]) not in built:
+            if ends not in ("busiest", "all"):
+                yield f"backhaul link {ends!r} is not a pair of relays, 'busiest' or 'all'"
+        elif index.get(ends[1]) not in mesh.backhaul_at.get(index.get(ends[0], -1), ()):
             yield f"mesh {mesh.name!r} has no backhaul link from {ends[0]!r} to {ends[1]!r}"
 
 

@@ -5,14 +5,11 @@ from collections.abc import Container, Iterable, Iterator
 
 from msgspec import Struct, structs
 
-from lanterncast.model.backhaul import Backhaul
+from lanterncast.model.backhaul import USABLE_BASES, Backhaul, backhaul_link
 from lanterncast.model.left_out import leaves_out
 from lanterncast.model.mesh import USABLE_LOSS, Link, Mesh, link
 from lanterncast.model.plan import FORWARD_SLOTS, Conditions, Ladder, Plan, ladder_of, whole_layers
 from lanterncast.model.row import Row
-
-USABLE_BASES = 2
-"""A backhaul link is usable only if it carries so many times the base layer."""
 
 Shortfall = tuple[tuple[float, int], ...]
 """Each rate below the top, negated, with how many have it, lowest rate first. Smaller is fairer."""
@@ -45,43 +42,33 @@ def unusable_links(conditions: Conditions) -> frozenset[Link]:
     return conditions.down_links | {pair for pair, loss in conditions.losses if loss > USABLE_LOSS}
 
 
-def down_backhaul(mesh: Mesh, conditions: Conditions) -> frozenset[Link]:
-    """The backhaul links that are cut, or have an end that is dead."""
-    dead = conditions.dead_relays
-    return conditions.down_backhaul.union(
-        each.pair for each in mesh.backhaul if not dead.isdisjoint(each.ends)
-    )
-
-
 def backhaul_under(mesh: Mesh, conditions: Conditions) -> tuple[Backhaul, ...]:
     """The mesh's backhaul links, with the losses that they have now."""
-    if not (now := dict(conditions.backhaul_losses)):
-        return mesh.backhaul
+    now = dict(conditions.losses) if mesh.backhaul else {}
     return tuple(
-        structs.replace(
-            each, loss=now.get(each.ends, each.loss), loss_back=now.get(each.ends[::-1], each.loss_back)
-        )
+        structs.replace(each, loss=now[each.name], loss_back=now[each.name]) if each.name in now else each
         for each in mesh.backhaul
     )
 
 
+def is_thin(mesh: Mesh, backhaul: Backhaul) -> bool:
+    """Whether it carries too little to be usable."""
+    return backhaul.mbps < USABLE_BASES * mesh.layers[0].mbps
+
+
 def is_usable(mesh: Mesh, backhaul: Backhaul) -> bool:
-    return backhaul.worse_loss <= USABLE_LOSS and backhaul.mbps >= USABLE_BASES * mesh.layers[0].mbps
+    return backhaul.worse_loss <= USABLE_LOSS and not is_thin(mesh, backhaul)
 
 
-def unusable_backhaul(mesh: Mesh, conditions: Conditions) -> frozenset[Link]:
-    poor = (each.pair for each in backhaul_under(mesh, conditions) if not is_usable(mesh, each))
-    return down_backhaul(mesh, conditions).union(poor)
+def all_unusable(mesh: Mesh, conditions: Conditions) -> frozenset[Link]:
+    """The `unusable_links`, with the backhaul that is too thin or too lossy by the mesh file."""
+    poor = [each.name for each in backhaul_under(mesh, conditions) if not is_usable(mesh, each)]
+    return unusable_links(conditions).union(poor) if poor else unusable_links(conditions)
 
 
 def reachable(mesh: Mesh, conditions: Conditions) -> dict[int, int]:
     """The relays that usable links join to a live gateway, with their hops."""
-    return mesh.hops(
-        unusable_links(conditions),
-        conditions.dead_relays,
-        drained=conditions.drained,
-        down_backhaul=unusable_backhaul(mesh, conditions),
-    )
+    return mesh.hops(all_unusable(mesh, conditions), conditions.dead_relays, drained=conditions.drained)
 
 
 def served_layers(mesh: Mesh, plan: Plan, conditions: Conditions) -> list[int]:
@@ -89,10 +76,9 @@ def served_layers(mesh: Mesh, plan: Plan, conditions: Conditions) -> list[int]:
 
     A link that is not usable carries the base layer at most.
     """
-    down = conditions.down_links, down_backhaul(mesh, conditions)
-    clear = faint = received_layers(mesh, plan, *down)
-    if (unusable := (unusable_links(conditions), unusable_backhaul(mesh, conditions))) != down:
-        clear = received_layers(mesh, plan, *unusable)
+    clear = faint = received_layers(mesh, plan, conditions.down_links)
+    if (unusable := all_unusable(mesh, conditions)) != conditions.down_links:
+        clear = received_layers(mesh, plan, unusable)
     joined = reachable(mesh, conditions)
     return [(clear[relay] or min(1, faint[relay])) * (relay in joined) for relay in range(len(clear))]
 
@@ -140,7 +126,7 @@ def score(mesh: Mesh, plan: Plan, conditions: Conditions | None = None) -> Score
 
     short = lacking(points, whole)
     wraps, depth = [0] * len(plan.rows), [0] * len(plan.rows)
-    for parent, child in tree_links(mesh, plan, conditions.down_links, down_backhaul(mesh, conditions)):
+    for parent, child in tree_links(mesh, plan, conditions.down_links):
         wraps[child] = wraps[parent] + _wraps(plan.rows[parent], plan.rows[child])
         depth[child] = depth[parent] + 1
     return Score(
@@ -216,16 +202,14 @@ def left_out_words(mesh: Mesh, scored: Score) -> str:
     return leaves_out(len(mesh.access_points) - scored.access_points, len(mesh.access_points))
 
 
-def tree_links(
-    mesh: Mesh, plan: Plan, down_links: Container[Link] = (), down_backhaul: Container[Link] = ()
-) -> Iterator[tuple[int, int]]:
+def tree_links(mesh: Mesh, plan: Plan, down_links: Container[Link] = ()) -> Iterator[tuple[int, int]]:
     """Each (parent, child) that leads back to a gateway over links that are up, parents first."""
     children: list[list[int]] = [[] for _ in plan.rows]
     for relay, row in enumerate(plan.rows):
         if (parent := row.parent) is not None and not mesh.relays[relay].gateway:
             on_air = parent in mesh.neighbours[relay] and link(parent, relay) not in down_links
             if on_air or (
-                parent in mesh.backhaul_at.get(relay, ()) and link(parent, relay) not in down_backhaul
+                parent in mesh.backhaul_at.get(relay, ()) and backhaul_link(parent, relay) not in down_links
             ):
                 children[parent].append(relay)
     reached = list(mesh.gateways)
@@ -235,20 +219,15 @@ def tree_links(
             yield parent, child
 
 
-def layers_passed(
-    mesh: Mesh,
-    plan: Plan,
-    parent: int,
-    child: int,
-    down_links: Container[Link] = (),
-    down_backhaul: Container[Link] = (),
-) -> int:
+def layers_passed(mesh: Mesh, plan: Plan, parent: int, child: int, down_links: Container[Link] = ()) -> int:
     """Between two relays that some link which is up joins: in slots or on backhaul, whichever brings more."""
     row = plan.rows[parent]
     if parent not in mesh.backhaul_at.get(child, ()):
         return len(row.slots)
     on_air = parent in mesh.neighbours[child] and link(parent, child) not in down_links
-    return max(len(row.slots) * on_air, row.layers_to(child) * (link(parent, child) not in down_backhaul))
+    return max(
+        len(row.slots) * on_air, row.layers_to(child) * (backhaul_link(parent, child) not in down_links)
+    )
 
 
 def is_across(mesh: Mesh, plan: Plan, parent: int, child: int) -> bool:
@@ -257,13 +236,11 @@ def is_across(mesh: Mesh, plan: Plan, parent: int, child: int) -> bool:
     return parent not in mesh.neighbours[child] or row.layers_to(child) > len(row.slots)
 
 
-def received_layers(
-    mesh: Mesh, plan: Plan, down_links: Container[Link] = (), down_backhaul: Container[Link] = ()
-) -> list[int]:
+def received_layers(mesh: Mesh, plan: Plan, down_links: Container[Link] = ()) -> list[int]:
     """For each relay, the layers that reach it down the tree. A link that is down ends its branch."""
     received = [len(mesh.layers) if site.gateway else 0 for site in mesh.relays]
-    for parent, child in tree_links(mesh, plan, down_links, down_backhaul):
-        passed = layers_passed(mesh, plan, parent, child, down_links, down_backhaul)
+    for parent, child in tree_links(mesh, plan, down_links):
+        passed = layers_passed(mesh, plan, parent, child, down_links)
         received[child] = min(received[parent], passed)
     return received
 
@@ -274,7 +251,6 @@ def heard_layers(
     down_links: Container[Link] = (),
     most: int = 0,
     unfed: Container[int] = (),
-    down_backhaul: Container[Link] = (),
 ) -> list[int]:
     """For each relay, the layers that reach it from any neighbour, as in a running mesh before a repair."""
     top = most or len(mesh.layers)
@@ -288,7 +264,7 @@ def heard_layers(
                         heard[other] = layers
                         reached.append(other)
             for other, sent in plan.rows[sender].backhaul:
-                if sent >= layers and not heard[other] and link(sender, other) not in down_backhaul:
+                if sent >= layers and not heard[other] and backhaul_link(sender, other) not in down_links:
                     heard[other] = layers
                     reached.append(other)
     return heard

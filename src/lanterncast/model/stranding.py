@@ -11,6 +11,7 @@ from typing import NamedTuple
 from msgspec import Struct, structs
 
 from lanterncast.model.mesh import USABLE_LOSS, WEAK_LOSS, Link, Mesh
+from lanterncast.model.score import is_thin
 from lanterncast.model.world import World
 
 
@@ -39,7 +40,7 @@ class Hindrances(Struct, frozen=True):
             frozenset(world.down_relays() - mesh.retired),
             frozenset(world.cut - mesh.retired_links),
             frozenset(each for each in world.loss.items() if each[1] > USABLE_LOSS).difference(
-                mesh.link_loss
+                mesh.link_loss, ((each.name, each.worse_loss) for each in mesh.backhaul)
             ),
             frozenset(world.unfed_gateways() if world.working_head_ends() else ()),
         )
@@ -70,7 +71,7 @@ class Hindrances(Struct, frozen=True):
     def _stranded(self, before: Mesh, after: Mesh, drained: frozenset[int]) -> list[str]:
         lost = set[str]()
         for failures in self._outlooks(before):
-            has_weak_links = failures.losses or after.link_loss
+            has_weak_links = failures.losses or after.link_loss or after.backhaul
             for most_loss in (USABLE_LOSS, WEAK_LOSS) if has_weak_links else (USABLE_LOSS,):
                 had = _with_a_path(before, self.drained, failures, most_loss)
                 lost |= had - _with_a_path(after, drained, failures, most_loss)
@@ -86,5 +87,6 @@ def _with_a_path(mesh: Mesh, drained: frozenset[int], failures: Failures, most_l
 
 def _joined(mesh: Mesh, drained: frozenset[int], failures: Failures, most_loss: float) -> set[int]:
     lossy = {ends for ends, loss in (*mesh.link_loss, *failures.losses) if loss > most_loss}
+    lossy.update(each.name for each in mesh.backhaul if each.worse_loss > most_loss or is_thin(mesh, each))
     down = lossy | failures.cut | mesh.retired_links
     return set(mesh.hops(down, mesh.retired, failures.unfed, drained | failures.relays))

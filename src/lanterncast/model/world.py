@@ -8,6 +8,7 @@ from collections.abc import Callable, Collection, Iterable, Sequence
 from enum import Enum
 
 from lanterncast.model.actions import TRANSITIONS, Action, Cable, State
+from lanterncast.model.backhaul import USABLE_BASES, Backhaul, backhaul_link
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import USABLE_LOSS, WEAK_LOSS, Link, Mesh, Way, link
 
@@ -71,6 +72,7 @@ class World:
         self.guaranteed: set[str] = set()
         """The ids of those that were ordered. Only a mesh file with a new, higher rate replaces one."""
         self.cut: set[Link] = set()
+        """Like every set of links here, it has both kinds (`model.backhaul`)."""
         self._taken_down: set[Link] = set()
         self.unbuilt: frozenset[Link] = frozenset()
         """Added links whose epoch has yet to begin. Only a record can tell."""
@@ -83,7 +85,11 @@ class World:
         """Copies of those, which others keep. A squall's thousand changes then cost only one."""
         self.way_loss: dict[Way, float] = dict(mesh.way_loss)
         self.way_bursts: dict[Way, float] = {}
-        """As `loss` and `bursts`, for each direction."""
+        """As `loss` and `bursts`, for each direction of a link on the air."""
+        self.backhaul_loss: dict[Way, float] = {}
+        self.backhaul_bursts: dict[Way, float] = {}
+        self.throttled: dict[Link, float] = {}
+        """The Mbps that each throttled backhaul link really carries."""
         self._too_lossy = {ends for ends, rate in mesh.link_loss if rate > usable_loss}
         self.blocked: frozenset[Link] = frozenset()
         """Links in the middle of bursts so long that they count as cut. Only a record can tell."""
@@ -92,6 +98,7 @@ class World:
         self.point_ids: dict[int, tuple[str | None, ...]] = {}
         """For each relay whose access points an `apply` has changed, as `point_ids_at` gives them."""
         self._reachable: frozenset[int] | None = None
+        self._take_backhaul(mesh.backhaul)
 
     @property
     def gateways(self) -> frozenset[int]:
@@ -153,12 +160,21 @@ class World:
                 self._taken_down.difference_update(links)
                 self.cut_cables.difference_update(action.cables)
             case "loss":
-                ways = action.ways or [way for ends in links for way in (ends, ends[::-1])]
-                _set(self.way_loss, self._loss, ways, action.rate)
-                _set(self.way_bursts, self._bursts, ways, action.rate and action.burst_ms)
-                self._given = {}
+                ways, across = (links, ()) if action.links is None else action.ends_by_kind()
+                if not action.is_one_way:
+                    ways, across = (
+                        [w for ends in some for w in (ends, ends[::-1])] for some in (ways, across)
+                    )
+                burst_ms, self._given = action.rate and action.burst_ms, {}
+                _set(self.way_loss, self._loss, ways, action.rate, link)
+                _set(self.way_bursts, self._bursts, ways, burst_ms, link)
+                _set(self.backhaul_loss, self._loss, across, action.rate, backhaul_link)
+                _set(self.backhaul_bursts, self._bursts, across, burst_ms, backhaul_link)
                 self._too_lossy.difference_update(links)
                 self._too_lossy.update(ends for ends in links if self._loss.get(ends, 0) > self.usable_loss)
+            case "throttle":
+                self.throttled = {name: mbps for name, mbps in self.throttled.items() if name not in links}
+                self.throttled |= dict.fromkeys(links, action.mbps) if action.mbps else {}
             case "isolate":
                 self.isolated.update(action.controllers)
                 self.isolated_head_ends.update(action.head_ends)
@@ -200,6 +216,7 @@ class World:
         for revision in mesh.revisions[len(self.mesh.revisions) :]:
             for way, rate in revision.losses:
                 self.apply(Action("loss", links=(link(*way),), rate=rate, ways=(way,)))
+            self._take_backhaul((*revision.backhaul, *revision.rerated))
         old, index = self.mesh.access_points, mesh.access_point_index
         for relay in {point.relay for point in set(old) ^ set(mesh.access_points)}:
             point_ids, here = (
@@ -218,6 +235,14 @@ class World:
                 self.guaranteed.discard(was.id)
         self.least_mbps = {point: mbps for point, mbps in least.items() if mbps}
         self.mesh, self.viewers = mesh, {moves[p]: counts for p, counts in self.viewers.items() if p in moves}
+
+    def _take_backhaul(self, links: Iterable[Backhaul]) -> None:
+        """Gives these links the losses of their file."""
+        for each in links:
+            for way in (each.ends, each.ends[::-1]):
+                self.apply(
+                    Action("loss", links=(each.name,), rate=each.loss_from(way[0]), backhaul_ways=(way,))
+                )
 
     def copy(self) -> "World":
         twin = copy.copy(self)
@@ -254,11 +279,18 @@ class World:
         return self.mesh.retired_links | self._taken_down
 
     def unusable_links(self) -> set[Link]:
-        return self._too_lossy.union(self.cut, self.blocked, self.unbuilt)
+        return self._too_lossy.union(self.cut, self.blocked, self.unbuilt, self.thin_backhaul())
+
+    def thin_backhaul(self) -> list[Link]:
+        """The backhaul links that carry too little to be usable. They are not weak either."""
+        least, real = USABLE_BASES * self.mesh.layers[0].mbps, self.throttled
+        return [
+            each.name for each in self.mesh.backhaul if min(each.mbps, real.get(each.name, least)) < least
+        ]
 
     def weak_links(self) -> set[Link]:
         weak = {ends for ends in self._too_lossy if self._loss[ends] <= WEAK_LOSS}
-        return weak.difference(self.cut, self.blocked, self.unbuilt)
+        return weak.difference(self.cut, self.blocked, self.unbuilt, self.thin_backhaul())
 
     def weakly_reached(self) -> frozenset[int]:
         """The relays that would be reachable if weak links were usable, and are not."""
@@ -330,12 +362,18 @@ class World:
         return self.mesh.hops(down_links, down_relays, self.unfed_gateways(), self.drained, self.gateways)
 
 
-def _set(each: dict[Way, float], worse: dict[Link, float], ways: Iterable[Way], value: float) -> None:
+def _set(
+    each: dict[Way, float],
+    worse: dict[Link, float],
+    ways: Iterable[Way],
+    value: float,
+    name: Callable[[int, int], Link],
+) -> None:
     """Neither holds a 0."""
     for a, b in ways:
         each[a, b] = value
-        worse[link(a, b)] = max(value, each.get((b, a), 0))
+        worse[name(a, b)] = max(value, each.get((b, a), 0))
         if not value:
             del each[a, b]
-        if not worse[link(a, b)]:
-            del worse[link(a, b)]
+        if not worse[name(a, b)]:
+            del worse[name(a, b)]

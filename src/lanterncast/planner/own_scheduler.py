@@ -21,10 +21,9 @@ from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions, Plan, ladder_of
 from lanterncast.model.row import Row
 from lanterncast.model.rules import broken_rules
-from lanterncast.model.stand_ins import air_alone, standing_in
+from lanterncast.planner.backhaul.planning import as_real, with_safe_taps
 from lanterncast.planner.room import roomy_turns
 from lanterncast.planner.turns import Turns
-from lanterncast.planner.what_if import on_real_network
 
 Scheduler = Callable[[Mesh, Conditions, Plan], Plan]
 """The plan that it is given has each relay's control turn, and no parents or stream slots."""
@@ -47,13 +46,14 @@ def own_plan(
 ) -> Plan:
     """Its plan for these conditions, which is `running` itself if that is the same.
 
-    A mesh with stand-ins is shown to it as a run would show it, since it may know nothing of backhaul.
+    It is shown backhaul as the searches are, as relays that interfere with nobody (`planner.backhaul`).
     """
-    if (filed := standing_in(mesh)) is not mesh and mesh.backhaul:
-        on_air = own_plan(
-            method, air_alone(mesh), conditions, whole_layers=whole_layers, turns=roomy_turns(mesh)
-        )
-        return on_real_network(filed, on_air)[1]
+    if mesh.backhaul:
+        view, turns = with_safe_taps(mesh, conditions), Turns.of(running) if running else turns
+        shown = view.mesh.turns(turns or roomy_turns(mesh))
+        found = own_plan(method, view.mesh, view.conditions(), whole_layers=whole_layers, turns=shown)
+        plan = structs.replace(as_real(view, found, whole_layers), epoch=running.epoch if running else 1)
+        return running if running and plan == running else plan
     name = name_of(method)
     scheduler = load_scheduler(method) if isinstance(method, str) else method
     turns = Turns.of(running) if running else turns or roomy_turns(mesh)

@@ -8,6 +8,7 @@ import dataclasses
 from collections.abc import Iterable
 from contextlib import suppress
 from functools import lru_cache
+from itertools import chain
 
 import numpy as np
 from msgspec.structs import replace
@@ -16,6 +17,7 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Plan
 from lanterncast.model.row import Row, Turn
+from lanterncast.model.score import heard_layers
 from lanterncast.planner.rescue import rescue_plan, site_turns
 from lanterncast.planner.turns import LONG_CYCLE_FRAMES, Turns
 
@@ -108,8 +110,10 @@ def extended(before: Mesh, installed: Plan, mesh: Mesh, most_slots: int) -> Plan
     hears no sender.
     """
     rows = [*installed.rows, *[Row()] * (len(mesh.relays) - len(before.relays))]
+    installed_rows = tuple(rows)
     _check_new_interferers(before, rows, mesh)
-    newcomers, cycle = [relay for relay in mesh.hops() if not rows[relay].turns], installed.cycle_frames
+    on_air = (relay for relay in mesh.hops() if mesh.neighbours[relay] or relay not in mesh.backhaul_at)
+    newcomers, cycle = [relay for relay in on_air if not rows[relay].turns], installed.cycle_frames
     for relay in newcomers:
         try:
             rows[relay] = Row(turns=(_free_turn(foreseen(mesh), rows, relay, cycle),))
@@ -117,25 +121,40 @@ def extended(before: Mesh, installed: Plan, mesh: Mesh, most_slots: int) -> Plan
             rows[relay] = Row(turns=(_free_turn(mesh, rows, relay, cycle),))
 
     def feeder_of(relay: int) -> int | None:
-        return next((other for other in mesh.neighbours[relay] if rows[other].slots), None)
+        senders = (other for other in mesh.neighbours[relay] if rows[other].slots)
+        return next(chain(senders, _lit_across(mesh, rows, relay) if most_slots else ()), None)
 
     for relay in mesh.hops():
         gateway, near = mesh.relays[relay].gateway, mesh.neighbours[relay]
-        had = () if relay in newcomers else before.neighbours[relay]
+        had = () if relay in newcomers or relay >= len(before.relays) else before.neighbours[relay]
         if is_cabled_anew := gateway and relay not in before.gateways:
             rows[relay] = replace(rows[relay], parent=None)
-        if rows[relay].slots or (had == near and relay not in newcomers and not is_cabled_anew):
+        was_lit = gateway or installed_rows[relay].parent is not None or not mesh.backhaul
+        if rows[relay].slots or (had == near and relay not in newcomers and not is_cabled_anew and was_lit):
             continue
-        parent = None if gateway else feeder_of(relay)
+        parent = installed_rows[relay].parent if relay in before.backhaul_at and was_lit else feeder_of(relay)
+        parent = None if gateway else parent
         is_wanted = len(had) < 2 or any(feeder_of(other) is None for other in near)
-        forwards = gateway or (parent is not None and len(near) > 1 and is_wanted)
+        forwards = gateway or (parent is not None and len(mesh.joined_to[relay]) > 1 and is_wanted)
+        forwards &= bool(rows[relay].turns)
         free = (
             _free_slots(each, rows, relay, _turn_slots(cycle)) for each in (foreseen(mesh), mesh) if forwards
         )
         slots = next(filter(None, free), ())
         slots *= len(slots) <= most_slots
         rows[relay] = replace(rows[relay], parent=parent, slots=(slots,) if slots else ())
+    for relay in mesh.backhaul_at if most_slots else ():
+        if mesh.relays[relay].gateway or rows[relay].parent is not None:
+            rows[relay] = replace(
+                rows[relay], backhaul=tuple((far, 1) for far in _lit_across(mesh, rows, relay))
+            )
     return replace(installed, rows=tuple(rows))
+
+
+def _lit_across(mesh: Mesh, rows: list[Row], relay: int) -> list[int]:
+    """Returns the relays that have the base layer in the rescue, across backhaul that can carry it."""
+    wide = (far for far, each in mesh.backhaul_at.get(relay, {}).items() if each.mbps >= mesh.layers[0].mbps)
+    return sorted(far for far in wide if mesh.relays[far].gateway or rows[far].parent is not None)
 
 
 def with_lifelines(before: Mesh, rescue: Plan, mesh: Mesh, most_slots: int) -> Plan:
@@ -143,18 +162,20 @@ def with_lifelines(before: Mesh, rescue: Plan, mesh: Mesh, most_slots: int) -> P
 
     That is a gateway, or one that leads to an installed relay which the rescue would else no longer reach.
     """
-    rows, tried = list(rescue.rows), set[int]()
+    rows, tried, gone = list(rescue.rows), set[int](), mesh.retired_links | mesh.links_at(mesh.retired)
     while True:
-        silent = {relay for relay, row in enumerate(rows) if not row.slots}
-        reached = mesh.hops(mesh.retired_links, mesh.retired, drained=silent)
+        silent = {relay for relay, row in enumerate(rows) if row.turns and not row.slots}
+        heard = heard_layers(mesh, replace(rescue, rows=tuple(rows)), gone, most=1, unfed=mesh.retired)
+        reached = {relay for relay, layers in enumerate(heard) if layers}
         ways = (way for ends in mesh.standing_links for way in (ends, ends[::-1]))
         needed = {a for a, b in ways if b not in reached and b < len(before.relays)}.union(mesh.gateways)
-        if (relay := min((needed & silent & reached.keys()) - tried, default=None)) is None:
+        if (relay := min((needed & silent & reached) - tried, default=None)) is None:
             return replace(rescue, rows=tuple(rows))
         tried.add(relay)
         if 0 < len(slots := _free_slots(mesh, rows, relay, 0)) <= most_slots:
             feeders = (near for near in mesh.neighbours[relay] if near in reached and rows[near].slots)
-            parent = None if mesh.relays[relay].gateway else next(feeders)
+            kept = rows[relay].parent if relay in mesh.backhaul_at else next(feeders, None)
+            parent = None if mesh.relays[relay].gateway else kept
             rows[relay] = replace(rows[relay], parent=parent, slots=(slots,))
 
 

@@ -7,13 +7,12 @@ from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions, Plan, ladder_of
 from lanterncast.model.score import (
     Score,
+    all_unusable,
     heard_layers,
     score,
     served_layers,
-    unusable_backhaul,
     unusable_links,
 )
-from lanterncast.model.stand_ins import as_built
 from lanterncast.planner.backhaul.dependence import losses_by_each, usable_paths
 from lanterncast.planner.backhaul.planning import changed
 from lanterncast.planner.backhaul.view import View
@@ -80,19 +79,6 @@ def slots_needed(mesh: Mesh, plan: Plan, conditions: Conditions) -> Ints:
     return Draft(mesh, plan, conditions).air.need[:, 1:]
 
 
-def on_real_network(mesh: Mesh, plan: Plan) -> tuple[Mesh, Plan]:
-    """With each stand-in fed by its backhaul, and sending no more than that brings."""
-    if (built := as_built(mesh)) is mesh:
-        return mesh, plan
-    rows = list(plan.rows)
-    for relay in set(mesh.gateways).difference(built.gateways):
-        offers = [(plan.rows[far].layers_to(relay), far) for far in built.backhaul_at[relay]]
-        rows[relay] = structs.replace(rows[relay], parent=max(offers)[1])
-    hung = structs.replace(plan, rows=tuple(rows))
-    view = View.of(built, hung, conditions_of(built, plan))
-    return built, view.real_plan(view.ported_plan(hung))
-
-
 def score_under_loss(mesh: Mesh, plan: Plan) -> Score:
     return score(mesh, as_carried(mesh, plan), conditions_of(mesh, plan))
 
@@ -105,7 +91,7 @@ def layers_under_loss(mesh: Mesh, plan: Plan) -> list[int]:
 def worst_losses(mesh: Mesh, plan: Plan, count: int, *, whole_layers: bool = False) -> list[Loss]:
     """Up to half by the access points that would lose the base layer, and the rest by the video lost."""
     now = Conditions.of(mesh)
-    heard = heard_layers(mesh, plan, unusable_links(now), down_backhaul=unusable_backhaul(mesh, now))
+    heard = heard_layers(mesh, plan, all_unusable(mesh, now))
     gets = np.zeros((len(mesh.layers) + 1, len(mesh.relays)), np.int64)
     for point in mesh.access_points:
         gets[min(point.asks, heard[point.relay]), point.relay] += 1

@@ -9,6 +9,7 @@ from pathlib import Path
 from msgspec import Struct, structs
 
 from lanterncast.model.alteration import differences
+from lanterncast.model.backhaul import BackhaulEntry, read_backhaul
 from lanterncast.model.files import decode_json, read_text
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.mesh_file import load_mesh
@@ -23,6 +24,7 @@ class _AtLaunch(Struct):
     links: int | None = None
     access_points: int | None = None
     gateways: frozenset[int] | None = None
+    backhaul: list[BackhaulEntry] | None = None
 
 
 def mesh_files(record: Path) -> dict[int, Path]:
@@ -42,7 +44,7 @@ def load_mesh_and_plan(mesh_path: Path, plan_path: Path) -> tuple[Mesh, Plan]:
         if any(_is_same(mesh, each) for each in (ever, *meshes.values())):
             plan = load_plan(plan_path, ever)
             then = meshes[max((n for n in meshes if n <= plan.epoch), default=0)]
-            return _with_backhaul_of(mesh, then), _within(then, ever, plan)
+            return then, _within(then, ever, plan)
     return mesh, load_plan(plan_path, mesh)
 
 
@@ -55,16 +57,6 @@ def numbering(mesh_path: Path, plan_path: Path, mesh: Mesh) -> tuple[Path, list[
     if not mesh.relay_index.keys() <= index.keys():
         index = load_mesh(mesh_path := plan_path.resolve().parent.parent / "mesh.json").relay_index
     return mesh_path, [index[site.id] for site in mesh.relays]
-
-
-def _with_backhaul_of(named: Mesh, mesh: Mesh) -> Mesh:
-    """A record's meshes have none, but the file from which it was run may."""
-    place = [mesh.relay_index.get(site.id, -1) for site in named.relays]
-    moved = (
-        structs.replace(each, ends=(place[each.ends[0]], place[each.ends[1]])) for each in named.backhaul
-    )
-    kept = tuple(each for each in moved if -1 not in each.ends)
-    return dataclasses.replace(mesh, backhaul=kept) if kept else mesh
 
 
 def _is_same(mesh: Mesh, other: Mesh) -> bool:
@@ -84,6 +76,7 @@ def _at_launch(record: Path, ever: Mesh) -> Mesh:
         relays=ever.relays[: count.relays],
         links=ever.links[: count.links],
         access_points=ever.access_points[: count.access_points],
+        backhaul=ever.backhaul if count.backhaul is None else read_backhaul(count.backhaul, ever.relay_index),
     )
     first = first.with_gateways(count.gateways.intersection(first.gateways)) if count.gateways else first
     links = set(first.links)
@@ -96,15 +89,22 @@ def _within(mesh: Mesh, ever: Mesh, plan: Plan) -> Plan:
     for relay, site in enumerate(mesh.relays):
         row = plan.rows[was := ever.relay_index[site.id]]
         parent = None if row.parent is None else mesh.relay_index.get(ever.relays[row.parent].id)
-        if row.parent in ever.neighbours[was] and parent not in mesh.neighbours[relay]:
+        if row.parent in ever.joined_to[was] and parent not in mesh.joined_to[relay]:
             parent, has_orphans = None, True
         has_orphans |= ever.relays[was].gateway and not site.gateway and parent is None
-        rows.append(structs.replace(row, parent=parent))
+        sent = ((mesh.relay_index.get(ever.relays[far].id, -1), layers) for far, layers in row.backhaul)
+        backhaul = tuple(sorted(each for each in sent if each[0] in mesh.backhaul_at.get(relay, ())))
+        has_orphans |= len(backhaul) < len(row.backhaul)
+        rows.append(structs.replace(row, parent=parent, backhaul=backhaul))
     if has_orphans and plan.epoch % 2 == 0:
-        hops = mesh.hops(drained={relay for relay, row in enumerate(rows) if not row.slots})
-        for relay, row in enumerate(rows):
-            nearer = (
-                r for r in mesh.neighbours[relay] if rows[r].slots and hops.get(r) == hops.get(relay, 0) - 1
-            )
-            rows[relay] = structs.replace(row, parent=next(nearer, None), slots=row.slots * (relay in hops))
+        parents: dict[int, int | None] = dict.fromkeys(mesh.gateways)
+        for sender in (reached := list(parents)):
+            hearers = *mesh.neighbours[sender] * bool(rows[sender].slots), *dict(rows[sender].backhaul)
+            for relay in (relay for relay in hearers if relay not in parents):
+                parents[relay] = sender
+                reached.append(relay)
+        rows = [
+            structs.replace(row, parent=parents[r]) if r in parents else Row(None, (), row.turns, row.drained)
+            for r, row in enumerate(rows)
+        ]
     return structs.replace(plan, rows=tuple(rows))

@@ -15,6 +15,7 @@ from typing import Annotated, Any, Literal, Self
 import msgspec
 from msgspec import Meta, Struct
 
+from lanterncast.model.backhaul import BackhaulEntry, backhaul_entries
 from lanterncast.model.errors import UserError
 from lanterncast.model.lineage import founding, revised
 from lanterncast.model.mesh import USABLE_LOSS, Mesh
@@ -68,6 +69,8 @@ class RunInfo(Struct, omit_defaults=True):
     """The same for each."""
     gateways: tuple[Annotated[int, Meta(ge=0)], ...] | None = None
     """Those at launch, once `apply` has cabled another of the relays."""
+    backhaul: list[BackhaulEntry] | None = None
+    """The same, once it has added or changed a backhaul link."""
     first_grown: tuple[int, int] | None = None
     """How many relays and links there were after the first change of mesh. One that is taken over from an
     earlier run brings those that it has removed again, which no event names."""
@@ -90,7 +93,7 @@ def check_unused(directory: Path) -> None:
 
 
 class AirWriter:
-    """Writes `sent` and `lost` from `first_frame` on. A later one may take over, and the gap is stated."""
+    """Writes the air's tables from `first_frame` on. A later one may take over, and the gap is stated."""
 
     def __init__(
         self,
@@ -105,13 +108,14 @@ class AirWriter:
         part = f"from{first_frame}"
         self.sent = TableWriter(directory, "sent", part, cap_bytes, saved_elsewhere=True)
         self.lost = TableWriter(directory, "lost", part, saved_elsewhere=True)
+        self.backhaul = TableWriter(directory, "backhaul", part, cap_bytes, saved_elsewhere=True)
         self._saver = Saver(
             directory,
             "air",
-            (self.lost, self.sent),
+            (self.lost, self.backhaul, self.sent),
             first_frame,
             patient,
-            lambda: self.lost.ends | self.sent.ends,
+            lambda: self.lost.ends | self.backhaul.ends | self.sent.ends,
             claim,
             relays,
         )
@@ -126,6 +130,7 @@ class AirWriter:
 
     def close(self) -> None:
         self.lost.close()
+        self.backhaul.flush()
         self.sent.close()
         self._saver.close()
 
@@ -202,7 +207,7 @@ class RecordWriter:
         )
         self._air = AirWriter(self.directory, 0, cap_bytes, patient=True) if simulated else None
         if self._air:
-            self.sent, self.lost = self._air.sent, self._air.lost
+            self.sent, self.lost, self.backhaul = self._air.sent, self._air.lost, self._air.backhaul
 
     def _claim(self) -> None:
         """Each save begins with this, so a disk that is full or frozen only puts it off."""
@@ -291,6 +296,9 @@ class RecordWriter:
             self._ever = dataclasses.replace(whole, access_points=ever.access_points + new)
             if self.info.gateways is None and any(revision.cabled for revision in mesh.revisions):
                 self.info.gateways = founding(mesh).gateways
+                self._save_info()
+            if self.info.backhaul is None and whole.backhaul != founding(mesh).backhaul:
+                self.info.backhaul = backhaul_entries(founding(mesh).backhaul, list(mesh.relay_index))
                 self._save_info()
             replace = self._texts.replace_first if self._is_claimed else self._texts.replace
             replace("mesh.json", mesh_json(self._ever))

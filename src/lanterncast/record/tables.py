@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from lanterncast.system.durable import End, make_folder, sync, write_durably
 
-Table = Literal["sent", "lost", "pictures", "served"]
+Table = Literal["sent", "lost", "pictures", "served", "backhaul"]
 
 COLUMNS: dict[Table, dict[str, str]] = {
     "sent": {
@@ -43,6 +43,21 @@ COLUMNS: dict[Table, dict[str, str]] = {
     },
     "served": {"frame": "int64", "relay": "int32", "layers": "int32"},
 }
+"""Every record has these."""
+SCHEMAS: dict[Table, dict[str, str]] = {
+    **COLUMNS,
+    "backhaul": {
+        "frame": "int64",
+        "relay": "int32",
+        "to": "int32",
+        "epoch": "int64",
+        "layer": "int32",
+        "seq": "int64",
+        "bytes": "int32",
+        "lost": "bool",
+    },
+}
+"""The last is written only for a mesh that has backhaul."""
 FOLDERS = ("epochs", "meshes", *COLUMNS)
 """Those that a record begins with."""
 MAX_COVERS, COVER_LAYERS = 4, 16
@@ -123,7 +138,7 @@ class TableWriter:
     ) -> None:
         self._directory, self._table, self._part, self._cap_bytes = Path(directory), table, part, cap_bytes
         self._saved_elsewhere = saved_elsewhere
-        self._dtype = np.dtype(list(COLUMNS[table].items()))
+        self._dtype = np.dtype(list(SCHEMAS[table].items()))
         self._filling = _File(0)
         self._full: list[_File] = []
         self._lock = threading.Lock()
@@ -179,7 +194,7 @@ class TableWriter:
             self._full = []
 
     def _array(self, rows: list[tuple[Any, ...]]) -> NDArray[Any]:
-        is_longer = rows and len(rows[0]) > len(COLUMNS[self._table])
+        is_longer = rows and len(rows[0]) > len(SCHEMAS[self._table])
         return np.array(rows, [*self._dtype.descr, DELAY_COLUMNS[self._table]] if is_longer else self._dtype)
 
     def _write(self, file: _File) -> None:
@@ -189,7 +204,7 @@ class TableWriter:
         if all(batch.dtype == batches[0].dtype for batch in batches):
             # Joined as bytes: numpy would copy a structured array one field at a time.
             batches = [np.concatenate([batch.view(np.uint8) for batch in batches]).view(batches[0].dtype)]
-        kinds = dict(COLUMNS[self._table])
+        kinds = dict(SCHEMAS[self._table])
         if (last := DELAY_COLUMNS.get(self._table)) and any(
             last[0] in (b.dtype.names or ()) for b in batches
         ):
@@ -253,16 +268,17 @@ def trimmed_before(directory: Path, kind: str = TRIMMED) -> int:
 
 
 def trim(directory: Path, cap_bytes: int) -> None:
-    """Deletes the oldest files of `sent` and `lost` until the record fits, but never the newest `sent` file.
+    """Deletes the oldest files of the air's tables until the record fits, but never the newest of packets.
 
     The plans that ran only before what is left go with them.
     Several processes may do so at once. The mark is made first, so no record lacks rows without saying so.
     """
-    last_frames = {path: name.last_frame for path, name in written_files(directory, "sent", "lost").items()}
+    files = written_files(directory, "sent", "lost", "backhaul")
+    last_frames = {path: name.last_frame for path, name in files.items()}
     others = [*written_files(directory, "pictures", "served"), *directory.glob("epochs/*.json")]
     others += (directory / name for name in (*FOLDERS, "whole", *LOGS, "mesh.json", "run.json"))
     sizes = {path: size_of(path) for path in (*last_frames, *others, *directory.glob("whole/*"))}
-    newest = max((last for path, last in last_frames.items() if path.parent.name == "sent"), default=0)
+    newest = max((last for path, last in last_frames.items() if path.parent.name != "lost"), default=0)
     excess = sum(sizes.values()) - cap_bytes
     for path, last in sorted(last_frames.items(), key=lambda entry: (entry[1], entry[0])):
         if excess <= 0 or last >= newest:
@@ -278,8 +294,9 @@ def trim(directory: Path, cap_bytes: int) -> None:
 def _trim_plans(directory: Path) -> None:
     """A relay's epoch never falls, so the lowest is in the oldest file. A second plan for an epoch stays."""
     with suppress(FileNotFoundError):
-        oldest = written_files(directory, "sent")
-        epochs = pq.read_table(min(oldest), columns=["epoch"])["epoch"].to_numpy() if oldest else np.zeros(0)
+        tables = filter(None, (written_files(directory, "sent"), written_files(directory, "backhaul")))
+        oldest = [pq.read_table(min(files), columns=["epoch"])["epoch"].to_numpy() for files in tables]
+        epochs = np.concatenate([np.zeros(0, np.int64), *oldest])
         lowest = int(epochs[epochs > 0].min()) if epochs.any() else 0
         for path in directory.glob("epochs/*.json"):
             is_old = path.stem.isdecimal() and int(path.stem) < lowest

@@ -11,7 +11,7 @@ import io
 from bisect import bisect_right
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import partial
-from itertools import chain
+from itertools import chain, starmap
 from typing import Any
 
 import numpy as np
@@ -19,11 +19,13 @@ from msgspec import msgpack, structs
 from numpy.typing import NDArray
 
 from lanterncast.emulator.air.air_messages import Grow, Played, join_borders
+from lanterncast.emulator.air.backhaul import CARRIED
 from lanterncast.emulator.air.channel import (
     CHANGING,
     CUT,
     FRAMES_KEPT,
     UNBUILT,
+    backhaul_places,
     carry_back,
     carry_over,
     new_channel,
@@ -33,9 +35,10 @@ from lanterncast.emulator.air.clocks import OSCILLATOR, Clocks
 from lanterncast.emulator.air.district import District
 from lanterncast.emulator.air.growth import Growth
 from lanterncast.emulator.air.physics import LOST, SENT
+from lanterncast.model.backhaul import Backhaul, is_backhaul
 from lanterncast.model.districts import districts_of, districts_with
 from lanterncast.model.lineage import Recabling, founding, handed_down
-from lanterncast.model.mesh import Link, Mesh, Revisions, Way
+from lanterncast.model.mesh import Link, Mesh, Revisions, Way, link
 from lanterncast.protocol.mac import state
 from lanterncast.protocol.mac.fields import ENVELOPE_BYTES
 from lanterncast.protocol.mac.hearing import RECEPTION, hear
@@ -79,13 +82,15 @@ class Air:
         self._homes, self._owned = districts_of(mesh), np.array(owned, dtype=np.int64)
         self._clocks = Clocks(mesh, seed % (1 << 62), offset_ms, drift_ppm)
         self._channel = new_channel(mesh, seed % (1 << 62), self._clocks)
+        self._growth, self._backhaul_places = Growth(), backhaul_places(mesh)
+        self._clocks.plug_in(self._growth.timed(mesh))
         numbers = districts or districts_with(mesh, [r for r in owned if r < len(mesh.relays)]) or [_NOWHERE]
         self._districts = {number: self._blank(number) for number in numbers}
         self._order_frame = self._edges_frame = 0
         self._lives: dict[int, int] = {}
-        self._growth = Growth()
         for way, rate in mesh.way_loss.items():
             self.set_loss(rate, ways=[way])
+        self._rate_backhaul(mesh.backhaul)
 
     def wakes(self, extra_frames: int = 0) -> Iterator[tuple[int, memoryview]]:
         """The owned relays that must think now. An inbox lasts until the next call.
@@ -172,6 +177,9 @@ class Air:
     def lost(self) -> NDArray[np.void]:
         return lost_rows(self.played)
 
+    def backhaul(self) -> NDArray[np.void]:
+        return backhaul_rows(self.played)
+
     def boot(self, relay: int) -> None:
         """Switches a radio on, with a new clock error and no memory."""
         self._clocks.restart(relay)
@@ -228,8 +236,17 @@ class Air:
             self._renew(district, {name: getattr(self._radios, name) for name in _VIDEO})
 
     def set_cut(self, links: Iterable[Link], cut: bool) -> None:
-        bits, edges, self._edges_frame = self._channel.edges["cut"][0], self._edges(links), self.frame
-        bits[edges] = bits[edges] & ~CUT | CUT * cut
+        links, self._edges_frame = list(links), self.frame
+        for bits, edges in (
+            (self._channel.edges["cut"][0], self._edges(links)),
+            (self._channel.backhaul["cut"], self._backhaul_edges(links)),
+        ):
+            bits[edges] = bits[edges] & ~CUT | CUT * cut
+
+    def throttle(self, links: Iterable[Link], mbps: float | None) -> None:
+        """These backhaul links really carry no more than that. Their radios are not told."""
+        real_bytes = max(1, self._mesh.radio.frame_bytes(mbps)) if mbps else 0
+        self._channel.backhaul["throttled_bytes"][self._backhaul_edges(links)] = real_bytes
 
     def grow(self, revisions: Revisions, births: Sequence[int], owned: Sequence[int] | None = None) -> None:
         """Between two steps. Both begin with those that were stored before. New radios are off.
@@ -247,23 +264,40 @@ class Air:
         known, mesh = self._growth, self._mesh
         if recabling.epoch <= known.recabling.epoch:
             return
-        cabled = recabling.plugged_in(mesh)
-        new = cabled - known.recabling.plugged_in(mesh)
-        retimed = tuple(sorted(cabled & new.union(known.retimed)))
-        self._growth = structs.replace(known, recabling=recabling, retimed=retimed)
-        self._clocks.plug_in(cabled)
+        self._growth = structs.replace(known, recabling=recabling)
+        self._set_clocks(known.timed(mesh))
+
+    def _set_clocks(self, timed_before: frozenset[int]) -> None:
+        timed = self._growth.timed(self._mesh)
+        new = timed - timed_before
+        self._growth = structs.replace(
+            self._growth, retimed=tuple(sorted(timed & new.union(self._growth.retimed)))
+        )
+        self._clocks.plug_in(timed)
         for relay in (relay for relay in new if self._channel.boots[relay]):
             self._channel.boots[relay] += 1  # Or its neighbours would take the step for a rate.
             if district := self._districts.get(self._homes[relay]):
                 district.count_boot(relay)
 
     def set_loss(
-        self, rate: float, links: Iterable[Link] | None = None, burst_ms: float = 0, ways: Sequence[Way] = ()
+        self,
+        rate: float,
+        links: Iterable[Link] | None = None,
+        burst_ms: float = 0,
+        ways: Sequence[Way] = (),
+        backhaul_ways: Sequence[Way] = (),
     ) -> None:
-        """With `ways`, only in those directions."""
-        chosen = self._edges(ways)[::2] if ways else slice(None) if links is None else self._edges(links)
-        edges, self._edges_frame = self._channel.edges[0], self.frame
-        edges["loss"][chosen], edges["burst_ns"][chosen] = rate, round(burst_ms * 1e6)
+        """With ways of either kind, only in those directions. With nothing named, on all of the air."""
+        links, self._edges_frame = None if links is None else list(links), self.frame
+        on_air: list[int] | slice = [self._edge(*way) for way in ways]
+        across = [self._backhaul_places[way] for way in backhaul_ways]
+        if not (ways or backhaul_ways):
+            on_air, across = (
+                slice(None) if links is None else self._edges(links),
+                self._backhaul_edges(links or ()),
+            )
+        for edges, chosen in ((self._channel.edges[0], on_air), (self._channel.backhaul, across)):
+            edges["loss"][chosen], edges["burst_ns"][chosen] = rate, round(burst_ms * 1e6)
 
     def snapshot(self, districts: Iterable[int]) -> bytes:
         """Between two steps: all that another replica needs to play these districts on from here."""
@@ -289,7 +323,7 @@ class Air:
         self._take_growth(growth)
         for name in CHANGING:
             getattr(self._channel, name)[:] = arrays[name]
-        self._clocks.plug_in(growth.recabling.plugged_in(self._mesh))
+        self._clocks.plug_in(growth.timed(self._mesh))
         self._clocks.restore(arrays)
         self._lives = dict(arrays["lives"].tolist())
         self.frame = self._edges_frame = int(arrays["frame"])
@@ -312,7 +346,9 @@ class Air:
     def _bring_in(self) -> None:
         """An epoch begins in the first frame for which a radio's order has it."""
         if (begun := bisect_right(self._growth.births, self.epoch)) > self._growth.in_force:
+            timed_before = self._growth.timed(self._mesh)
             self._take_growth(structs.replace(self._growth, in_force=begun))
+            self._set_clocks(timed_before)
 
     def _give_way_to(self, revisions: Revisions) -> None:
         """Gives up any others, which a lost conductor never stored. Every radio then loses its memory."""
@@ -331,8 +367,8 @@ class Air:
             in_force=min(before.in_force, kept),
         )
         self._mesh = mesh = self._growth.mesh_from(self._mesh)
-        self._homes = districts_of(mesh)
-        self._clocks.take_mesh(mesh, before.recabling.plugged_in(mesh))
+        self._homes, self._backhaul_places = districts_of(mesh), backhaul_places(mesh)
+        self._clocks.take_mesh(mesh, self._growth.timed(mesh))
         self._channel = channel = new_channel(mesh, old.seed, self._clocks)
         carry_back(old, channel)
         channel.boots[channel.boots > 0] += 1
@@ -344,24 +380,28 @@ class Air:
         if (len(growth.revisions), growth.in_force) == (len(before.revisions), before.in_force):
             return
         self._mesh = mesh = growth.mesh_from(self._mesh)
-        self._homes = districts_of(mesh)
+        self._homes, self._backhaul_places = districts_of(mesh), backhaul_places(mesh)
         self._owned = self._owned if owned is None else np.union1d(self._owned, np.array(owned, np.int64))
-        self._clocks.take_mesh(mesh, growth.recabling.plugged_in(mesh))
+        self._clocks.take_mesh(mesh, growth.timed(mesh))
         self._channel = new_channel(mesh, old.seed, self._clocks)
         edges, bits = carry_over(old, self._channel), self._channel.edges["cut"]
-        self._edges_frame = self.frame
+        across, self._edges_frame = self._channel.backhaul["cut"], self.frame
         for revision in growth.revisions[len(before.revisions) :]:
-            bits[:, self._edges(revision.links)] = UNBUILT
+            bits[:, self._edges(starmap(link, revision.links))] = UNBUILT
+            across[self._backhaul_edges(each.name for each in revision.backhaul)] = UNBUILT
+            self._rate_backhaul((*revision.backhaul, *revision.rerated))
             for way, rate in revision.losses:
                 self.set_loss(rate, ways=[way])
         for revision in growth.revisions[before.in_force : growth.in_force]:
-            bits[0, self._edges(revision.links)] &= ~UNBUILT
+            bits[0, self._edges(starmap(link, revision.links))] &= ~UNBUILT
+            across[self._backhaul_edges(each.name for each in revision.backhaul)] &= ~UNBUILT
         for number, district in self._districts.items():
             self._districts[number] = self._blank(number)
             self._districts[number].succeed(district, edges)
 
     def _blank(self, number: int) -> District:
-        return District(self._mesh, self._channel, number, self._owned, self._delay_s)
+        time_events = self._growth.time_events(self._mesh)
+        return District(self._mesh, self._channel, number, self._owned, self._delay_s, time_events)
 
     def _renew(self, number: int, video: Mapping[str, NDArray[Any]]) -> None:
         self._districts[number] = district = self._blank(number)
@@ -374,8 +414,22 @@ class Air:
             district.switch(relay, booted=booted)
 
     def _edges(self, links: Iterable[Link]) -> list[int]:
-        first, near = self._channel.first_edge, self._mesh.neighbours
-        return [first[a] + near[a].index(b) for pair in links for a, b in (pair, pair[::-1])]
+        """Returns the places of both directions of those that are on the air."""
+        return [self._edge(*way) for pair in links if not is_backhaul(pair) for way in (pair, pair[::-1])]
+
+    def _edge(self, sender: int, hearer: int) -> int:
+        return int(self._channel.first_edge[sender] + self._mesh.neighbours[sender].index(hearer))
+
+    def _backhaul_edges(self, links: Iterable[Link]) -> list[int]:
+        return [
+            self._backhaul_places[way] for pair in links if is_backhaul(pair) for way in (pair, pair[::-1])
+        ]
+
+    def _rate_backhaul(self, links: Iterable[Backhaul]) -> None:
+        """Gives these links the losses of their file."""
+        for each in links:
+            for way in (each.ends, each.ends[::-1]):
+                self.set_loss(each.loss_from(way[0]), backhaul_ways=[way])
 
 
 def sent_rows(played: Iterable[Played]) -> NDArray[np.void]:
@@ -386,6 +440,11 @@ def sent_rows(played: Iterable[Played]) -> NDArray[np.void]:
 def lost_rows(played: Iterable[Played]) -> NDArray[np.void]:
     """The losses that became known in a frame. Those of its last slots, or across a border, come later."""
     return np.frombuffer(b"".join([each.lost for each in played]), LOST)
+
+
+def backhaul_rows(played: Iterable[Played]) -> NDArray[np.void]:
+    """A frame's packets on backhaul links; a null `seq` is -1."""
+    return np.frombuffer(b"".join([each.backhaul for each in played]), CARRIED)
 
 
 def airs_parts(mesh: Mesh) -> dict[str, Callable[[], object]]:
@@ -401,7 +460,7 @@ def _warm_up_radios(mesh: Mesh) -> None:
 
 def warm_up(mesh: Mesh) -> None:
     """Loads the compiled physics, so that frame 0 does not wait for it."""
-    air = Air(mesh, seed=0, offset_ms=0, drift_ppm=0, owned=[0])
+    air = Air(mesh, seed=0, offset_ms=0, drift_ppm=0, owned=sorted({0, *list(mesh.backhaul_at)[:1]}))
     air.boot(0)
     for _ in range(2):
         list(air.wakes())

@@ -48,6 +48,12 @@ class Loss(_Message, frozen=True):
     links: tuple[Link, ...] | None
     burst_ms: float = 0
     ways: tuple[Way, ...] = ()
+    backhaul_ways: tuple[Way, ...] = ()
+
+
+class Throttle(_Message, frozen=True):
+    links: tuple[Link, ...]
+    mbps: float | None
 
 
 class Grow(_Message, frozen=True):
@@ -70,7 +76,7 @@ class Carry(_Message, frozen=True):
     oscillators: bytes
 
 
-Command = Switch | Desert | Cut | Loss | Grow | Forget | Carry
+Command = Switch | Desert | Cut | Loss | Throttle | Grow | Forget | Carry
 
 
 class Physics(_Message, frozen=True):
@@ -149,6 +155,7 @@ class Played(_Message, frozen=True):
     sent: bytes = b""
     lost: bytes = b""
     collisions: int = 0
+    backhaul: bytes = b""
 
 
 def join_borders(played: Sequence[Played], districts: Iterable[int]) -> dict[int, bytes]:

@@ -50,18 +50,35 @@ def write_packets(radios: Radios, packets: Octets, chosen: NDArray[np.bool_], ou
 
 @native_borrowing
 def read_packets(radios: Radios, data: Octets, packets: Octets) -> int:
-    """Returns how many there were."""
+    """Reads those that were sent on the air, and returns how many there were."""
     at = count = 0
     while at < len(data):
-        packet = record_at(packets, count * PACKET_BYTES, PACKET)
-        copy(packets, count * PACKET_BYTES, data, at, HEAD_BYTES)
-        at, count = at + HEAD_BYTES, count + 1
-        for place in range(packet["note_count"]):
-            item = record_at(data, at, ITEM)
-            end = at + ITEM_BYTES + item["size"]
-            packet["notes"][place] = -1 if item["route"] == _TOO_OLD else store_item(radios, data[at:end])
-            at = end
+        if record_at(data, at, PACKET)["backhaul"]:
+            at = packet_end(data, at)
+        else:
+            at, count = read_packet(radios, data, at, packets[count * PACKET_BYTES :]), count + 1
     return count
+
+
+@native_borrowing
+def read_packet(radios: Radios, data: Octets, at: int, into: Octets) -> int:
+    """Returns where it ends."""
+    copy(into, 0, data, at, HEAD_BYTES)
+    packet, at = record_at(into, 0, PACKET), at + HEAD_BYTES
+    for place in range(packet["note_count"]):
+        item = record_at(data, at, ITEM)
+        end = at + ITEM_BYTES + item["size"]
+        packet["notes"][place] = -1 if item["route"] == _TOO_OLD else store_item(radios, data[at:end])
+        at = end
+    return at
+
+
+@native_borrowing
+def packet_end(data: Octets, at: int) -> int:
+    notes, at = record_at(data, at, PACKET)["note_count"], at + HEAD_BYTES
+    for _ in range(notes):
+        at += ITEM_BYTES + record_at(data, at, ITEM)["size"]
+    return at
 
 
 @native_borrowing

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lanterncast.emulator.air.clocks import Clocks
-from lanterncast.model.mesh import MAX_RELAYS, Mesh
+from lanterncast.model.mesh import MAX_RELAYS, Mesh, Way
 from lanterncast.protocol.mac.fields import ENVELOPE, ENVELOPE_BYTES, ORDER, SLOT, Octets, copy, record_at
 from lanterncast.protocol.mac.orders import move_on, read_slots
 from lanterncast.system.native import native_borrowing
@@ -25,11 +25,16 @@ EDGE = np.dtype(
     align=True,
 )
 """A link in one direction. `back` is the place of the other direction."""
+BACKHAUL_EDGE = np.dtype(
+    [("throttled_bytes", np.int64), *((name, EDGE[name]) for name in EDGE.names or ())], align=True
+)
+"""The same for backhaul, with what it really carries in a frame if it is throttled, or else 0. Link n of the
+mesh has the places 2n, from its first end, and 2n + 1."""
 CUT, UNBUILT = np.uint8(1), np.uint8(2)
 """The bits of `cut`: by a fault, and until the epoch that brings the link in."""
 FRAMES_KEPT = 3
 """A frame's last packets end in the next, and cross a border in the one after."""
-CHANGING = "edges", "live", "boots", "orders", "slots"
+CHANGING = "edges", "live", "boots", "orders", "slots", "backhaul"
 
 
 class Channel(NamedTuple):
@@ -41,6 +46,7 @@ class Channel(NamedTuple):
     edges: NDArray[np.void]
     live: NDArray[np.bool_]
     """Both are as they are in this frame, and then as they were in those before."""
+    backhaul: NDArray[np.void]
     boots: NDArray[np.int64]
     orders: NDArray[np.void]
     slots: NDArray[np.void]
@@ -58,6 +64,9 @@ def new_channel(mesh: Mesh, seed: int, clocks: Clocks) -> Channel:
     relays, links, radio = len(mesh.relays), mesh.adjacency, mesh.radio
     edges = np.zeros((FRAMES_KEPT, links.nnz), EDGE)
     edges["receiver"], edges["back"] = links.indices, np.argsort(links.indices, kind="stable")
+    backhaul = np.zeros(2 * len(mesh.backhaul), BACKHAUL_EDGE)
+    backhaul["receiver"] = [end for each in mesh.backhaul for end in each.ends[::-1]]
+    backhaul["back"] = np.arange(len(backhaul)) ^ 1
     return Channel(
         seed,
         radio.frame_ns,
@@ -66,6 +75,7 @@ def new_channel(mesh: Mesh, seed: int, clocks: Clocks) -> Channel:
         links.indptr.astype(np.int64),
         edges,
         np.zeros((FRAMES_KEPT, relays), np.bool_),
+        backhaul,
         np.zeros(relays, np.int64),
         np.zeros(relays, ORDER),
         np.zeros((relays, radio.slots), SLOT),
@@ -83,7 +93,7 @@ def carry_over(old: Channel, new: Channel) -> NDArray[np.int64]:
     places = np.searchsorted(_edge_keys(new), _edge_keys(old))
     for name in ("cut", "loss", "burst_ns"):
         new.edges[name][:, places] = old.edges[name]
-    count = len(old.boots)
+    count, new.backhaul[: len(old.backhaul)] = len(old.boots), old.backhaul
     new.live[:, :count], new.boots[:count] = old.live, old.boots
     new.orders[:count], new.slots[:count] = old.orders, old.slots
     return places
@@ -95,6 +105,13 @@ def carry_back(old: Channel, new: Channel) -> None:
     for name in ("cut", "loss", "burst_ns"):
         new.edges[name][:] = old.edges[name][:, places]
     new.live[:], new.boots[:] = old.live[:, :count], old.boots[:count]
+    new.backhaul[:] = old.backhaul[: len(new.backhaul)]
+
+
+def backhaul_places(mesh: Mesh) -> dict[Way, int]:
+    """Returns the place of each direction of each backhaul link."""
+    ways = (way for each in mesh.backhaul for way in (each.ends, each.ends[::-1]))
+    return {way: place for place, way in enumerate(ways)}
 
 
 def _edge_keys(channel: Channel) -> NDArray[np.int64]:

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from lanterncast.emulator.air import borders
 from lanterncast.emulator.air.air_messages import EVERY_DISTRICT, Played
+from lanterncast.emulator.air.backhaul import BackhaulEnds
 from lanterncast.emulator.air.channel import Channel
 from lanterncast.emulator.air.growth import copy_memory
 from lanterncast.emulator.air.physics import (
@@ -42,15 +43,27 @@ _IN_TURN = threading.Lock()
 
 class District:
     def __init__(
-        self, mesh: Mesh, channel: Channel, number: int, owned: NDArray[np.int64], delay_s: float
+        self,
+        mesh: Mesh,
+        channel: Channel,
+        number: int,
+        owned: NDArray[np.int64],
+        delay_s: float,
+        time_events: Mapping[int, int],
     ) -> None:
-        """Its radios begin with no memory. It keeps inboxes for those of its relays that are `owned`."""
+        """Its radios begin with no memory. It keeps inboxes for those of its relays that are `owned`.
+
+        `time_events` are by relay, and follow from the links that are in force.
+        """
         homes = districts_of(mesh)
         relays = np.flatnonzero(homes == number)
         self.number, self._channel = number, channel
         radios, added = state.new_radios(mesh, delay_s, relays), (relays >= len(founding(mesh).relays)).sum()
         # A note's address depends on the size of the store, which therefore never grows.
         self.radios = radios._replace(store=radios.store[added * state.STORE_BYTES_PER_RELAY :])
+        for relay in time_events.keys() & relays.tolist():
+            self.radios.each["time_event"][self.radios.rows[relay]] = time_events[relay]
+        self._backhaul = BackhaulEnds(mesh, channel, self.radios, homes) if radios.outlet_count else None
         self._owned = np.flatnonzero(np.isin(relays, owned))
         self._inboxes = new_inboxes(self.radios, channel.frame_ns, self._owned)
         self._vicinity = new_vicinity(mesh, relays)
@@ -82,10 +95,11 @@ class District:
         if each["live"][relay]:
             start_listening(self._inboxes, relay, booted=booted)
         else:
-            each["order"]["frames"][relay] = 0
+            each["order"]["frames"][state.rows_of(self.radios, relay)] = 0
 
     def count_boot(self, number: int) -> None:
-        self.radios.each["boot"][self.radios.rows[number]] = self._channel.boots[number] % state.BOOTS
+        rows = state.rows_of(self.radios, self.radios.rows[number])
+        self.radios.each["boot"][rows] = self._channel.boots[number] % state.BOOTS
 
     def wakes(
         self, frame: int, order_frame: int, recabled: Collection[int] = ()
@@ -144,7 +158,14 @@ class District:
                 told = self._borders(packets[late : begun + sends], ended - late)
                 aired = np.empty(ended * MOST_COVERED, borders.AIRED)
                 self._aired = aired[: borders.list_video(radios, packets[:ended], aired, 0)]
-        return Played(self.number, frame, told, sent[:sends].tobytes(), lost[:losses].tobytes(), collisions)
+            carried = b""
+            if self._backhaul:
+                leaving, carried = self._backhaul.step(
+                    self._inboxes, frame, self.number, crossing.get(self.number, b"")
+                )
+                told |= {to: told.get(to, b"") + data for to, data in leaving.items()}
+        rows = sent[:sends].tobytes(), lost[:losses].tobytes()
+        return Played(self.number, frame, told, *rows, collisions, carried)
 
     def _retime(self, number: int, frame: int) -> None:
         """A radio that has gained a cable goes by it, also under an order that was timed by its old clock."""
@@ -158,6 +179,8 @@ class District:
     def fall_silent(self) -> None:
         """Frames pass in which no radio sends."""
         self._held, self._rival_keys = self._held[:0], self._rival_keys[:0]
+        if self._backhaul:
+            self._backhaul.on_the_way = self._held
 
     def state(self) -> dict[str, NDArray[Any]]:
         own: dict[str, Any] = {
@@ -166,22 +189,40 @@ class District:
             "rival_keys": self._rival_keys,
             "aired": self._aired,
         }
+        if self._backhaul:
+            own |= {"on_the_way": self._backhaul.on_the_way, "credit_bytes": self._backhaul.credit_bytes}
         return state.state_of(self.radios) | own
 
     def restore(self, arrays: Mapping[str, NDArray[Any]]) -> None:
         state.restore(self.radios, arrays)
         self._addresses[:], self._held = arrays["addresses"], arrays["held"]
         self._rival_keys, self._aired = arrays["rival_keys"], arrays["aired"]
+        if self._backhaul:
+            self._backhaul.on_the_way, self._backhaul.credit_bytes[:] = (
+                arrays["on_the_way"],
+                arrays["credit_bytes"],
+            )
         self._inboxes = new_inboxes(self.radios, self._channel.frame_ns, self._owned)
 
     def succeed(self, old: "District", edges: NDArray[np.int64]) -> None:
         """Goes on from the same district of a smaller mesh. `edges` has its channel's in the new one."""
-        before, first_link = old.radios, old.radios.first_link
-        relays = np.repeat(np.arange(len(before.numbers)), np.diff(first_link))
+        before, fitted = old.radios, self.radios.each.copy()
+        rows = np.arange(len(before.numbers) - before.outlet_count)
+        first_link = before.first_link[: len(rows) + 1]
+        relays = np.repeat(rows, np.diff(first_link))
         numbers, ports = before.numbers[relays], np.arange(len(relays)) - first_link[relays]
         ports = edges[old._channel.first_edge[numbers] + ports] - self._channel.first_edge[numbers]
-        for had, has in ((before, self.radios), (old._inboxes, self._inboxes)):
-            copy_memory(had, has, self.radios.first_link[relays] + ports)
+        links = self.radios.first_link[relays] + ports
+        if old._backhaul and self._backhaul:
+            outlets = self._backhaul.rows[old._backhaul.places]
+            rows, links = np.append(rows, outlets), np.append(links, self.radios.first_link[outlets])
+            self._backhaul.on_the_way = old._backhaul.on_the_way
+            self._backhaul.credit_bytes[: len(old._backhaul.credit_bytes)] = old._backhaul.credit_bytes
+        copy_memory(before, self.radios, links, rows)
+        copy_memory(old._inboxes, self._inboxes, links)
+        state.refit(self.radios, fitted)
+        for row in np.setdiff1d(np.flatnonzero(fitted["far"]), rows).tolist():
+            state.join_outlet(self.radios, row)
         self._addresses, self._held, self._aired = old._addresses, old._held, old._aired
         self._rival_keys = renumbered(old._rival_keys, old._vicinity, self._vicinity)
 

@@ -13,8 +13,10 @@ from numpy.typing import NDArray
 
 from lanterncast.model.lineage import Recabling, revised
 from lanterncast.model.mesh import Mesh, Revisions
+from lanterncast.protocol.mac.radio import TIMED, UNTIMED
 
 _BY_LINK = "children", "lacked", "owed", "links"
+_ROW_AXES = {"each": 0, "slots": 0, "facts": 0, "tracks": 0, "repairs": 0, "has": 1, "unsent": 1, "queues": 2}
 _INDEXES = "numbers", "rows", "row", "first_link"
 
 
@@ -29,20 +31,43 @@ class Growth(Struct, frozen=True):
     """The radios whose clocks were set as their cables were plugged in."""
 
     def mesh_from(self, mesh: Mesh) -> Mesh:
-        """With every relay and link, but only the interference in force."""
+        """With every relay and link, but only the interference and the ratings of backhaul in force."""
         whole = revised(mesh, self.revisions)
         if self.in_force == len(self.revisions):
             return whole
-        interference = revised(mesh, self.revisions[: self.in_force]).interference.copy()
+        built = self.built(mesh)
+        interference, backhaul = (
+            built.interference.copy(),
+            (*built.backhaul, *whole.backhaul[len(built.backhaul) :]),
+        )
         interference.resize(len(whole.relays), len(whole.relays))
-        vars(partial := dataclasses.replace(whole))["interference"] = interference
+        vars(partial := dataclasses.replace(whole, backhaul=backhaul))["interference"] = interference
         return partial
 
+    def built(self, mesh: Mesh) -> Mesh:
+        """With only the revisions in force."""
+        return revised(mesh, self.revisions[: self.in_force])
 
-def copy_memory(old: NamedTuple, new: NamedTuple, links: NDArray[np.int64]) -> None:
-    """Of `Radios` or `Inboxes`, whose new relays come last. `links` has the old links' new places."""
+    def time_events(self, mesh: Mesh) -> dict[int, int]:
+        """Returns the `time_event` of each relay that has backhaul, by the links that are in force."""
+        built = self.built(mesh)
+        wired = {relay: TIMED if built.neighbours[relay] else UNTIMED for relay in built.backhaul_at}
+        return dict.fromkeys(revised(mesh, self.revisions).backhaul_at, 0) | wired
+
+    def timed(self, mesh: Mesh) -> frozenset[int]:
+        """Returns the relays that have true time, by a cable or because they have both kinds of link."""
+        both = (relay for relay, event in self.time_events(mesh).items() if event == TIMED)
+        return self.recabling.plugged_in(mesh).union(both)
+
+
+def copy_memory(
+    old: NamedTuple, new: NamedTuple, links: NDArray[np.int64], rows: NDArray[np.int64] | None = None
+) -> None:
+    """Of `Radios` or `Inboxes`. `links` and `rows` have the old ones' new places. New inboxes come last."""
     arrays: dict[str, Any] = old._asdict()
     for name, array in arrays.items():
         if isinstance(array, np.ndarray) and name not in _INDEXES:
-            places = links if name in _BY_LINK else tuple(map(slice, array.shape))
+            places: Any = links if name in _BY_LINK else tuple(map(slice, array.shape))
+            if rows is not None and name in _ROW_AXES:
+                places = (*[slice(None)] * _ROW_AXES[name], rows)
             getattr(new, name)[places] = array

@@ -87,7 +87,7 @@ def list_slots(
     """
     frame_ns, own, count, receptions, earliest_ns = channel.frame_ns, 0, 0, 0, 0
     for relay, number in enumerate(vicinity.numbers):
-        is_own = relay < len(radios.each)
+        is_own = relay < len(radios.each) - radios.outlet_count
         order = radios.each[relay]["order"] if is_own else channel.orders[number]
         slots = radios.slots[relay] if is_own else channel.slots[number]
         start_ns = float(order["start_ns"] - frame * frame_ns) - channel.offset_ns[number]
@@ -161,7 +161,7 @@ def play(
             continue
         packet["relay"] = radios.numbers[relay]
         packet["nominal_ns"] = packet["slot"] * channel.frame_ns // radios.slots.shape[1]
-        packet["clock_ns"] = _reading(channel, radios.numbers[relay], frame, now_ns)
+        packet["clock_ns"] = clock_reading(channel, radios.numbers[relay], frame, now_ns)
         packet["contested"] = _is_contested(channel, vicinity, rival_keys, relay, packet)
         for other in packets[ended:begun]:
             overlaps = abs(now_ns - other["start_ns"]) < channel.duration_ns
@@ -229,7 +229,7 @@ def _deliver(
 ) -> int:
     sender, count = packet["relay"], 0
     nominal_ns = packet["frame"] * channel.frame_ns + packet["nominal_ns"]
-    salt = _mix(channel.seed + nominal_ns) >> 1
+    salt = mix(channel.seed + nominal_ns) >> 1
     edges, live = channel.edges[frame - packet["frame"]], channel.live[frame - packet["frame"]]
     for place in range(channel.first_edge[sender], channel.first_edge[sender + 1]):
         edge = edges[place]
@@ -237,7 +237,7 @@ def _deliver(
         relay = radios.rows[number]
         if relay < 0 or edge["cut"] or not live[number]:
             continue
-        if packet["collided"] or (edge["loss"] and _is_lost(channel, edge, place, salt, nominal_ns)):
+        if packet["collided"] or (edge["loss"] and is_lost(channel, edge, place, salt, nominal_ns)):
             loss = lost[losses]
             loss["frame"], loss["slot"], loss["relay"], loss["sender"] = (
                 packet["frame"],
@@ -252,31 +252,29 @@ def _deliver(
         reception["link"] = radios.first_link[relay] + edge["back"] - channel.first_edge[number]
         count += 1
         if inboxes.row[relay] >= 0:
-            noise_ns = channel.noise_ns[(_mix(salt + place) >> 24 & 0xFFFFFF) * len(channel.noise_ns) >> 24]
-            reception["arrival_ns"] = _reading(channel, number, frame, packet["start_ns"]) + noise_ns
+            noise_ns = channel.noise_ns[(mix(salt + place) >> 24 & 0xFFFFFF) * len(channel.noise_ns) >> 24]
+            reception["arrival_ns"] = clock_reading(channel, number, frame, packet["start_ns"]) + noise_ns
     hear(radios, inboxes, packet, receptions[:count])
     return losses
 
 
 @native_borrowing
-def _is_lost(channel: Channel, edge: np.void, place: int, salt: int, nominal_ns: int) -> bool:
+def is_lost(channel: Channel, edge: np.void, place: int, salt: int, nominal_ns: int) -> bool:
     if edge["burst_ns"]:  # Time is cut into stretches, the same for both directions, and each has one draw.
-        link = _mix(channel.seed + min(place, edge["back"])) >> 1
-        return bool(
-            _mix(link + (nominal_ns + link) // edge["burst_ns"]) & 0xFFFFFF < edge["loss"] * 0x1000000
-        )
-    return bool(_mix(salt + place) & 0xFFFFFF < edge["loss"] * 0x1000000)
+        link = mix(channel.seed + min(place, edge["back"])) >> 1
+        return bool(mix(link + (nominal_ns + link) // edge["burst_ns"]) & 0xFFFFFF < edge["loss"] * 0x1000000)
+    return bool(mix(salt + place) & 0xFFFFFF < edge["loss"] * 0x1000000)
 
 
 @native_borrowing
-def _reading(channel: Channel, relay: int, frame: int, true_ns: int) -> int:
+def clock_reading(channel: Channel, relay: int, frame: int, true_ns: int) -> int:
     return int(
         frame * channel.frame_ns + round(true_ns * (1 + channel.rate[relay]) + channel.offset_ns[relay])
     )
 
 
 @native_borrowing
-def _mix(value: int) -> int:
+def mix(value: int) -> int:
     """The SplitMix64 finaliser, less its lowest bit."""
     mixed = np.uint64(value)
     mixed = (mixed ^ (mixed >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)

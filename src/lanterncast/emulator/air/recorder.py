@@ -9,7 +9,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from lanterncast.emulator.air.air import lost_rows, sent_rows
+from lanterncast.emulator.air.air import backhaul_rows, lost_rows, sent_rows
 from lanterncast.emulator.air.air_messages import RECORDER, Played, Recorded
 from lanterncast.emulator.air.replica import Replica
 from lanterncast.model.mesh import Mesh
@@ -85,11 +85,12 @@ class _Recorder(Replica):
             )
         self._writer.sent.add(sent := sent_rows(districts))
         self._writer.lost.add(lost_rows(districts))
+        self._writer.backhaul.add(across := backhaul_rows(districts))
         self._next_frame = frame + 1
         self._writer.reached(frame + 1)
         self._collisions += sum(played.collisions for played in districts)
         if (frame + 1) % REPORT_EVERY_FRAMES == 0:
-            self._epoch = int(sent["epoch"].max(initial=self._epoch))
+            self._epoch = int(across["epoch"].max(initial=sent["epoch"].max(initial=self._epoch)))
             self.hub.send(Recorded(frame + 1, self._epoch, self._collisions, self._writer.trouble))
             self._collisions = 0
 

@@ -133,7 +133,7 @@ class Replica:
 
     def _as_told(self, played: messages.Played) -> messages.Played:
         if played.district in self._physics.recorders_districts:
-            played = replace(played, sent=b"", lost=b"")
+            played = replace(played, sent=b"", lost=b"", backhaul=b"")
         if self._physics.packs_borders:
             played = replace(played, borders={to: pack(data) for to, data in played.borders.items()})
         return played
@@ -230,5 +230,7 @@ class Replica:
                 self.air.forget(district)
             case messages.Cut(links, cut):
                 self.air.set_cut(links, cut)
-            case messages.Loss(rate, links, burst_ms, ways):
-                self.air.set_loss(rate, links, burst_ms, ways)
+            case messages.Loss(rate, links, burst_ms, ways, backhaul_ways):
+                self.air.set_loss(rate, links, burst_ms, ways, backhaul_ways)
+            case messages.Throttle(links, mbps):
+                self.air.throttle(links, mbps)

@@ -12,9 +12,8 @@ from msgspec import Struct, structs
 
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
-from lanterncast.model.mesh_file import mesh_json
+from lanterncast.model.mesh_file import load_mesh, mesh_json
 from lanterncast.model.scenario import Scenario, load_scenario, scenario_jsonl
-from lanterncast.model.stand_ins import load_mesh_to_run
 from lanterncast.tools.maps.nights.nights import ORDINARY_RELAYS, ROUGH_RELAYS, Night, generate_night
 from lanterncast.tools.maps.scenarios import KINDS, generate_scenario
 
@@ -113,7 +112,7 @@ class Run:
 
 def mesh_cases(paths: Sequence[Path], scenarios: Sequence[str], seconds: float) -> list[MeshCase]:
     """Each scenario is a file, or else a kind that `generate` knows. Every file must suit every mesh."""
-    meshes = {path: load_mesh_to_run(path) for path in paths}
+    meshes = {path: load_mesh(path) for path in paths}
     mesh_names = _distinct({path: mesh.name for path, mesh in meshes.items()})
     scenario_names = _distinct({Path(given): Path(given).name.removesuffix(".jsonl") for given in scenarios})
     cases = []

@@ -251,7 +251,7 @@ class Faults:
                 chain(self.order_client.inherited(), self.installer.works_at_launch() if is_launch else ())
             )
             if self.world.mesh.revisions != before.revisions:  # They may be running already.
-                self._apply(as_in_the_file(self.world.mesh, len(before.links)), _Pending())
+                self._apply(as_in_the_file(self.world.mesh, before), _Pending())
                 self._adopt(added := self.relays[len(before.relays) :])
                 self._settle(added, "it was running already")
                 removed = (orders.fallback or orders).goal_in(self.world.mesh).retired

@@ -7,7 +7,7 @@ outlast any restart, though no machine's folder changes.
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping
 
-from lanterncast.emulator.air.air_messages import Command, Cut, Grow, Loss
+from lanterncast.emulator.air.air_messages import Command, Cut, Grow, Loss, Throttle
 from lanterncast.emulator.faults.installer import Installer
 from lanterncast.emulator.faults.nodes import Node
 from lanterncast.emulator.machines.keeper_messages import Added
@@ -89,12 +89,27 @@ class Roofs:
 def on_the_links(action: Action) -> list[Command]:
     if action.do in ("cut", "mend"):
         return [Cut(action.links or (), action.do == "cut")]
-    return [Loss(action.rate, action.links, action.burst_ms, action.ways)] if action.do == "loss" else []
+    if action.do == "loss":
+        return [Loss(action.rate, action.links, action.burst_ms, action.ways, action.backhaul_ways)]
+    return [Throttle(action.links or (), action.mbps)] if action.do == "throttle" else []
 
 
-def as_in_the_file(mesh: Mesh, first: int = 0) -> list[Command]:
-    """Mends its links from this one on, and gives them its losses."""
-    links, ways = mesh.links[first:], defaultdict[float, list[Way]](list)
+def as_in_the_file(mesh: Mesh, since: Mesh | None = None) -> list[Command]:
+    """Mends its links, or those that it has gained `since` an earlier mesh, and gives them its losses."""
+    links, ways = mesh.links[len(since.links) if since else 0 :], defaultdict[float, list[Way]](list)
+    backhaul, across = (
+        mesh.backhaul[len(since.backhaul) if since else 0 :],
+        defaultdict[float, list[Way]](list),
+    )
+    for each in backhaul:
+        for way in (each.ends, each.ends[::-1]):
+            across[each.loss_from(way[0])].append(way)
+    names = tuple(each.name for each in backhaul)
     for way in (way for ends in links for way in (ends, ends[::-1])):
         ways[mesh.way_loss.get(way, 0)].append(way)
-    return [Cut(links, False), *(Loss(rate, None, ways=tuple(some)) for rate, some in ways.items())]
+    return [
+        Cut(links + names, False),
+        *(Loss(rate, None, ways=tuple(some)) for rate, some in ways.items()),
+        *(Loss(rate, None, backhaul_ways=tuple(some)) for rate, some in across.items()),
+        *[Throttle(names, None)] * bool(names),
+    ]

@@ -8,7 +8,7 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
 
-from lanterncast.emulator.air.air import Air, lost_rows, sent_rows, warm_up
+from lanterncast.emulator.air.air import Air, backhaul_rows, lost_rows, sent_rows, warm_up
 from lanterncast.emulator.air.air_messages import Played, join_borders
 from lanterncast.emulator.machines.misconfiguring import complaint
 from lanterncast.emulator.simulation.relay_groups import GroupProcess, Outcome, RelayGroup, Task
@@ -219,4 +219,5 @@ class Rooftops:
             self._due_frame = max(self._due_frame, *(row[0] for row in served))
         record.sent.add(sent_rows(played := self._played()))
         record.lost.add(lost_rows(played))
+        record.backhaul.add(backhaul_rows(played))
         record.reached(self.frame)

@@ -267,7 +267,10 @@ class Simulation:
             for index in self.world.point_ids:
                 self._place_viewers(index)
         elif action.do == "loss":
-            self._roofs.on_air(Air.set_loss, action.rate, action.links, action.burst_ms, action.ways)
+            ways = action.ways, action.backhaul_ways
+            self._roofs.on_air(Air.set_loss, action.rate, action.links, action.burst_ms, *ways)
+        elif action.do == "throttle":
+            self._roofs.on_air(Air.throttle, action.links or (), action.mbps)
         elif action.do in ("cut", "mend"):
             self._roofs.on_air(Air.set_cut, action.links or (), action.do == "cut")
         self.controllers.carry_out(action)

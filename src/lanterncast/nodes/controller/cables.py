@@ -11,10 +11,10 @@ from functools import lru_cache
 
 from msgspec import structs
 
-from lanterncast.model.mesh import Link, Mesh, link
+from lanterncast.model.mesh import Link, Mesh
 from lanterncast.model.plan import Plan
 from lanterncast.model.row import Row
-from lanterncast.model.score import received_layers
+from lanterncast.model.score import layers_passed, received_layers
 
 
 def cable(gateway: int) -> Link:
@@ -77,10 +77,11 @@ def _offers(
     """Whether the link is up, the layers on offer, the orphan and a neighbour that sends all that it does."""
     received = received_layers(fed, plan)
     return [
-        (link(orphan, near) not in down, layers, orphan, near)
+        (pair not in down, layers, orphan, near)
         for orphan in orphans
-        for near in fed.neighbours[orphan]
-        if (layers := min(received[near], len(plan.rows[near].slots))) >= max(1, len(plan.rows[orphan].slots))
+        for near, pair in fed.links_from[orphan]
+        if (layers := min(received[near], layers_passed(fed, plan, near, orphan)))
+        >= max(1, plan.rows[orphan].most_layers)
     ]
 
 

@@ -14,7 +14,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from lanterncast.model.lineage import descends_from
+from lanterncast.model.lineage import descends_from, links_since
 from lanterncast.model.plan import LOST_EPOCHS
 from lanterncast.model.reason import Change
 from lanterncast.model.standing_orders import Request, StandingOrders
@@ -212,7 +212,7 @@ class Controller:
             self.hear_stored(stored.orders)
         if self._leadership.standing and stored and (self.commit or self._policy.fits(stored)):
             mesh = self._installation.mesh
-            added = mesh.links[len(stored.orders.mesh_in(mesh).links) :]
+            added = links_since(mesh, stored.orders.mesh_in(mesh))
             self.beliefs.links.inherit(stored.down_links.union(added))
         if self.commit:
             self._decider.note_commit(self.commit)

@@ -17,6 +17,7 @@ import numpy as np
 from msgspec import structs
 from numpy.typing import NDArray
 
+from lanterncast.model.lineage import links_since
 from lanterncast.model.mesh import USABLE_LOSS, Link, Mesh
 from lanterncast.model.plan import Conditions, Plan
 from lanterncast.nodes.controller.cables import radio_links
@@ -96,7 +97,7 @@ class Improving:
     def take_mesh(self, mesh: Mesh) -> None:
         if mesh.uncabled != self._mesh.uncabled:  # Their trees have other roots.
             self._earlier, self._found = [], None
-        self._added |= dict.fromkeys(mesh.links[len(self._mesh.links) :])
+        self._added |= dict.fromkeys(links_since(mesh, self._mesh))
         self._mesh, self._asks, self._relays = mesh, Conditions.of(mesh).asks, _relays_of_points(mesh)
 
     def remember(self, commit: Commit) -> None:

@@ -15,11 +15,11 @@ import msgspec
 from msgspec import structs
 
 from lanterncast.model.alteration import with_revisions
+from lanterncast.model.backhaul import ACROSS
 from lanterncast.model.lineage import founding, installed_neighbours, revised, revisions_until
 from lanterncast.model.mesh import Mesh, Revisions
 from lanterncast.model.plan import Plan, padded
 from lanterncast.model.row import Row
-from lanterncast.model.stand_ins import refuse_backhaul
 from lanterncast.nodes.controller.lease_length import rescue_lease_frames
 from lanterncast.planner.rescue import rescue_plan
 from lanterncast.planner.room import extended, roomy_rescue, roomy_turns, with_lifelines
@@ -62,7 +62,7 @@ class Installation:
             rows=tuple((relay, row) for relay, (had, row) in pairs if row != had),
             rescuers=frozenset(r for way in mesh.revisions[-1].links for r in way if plan.rows[r].slots),
             crowded_out=frozenset(
-                relay for relay in whole.gateways if old.rescue and not plan.rows[relay].slots
+                relay for relay in whole.gateways if old.rescue and not plan.rows[relay].most_layers
             ),
         )
         return with_revisions(mesh, (*earlier, last))
@@ -79,7 +79,10 @@ class Installation:
             cycle_frames=self.turns.cycle_frames,
             turn=next(iter(rows[relay].turns), None),
             rescue_slots=next(iter(rows[relay].slots), ()),
-            rescuers=tuple(bool(rows[other].slots) for other in installed_neighbours(self.mesh, relay)),
+            rescuers=tuple(
+                bool(rows[n].slots if n < ACROSS else rows[relay].layers_to(n - ACROSS))
+                for n in installed_neighbours(self.mesh, relay)
+            ),
             birth_epoch=birth_epoch if revisions else 0,
         )
 
@@ -112,7 +115,6 @@ class Installation:
 
 def install(mesh: Mesh, turns: Turns | None = None) -> Installation:
     """`turns` are from a plan that may have been made elsewhere. Only the founders' count."""
-    refuse_backhaul(mesh)
     turns = turns and turns._replace(of_relay=turns.of_relay[: len(founding(mesh).relays)])
     return _install(founding(mesh), turns or roomy_turns(founding(mesh))).revised(mesh)
 

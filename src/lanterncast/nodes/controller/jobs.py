@@ -4,19 +4,23 @@ Invariant: the plan in every `PlanDone` keeps `model.rules`, and has the turns o
 """
 
 from itertools import accumulate
+from functools import partial
 
 from msgspec import Struct, structs
 
 from lanterncast.model.mesh import Layer, Mesh, Radio, Site
 from lanterncast.model.plan import Conditions, Plan, ladder_of, padded
+from lanterncast.model.row import Row
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import guarantee_rank
 from lanterncast.nodes.controller import cables
 from lanterncast.nodes.controller.darkness import LAST_RESCUE_S
 from lanterncast.nodes.controller.effects import PlanDone, PlanJob
-from lanterncast.nodes.controller.installation import install
 from lanterncast.nodes.controller.lease_length import lease_frames
+from lanterncast.nodes.controller.ported_jobs import installed_turns, on_ports
 from lanterncast.planner import work
+from lanterncast.planner.backhaul.outcome import outcome
+from lanterncast.planner.backhaul.planning import changed, refitted
 from lanterncast.planner.drains import as_leaves, silenced
 from lanterncast.planner.local import repair
 from lanterncast.planner.local.climb import STYLES
@@ -24,14 +28,12 @@ from lanterncast.planner.local.draft import Draft
 from lanterncast.planner.local.honour import honour
 from lanterncast.planner.local.improve import Found, improve, search, with_free_raises, with_raises
 from lanterncast.planner.local.judge import Judge
-from lanterncast.planner.local.outcome import outcome
 from lanterncast.planner.local.replan import for_guarantees
 from lanterncast.planner.methods import METHODS, Method
 from lanterncast.planner.own_scheduler import own_plan
 from lanterncast.planner.patch import patch
 from lanterncast.planner.quickening import quickened
 from lanterncast.planner.search import first_plan
-from lanterncast.planner.widening import widened
 from lanterncast.protocol.messages.cable import OVERDUE_S
 
 IMPROVE_STEPS = 200
@@ -72,7 +74,7 @@ def _as_grown(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> PlanDone:
 
     def fitted(plan: Plan) -> Plan:
         plan = cables.rerooted(mesh, padded(plan, mesh), conditions.down_links)
-        return widened(mesh, plan, as_leaves(mesh, conditions, plan), whole_layers=whole_layers)
+        return refitted(mesh, plan, conditions, whole_layers=whole_layers)
 
     start = fitted(job.plan) if job.outgrown else job.plan
     for breach in broken_rules(mesh, start) if job.outgrown else ():
@@ -82,7 +84,7 @@ def _as_grown(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> PlanDone:
     )
     if not job.outgrown:
         return structs.replace(done, job=job)
-    rows = sum(old.slots != new.slots for old, new in zip(job.plan.rows, done.plan.rows, strict=True))
+    rows = sum(map(_sends_otherwise, job.plan.rows, done.plan.rows))
     return structs.replace(done, job=job, gains=done.gains or rows > 0, rows=rows)
 
 
@@ -104,13 +106,23 @@ def _with_patch(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> PlanDone:
     if not job.dark:
         return done
     over = vet(
-        mesh, job, patch(mesh, done.plan, job.conditions, job.dark, urgent=job.urgent, unheard=job.unheard)
+        mesh,
+        job,
+        changed(
+            patch, mesh, done.plan, job.conditions, dark=job.dark, urgent=job.urgent, unheard=job.unheard
+        ),
     )
     return structs.replace(done, patched=over.plan, lease_frames=over.lease_frames)
 
 
 def _obey(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> PlanDone:
     """Plans round the drained relays. A repair then meets the guarantees, which improvements only keep."""
+    if mesh.backhaul and options.method in METHODS:
+        searches = options.method == "search"
+        run, whole_layers = partial(_obey, options=options), options.whole_layers or not searches
+        return on_ports(
+            run, vet, mesh, job, reserve=options.reserve, whole_layers=whole_layers, raises=searches
+        )
     drained = job.conditions.drained
     if not (job.orders.serial or drained or job.conditions.least_mbps):
         return _run(mesh, job, options)
@@ -176,7 +188,7 @@ def _search(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> Found:
 def _plan(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> Plan:
     running, conditions = job.plan, job.conditions
     if options.method not in METHODS:
-        turns, whole_layers = None if running else install(mesh).turns, options.whole_layers
+        turns, whole_layers = None if running else installed_turns(mesh), options.whole_layers
         return own_plan(options.method, mesh, conditions, running, whole_layers=whole_layers, turns=turns)
     whole_layers = options.whole_layers or options.method != "search"
     if running is None:
@@ -188,7 +200,7 @@ def _plan(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> Plan:
             seed=job.seed,
             reserve=options.reserve,
             method=options.method,
-            turns=install(mesh).turns,
+            turns=installed_turns(mesh),
             whole_layers=whole_layers,
         )
     if job.kind == "repair":
@@ -252,16 +264,20 @@ def vet(mesh: Mesh, job: PlanJob, plan: Plan) -> PlanDone:
     done = PlanDone(job, plan, lease, tuple(now.received.tolist()), now.floor_mbps, gains=False)
     if before is None or plan is before:
         return done
-    changed = [(old, new) for old, new in zip(before.rows, plan.rows, strict=True) if old is not new]
-    if plan.cycle_frames != before.cycle_frames or any(old.turns != new.turns for old, new in changed):
+    pairs = [(old, new) for old, new in zip(before.rows, plan.rows, strict=True) if old is not new]
+    if plan.cycle_frames != before.cycle_frames or any(old.turns != new.turns for old, new in pairs):
         raise BrokenPlan(f"{job.kind}: the control turns changed")
     then = outcome(mesh, before, job.conditions)
     return structs.replace(
         done,
         gains=bool((now.heard > then.heard).any()),
         losers=frozenset((now.used < then.used).nonzero()[0].tolist()),
-        rows=sum(old.slots != new.slots for old, new in changed),
+        rows=sum(_sends_otherwise(old, new) for old, new in pairs),
     )
+
+
+def _sends_otherwise(old: Row, new: Row) -> bool:
+    return old.slots != new.slots or old.backhaul != new.backhaul
 
 
 def warm_up() -> None:

@@ -3,7 +3,7 @@
 from collections import deque
 from collections.abc import Container, Set
 
-from lanterncast.model.mesh import Link, Mesh, link
+from lanterncast.model.mesh import Link, Mesh
 from lanterncast.nodes.controller.paths import Paths
 
 
@@ -22,18 +22,18 @@ def lifelines(
     will be reported. Next come those that flap, and last those that may still be down, which would be no
     news. The search covers only those whom the `sure` paths, with no doubtful link, do not reach.
     """
-    apart, parents = sure.apart, dict[int, int]()
-    todo, likely, flappers, last_resorts = (deque[tuple[int, int]]() for _ in range(4))
+    apart, parents = sure.apart, dict[int, tuple[int, Link]]()
+    todo, likely, flappers, last_resorts = (deque[tuple[int, int, Link]]() for _ in range(4))
 
     def go_on_from(relay: int) -> None:
-        for other in mesh.neighbours[relay]:
-            if other in apart and other not in parents and (pair := link(relay, other)) not in down:
+        for other, pair in mesh.links_from[relay]:
+            if other in apart and other not in parents and pair not in down:
                 if pair not in doubtful:
-                    todo.append((other, relay))
+                    todo.append((other, relay, pair))
                 elif pair in unreported or not dead.isdisjoint(pair):
-                    last_resorts.append((other, relay))
+                    last_resorts.append((other, relay, pair))
                 else:
-                    (flappers if pair in flapping else likely).append((other, relay))
+                    (flappers if pair in flapping else likely).append((other, relay, pair))
 
     if apart <= dead:
         return frozenset()
@@ -41,12 +41,12 @@ def lifelines(
     for relay in sure.nearest_first(edge):
         go_on_from(relay)
     while queue := todo or likely or flappers or last_resorts:
-        relay, parent = queue.popleft()
+        relay, parent, pair = queue.popleft()
         if relay not in parents:
-            parents[relay] = parent
+            parents[relay] = parent, pair
             go_on_from(relay)
     needed = parents.keys() - dead
     for relay in reversed(parents):
         if relay in needed:
-            needed.add(parents[relay])
-    return doubtful & {link(relay, parents[relay]) for relay in needed & parents.keys()}
+            needed.add(parents[relay][0])
+    return doubtful & {parents[relay][1] for relay in needed & parents.keys()}

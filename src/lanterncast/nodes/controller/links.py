@@ -15,16 +15,19 @@ but soon gives way wherever that link is all that joins a relay to a gateway. Fa
   link while bursts are about. Silence on an unusable link is no evidence that a relay is dead.
 - A link that fails alone and is soon back may be flapping, and is doubtful while its ends excuse silences.
 - Unusable or shunned links, and then doubtful ones, count as down unless nothing better reaches a relay.
+  Backhaul that is not usable is doubtful.
 """
 
 from collections.abc import Iterable, Set
 
-from lanterncast.model.lineage import neighbours_by_age
-from lanterncast.model.mesh import Link, Mesh, link
+from lanterncast.model.backhaul import ACROSS, is_backhaul
+from lanterncast.model.lineage import links_since, neighbours_by_age
+from lanterncast.model.mesh import Link, Mesh, link_to
 from lanterncast.nodes.controller.cables import cable, radio_links
 from lanterncast.nodes.controller.lifelines import lifelines
 from lanterncast.nodes.controller.losses import LinkLosses
 from lanterncast.nodes.controller.paths import Barred, Paths
+from lanterncast.nodes.controller.poor_backhaul import PoorBackhaul
 from lanterncast.nodes.relay.neighbours import NEWS_S, PATIENCE_S
 from lanterncast.protocol.messages.cable import PROMISE_S, LinksFact, LinkState
 
@@ -40,7 +43,7 @@ _UNSAID = -1, None
 
 class Links:
     def __init__(self, mesh: Mesh) -> None:
-        self.losses = LinkLosses(mesh)
+        self.losses, self._poor_backhaul = LinkLosses(mesh), PoorBackhaul(mesh)
         self.down: frozenset[Link] = frozenset()
         """Those that a plan must not use, as of the last `judge`. The same object until they change."""
         self.barred = Barred()
@@ -55,7 +58,7 @@ class Links:
         self._begin_paths(mesh)
         self._news_frames = mesh.radio.frames(NEWS_S)
         self._said: dict[tuple[int, int], tuple[int, LinkState | None]] = {}
-        """By listener and speaker: the frame of the latest report, and what it said."""
+        """By listener and its name for the speaker: the frame of the latest report, and what it said."""
         self._page_at: dict[tuple[int, int], int] = {}
         self._lost_at: dict[tuple[int, int], int] = {}
         """When a listener that had been hearing a speaker first said that it was not."""
@@ -128,20 +131,23 @@ class Links:
             said_at, before = self._said.get((listener, speaker), _UNSAID)
             if frame > said_at:  # Once the mesh has grown, old pages are read again for their new links.
                 self._said[listener, speaker] = frame, state
-                self.losses.measure((speaker, listener), state, frame)
+                losses = self.losses if speaker < ACROSS else self._poor_backhaul
+                losses.measure((speaker, listener), state, frame)
                 if not _is_down(state):
                     if self._lost_at.pop((listener, speaker), None) is not None and state:
-                        self.sign_of_life(speaker, frame)
+                        self.sign_of_life(speaker % ACROSS, frame)
                 elif before and not _is_down(before):
                     self._lost_at[listener, speaker] = frame
-                self._weigh(link(listener, speaker))
+                self._weigh(link_to(listener, speaker))
 
     def take_mesh(self, mesh: Mesh) -> None:
         """Doubts the links that it adds until there is a report about them, as their roofs may be off."""
         has_grown = (len(mesh.relays), len(mesh.links)) != (len(self._mesh.relays), len(self._mesh.links))
+        has_grown |= len(mesh.backhaul) != len(self._mesh.backhaul)
+        self._poor_backhaul.take_mesh(mesh)
         if has_grown or mesh.way_loss != self._mesh.way_loss:
             self.losses.take_mesh(mesh)
-            self._inherited.update(mesh.links[len(self._mesh.links) :])
+            self._inherited.update(links_since(mesh, self._mesh))
             self._alive_at += [-1] * (len(mesh.relays) - len(self._alive_at))
             self._listed, self._page_at, self._review_at = neighbours_by_age(mesh), {}, 0
         if mesh.gateways != self._mesh.gateways:  # Other links may now be lifelines.
@@ -170,7 +176,7 @@ class Links:
         starving: bool = False,
         dark: Set[int] = frozenset(),
     ) -> None:
-        if self.losses.review(frame, hurried=starving, dark=dark):
+        if self.losses.review(frame, hurried=starving, dark=dark) | self._poor_backhaul.review(frame, dark):
             self._review_at = 0
         before, self._gateways = self._gateways, (silent_gateways, unfed_gateways)
         if before != self._gateways or (self._review_at is not None and frame >= self._review_at):
@@ -204,6 +210,7 @@ class Links:
         down |= mesh.links_at(silent_gateways - on_air) | set(map(cable, on_air))
         self.reported = frozenset(down)
         doubtful = (self._inherited | self._flapping_until.keys() | mesh.links_at(verdicts)) - down
+        doubtful |= self._poor_backhaul.links - down
         lossy, choices = self.losses.avoided, self._choices(down, doubtful)
         broken = down | doubtful
         if doubtful:
@@ -231,16 +238,17 @@ class Links:
     def _on_air(self, frame: int, down: set[Link]) -> set[int]:
         """The silent gateways that no neighbour has lost, and that one which can report still hears."""
         silent = {g: since for g, since in self._silent_since.items() if frame >= since + self._news_frames}
-        for (_, relay), at in self._lost_at.items() if silent else ():
+        for (_, speaker), at in self._lost_at.items() if silent else ():
+            relay = speaker % ACROSS
             if relay in silent and at > max(silent[relay] - self._news_frames, self._alive_at[relay]):
                 del silent[relay]
         if not silent:
             return set()
         mute = self._silent_since.keys() | self._presumed_since.keys()
         apart = self._by_heard_relays.follow(down, mute).apart
-        ways = ((near, g) for g in silent for near in self._mesh.neighbours[g] if link(near, g) not in down)
-        heard = (way for way in ways if self._said.get(way, _UNSAID)[1])
-        return {gateway for near, gateway in heard if near not in apart and near not in mute}
+        ways = (way for pair in self._mesh.links_at(silent) - down for way in _hearings(pair))
+        heard = ((near, far % ACROSS) for near, far in ways if self._said.get((near, far), _UNSAID)[1])
+        return {far for near, far in heard if far in silent and near not in apart and near not in mute}
 
     def _doubt_stale_reports(self, frame: int) -> None:
         """Nobody can take back a report from inside a district that has since been cut off."""
@@ -249,15 +257,16 @@ class Links:
             if max(self._alive_at[relay] for relay in pair) < heard_by:
                 del self._reported_down[pair]
                 self._inherited.add(pair)
-                for way in self._said.keys() & {pair, pair[::-1]}:
+                for way in self._said.keys() & _hearings(pair):
                     self._said[way] = self._said[way][0], None
 
     def _ends(self, pair: Link) -> list[tuple[int, LinkState]]:
-        reports = (self._said.get(way, _UNSAID) for way in (pair, pair[::-1]))
+        reports = (self._said.get(way, _UNSAID) for way in _hearings(pair))
         return [(frame, state) for frame, state in reports if state]
 
     def _weigh(self, pair: Link) -> None:
-        one, other = self._said.get(pair, _UNSAID)[1], self._said.get(pair[::-1], _UNSAID)[1]
+        there, back = _hearings(pair)
+        one, other = self._said.get(there, _UNSAID)[1], self._said.get(back, _UNSAID)[1]
         if not (_is_down(one) or _is_down(other) or pair in self._reported_down or pair in self._inherited):
             return
         ends = self._ends(pair)
@@ -284,18 +293,24 @@ class Links:
                 self._wary_until = until
 
     def _lost_relays(self) -> list[int]:
-        alive_at, witnesses = self._alive_at, dict[int, list[int]]()
+        alive_at, witnesses = self._alive_at, dict[int, list[Link]]()
         for (listener, speaker), at in self._lost_at.items():
-            if at > alive_at[speaker]:
-                witnesses.setdefault(speaker, []).append(listener)
+            if at > alive_at[speaker % ACROSS]:
+                witnesses.setdefault(speaker % ACROSS, []).append(link_to(listener, speaker))
         no_sign = Barred(self._mesh.retired_links, self.losses.unusable)
         return [
             relay
-            for relay, listeners in witnesses.items()
-            if len(listeners) >= WITNESSES
-            and sum(link(near, relay) not in no_sign for near in listeners) >= WITNESSES
+            for relay, lost in witnesses.items()
+            if len(lost) >= WITNESSES
+            and sum(pair not in no_sign for pair in lost) >= WITNESSES
             and not self._mesh.relays[relay].gateway
         ]
+
+
+def _hearings(pair: Link) -> tuple[tuple[int, int], tuple[int, int]]:
+    """Each end of a link of either kind, with its name for the other."""
+    a, b = pair
+    return ((a, b + ACROSS), (b, a + ACROSS)) if is_backhaul(pair) else (pair, (b, a))
 
 
 def _is_down(state: LinkState | None) -> bool:

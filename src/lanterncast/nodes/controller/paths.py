@@ -13,13 +13,15 @@ from dataclasses import dataclass
 from heapq import heapify, heappop, heappush
 from weakref import WeakKeyDictionary
 
-from lanterncast.model.mesh import Link, Mesh, link
+from lanterncast.model.mesh import Link, Mesh
 from lanterncast.nodes.controller.cables import cable
 
 APART = 1 << 29
 """The hops of a relay that no path reaches."""
 AFRESH_SHARE = 0.5
 """If a change touches so many of the relays, a search from the gateways is quicker."""
+ON_AIR, EVERYWHERE = 1, 2
+"""Where a leaf passes nothing on."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -41,16 +43,17 @@ class Barred:
 
 
 class _Graph:
-    """A mesh's links by number. A gateway's cable has one too, and all backhaul links share the last."""
+    """A mesh's links by number. A gateway's cable has one too, and backhaul links come last."""
 
     def __init__(self, mesh: Mesh) -> None:
-        self.numbers = {pair: n for n, pair in enumerate((*mesh.links, *map(cable, mesh.gateways)))}
+        names = *mesh.links, *map(cable, mesh.gateways), *(each.name for each in mesh.backhaul)
+        self.numbers = {pair: n for n, pair in enumerate(names)}
+        self.stopped_by = bytes(
+            [ON_AIR] * (len(names) - len(mesh.backhaul)) + [EVERYWHERE] * len(mesh.backhaul)
+        )
+        """By link: the least kind of leaf that sends nothing on it."""
         self.cables = {gateway: self.numbers[cable(gateway)] for gateway in mesh.gateways}
-        self.ways = [
-            [(near, self.numbers[link(relay, near)]) for near in nears]
-            + [(far, len(self.numbers)) for far in mesh.backhaul_at.get(relay, ())]
-            for relay, nears in enumerate(mesh.neighbours)
-        ]
+        self.ways = [[(near, self.numbers[pair]) for near, pair in links] for links in mesh.links_from]
         self.relays = frozenset(range(len(mesh.relays)))
 
 
@@ -66,8 +69,8 @@ class Paths:
         self.apart = graph.relays
         """Those that no path reaches. The same object until they change, as is `joined`."""
         self._joined: frozenset[int] | None = None
-        self._barred, self._leaves = Barred(), frozenset[int]()
-        self._is_cut, self._is_leaf = bytearray(len(graph.numbers) + 1), bytearray(len(mesh.relays))
+        self._barred, self._leaves, self._wired = Barred(), frozenset[int](), frozenset[int]()
+        self._is_cut, self._is_leaf = bytearray(len(graph.numbers)), bytearray(len(mesh.relays))
         self._is_new = True
 
     @property
@@ -76,18 +79,24 @@ class Paths:
             self._joined = self._graph.relays - self.apart
         return self._joined
 
-    def follow(self, barred: Barred | Set[Link], leaves: Set[int] = frozenset()) -> "Paths":
-        """No path leads through the `leaves`. A gateway whose cable is barred is an ordinary relay."""
+    def follow(
+        self, barred: Barred | Set[Link], leaves: Set[int] = frozenset(), wired: frozenset[int] = frozenset()
+    ) -> "Paths":
+        """No path leads on from the `leaves`, except by backhaul from those that are `wired`.
+
+        A gateway whose cable is barred is an ordinary relay.
+        """
         barred = barred if isinstance(barred, Barred) else Barred(frozenset(barred))
         graph, leaves, touched = self._graph, frozenset(leaves), set[int]()
         for pair in barred.changes_since(self._barred):
             if (number := graph.numbers.get(pair)) is not None:
                 self._is_cut[number] ^= 1
                 touched.update(pair)
-        for relay in () if leaves is self._leaves else (leaves ^ self._leaves) & graph.relays:
-            self._is_leaf[relay] ^= 1
+        turned = frozenset() if leaves is self._leaves else leaves ^ self._leaves
+        for relay in (turned if wired is self._wired else turned | wired ^ self._wired) & graph.relays:
+            self._is_leaf[relay] = (relay in leaves) * (ON_AIR if relay in wired else EVERYWHERE)
             touched.update(near for near, _ in graph.ways[relay])
-        self._barred, self._leaves = barred, leaves
+        self._barred, self._leaves, self._wired = barred, leaves, wired
         if self._is_new or len(touched) > AFRESH_SHARE * len(self.hops):
             self.hops, self._is_new = [APART] * len(self.hops), False
             self._spread(graph.cables)
@@ -104,7 +113,8 @@ class Paths:
         hops, feeds, todo = self.hops, {relay: list[int]() for relay in relays}, list(relays)
         for relay in todo:
             for near, number in self._graph.ways[relay]:
-                if hops[near] + 1 == hops[relay] and not (self._is_cut[number] or self._is_leaf[near]):
+                is_open = not self._is_cut[number] and self._is_leaf[near] < self._graph.stopped_by[number]
+                if hops[near] + 1 == hops[relay] and is_open:
                     if near not in feeds:
                         todo.append(near)
                     feeds.setdefault(near, []).append(relay)
@@ -120,7 +130,7 @@ class Paths:
         if (number := self._graph.cables.get(relay)) is not None and not is_cut[number]:
             return 0
         for near, number in self._graph.ways[relay]:
-            if hops[near] < best and not (is_cut[number] or is_leaf[near]):
+            if hops[near] < best and not is_cut[number] and is_leaf[near] < self._graph.stopped_by[number]:
                 best = hops[near]
         return best + 1
 
@@ -151,9 +161,9 @@ class Paths:
             offer, relay = heappop(offers)
             if offer == hops[relay]:
                 moved.append(relay)
-                offer += 1
-                for near, number in () if self._is_leaf[relay] else ways[relay]:
-                    if offer < hops[near] and not is_cut[number]:
+                offer, leaf = offer + 1, self._is_leaf[relay]
+                for near, number in () if leaf == EVERYWHERE else ways[relay]:
+                    if offer < hops[near] and not is_cut[number] and leaf < self._graph.stopped_by[number]:
                         hops[near] = offer
                         heappush(offers, (offer, near))
         return moved

@@ -5,7 +5,7 @@ from collections.abc import Set
 from functools import partial
 from typing import NamedTuple
 
-from lanterncast.model.mesh import USABLE_LOSS, Link, Losses, Mesh, link
+from lanterncast.model.mesh import USABLE_LOSS, Link, Losses, Mesh
 from lanterncast.model.plan import Plan
 from lanterncast.model.row import Row
 from lanterncast.nodes.controller.beliefs import Beliefs
@@ -20,6 +20,8 @@ class _Roles(NamedTuple):
     rows: tuple[Row, ...]
     drained: frozenset[int]
     listeners: frozenset[int]
+    wired: frozenset[int]
+    """Those that send on backhaul."""
 
 
 def _is_crowded(mesh: Mesh, joined: Set[int], rescue: Plan | None) -> bool:
@@ -65,7 +67,7 @@ class Reach:
         """By the question that each answers."""
         self._in_mesh = self._paths["reachable"].follow(Barred()).joined
         self._useful = frozenset(
-            r for r, points in enumerate(mesh.access_points_at) if points or len(mesh.neighbours[r]) > 1
+            r for r, points in enumerate(mesh.access_points_at) if points or len(mesh.joined_to[r]) > 1
         )
         self._owed_for: Set[int] | None = None
         self._known_weak = frozenset(pair for pair, rate in mesh.link_loss if rate > USABLE_LOSS)
@@ -168,10 +170,10 @@ class Reach:
     def depth(self, district: Set[int]) -> int:
         """The hops from the relays outside it to its farthest."""
         inside, broken, depth = set(district), self._beliefs.links.broken, -1
-        front = {near for relay in inside for near in self._mesh.neighbours[relay]} & self.reachable - inside
+        front = {near for relay in inside for near in self._mesh.joined_to[relay]} & self.reachable - inside
         while front:
-            ways = ((relay, near) for relay in front for near in self._mesh.neighbours[relay])
-            front = {near for relay, near in ways if near in inside and link(relay, near) not in broken}
+            ways = (way for relay in front for way in self._mesh.links_from[relay])
+            front = {near for near, pair in ways if near in inside and pair not in broken}
             inside, depth = inside - front, depth + 1
         return depth
 
@@ -188,13 +190,14 @@ class Reach:
 
     def unfed(self, relays: Set[int], plan: Plan, down: Barred | Set[Link], question: str = "") -> Set[int]:
         """A `question` that is asked in frame after frame has a name, so that it keeps its own paths."""
-        silent = self._roles_in(plan).listeners
+        *_, silent, wired = self._roles_in(plan)
         silent = silent if self._drained <= silent else silent | self._drained
-        return self._paths[question].follow(down, silent).apart & relays
+        return self._paths[question].follow(down, silent, wired and wired - self._drained).apart & relays
 
     def _roles_in(self, plan: Plan) -> _Roles:
         if not (roles := next((each for each in self._roles if each.rows is plan.rows), None)):
             listeners = frozenset(relay for relay, row in enumerate(plan.rows) if not row.slots)
-            roles = _Roles(plan.rows, plan.drained, listeners)
+            wired = frozenset(r for r in self._mesh.backhaul_at if r in listeners and plan.rows[r].backhaul)
+            roles = _Roles(plan.rows, plan.drained, listeners, wired)
         self._roles = [roles, *(each for each in self._roles if each is not roles)][:KEPT_PLANS]
         return roles

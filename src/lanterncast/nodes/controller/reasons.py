@@ -11,7 +11,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from lanterncast.model.mesh import Link, Mesh, link
+from lanterncast.model.lineage import links_since
+from lanterncast.model.mesh import Link, Mesh
 from lanterncast.model.plan import Conditions, ladder_of
 from lanterncast.model.reason import Change, Kind, Reason
 from lanterncast.model.score import rate_table
@@ -124,18 +125,18 @@ def _orders(mesh: Mesh, before: StandingOrders, now: StandingOrders) -> Iterator
 def _links(
     mesh: Mesh, running: Commit, down: Set[Link], passed_over: Set[Link] = frozenset()
 ) -> Iterator[Change]:
-    added = mesh.links[len(running.orders.mesh_in(mesh).links) :]  # They are down until they are heard.
+    added = links_since(mesh, running.orders.mesh_in(mesh))  # They are down until they are heard.
     yield from _of_links(mesh, "failure", down - running.down_links.union(added, passed_over), down)
     yield from _of_links(mesh, "recovery", running.down_links - down - passed_over, running.down_links)
 
 
 def _of_links(mesh: Mesh, kind: Kind, links: Set[Link], down: Set[Link]) -> Iterator[Change]:
     """A relay with several links, all of them down, is named in their place."""
-    links = {ends for ends in links if ends[1] < len(mesh.relays)} - mesh.retired_links
+    links = {ends for ends in links if max(ends) < len(mesh.relays)} - mesh.retired_links
     whole = {
         relay
         for relay in {relay for ends in links for relay in ends}
-        if len(near := mesh.neighbours[relay]) > 1 and all(link(relay, other) in down for other in near)
+        if len(own := mesh.links_at([relay])) > 1 and own <= down
     }
     yield from _of_relays(kind, _names(mesh, whole))
     rest = [ends for ends in links if whole.isdisjoint(ends)]

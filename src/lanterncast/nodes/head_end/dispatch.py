@@ -12,7 +12,7 @@ from collections.abc import Mapping, Sequence
 from functools import reduce
 from operator import or_
 
-from lanterncast.model.lineage import neighbours_by_age
+from lanterncast.model.lineage import links_since, neighbours_by_age
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Plan, children_of, padded
 from lanterncast.protocol.mac.radio import EVERY_WARD, FLOOD_HEAD, FLOOD_POSITIONS, FLOODS, WARD_BITS
@@ -123,7 +123,7 @@ class Dispatch:
         gained = len(mesh.relays) - len(self._rows)
         self._rows += [EMPTY_ROW] * gained
         self._changed += [epoch] * gained
-        for a, b in mesh.links[len(self._mesh.links) :]:
+        for a, b in links_since(mesh, self._mesh):
             self._changed[a] = self._changed[b] = epoch
         self._mesh, self._wards, self._entered = mesh, assign_wards(mesh), None
         self._pages = pages_of(mesh, self._wards)
@@ -187,7 +187,7 @@ class Dispatch:
         if not self._corridors:
             self._corridors = [1 << ward % WARD_BITS for ward in range(len(self._pages))]
             trees = (children_of(padded(plan, self._mesh)) for plan in self._announced)
-            for children in (*trees, self._mesh.neighbours):
+            for children in (*trees, self._mesh.joined_to):
                 self._widen_corridors(children)
         return reduce(or_, self._corridors[low // PAGE_KEYS : (high - 1) // PAGE_KEYS + 1])
 

@@ -358,7 +358,7 @@ class HeadEnd:
         if commit.mesh_fingerprint != last.mesh_fingerprint:
             return False
         same_slots = all(
-            new == old or not (new.slots or old.slots)
+            new == old or not (new.most_layers or old.most_layers)
             for new, old in zip(commit.plan.rows, last.plan.rows, strict=True)
         )
         return same_slots and commit.plan.ladder == last.plan.ladder

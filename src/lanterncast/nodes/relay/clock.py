@@ -117,3 +117,33 @@ class Clock:
         since_ns = abs(true_ns - self._anchor_ns) or 1
         own_ns = self._own_ns + since_ns * (self._own_rate + since_ns * WANDER_BOUND / 2e9)
         return in_quadrature(self._copied_ns + since_ns * self._copied_rate, own_ns)
+
+
+class FrameClock(Clock):
+    """The clock of a relay that has only backhaul. It cannot collide, so it needs only the frame's number.
+
+    A reading can only be late, by however long its packets have queued. So the clock runs as slowly as any
+    oscillator could, and takes each reading that is ahead of it.
+    """
+
+    def __init__(self, radio: Radio) -> None:
+        super().__init__(radio, exact=False)
+        self.rate_bound = self.steps_per_frame = 0.0
+        self._is_set = False
+
+    def let_go(self, true_ns: int) -> None:
+        self._anchor_ns, self._is_set = true_ns, True
+
+    def frame_at(self, local_ns: int) -> int:
+        return round(self._earliest_ns(float(local_ns)) / self._frame_ns)
+
+    def steps_before(self, frame: int) -> float:
+        return 0.0
+
+    def hear(self, true_ns: int, local_ns: float, own_ns: float, bound_steps: int) -> None:
+        if not self._is_set or true_ns > self._earliest_ns(local_ns):
+            self._anchor_ns, self._offset_ns, self._is_set = true_ns, local_ns - true_ns, True
+
+    def _earliest_ns(self, local_ns: float) -> float:
+        since_ns = local_ns - self._offset_ns - self._anchor_ns
+        return self._anchor_ns + since_ns - abs(since_ns) * FASTEST_DRIFT

@@ -18,7 +18,7 @@ class RelayConfig:
     asks: tuple[int, ...]
     """What each of its access points asks for while it has no viewers."""
     neighbours: tuple[int, ...]
-    """Those that it was installed with. Its rows name any later ones."""
+    """Those that it was installed with. Its rows name any later ones. Backhaul adds `ACROSS` to them."""
     delay_s: float = DELAY_S
     discipline: bool = True
     """False leaves the clock uncorrected, to show that it then collides."""

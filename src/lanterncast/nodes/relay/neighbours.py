@@ -19,6 +19,7 @@ route needs no tree and soon mends itself. To prefer clean links would make loop
 import math
 from collections.abc import Callable, Sequence
 
+from lanterncast.model.backhaul import ACROSS
 from lanterncast.model.mesh import WEAK_LOSS, Radio
 from lanterncast.nodes.relay.link_loss import SILENT_BEATS, LinkLoss, beats_at
 from lanterncast.protocol.mac.radio import HEARD, NOBODY, SHUNNED, STALE
@@ -191,7 +192,7 @@ class Neighbours:
             self._review(frame)
         self.idle.clear()
         for place, link in enumerate(self._links):
-            if link.stale_frame and link.up and self._is_deaf(link, cycle_frames):
+            if link.stale_frame and link.up and self._is_deaf(link, self.relays[place], cycle_frames):
                 link.is_deaf = True
                 self._bury(place, link)
             silent_frames = frame - link.heard_frame
@@ -215,8 +216,10 @@ class Neighbours:
             if due <= frame and (link.up or link.due_frame <= frame):
                 self._bury(place, link)
 
-    def _is_deaf(self, link: _Link, cycle_frames: int) -> bool:
+    def _is_deaf(self, link: _Link, relay: int, cycle_frames: int) -> bool:
         """Whether it has missed more of this relay's frames of video, or of its turns, than loss explains."""
+        if relay >= ACROSS:  # It is sent a stamp in every frame.
+            return self._stale_frames(link, self._excused_frame) >= DEAF_BEATS
         turns = self._stale_frames(link, self._excused_frame) // cycle_frames
         return self._stale_frames(link, self._streaming_frame) >= DEAF_BEATS or turns > max(
             link.beats, self._worst_beats

@@ -1,7 +1,7 @@
 """A relay: from what its radio heard to what its radio does next.
 
 It starts knowing only its `RelayConfig`, and keeps nothing on disk. Time, the slot table and leases all come
-over the air; only a gateway has a cable as well.
+from its neighbours, over the air or on backhaul; only a gateway has a cable as well.
 
 Invariant: it sends only once a stamp has shown that its site configuration is this city's (`stamps`), while
 its clock is within half the guard (`clock`) and its epoch cannot have fallen (`leases`); and in stream slots
@@ -15,12 +15,14 @@ from typing import Literal
 
 from msgspec.structs import replace
 
+from lanterncast.model.backhaul import ACROSS
 from lanterncast.nodes.relay.clock import BOUND_STEPS
 from lanterncast.nodes.relay.clock_rate import pack_rate
 from lanterncast.nodes.relay.collector import Collector
 from lanterncast.nodes.relay.config import RelayConfig
 from lanterncast.nodes.relay.link_loss import SILENT_BEATS
 from lanterncast.nodes.relay.neighbours import JOIN_FRAMES, Neighbours
+from lanterncast.nodes.relay.outlets import Outlets
 from lanterncast.nodes.relay.reports import Reports
 from lanterncast.nodes.relay.shedding import CLEAN_LOSS
 from lanterncast.nodes.relay.streams import Flow, Streams
@@ -42,7 +44,7 @@ from lanterncast.protocol.mac.radio import (
 )
 from lanterncast.protocol.messages.cable import PROMISE_S, Claim, Feed, Notice, Report, Stamp
 from lanterncast.protocol.messages.leases import Leases
-from lanterncast.protocol.messages.notes import CHUNK, WANT_ROWS
+from lanterncast.protocol.messages.notes import CHUNK, OVERRUN, WANT_ROWS
 from lanterncast.protocol.messages.stamps import (
     UNKNOWN,
     clears,
@@ -89,7 +91,7 @@ class Relay:
         self._time = Timekeeping(
             radio, exact=config.gateway or not config.discipline, lateness_ns=config.lateness_ns
         )
-        self.clock = self._time.clock
+        self.clock, self._time_event = self._time.clock, 0
         self._outbox: list[bytes] = []
         self._leases: Leases | None = None
         """Made in the first frame whose number is sure, which stands for the frame of the boot."""
@@ -97,6 +99,7 @@ class Relay:
         self._table = self._timetable.table
         self._sync = TableSync(self._table, self._outbox, gateway=config.gateway)
         self._neighbours = Neighbours(radio, config.neighbours)
+        self._outlets = Outlets(config, self._outbox)
         self._reports = Reports(radio, config.index, self._neighbours, config.asks, layer_count)
         self._streams = Streams(config, self._outbox, self._reports.asks)
         self.pictures, self._naps = self._streams.pictures, self._streams.naps
@@ -148,6 +151,9 @@ class Relay:
         heard = inbox[at : at + heard_count * HEARD.size]
         if self.is_gateway != (self.config.gateway != bool(events & mac.RECABLED)):
             self._change_cable()
+        if self._time_event != events & (mac.TIMED | mac.UNTIMED):
+            self._time_event = events & (mac.TIMED | mac.UNTIMED)
+            self._keep_time_afresh()
         if new_stamp := stamp > self._stamp[0] or (stamp == self._stamp[0] and stamp_rest > self._stamp[1]):
             self.misconfigured |= not is_sealed_by(stamp_rest, self._sealed_with)
         if heard and not self.clock.exact:
@@ -160,6 +166,8 @@ class Relay:
             self._lose_touch()
             self._neighbours.deaf_until = frame
         self._neighbours.hear(heard, frame)
+        if self._time_event:
+            self._outlets.hear(heard, frame)
         if new_stamp:
             self._stamp, self._stamp_frame = (stamp, stamp_rest), frame
             if overtaken:  # Only an overtaken stamp says when its epoch starts.
@@ -228,13 +236,18 @@ class Relay:
         self._collector = _collector_for(config) if gateway else None
         self._feeds.clear()
         self._fed_frame = self._feeders_frame = 0
-        if gateway or self._leases is None:
-            exact = gateway or not config.discipline
-            self._time = Timekeeping(config.radio, exact=exact, lateness_ns=config.lateness_ns)
-            self.clock, self._boot_ns = self._time.clock, None
-        elif config.discipline:
+        if gateway or self._leases is None or self._time_event:
+            self._keep_time_afresh()
+        if not gateway and self._leases is not None and config.discipline and self._time_event != mac.TIMED:
             self.clock.let_go(self.frame * config.radio.frame_ns)
+            self._time.dated = True
         self._reports.start_afresh(self.frame)
+
+    def _keep_time_afresh(self) -> None:
+        config, on_air = self.config, self._time_event != mac.UNTIMED
+        exact = self.is_gateway or self._time_event == mac.TIMED or not config.discipline
+        self._time = Timekeeping(config.radio, exact=exact, lateness_ns=config.lateness_ns, on_air=on_air)
+        self.clock, self._boot_ns = self._time.clock, None
 
     def _begin(self, local_ns: int, *, stamped: bool) -> Leases | None:
         """Nothing is done until the time is known, and a stamp has come to check the configuration by."""
@@ -278,6 +291,10 @@ class Relay:
             start, at = at + RUN.size, at + RUN.size + size
             if route == VIDEO:
                 self.pictures.push(kind, seq, inbox, start, at)
+            elif route == mac.OUTLET:
+                self._outlets.note_waiting(seq, inbox[start:at])
+            elif kind == OVERRUN:
+                self._outlets.hear_overrun(inbox[start:at], self.frame)
             elif kind == CHUNK:
                 self._sync.hear_chunk(route, inbox[start:at])
                 self._row_is_stale = True
@@ -293,8 +310,8 @@ class Relay:
         if self._row_is_stale or leases.epoch != timetable.epoch or leases.stamp.epoch != timetable.coming:
             self._use_timetable(leases)
         pulse = due if gateway else pulse_of(self._stamp[1])
-        turn = timetable.turn
-        if turn is None or not self._time.may_send(due, pulse):
+        turn, is_wired = timetable.turn, timetable.is_born and not self._outlets.is_empty
+        if (turn is None and not is_wired) or not self._time.may_send(due, pulse):
             self._lose_touch()
             frames = 1 if self.is_gateway or not leases.epoch else streams.longest_nap_frames(self.frame)
             self._wake_frame = due + frames
@@ -304,14 +321,18 @@ class Relay:
             self._joined = timetable.rescuing or not self._sync.sending or due >= self._join_frame
         slots = timetable.packed_slots if lease_left or leases.stamp.epoch == leases.epoch else b""
         streaming = bool(slots and lease_left)
-        turn_wait = (turn[0] - due) % site.cycle_frames
+        turn_wait = mac.NO_TURN if turn is None else (turn[0] - due) % site.cycle_frames
         stamp = (0, 0)
         if gateway:
             is_blind = self._has_drains and self._fed_epoch < leases.stamp.epoch  # It came by radio.
             stamp = pack_stamp(leases.stamp, due, self._sealed_with, UNKNOWN if is_blind else self._notice)
             self._stamp_frame = self.frame
-        self._speak(streaming=streaming, soon=streaming or not turn_wait, backlogs=backlogs)
-        stand = (self._send if slots else self._listen)(due, leases, lease_left, turn_wait)
+        self._speak(streaming=streaming, soon=streaming or is_wired or not turn_wait, backlogs=backlogs)
+        stand = (self._send if slots or is_wired else self._listen)(due, leases, lease_left, turn_wait)
+        may_stream = self._joined and not (self._has_drains and timetable.may_be_drained)
+        if is_wired:
+            stand.flags *= bool(slots)
+            self._outbox.append(self._outlets.items(may_stream))
         if self._feeders_frame <= self.frame or neighbours.turned:
             self._choose_feeders()
         self._wake_frame = due + stand.frames
@@ -320,7 +341,7 @@ class Relay:
             *Order(
                 frames=stand.frames,
                 wake_on=stand.wake_on | mac.ON_CALL | mac.ON_TABLE * bool(timetable.lacking),
-                layers=streams.sent * (self._joined and not (self._has_drains and timetable.may_be_drained)),
+                layers=streams.sent * may_stream,
                 next_hop=site.relay if gateway else neighbours.next_hop,
                 start_ns=start_ns,
                 length_ns=length_ns,
@@ -331,7 +352,7 @@ class Relay:
                 bound=math.ceil(stand.steps),
                 rate=rate,
                 rate_bound=rate_bound,
-                turn_slot=turn[1],
+                turn_slot=0 if turn is None else turn[1],
                 turn_wait=turn_wait,
                 cycle=site.cycle_frames,
                 slot_count=len(slots) // SLOT.size,
@@ -388,6 +409,8 @@ class Relay:
         """
         clock, flags = self.clock, 0
         frames = 1 if self.is_gateway else min(self._naps.troubled, lease_left or turn_wait or 1)
+        if not lease_left and leases.stamp.epoch > leases.epoch:  # Its outlets are to switch on time.
+            frames = min(frames, max(1, leases.stamp.start - due))
         spare, growth = BOUND_STEPS - clock.steps_before(due + 1), clock.steps_per_frame
         share = spare / (3 * self._timetable.hops)
         by_clock = int(min(share / growth if growth else math.inf, mac.MAX_ORDER_FRAMES))
@@ -460,6 +483,9 @@ class Relay:
                 timetable.amendment.neighbours, due_frame + SILENT_BEATS * self.config.site.cycle_frames
             )
             self._reports.note_neighbours()
+            self._outlets.add(timetable.amendment.neighbours)
+        self._outlets.use(timetable.backhaul)
+        self._streams.across = max(timetable.backhaul.values(), default=0)
         self._streams.use(timetable.slots, timetable.kept)
         self._feeders_frame = 0
         if switched and timetable.rescuing:
@@ -478,7 +504,8 @@ class Relay:
             heard = [neighbours.next_hop]  # Any other may have no way to the video but through this relay.
         senders = {other: (timetable.layers_of(other), neighbours.loss_of(other)) for other in heard}
         self._streams.steadiness.guaranteed_layers = self._table.guaranteed_layers
-        self._streams.choose_feeders(senders, (timetable.parent, neighbours.next_hop), neighbours.unusable())
+        upstream = timetable.parent + ACROSS, timetable.parent, neighbours.next_hop
+        self._streams.choose_feeders(senders, upstream, neighbours.unusable())
         if fed:
             self.pictures.expected = len(self.config.layers)
 

@@ -7,6 +7,7 @@ cannot help, other senders overhear the requests and do.
 
 from collections.abc import Sequence
 
+from lanterncast.model.backhaul import ACROSS
 from lanterncast.model.mesh import MAX_LAYERS, USABLE_LOSS, WEAK_LOSS
 from lanterncast.nodes.relay.config import RelayConfig
 from lanterncast.nodes.relay.naps import Naps
@@ -60,6 +61,8 @@ class Streams:
         )
         self.kept = 0
         """The most layers that the relay sends now, or soon will."""
+        self.across = 0
+        """The most that it sends on any backhaul link."""
         self.feeders, self.needs = FEEDERS.pack(*[NOBODY] * MAX_LAYERS), 0
         """As in an `Order`."""
         self._shedding = Shedding(radio, config.delay_s)
@@ -96,19 +99,21 @@ class Streams:
         feeders, asked, self.needs = [NOBODY] * MAX_LAYERS, max([1, *self._asks]), 0
         offered, self.pictures.expected = self.pictures.expected, 0
         for layer in range(1, self._layer_count + 1):
-            passed_on = layer <= self._layers
+            passed_on = layer <= max(self._layers, self.across)
             best = next((each for each in (above if passed_on else by_loss) if each.layers >= layer), None)
             if best is not None:
                 own = WATCHED if best.loss <= OWED_LOSS else STRAINED if best.loss <= HOPELESS_LOSS else SPARE
                 theirs = SPARE if layer > 1 and own != WATCHED and best.relay in unusable else PASSED_ON
-                need = theirs if passed_on else own if layer <= asked else SPARE
+                # One that asks only in its turns needs a listener's retries, whoever waits beyond it.
+                asks_often = self._layers > 0 or best.relay >= ACROSS
+                need = theirs if passed_on and asks_often else own if passed_on or layer <= asked else SPARE
                 feeders[layer - 1], self.pictures.expected = best.relay, layer
                 self.needs |= need << NEED_BITS * (layer - 1)
         former = FEEDERS.unpack(self.feeders)[offered - 1] if self.pictures.expected < offered else NOBODY
         if former != NOBODY and former not in senders:
             self.steadiness.note_break(self._flowing_frame)
         self.feeders = FEEDERS.pack(*feeders)
-        self._due_layers = min(self.pictures.expected, max(asked, self._layers))
+        self._due_layers = min(self.pictures.expected, max(asked, self._layers, self.across))
         if (
             self._is_replanned
             and 0 < self.pictures.expected < offered

@@ -12,6 +12,7 @@ from collections import deque
 from collections.abc import Sequence
 from struct import Struct
 
+from lanterncast.model.backhaul import ACROSS
 from lanterncast.nodes.relay.pieces import UNFLOODED, Name, Pieces
 from lanterncast.protocol.mac.radio import (
     ALERT,
@@ -118,7 +119,7 @@ class TableSync:
         for _ in relays:
             self._offered += 1
             relay = relays[self._offered % len(relays)]
-            if not (proof := self._proof(relay)) and relay in self._table.turnless:
+            if not (proof := self._proof(relay % ACROSS)) and relay % ACROSS in self._table.turnless:
                 self._ask_head_end(frame, self._ward, 0)
             for name in proof[-1 if route == CALL else 0 :]:
                 takers[name] = EVERYONE if name in takers else relay

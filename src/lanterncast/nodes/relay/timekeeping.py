@@ -10,7 +10,7 @@ frames old by the clock. A relay with an older stamp is silent, and so misleads 
 import math
 
 from lanterncast.model.mesh import Radio
-from lanterncast.nodes.relay.clock import BOUND_STEPS, RATE_BASELINE_NS, Clock
+from lanterncast.nodes.relay.clock import BOUND_STEPS, RATE_BASELINE_NS, Clock, FrameClock
 from lanterncast.nodes.relay.clock_rate import GOOD_ENOUGH, RateFit
 from lanterncast.protocol.mac.radio import FIRSTS, HEARD, INBOX, READING, nearest
 
@@ -20,8 +20,11 @@ OFFSET_BASELINE_NS = 1_000_000_000
 
 
 class Timekeeping:
-    def __init__(self, radio: Radio, *, exact: bool, lateness_ns: int = 0) -> None:
-        self.clock = Clock(radio, exact=exact, lateness_ns=lateness_ns)
+    def __init__(self, radio: Radio, *, exact: bool, lateness_ns: int = 0, on_air: bool = True) -> None:
+        self._is_coarse = not (exact or on_air)
+        self.clock = (
+            FrameClock(radio) if self._is_coarse else Clock(radio, exact=exact, lateness_ns=lateness_ns)
+        )
         self.dated = exact
         """Whether the clock's frame numbers mean anything yet."""
         self._frame_ns = radio.frame_ns
@@ -57,6 +60,10 @@ class Timekeeping:
             lean,
         ) = READING.unpack_from(inbox, INBOX.size)
         true_ns = nearest(low_bits, near) * self._frame_ns + round(nominal_ns)
+        if self._is_coarse:
+            if packets:
+                clock.hear(true_ns, arrival_ns, 0.0, 0)
+            return
         noise_ns = clock.noise_ns / math.sqrt(packets)
         if clock.rate_bound > GOOD_ENOUGH or local_ns < self._young_until_ns:
             for span_ns in (RATE_BASELINE_NS, OFFSET_BASELINE_NS):

@@ -1,10 +1,11 @@
 """Who sends what in the epoch that is running: from the slot table or, in a rescue, the site configuration.
 
-Invariant: `turn` and `slots` are the relay's own in `epoch`, or none at all.
+Invariant: `turn`, `slots` and `backhaul` are the relay's own in `epoch`, or none at all.
 """
 
 from itertools import compress
 
+from lanterncast.model.backhaul import ACROSS
 from lanterncast.model.row import Slots, Turn
 from lanterncast.nodes.relay.config import RelayConfig
 from lanterncast.protocol.mac.radio import NOBODY, SLOT
@@ -28,6 +29,8 @@ class Timetable:
         self.cleared = 0
         """The last rescue in which a stamp has shown that the relay is not drained."""
         self.slots: Slots = ()
+        self.backhaul: dict[int, int] = {}
+        """The layers that it sends to each neighbour across backhaul."""
         self.parent = NOBODY
         self.packed_slots = b""
         self.kept = 0
@@ -46,6 +49,11 @@ class Timetable:
         return wanted if self.table.whole_epoch < wanted else 0
 
     @property
+    def is_born(self) -> bool:
+        """Whether the running epoch is one whose mesh has this relay."""
+        return self.epoch >= self._birth_epoch
+
+    @property
     def may_be_drained(self) -> bool:
         """Whether it is in a rescue, and neither its row nor a stamp has said."""
         return self.rescuing and self.cleared != self.epoch and self.table.own_epoch < self.epoch - 1
@@ -57,7 +65,7 @@ class Timetable:
 
     def layers_of(self, neighbour: int) -> int:
         if self.rescuing:
-            return int(neighbour in self._rescuers and neighbour not in self.table.drained)
+            return int(neighbour in self._rescuers and neighbour % ACROSS not in self.table.drained)
         return self.table.layers_of(neighbour)
 
     def use(self, epoch: int, coming: int) -> None:
@@ -67,9 +75,13 @@ class Timetable:
             self.amendment, self._turn = new, self._turn or new.turn
             self._rescue_slots = self._rescue_slots or ((new.slots,) if new.slots else ())
             self._rescuers |= frozenset(new.rescuers)
-        self.turn = self._turn if epoch >= self._birth_epoch else None
+        self.turn = self._turn if self.is_born else None
         rescue_slots = () if self.table.is_drained else self._rescue_slots
-        row = TableRow(rescue_slots) if self.rescuing else self.table.own_row(epoch)
+        rescued = (
+            () if self.table.is_drained else tuple((n - ACROSS, 1) for n in self._rescuers if n >= ACROSS)
+        )
+        row = TableRow(rescue_slots, backhaul=rescued) if self.rescuing else self.table.own_row(epoch)
+        self.backhaul = {far + ACROSS: layers for far, layers in row.backhaul}
         self.slots, self.parent = row.slots, NOBODY if row.parent is None else row.parent
         self.packed_slots = b"".join(
             SLOT.pack(slot, layer) for layer, held in enumerate(self.slots, 1) for slot in held

@@ -109,6 +109,8 @@ def issued_sites(folder: Path, network: Network) -> Iterator[SiteFile]:
 
 
 def site_files(network: Network, mesh: Mesh, keys: Keys) -> Iterator[SiteFile]:
+    if mesh.backhaul:
+        raise UserError(f"standalone nodes cannot use backhaul links yet, and mesh {mesh.name!r} has some")
     late_ns, installation = lateness_ns(mesh), install(mesh)
     plan_key = public_key(signing_key(keys.plans, mesh))
     for relay, site in enumerate(mesh.relays):

@@ -5,16 +5,14 @@ from scipy import sparse
 
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions, Plan
-from lanterncast.model.score import unusable_backhaul, unusable_links
+from lanterncast.model.score import all_unusable
 from lanterncast.planner.graphs import Ints
 from lanterncast.planner.local.reach import Links, flood
 
 
 def usable_paths(mesh: Mesh) -> Links:
     """The usable links of both kinds."""
-    now = Conditions.of(mesh)
-    pairs = set(mesh.links) - unusable_links(now)
-    pairs |= {each.pair for each in mesh.backhaul} - unusable_backhaul(mesh, now)
+    pairs = {*mesh.links, *(each.name for each in mesh.backhaul)} - all_unusable(mesh, Conditions.of(mesh))
     return _links(mesh, [way for pair in pairs for way in (pair, pair[::-1])], len(mesh.relays))
 
 
@@ -24,14 +22,14 @@ def losses_by_each(mesh: Mesh, plan: Plan, gets: Ints) -> tuple[Ints, Ints]:
     `gets` counts them by their layers and their relay. Each sender's radio and each of its backhaul links is
     a node of its own, so that one flood follows both, and it is run once without each sender.
     """
-    now, top, size = Conditions.of(mesh), len(mesh.layers), len(mesh.relays)
-    on_air = set(mesh.links) - unusable_links(now)
+    poor, top, size = all_unusable(mesh, Conditions.of(mesh)), len(mesh.layers), len(mesh.relays)
+    on_air = set(mesh.links) - poor
     ways = [(relay, size + relay) for relay in range(size)]
     ways += [(size + a, b) for pair in on_air for a, b in (pair, pair[::-1])]
-    levels, poor = [top] * size + [len(row.slots) for row in plan.rows], unusable_backhaul(mesh, now)
+    levels = [top] * size + [len(row.slots) for row in plan.rows]
     for relay, row in enumerate(plan.rows):
         for far_end, layers in row.backhaul:
-            if mesh.backhaul_at[relay][far_end].pair not in poor:
+            if mesh.backhaul_at[relay][far_end].name not in poor:
                 ways += [(relay, len(levels)), (len(levels), far_end)]
                 levels.append(layers)
     links, level = _links(mesh, ways, len(levels)), np.array(levels)

@@ -13,7 +13,7 @@ from lanterncast.model.plan import Conditions, Plan
 from lanterncast.model.rules import left_dark
 from lanterncast.model.score import guarantee_rank, score
 from lanterncast.planner.backhaul.view import View
-from lanterncast.planner.drains import silenced
+from lanterncast.planner.drains import as_leaves, silenced
 from lanterncast.planner.local.dependence import sole_senders
 from lanterncast.planner.local.honour import honour
 from lanterncast.planner.local.improve import improve
@@ -22,6 +22,7 @@ from lanterncast.planner.search.baselines import greedy_backbone
 from lanterncast.planner.search.first_plan import vetted
 from lanterncast.planner.search.problem import Problem
 from lanterncast.planner.turns import Turns
+from lanterncast.planner.widening import widened
 
 SEARCH_STEPS = 30
 MOST_STEPS, MOST_MISSES = 8, 1
@@ -32,11 +33,11 @@ def planned(search: Callable[..., Plan], mesh: Mesh, conditions: Conditions, **o
     """What `search(mesh, conditions, **options)` finds."""
     if not mesh.backhaul:
         return search(mesh, conditions, **options)
-    view = _with_safe_taps(mesh, conditions)
+    view = with_safe_taps(mesh, conditions)
     if options.get("turns"):
-        options["turns"] = view.turns(options["turns"])
+        options["turns"] = view.mesh.turns(options["turns"])
     found = search(view.mesh, view.conditions(), **options)
-    return vetted(mesh, _real(view, found, options.get("whole_layers", False)), conditions)
+    return vetted(mesh, as_real(view, found, options.get("whole_layers", False)), conditions)
 
 
 def changed(
@@ -50,7 +51,12 @@ def changed(
         options["earlier"] = view.ported_plan(options["earlier"])
     start = view.ported_plan(plan)
     found = step(view.mesh, start, view.conditions(start), **options)
-    real = _real(view, found, options.get("whole_layers", False))
+    return taken_back(view, found, plan, options.get("whole_layers", False))
+
+
+def taken_back(view: View, found: Plan, plan: Plan, whole_layers: bool) -> Plan:
+    """Returns the real plan for one that was `found` for the ports, or `plan` if that is as good."""
+    mesh, conditions, real = view.real, view.now, as_real(view, found, whole_layers)
     if _shape(real) == _shape(plan):
         return plan
     # A step that reversed a tap has gained less than it thought, so a plan that still serves may be better.
@@ -58,6 +64,16 @@ def changed(
         view.reversed_taps(found) and real.drained == plan.drained and not left_dark(mesh, plan, conditions)
     )
     return plan if was_misled and not _is_fairer(mesh, real, plan, conditions) else real
+
+
+def refitted(mesh: Mesh, plan: Plan, conditions: Conditions, *, whole_layers: bool) -> Plan:
+    """Makes a plan fit a mesh that has been revised since, as `widened` does on the air."""
+    if not mesh.backhaul:
+        return widened(mesh, plan, as_leaves(mesh, conditions, plan), whole_layers=whole_layers)
+    view = View.of(mesh, plan, conditions)
+    start = view.ported_plan(plan)
+    found = widened(view.mesh, start, view.conditions(start), whole_layers=whole_layers)
+    return as_real(view, found, whole_layers)
 
 
 def raised(
@@ -103,7 +119,7 @@ def _is_fairer(mesh: Mesh, new: Plan, old: Plan, now: Conditions) -> bool:
     return new_rank < old_rank
 
 
-def _with_safe_taps(mesh: Mesh, conditions: Conditions) -> View:
+def with_safe_taps(mesh: Mesh, conditions: Conditions) -> View:
     """Only for ports that nothing but their own relays can feed. A search would cross the others backward.
 
     A greedy tree says from where those relays will be fed.
@@ -116,7 +132,7 @@ def _with_safe_taps(mesh: Mesh, conditions: Conditions) -> View:
     return View(mesh, conditions, ((parent[r], r) for r in fed if parent[r] in mesh.neighbours[r]))
 
 
-def _real(view: View, found: Plan, whole_layers: bool) -> Plan:
+def as_real(view: View, found: Plan, whole_layers: bool) -> Plan:
     """A tap that is crossed the wrong way is closed, and the plan repaired as if that link had failed."""
     closed = set[tuple[int, int]]()
     while wrong := view.reversed_taps(found) - closed:

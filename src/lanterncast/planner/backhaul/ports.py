@@ -19,10 +19,11 @@ import numpy as np
 from scipy import sparse
 
 from lanterncast.model.backhaul import Backhaul
-from lanterncast.model.mesh import Link, Mesh, Site, Way, link
+from lanterncast.model.mesh import Link, Mesh, Revision, Site, Way, link
 from lanterncast.model.score import is_usable
 from lanterncast.planner.backhaul.capacity import layers_within, slot_rates, video_mbps
 from lanterncast.planner.graphs import Flags
+from lanterncast.planner.turns import Turns
 
 
 @dataclass(frozen=True, eq=False, kw_only=True)
@@ -45,6 +46,11 @@ class Ported(Mesh):
         pairs = sparse.triu(self.real.interference).tocoo()
         kept = self.on_air[pairs.row] & self.on_air[pairs.col]
         return self._symmetric(np.column_stack([pairs.row[kept], pairs.col[kept]]))
+
+    def turns(self, real: Turns) -> Turns:
+        """Whatever is off the air takes the frame's last slot, where it disturbs nobody."""
+        spare, on_air = ((0, self.radio.slots - 1),), self.on_air.tolist()
+        return real._replace(of_relay=tuple(real.of_relay[r] if on else spare for r, on in enumerate(on_air)))
 
     def links_for(self, pair: Link) -> list[Link]:
         """Those that stand for a backhaul link."""
@@ -84,8 +90,10 @@ def ported(
             links += [(port[a], middle), (port[b], middle)]
         else:
             links.append(link(port[a], port[b]))
+    turns = tuple((r, row) for each in mesh.revisions for r, row in each.rows if row.turns)
     return Ported(
         mesh.name, mesh.radio, mesh.layers, tuple(sites), tuple(links), mesh.access_points,
+        revisions=(Revision(rows=turns),) if turns else (),
         real=mesh, port=port, throttle=throttle, most_slots=most_slots,
     )  # fmt: skip
 

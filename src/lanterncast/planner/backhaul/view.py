@@ -13,17 +13,16 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from lanterncast.model.backhaul import backhaul_link, is_backhaul
 from lanterncast.model.mesh import USABLE_LOSS, Link, Mesh, Way, link
 from lanterncast.model.plan import Conditions, Plan, ladder_of
 from lanterncast.model.row import Row
 from lanterncast.model.score import (
+    all_unusable,
     backhaul_under,
-    down_backhaul,
     is_across,
     is_usable,
     received_layers,
-    unusable_backhaul,
-    unusable_links,
 )
 from lanterncast.planner.backhaul.capacity import layers_within, video_mbps
 from lanterncast.planner.backhaul.ports import ported
@@ -57,9 +56,9 @@ class _Way(NamedTuple):
 
 class View:
     def __init__(self, real: Mesh, conditions: Conditions, taps: Iterable[Way] = ()) -> None:
-        self.real, self._now = real, conditions
+        self.real, self.now = real, conditions
         self._backhaul = {each.pair: each for each in backhaul_under(real, conditions)}
-        self._down = down_backhaul(real, conditions)
+        self._down = conditions.down_links | real.retired_links | real.links_at(conditions.dead_relays)
         drained = conditions.drained.intersection(real.backhaul_at)
         self.taps = frozenset(tap for tap in taps if drained.isdisjoint(tap))
         self.mesh = ported(real, tuple(self._backhaul.values()), drained, self.taps)
@@ -73,11 +72,12 @@ class View:
 
     def conditions(self, plan: Plan | None = None, closed: Iterable[Way] = ()) -> Conditions:
         """The `closed` taps are down. A `plan` for the ports says which links its drained relays keep."""
-        mesh, now, port = self.mesh, self._now, self.mesh.port
+        mesh, now, port = self.mesh, self.now, self.mesh.port
         dead = now.dead_relays.union(port[relay] for relay in now.dead_relays if relay in port)
-        down = {*now.down_links, *self.real.retired_links, *mesh.links_at(dead)}
+        down = {*(pair for pair in self._down if not is_backhaul(pair)), *mesh.links_at(dead)}
         down.update((feeder, port[relay]) for feeder, relay in closed)
-        losses, lesser = dict(now.losses), dict(now.lesser_losses)
+        losses = {pair: loss for pair, loss in now.losses if not is_backhaul(pair)}
+        lesser = dict(now.lesser_losses)
         for feeder, relay in self.taps:
             pair, tap = link(feeder, relay), (feeder, port[relay])
             down.update([tap] * (pair in down))
@@ -85,7 +85,7 @@ class View:
                 losses[tap] = losses[pair]
                 lesser |= {tap: lesser[feeder, relay]} if (feeder, relay) in lesser else {}
         for pair, each in self._backhaul.items():
-            if pair in self._down or each.mbps < mesh.layers[0].mbps:
+            if each.name in self._down or each.mbps < mesh.layers[0].mbps:
                 down.update(mesh.links_for(pair))
             elif not is_usable(mesh, each):
                 losses |= dict.fromkeys(mesh.links_for(pair), max(each.worse_loss, BARELY_UNUSABLE))
@@ -95,20 +95,13 @@ class View:
             losses=tuple(sorted(losses.items())),
             lesser_losses=tuple(lesser.items()),
             dead_relays=dead,
-            down_backhaul=frozenset(),
-            backhaul_losses=(),
         )
         return as_leaves(mesh, seen, plan)
-
-    def turns(self, real: Turns) -> Turns:
-        """Whatever is off the air takes the frame's last slot, where it disturbs nobody."""
-        spare, on_air = ((0, self.real.radio.slots - 1),), self.mesh.on_air.tolist()
-        return real._replace(of_relay=tuple(real.of_relay[r] if on else spare for r, on in enumerate(on_air)))
 
     def ported_plan(self, plan: Plan) -> Plan:
         """Each port sends all that its relay receives. A throttle outside the tree sends the base layer."""
         real, mesh, port = self.real, self.mesh, self.mesh.port
-        received, turns = received_layers(real, plan), self.turns(Turns.of(plan)).of_relay
+        received, turns = received_layers(real, plan), mesh.turns(Turns.of(plan)).of_relay
         ends = [0, *accumulate(ladder_of(real, plan))]
         rows = [*plan.rows, *[Row()] * (len(mesh.relays) - len(plan.rows))]
 
@@ -141,7 +134,7 @@ class View:
     def real_plan(self, found: Plan, most: int = 0) -> Plan:
         """A backhaul link of the tree carries all that it can, up to `most` layers. Others carry the base.
 
-        So a failure that backhaul can bridge needs no new plan for the base layer.
+        So a failure that backhaul can bridge, even of a cable, needs no new plan for the base layer.
         """
         real, rates = self.real, self.real.rates_mbps(ladder_of(self.real, found))
         tree, rows = self._widest_tree(found, rates, most or len(real.layers)), []
@@ -152,8 +145,9 @@ class View:
                 above, gets, across = tree.get(far, (None, 0, False))
                 if above == relay and across:
                     sent.append((far, gets))
-                elif layers and above is not None and relay not in self._now.drained:
-                    sent += [(far, 1)] * (self._video_mbps[link(relay, far)] >= rates[1])
+                elif layers and gets and relay not in self.now.drained:
+                    stands = backhaul_link(relay, far) not in real.retired_links and far not in real.retired
+                    sent += [(far, 1)] * (stands and self._video_mbps[link(relay, far)] >= rates[1])
             slots, turns = (row.slots[:layers], row.turns) if self.mesh.on_air[relay] else ((), ())
             rows.append(Row(parent, slots, turns, row.drained, tuple(sent)))
         return replace(found, rows=tuple(rows))
@@ -164,13 +158,13 @@ class View:
         """For each relay that anything reaches: its parent, its layers, and whether they come by backhaul."""
         tree: dict[int, tuple[int | None, int, bool]] = dict.fromkeys(self.real.gateways, (None, top, False))
         start = _Way(CLEAR, -top, -self.real.layers[-1].mbps, is_new=False, hops=0, is_across=False)
-        queue = sorted((start._replace(grade=DOWN * (g in self._now.dead_relays)), g, -1) for g in tree)
+        queue = sorted((start._replace(grade=DOWN * (g in self.now.dead_relays)), g, -1) for g in tree)
         while queue:
             way, relay, parent = heapq.heappop(queue)
             if parent >= 0 and relay in tree:
                 continue
             tree.setdefault(relay, (parent, -way.layers_negated, way.is_across))
-            for child, step in () if relay in self._now.drained else self._steps(found, rates, relay):
+            for child, step in () if relay in self.now.drained else self._steps(found, rates, relay):
                 if step.layers_negated and child not in tree:
                     heapq.heappush(queue, (way.then(step), child, relay))
         return tree
@@ -181,12 +175,12 @@ class View:
         for relay in self.real.neighbours[sender] if layers else ():
             pair = link(sender, relay)
             is_new = sender not in (rows[relay].parent, rows[port.get(relay, relay)].parent)
-            grade = max(self._air_grades.get(pair, CLEAR), UNPAID * (is_new and pair in self._lossy))
+            grade = max(self._grades.get(pair, CLEAR), UNPAID * (is_new and pair in self._lossy))
             yield relay, _Way(grade, -layers, -math.inf, is_new, 1, False)
         for relay in self.real.backhaul_at.get(sender, ()):
             pair, mbps = link(sender, relay), self._video_mbps[link(sender, relay)]
             is_new = rows[port[relay]].parent != self.mesh.throttle.get(pair, port[sender])
-            grade = self._backhaul_grades.get(pair, CLEAR)
+            grade = self._grades.get(backhaul_link(*pair), CLEAR)
             yield relay, _Way(grade, -layers_within(rates, mbps), -mbps, is_new, 1, True)
 
     @cached_property
@@ -195,12 +189,8 @@ class View:
 
     @cached_property
     def _lossy(self) -> set[Link]:
-        return {pair for pair, loss in self._now.losses if loss}
+        return {pair for pair, loss in self.now.losses if loss}
 
     @cached_property
-    def _air_grades(self) -> dict[Link, int]:
-        return dict.fromkeys(unusable_links(self._now), WEAK) | dict.fromkeys(self._now.down_links, DOWN)
-
-    @cached_property
-    def _backhaul_grades(self) -> dict[Link, int]:
-        return dict.fromkeys(unusable_backhaul(self.real, self._now), WEAK) | dict.fromkeys(self._down, DOWN)
+    def _grades(self) -> dict[Link, int]:
+        return dict.fromkeys(all_unusable(self.real, self.now), WEAK) | dict.fromkeys(self._down, DOWN)

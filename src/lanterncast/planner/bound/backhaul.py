@@ -7,14 +7,14 @@ import math
 from lanterncast.model.backhaul import Backhaul
 from lanterncast.model.mesh import Mesh, link
 from lanterncast.model.plan import Conditions
-from lanterncast.model.score import down_backhaul, reachable
+from lanterncast.model.score import reachable
 
 
 def relieved(mesh: Mesh, conditions: Conditions) -> Mesh:
     """The air alone, with every end of a backhaul link fed for nothing. No plan needs less airtime."""
     if not mesh.backhaul:
         return mesh
-    joined = mesh.hops(conditions.down_links, down_backhaul=down_backhaul(mesh, conditions))
+    joined = mesh.hops(conditions.down_links)
     fed = [
         relay for relay in (*mesh.gateways, *mesh.backhaul_at) if relay in joined and mesh.neighbours[relay]
     ]
@@ -23,7 +23,7 @@ def relieved(mesh: Mesh, conditions: Conditions) -> Mesh:
 
 def narrowest(mesh: Mesh, conditions: Conditions) -> tuple[Backhaul, int] | None:
     """The thinnest link on the widest path to an access point that asks for more, and that access point."""
-    down, widest = down_backhaul(mesh, conditions), dict[int, tuple[float, int]]()
+    down, widest = conditions.down_links, dict[int, tuple[float, int]]()
     queue = [(-math.inf, -1, gateway) for gateway in mesh.gateways if mesh.backhaul]
     place = {each.pair: number for number, each in enumerate(mesh.backhaul)}
     while queue:
@@ -35,7 +35,7 @@ def narrowest(mesh: Mesh, conditions: Conditions) -> tuple[Backhaul, int] | None
             if other not in widest and link(relay, other) not in conditions.down_links:
                 heapq.heappush(queue, (negated, number, other))
         for other, each in mesh.backhaul_at.get(relay, {}).items():
-            if other not in widest and each.pair not in down:
+            if other not in widest and each.name not in down:
                 heapq.heappush(queue, (*max((negated, number), (-each.mbps, place[each.pair])), other))
     rates, counted = mesh.rates_mbps(mesh.whole_ladder), reachable(mesh, conditions) if widest else {}
     short = (

@@ -11,6 +11,7 @@ boot again, and so forget a recording, or whatever was said under a key that has
 from collections.abc import Callable, Mapping
 from struct import pack
 
+from lanterncast.model.backhaul import ACROSS
 from lanterncast.model.mesh import Radio
 from lanterncast.protocol.mac.codec import BadPacketError, Packet
 from lanterncast.protocol.mac.keyring import Keyring, Lap
@@ -22,9 +23,10 @@ Witness = Callable[[int, int, Lap], None]
 """Given the nominal time, arrival and lap of each packet with a right tag, even one that is then refused."""
 
 
-def tagged_words(packet: Packet, data: bytes) -> bytes:
-    """`data` is the packet, encoded."""
-    return b"lanterncast air 1" + pack("<QQ", packet.frame, packet.epoch) + data
+def tagged_words(packet: Packet, data: bytes, to: int | None = None) -> bytes:
+    """`data` is the packet, encoded. On backhaul it is `to` one relay, and is good on no other link."""
+    medium = b"lanterncast air 1" if to is None else b"lanterncast backhaul 1" + pack("<H", to)
+    return medium + pack("<QQ", packet.frame, packet.epoch) + data
 
 
 class Authenticator:
@@ -45,12 +47,12 @@ class Authenticator:
         self._newest = (0, 0) if exact else None
         """A packet's nominal time, and its arrival by the local clock."""
 
-    def tagged(self, packet: Packet, data: bytes) -> bytes:
+    def tagged(self, packet: Packet, data: bytes, to: int | None = None) -> bytes:
         """Nothing, once it is spent, or in a frame that this lap had reached before its boot."""
         self._reach(packet.frame)
         if self.is_spent or packet.frame < self._first_frame:
             return b""
-        return data + self._keyring.tag(self.lap, tagged_words(packet, data))
+        return data + self._keyring.tag(self.lap, tagged_words(packet, data, to))
 
     def enter(self, lap: Lap) -> None:
         """If it is a later one."""
@@ -94,6 +96,19 @@ class Authenticator:
             raise BadPacketError("untimely")
         if late_ns <= drift_ns and not self._exact:
             self._newest = nominal_ns, arrival_ns
+
+    def admit_across(self, packet: Packet, data: bytes, tag: bytes, to: int) -> None:
+        """The same for a packet from backhaul, whose time of arrival proves nothing."""
+        if not (lap := self._keyring.lap_of(packet.frame, tagged_words(packet, data, to), tag)):
+            raise BadPacketError("wrong tag")
+        self.enter(lap)
+        sender, slot = packet.sender + ACROSS, (packet.frame, packet.slot)
+        if lap < self.lap or slot <= self._last_slots.get(sender, (self._first_frame, -1)):
+            raise BadPacketError("replayed")
+        self._reach(packet.frame)
+        if self.is_spent:
+            raise BadPacketError("early")
+        self._last_slots[sender] = slot
 
     def _reach(self, frame: int) -> None:
         self.enter(self._keyring.first_lap(frame))

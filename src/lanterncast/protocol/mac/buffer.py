@@ -25,7 +25,7 @@ from lanterncast.protocol.mac.fields import (
     record_at,
     wide,
 )
-from lanterncast.protocol.mac.state import WORD, Radios
+from lanterncast.protocol.mac.state import WORD, Radios, next_row
 from lanterncast.system.native import native_borrowing
 from lanterncast.video.stream.packets import BEGINS_KEYFRAME, SEQ_GRAIN
 
@@ -101,8 +101,22 @@ def _next_unlike(radios: Radios, relay: int, layer: int, seq: int, word: int) ->
 def inject(radios: Radios, relay: int, data: Octets, frame: int) -> None:
     """A packet that a gateway has from its cable, as an item."""
     place = stock(radios, data, frame)
-    if place >= 0 and not has_place(radios, relay, place):
-        take(radios, relay, place)
+    if place >= 0:
+        take_in_all(radios, relay, place)
+
+
+@native_borrowing
+def take_in_all(radios: Radios, relay: int, place: int) -> None:
+    """Each of a relay's rows takes a packet that this one has heard. An outlet does not send it back."""
+    row = relay
+    while True:
+        if not has_place(radios, row, place):
+            take(radios, row, place)
+        row = next_row(radios, row)
+        if row == relay:
+            break
+    if radios.each[relay]["far"]:
+        mark_sent(radios, relay, place)
 
 
 @native_borrowing

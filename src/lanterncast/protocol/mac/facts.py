@@ -41,6 +41,7 @@ from lanterncast.protocol.mac.state import (
     RECENT_FACTS,
     Radios,
     new_item,
+    next_row,
     push,
     store_item,
 )
@@ -87,6 +88,26 @@ def hold_fact(radios: Radios, relay: int, data: Octets, hops: int) -> bool:
 
 
 @native_borrowing
+def uplink_of(radios: Radios, relay: int) -> int:
+    """Returns the one of a relay's rows that leads to its next hop, and so holds its facts. Or else this."""
+    row = next_row(radios, relay)
+    while row != relay and radios.each[row]["order"]["next_hop"] == NOBODY:
+        row = next_row(radios, row)
+    return row
+
+
+@native_borrowing
+def gather_facts(radios: Radios, uplink: int) -> None:
+    """Moves to this row the facts that the relay's others hold."""
+    row = next_row(radios, uplink)
+    while row != uplink:
+        for fact in radios.facts[row, : radios.each[row]["facts"]]:
+            hold_fact(radios, uplink, fact["item"][: fact["size"]], 0)
+        radios.each[row]["facts"] = 0
+        row = next_row(radios, row)
+
+
+@native_borrowing
 def count_due(radios: Radios, relay: int, route: int, frame: int) -> int:
     """How many wait to be sent, or sent again. One of the first rank is a crowd, and so is worth a slot."""
     radio, count = radios.each[relay], 0
@@ -112,7 +133,8 @@ def add_facts(radios: Radios, packet: np.void, route: int, room: int) -> int:
             record_at(fact["item"], 0, ITEM)["route"] = route
             packet["notes"][packet["note_count"]] = store_item(radios, fact["item"][: fact["size"]])
             fact["packet"], fact["place"] = radio["packets"] + 1, packet["note_count"]
-            fact["hop"], fact["due_frame"] = radio["order"]["next_hop"], packet["frame"] + _wait_frames(fact)
+            fact["hop"] = radio["order"]["next_hop"]
+            fact["due_frame"] = packet["frame"] + _wait_frames(fact) + 2 * radio["delay_frames"]
             fact["tries"] = min(fact["tries"] + 1, MOST_DOUBLINGS)
             packet["note_count"] += 1
             if not used:
@@ -137,7 +159,7 @@ def take_fact(radios: Radios, relay: int, sender: int, data: Octets) -> tuple[bo
     if radio["recent_facts"][place] == digest:
         return True, False
     arrived = radio["order"]["next_hop"] == radios.numbers[relay]
-    if not (arrived or hold_fact(radios, relay, data, 1)):
+    if not (arrived or hold_fact(radios, uplink_of(radios, relay), data, 1)):
         return False, False
     radio["recent_facts"][place] = digest
     return True, bool(arrived)

@@ -7,10 +7,11 @@ from lanterncast.protocol.mac.buffer import has_place, take
 from lanterncast.protocol.mac.facts import acknowledge, hear_ack, take_fact
 from lanterncast.protocol.mac.fields import ITEM_BYTES, nearest, wide
 from lanterncast.protocol.mac.filters import is_new_flood
-from lanterncast.protocol.mac.floods import hear_next_piece, is_for, push_flood
+from lanterncast.protocol.mac.floods import hear_next_piece, is_for
 from lanterncast.protocol.mac.inboxes import Inboxes, keep, keep_news, tally, tally_stamp
 from lanterncast.protocol.mac.lacks import hear_lacks
 from lanterncast.protocol.mac.layout import EPOCH_BITS, FRAME_BITS, PULSE_SHIFT
+from lanterncast.protocol.mac.outlets import pass_flood_on, share_packet
 from lanterncast.protocol.mac.radio import (
     ACK,
     ALERT,
@@ -61,6 +62,9 @@ def hear(radios: Radios, inboxes: Inboxes, packet: np.void, receptions: NDArray[
     for reception in receptions[: len(receptions) * (packet["note_count"] > 0)]:
         if radios.numbers[reception["relay"]] == packet["order"]["next_hop"]:
             _hear_facts(radios, inboxes, packet, reception["relay"])
+    for reception in receptions[: len(receptions) * (radios.outlet_count > 0)]:
+        if radios.each[reception["relay"]]["sibling"]:
+            share_packet(radios, reception["relay"], packet)
 
 
 @native_borrowing
@@ -135,7 +139,7 @@ def _hear_note(
             if is_new_flood(radio, radios.store, at) and is_for(radio, body):
                 if fresh < 0:  # A hearer cannot know for how long the piece has been on its way.
                     fresh = store_item(radios, radios.store[at - ITEM_BYTES : at + len(body)])
-                push_flood(radios, radio, relay, fresh)
+                pass_flood_on(radios, relay, fresh)
                 keep(inboxes, relay, fresh, ON_TABLE | ON_TROUBLE)
         elif route == CALL:
             keep(inboxes, relay, address, ON_CALL)

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from lanterncast.model.mesh import MAX_LAYERS
 from lanterncast.protocol.mac import fields
+from lanterncast.protocol.mac.buffer import waiting_packets
 from lanterncast.protocol.mac.fields import ITEM_BYTES, RUN_BYTES, Octets, copy, nearest, record_at, wide
 from lanterncast.protocol.mac.handing import describe, hand_over, most_to_hand, pass_over_stale
 from lanterncast.protocol.mac.layout import OSCILLATOR_BITS
@@ -24,15 +25,17 @@ from lanterncast.protocol.mac.radio import (
     ON_NEWS,
     ON_PACKET,
     ON_TROUBLE,
+    OUTLET,
     PROMISE,
     SHUNNED,
     STALE,
     TABLE,
     TROUBLE_FRAMES,
     UNKNOWN_RATE,
+    UNTIMED,
 )
 from lanterncast.protocol.mac.shunning import is_shunned
-from lanterncast.protocol.mac.state import OLDEST, Radios, item_at
+from lanterncast.protocol.mac.state import OLDEST, Radios, item_at, next_row
 from lanterncast.system.native import native_borrowing
 
 CLOCK_GRAIN_NS = 100_000
@@ -77,6 +80,7 @@ class Inboxes(NamedTuple):
 def new_inboxes(radios: Radios, frame_ns: int, owned: NDArray[np.int64]) -> Inboxes:
     row, each = np.full(len(radios.each), -1, np.int64), np.zeros(len(owned), INBOX)
     row[owned], each["relay"], each["wake_on"] = np.arange(len(owned)), owned, -1
+    row = row[radios.rows[radios.numbers]]  # An outlet has its relay's inbox.
     links = np.zeros(radios.first_link[-1], LINK)
     links["boot"] = -1
     items = np.zeros((len(owned), MOST_NOTES), np.int64)
@@ -91,9 +95,10 @@ def start_listening(inboxes: Inboxes, relay: int, *, booted: bool) -> None:
     """
     if (row := inboxes.row[relay]) < 0:
         return
-    links = inboxes.links[inboxes.first_link[relay] : inboxes.first_link[relay + 1]]
-    links["boot"], links["packets"], inboxes.each["due_frame"][row] = -1, 0, 0
-    inboxes.each["epoch"][row] = inboxes.each["lease"][row] = 0
+    for own in np.flatnonzero(inboxes.row == row).tolist():
+        links = inboxes.links[inboxes.first_link[own] : inboxes.first_link[own + 1]]
+        links["boot"], links["packets"] = -1, 0
+    inboxes.each["due_frame"][row] = inboxes.each["epoch"][row] = inboxes.each["lease"][row] = 0
     if booted:
         inboxes.each[row] = np.zeros((), INBOX)
         inboxes.each["relay"][row], inboxes.each["wake_on"][row] = relay, -1
@@ -194,7 +199,7 @@ def list_wakes(
     for inbox in inboxes.each:
         relay, half_full = inbox["relay"], 2 * inbox["items"] > inboxes.items.shape[1]
         wake_on = inbox["wake_on"] & ~(ON_TROUBLE * (frame < inbox["wary_frame"]))
-        if wake_on & ON_TROUBLE and _hears_silence(inboxes, inbox, now):
+        if wake_on & ON_TROUBLE and _hears_silence(radios, inboxes, inbox, now):
             inbox["events"] |= ON_TROUBLE
         roused = inbox["due_frame"] <= frame or inbox["events"] & wake_on or half_full
         if roused and radios.each[relay]["live"]:
@@ -204,22 +209,29 @@ def list_wakes(
             size += fields.INBOX_BYTES + fields.READING_BYTES + fields.BACKLOG_BYTES
             size += fields.FLOW_BYTES * radios.layer_count
             size += (inboxes.first_link[relay + 1] - inboxes.first_link[relay]) * fields.HEARD_BYTES
+            outlet = next_row(radios, relay)
+            while outlet != relay:
+                size += fields.HEARD_BYTES + RUN_BYTES + fields.COUNT_BYTES
+                outlet = next_row(radios, outlet)
             size += (inbox["items"] + most_to_hand(radios, inbox)) * (RUN_BYTES + radios.slot_bytes)
     return count, size
 
 
 @native_borrowing
-def _hears_silence(inboxes: Inboxes, inbox: np.void, now: int) -> bool:
+def _hears_silence(radios: Radios, inboxes: Inboxes, inbox: np.void, now: int) -> bool:
     """A neighbour's silence is news only as it begins to count, and not if it was seldom heard anyway."""
-    for place in range(inboxes.first_link[inbox["relay"]], inboxes.first_link[inbox["relay"] + 1]):
-        link = inboxes.links[place]
-        if (
-            link["promised"]
-            and not link["patchy"]
-            and 0 < now - link["frame"] - inbox["silence"] <= TROUBLE_FRAMES
-        ):
-            return True
-    return bool(now - inbox["stamp_frame"] > inbox["silence"])
+    row = wide(inbox["relay"])
+    while True:
+        for link in inboxes.links[inboxes.first_link[row] : inboxes.first_link[row + 1]]:
+            if (
+                link["promised"]
+                and not link["patchy"]
+                and 0 < now - link["frame"] - inbox["silence"] <= TROUBLE_FRAMES
+            ):
+                return True
+        row = next_row(radios, row)
+        if row == inbox["relay"]:
+            return bool(now - inbox["stamp_frame"] > inbox["silence"])
 
 
 @native_borrowing
@@ -234,11 +246,10 @@ def write_inboxes(
     ends: NDArray[np.int64],
 ) -> None:
     """Empties these relays' inboxes into `out`, one after another, and notes where each ends."""
-    at = 0
+    at, first = 0, inboxes.first_link
     for k, relay in enumerate(relays):
         radio, row = radios.each[relay], inboxes.row[relay]
         inbox, head = inboxes.each[row], record_at(out, at, fields.INBOX)
-        links = inboxes.links[inboxes.first_link[relay] : inboxes.first_link[relay + 1]]
         head["clock_ns"], head["heard"] = clock_ns[k] // CLOCK_GRAIN_NS * CLOCK_GRAIN_NS, 0
         head["stamp"], head["stamp_rest"], head["thinking"] = (
             radio["stamp"],
@@ -246,11 +257,13 @@ def write_inboxes(
             thinking_frames,
         )
         head["epoch"], head["frame"], head["lease"] = inbox["epoch"], inbox["frame"], inbox["lease"]
-        head["events"] = inbox["events"]
+        head["events"] = inbox["events"] | radio["time_event"]
         head["overtaken"], head["overtaken_rest"] = inbox["overtaken"], inbox["overtaken_rest"]
         inbox["overtaken"] = inbox["overtaken_rest"] = 0
         at += fields.INBOX_BYTES
         out[at : at + fields.READING_BYTES].fill(0)
+        timekeeper = _first_with_stamps(radios, inboxes, relay) if radio["time_event"] == UNTIMED else relay
+        links = inboxes.links[first[timekeeper] : first[timekeeper + 1]]
         _write_reading(links, inboxes.frame_ns, record_at(out, at, fields.READING))
         at += fields.READING_BYTES
         backlog, waiting = record_at(out, at, fields.BACKLOG), radio["queues"]
@@ -259,28 +272,81 @@ def write_inboxes(
         for layer in range(1, radios.layer_count + 1):
             describe(radios, relay, layer, now, record_at(out, at, fields.FLOW))
             at += fields.FLOW_BYTES
-        for link in links:
-            if link["packets"]:
-                heard = record_at(out, at, fields.HEARD)
-                heard["sender"] = link["sender"]
-                heard["packets"], heard["missed"] = link["packets"], link["missed"]
-                heard["frame"], heard["promised"], heard["firsts"] = (
-                    link["frame"],
-                    link["promised"],
-                    link["firsts"],
-                )
-                heard["runs"], heard["run_frames"] = link["runs"], link["run_frames"]
-                heard["run_frames"] += SHUNNED * is_shunned(radio, wide(link["sender"]))
-                heard["run_frames"] += STALE * (link["is_stale"] and not link["was_fresh"])
-                link["was_fresh"] = False
-                link["packets"], link["patchy"] = 0, 2 * link["missed"] > link["packets"]
-                head["heard"] += 1
-                at += fields.HEARD_BYTES
+        own = relay
+        while True:
+            at = _write_heard(radios.each[own], inboxes.links[first[own] : first[own + 1]], head, out, at)
+            own = next_row(radios, own)
+            if own == relay:
+                break
+        if radio["sibling"]:
+            at = _write_outlets(radios, relay, backlog, out, at)
         for layer in range(1, radios.layer_count + 1):
             at = hand_over(radios, inbox, layer, now, out, at)
         at = _write_notes(radios, inboxes.items[row, : inbox["items"]], out, at)
         inbox["items"] = inbox["events"] = inbox["epoch"] = inbox["lease"] = inbox["due_frame"] = 0
         ends[k] = at
+
+
+@native_borrowing
+def _write_heard(radio: np.void, links: NDArray[np.void], head: np.void, out: Octets, at: int) -> int:
+    for link in links:
+        if link["packets"]:
+            heard = record_at(out, at, fields.HEARD)
+            heard["sender"] = radio["far"] or link["sender"]
+            heard["packets"], heard["missed"] = link["packets"], link["missed"]
+            heard["frame"], heard["promised"], heard["firsts"] = (
+                link["frame"],
+                link["promised"],
+                link["firsts"],
+            )
+            heard["runs"], heard["run_frames"] = link["runs"], link["run_frames"]
+            heard["run_frames"] += SHUNNED * is_shunned(radio, wide(link["sender"]))
+            heard["run_frames"] += STALE * (link["is_stale"] and not link["was_fresh"])
+            link["was_fresh"] = False
+            link["packets"], link["patchy"] = 0, 2 * link["missed"] > link["packets"]
+            head["heard"] += 1
+            at += fields.HEARD_BYTES
+    return at
+
+
+@native_borrowing
+def _write_outlets(radios: Radios, relay: int, backlog: np.void, out: Octets, at: int) -> int:
+    """Says what waits at each. The pieces that wait for a mere turn on the air are not to hold them up."""
+    backlog["first"] *= radios.each[relay]["order"]["slot_count"] > 0
+    row = next_row(radios, relay)
+    while row != relay:
+        radio = radios.each[row]
+        if radio["order"]["frames"]:
+            backlog["first"] = max(backlog["first"], radio["queues"][FLOOD, 1] + radio["queues"][TABLE, 1])
+            backlog["second"] = max(backlog["second"], radio["queues"][OFFER, 1])
+        waiting = waiting_packets(radios, row)
+        if waiting:
+            run = record_at(out, at, fields.RUN)
+            run["route"], run["kind"], run["target"], run["size"] = (
+                OUTLET,
+                0,
+                radio["far"],
+                fields.COUNT_BYTES,
+            )
+            record_at(out, at + RUN_BYTES, fields.COUNT)["count"] = waiting
+            at += RUN_BYTES + fields.COUNT_BYTES
+        row = next_row(radios, row)
+    return at
+
+
+@native_borrowing
+def _first_with_stamps(radios: Radios, inboxes: Inboxes, relay: int) -> int:
+    """Returns the outlet that has brought the most new stamps, or else the relay's own row.
+
+    Time that is taken from there cannot go round in a circle, and grow more wrong with each round.
+    """
+    best, most, row = relay, 0, next_row(radios, relay)
+    while row != relay:
+        link = inboxes.links[inboxes.first_link[row]]
+        if link["packets"] and link["firsts"] > most:
+            best, most = row, link["firsts"]
+        row = next_row(radios, row)
+    return best
 
 
 @native_borrowing

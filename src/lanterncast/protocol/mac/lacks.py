@@ -33,6 +33,9 @@ from lanterncast.system.native import native_borrowing
 
 SAY_EVERY_FRAMES = 2
 """In stream slots. It also speaks in every turn, and once more after its last hole is filled."""
+LONGEST_PAUSE_SHARE = 1 / 16
+"""On backhaul it waits for the answer, but no longer than this share of the delay. A slower link brings some
+packets twice, which saves round trips when a request or a repair is lost."""
 _SEQ_MASK, _NEED_MASK = (1 << SEQ_BITS) - 1, (1 << NEED_BITS) - 1
 _PADDING_SHIFT, _OPENS_SHIFT, _NEED_SHIFT, _LAYER_SHIFT = SEQ_BITS, SEQ_BITS + 3, SEQ_BITS + 4, SEQ_BITS + 6
 
@@ -50,13 +53,17 @@ def add_lacks(radios: Radios, packet: np.void, room: int) -> int:
             asks = radio["order"]["feeders"][layer - 1] != NOBODY
             if asks and give_up_holes(radios, relay, layer, frame) < radios.tracks[relay, layer]["top"]:
                 radio["lacking_frame"] = frame
-    if frame > radio["lacking_frame"] + SAY_EVERY_FRAMES or radio["lacking_frame"] < 0:
+    pause = SAY_EVERY_FRAMES
+    if radio["far"]:
+        pause += min(2 * wide(radio["delay_frames"]), int(LONGEST_PAUSE_SHARE * radios.delay_frames))
+    if frame > radio["lacking_frame"] + pause or radio["lacking_frame"] < 0:
         return 0
+    is_turn = not (packet["layer"] or radio["far"])
     for layer in range(1, 1 + (wide(radio["layers"]) if packet["cover_count"] else radios.layer_count)):
         track, most = radios.tracks[relay, layer], room - used - NOTE_HEADER_BYTES - LACKS_HEAD_BYTES
         if most <= 0 or packet["note_count"] == MOST_NOTES:
             break
-        due = track["said_to"] or not packet["layer"] or frame >= track["said_frame"] + SAY_EVERY_FRAMES
+        due = track["said_to"] or is_turn or frame >= track["said_frame"] + pause
         if due and track["top"] and radio["order"]["feeders"][layer - 1] != NOBODY:
             used += _say(radios, packet, layer, min(most, MAX_NOTE_BYTES - LACKS_HEAD_BYTES))
     return used

@@ -8,12 +8,14 @@ the network's key.
 """
 
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from itertools import count
 from typing import NamedTuple, Protocol
 
 import numpy as np
 
+from lanterncast.model.backhaul import ACROSS, Backhaul
 from lanterncast.model.mesh import Layer, Radio
 from lanterncast.protocol.mac import state
 from lanterncast.protocol.mac.authentication import Authenticator, Timely, Witness
@@ -28,8 +30,9 @@ from lanterncast.protocol.mac.inboxes import (
     write_inboxes,
 )
 from lanterncast.protocol.mac.keyring import FIRST_LAP, Lap
-from lanterncast.protocol.mac.layout import SEQ_BITS, TAG_BYTES
+from lanterncast.protocol.mac.layout import HEADER, SEQ_BITS, TAG_BYTES
 from lanterncast.protocol.mac.orders import make_batch, take_batch
+from lanterncast.protocol.mac.outlets import date_by_arrival, fill_outlet
 from lanterncast.protocol.mac.radio import ENVELOPE, ITEM, ORDER, SLOT, VIDEO, Order, nearest
 from lanterncast.protocol.mac.records import packet_of, record_of
 from lanterncast.protocol.mac.sending import fill_packet
@@ -69,17 +72,26 @@ class OneRadio:
         boot: int,
         not_before_frame: int = 0,
         lap: Lap = FIRST_LAP,
+        backhaul: Sequence[Backhaul] = (),
     ) -> None:
-        """`keys` are by their first frames, and `boot` differs from the last time."""
+        """`keys` are by their first frames, and `boot` differs from the last time. `backhaul` is its own."""
         self.dropped: Counter[str] = Counter()
         """Bad packets, by reason."""
         self._radio, self._number = radio, number = config.radio, config.index
-        self._links = {other: link for link, other in enumerate(config.neighbours)}
-        self._most_links = len(self._links) + ADDED_LINKS
-        self.authenticator = Authenticator(radio, keys, not_before_frame, lap, exact=config.gateway)
-        self._radios = state.radios_for(
-            radio, config.layers, config.delay_s, np.array([number]), [self._most_links], number + 1
+        self._links = {other: link for link, other in enumerate(n for n in config.neighbours if n < ACROSS)}
+        self._most_links = len(self._links) + ADDED_LINKS if self._links or not backhaul else 0
+        exact, outlets = (
+            config.gateway or bool(self._links and backhaul),
+            [(number, each) for each in backhaul],
         )
+        self.authenticator = Authenticator(radio, keys, not_before_frame, lap, exact=exact)
+        self._radios = state.radios_for(
+            radio, config.layers, config.delay_s, np.array([number]), [self._most_links], number + 1, outlets
+        )
+        self._outlets = {
+            far - ACROSS: row for row, far in enumerate(self._radios.each["far"].tolist()) if far
+        }
+        self._is_gateway = config.gateway
         self._inboxes = new_inboxes(self._radios, radio.frame_ns, np.array([0]))
         self._addresses = np.zeros(radio.frames(state.KEPT_S), np.int64)
         self._frame = self._ahead_ns = 0
@@ -87,7 +99,7 @@ class OneRadio:
         state.power_on(self._radios, 0)
         self._radios.each["live"], self._radios.each["boot"] = True, boot % state.BOOTS
         start_listening(self._inboxes, 0, booted=True)
-        self._radios.first_link[1] = len(self._links)
+        self._count_links()
 
     @property
     def is_spent(self) -> bool:
@@ -155,12 +167,51 @@ class OneRadio:
             self.dropped[str(error)] += 1
             return
         self._links[packet.sender] = link
-        radios.first_link[1] = len(self._links)
+        self._count_links()
         record = record_of(radios, packet, self._radio)
         self._ahead_ns = arrival_ns - packet.frame * self._radio.frame_ns - int(record["nominal_ns"])
         if packet.video:
             take_video(radios, packet.video, packet.frame)
         hear(radios, self._inboxes, record, np.array([(0, link, arrival_ns)], RECEPTION))
+
+    def send_across(self) -> Iterator[tuple[int, bytes]]:
+        """Gives this frame's packets for the backhaul links, each after its far end. Call once in a frame."""
+        radios, record = self._radios, np.zeros(1, state.PACKET)[0]
+        for far, row in self._outlets.items():
+            for nth in count():
+                if not fill_outlet(radios, row, self._frame, nth, record):
+                    break
+                packet = packet_of(radios, record, self._number)
+                if data := self.authenticator.tagged(packet, encode(packet), far):
+                    yield far, data
+
+    def hear_across(self, data: bytes, arrival_ns: int) -> None:
+        """Takes a packet from any backhaul link."""
+        radios, data, tag = self._radios, data[:-TAG_BYTES], data[-TAG_BYTES:]
+        row = self._outlets.get(HEADER.unpack(data[: HEADER.size])["sender"], 0)
+        near = int(radios.each["heard_frame"][row]), int(radios.each["heard_epoch"][row])
+        try:
+            packet = decode(data, self._radio, radios.layer_count, *near)
+            if not row:
+                raise BadPacketError("no neighbour")
+            self.authenticator.admit_across(packet, data, tag, self._number)
+        except BadPacketError as error:
+            self.dropped[str(error)] += 1
+            return
+        record = record_of(radios, packet, self._radio)
+        date_by_arrival(record, int(radios.each["delay_frames"][row]))
+        if not (self._links or self._is_gateway) and (packet.stamped or (0, 0))[:2] > self._stamp():
+            self._ahead_ns = arrival_ns - int(record["frame"]) * self._radio.frame_ns
+        if packet.video:
+            take_video(radios, packet.video, int(record["frame"]), row)
+        hear(radios, self._inboxes, record, np.array([(row, radios.first_link[row], arrival_ns)], RECEPTION))
+
+    def _stamp(self) -> tuple[int, int]:
+        return int(self._radios.each["stamp"][0]), int(self._radios.each["stamp_rest"][0])
+
+    def _count_links(self) -> None:
+        """The outlets' links follow the air's, which must then keep its spare ones."""
+        self._radios.first_link[1] = self._most_links if self._outlets else len(self._links)
 
     def _split(self, order: bytes) -> tuple[Octets, list[Video]]:
         """A batch, which is empty if the order is unsound, and the video from a gateway's cable."""

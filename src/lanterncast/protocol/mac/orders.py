@@ -4,8 +4,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lanterncast.protocol.mac.buffer import drop_unsent, give_up_holes, give_up_late, inject, stock
-from lanterncast.protocol.mac.facts import hold_fact
+from lanterncast.protocol.mac.facts import gather_facts, hold_fact, uplink_of
 from lanterncast.protocol.mac.fields import (
+    COUNT,
+    COUNT_BYTES,
     ENVELOPE,
     ENVELOPE_BYTES,
     FACT_HEAD_BYTES,
@@ -23,7 +25,7 @@ from lanterncast.protocol.mac.fields import (
     wide,
 )
 from lanterncast.protocol.mac.filters import is_new_flood, take_stamp
-from lanterncast.protocol.mac.floods import push_flood
+from lanterncast.protocol.mac.outlets import narrow_order, open_outlet, pass_flood_on, push_note
 from lanterncast.protocol.mac.radio import (
     ALERT,
     CALL,
@@ -36,11 +38,12 @@ from lanterncast.protocol.mac.radio import (
     NO_TURN,
     NOTE_HEADER_BYTES,
     OFFER,
+    OUTLET,
     STAMP_BYTES,
     TABLE,
     VIDEO,
 )
-from lanterncast.protocol.mac.state import Radios, push, store_item
+from lanterncast.protocol.mac.state import Radios, next_row, store_item
 from lanterncast.system.native import native_borrowing
 
 
@@ -114,29 +117,57 @@ def _stock_video(radios: Radios, data: Octets, frame: int) -> None:
 
 @native_borrowing
 def _take_order(radios: Radios, relay: int, data: Octets, frame: int) -> None:
-    radio, order = radios.each[relay], record_at(data, 0, ORDER)
-    for layer in range(1, radios.layer_count + 1):  # One that is not sending has no other occasion.
-        give_up_holes(radios, relay, layer, frame)
-        give_up_late(radios, relay, layer, frame)
-    radio["order"], radio["layers"] = order, order["layers"]
-    take_stamp(radio, order["stamp"], order["stamp_rest"])
-    if order["next_hop"] == radios.numbers[relay]:  # Its uplink is back, so nobody would acknowledge them.
-        radio["facts"] = 0
-    for layer in range(order["layers"] + 1, radios.layer_count + 1):
-        drop_unsent(radios, relay, layer)
-    at = read_slots(data, radios.slots[relay])
+    at, row = read_slots(data, radios.slots[relay]), relay
+    while True:
+        _renew(radios, row, data, at, frame)
+        row = next_row(radios, row)
+        if row == relay:
+            break
+    uplink = uplink_of(radios, relay)
+    gather_facts(radios, uplink)
     while at < len(data):
         item = record_at(data, at, ITEM)
         route, size = wide(item["route"]), ITEM_BYTES + item["size"]
         if route == VIDEO:
             inject(radios, relay, data[at : at + size], frame)
         elif route in (ALERT, FACT):
-            hold_fact(radios, relay, data[at : at + size], 0)
-        elif route != FLOOD:
-            push(radios.queues, radio, relay, route, store_item(radios, data[at : at + size]), 1)
-        elif is_new_flood(radio, data, at + ITEM_BYTES):
-            push_flood(radios, radio, relay, store_item(radios, data[at : at + size]))
+            hold_fact(radios, uplink, data[at : at + size], 0)
+        elif route not in (FLOOD, OUTLET):
+            push_note(radios, relay, route, store_item(radios, data[at : at + size]))
+        elif route == FLOOD and is_new_flood(radios.each[relay], data, at + ITEM_BYTES):
+            pass_flood_on(radios, relay, store_item(radios, data[at : at + size]))
         at += size
+
+
+@native_borrowing
+def _renew(radios: Radios, row: int, data: Octets, at: int, frame: int) -> None:
+    """Puts an order in force in one of its relay's rows. Its items begin `at` that place."""
+    radio, order = radios.each[row], record_at(data, 0, ORDER)
+    for layer in range(1, radios.layer_count + 1):  # One that is not sending has no other occasion.
+        give_up_holes(radios, row, layer, frame)
+        give_up_late(radios, row, layer, frame)
+    radio["order"], radio["layers"] = order, order["layers"]
+    if radio["sibling"]:
+        narrow_order(radio, radios.numbers[row])
+    if radio["far"]:
+        radio["layers"], most_bytes = _allowance(data, at, wide(radio["far"]))
+        open_outlet(radios, radio, most_bytes)
+    take_stamp(radio, order["stamp"], order["stamp_rest"])
+    if order["next_hop"] == radios.numbers[row]:  # Its uplink is back, so nobody would acknowledge them.
+        radio["facts"] = 0
+    for layer in range(radio["layers"] + 1, radios.layer_count + 1):
+        drop_unsent(radios, row, layer)
+
+
+@native_borrowing
+def _allowance(data: Octets, at: int, far: int) -> tuple[int, int]:
+    """Returns the layers, and the bytes in a frame, that an order's items allow an outlet."""
+    while at < len(data):
+        item = record_at(data, at, ITEM)
+        if item["route"] == OUTLET and item["target"] == far:
+            return wide(item["kind"]), wide(record_at(data, at + ITEM_BYTES, COUNT)["count"])
+        at += ITEM_BYTES + item["size"]
+    return 0, 0
 
 
 @native_borrowing
@@ -161,6 +192,8 @@ def _is_sound(radios: Radios, data: Octets) -> bool:
         elif item["route"] == VIDEO:
             sound = 1 <= item["kind"] <= radios.layer_count and item["target"] >= 0
             sound &= PREFIX_BYTES <= item["size"] <= radios.payload_bytes
+        elif item["route"] == OUTLET:
+            sound = item["kind"] <= radios.layer_count and item["size"] == COUNT_BYTES
         else:
             sound = item["route"] in (FLOOD, CALL, TABLE, OFFER)
             sound &= FLOOD_HEAD_BYTES * (item["route"] == FLOOD) <= item["size"] <= most_note

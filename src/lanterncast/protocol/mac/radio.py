@@ -8,6 +8,9 @@ Meanwhile the radio does what TDMA firmware does. It keeps slot times, and forwa
 whole slot earlier: video in its stream slots (`pool`), the greatest stamp in every packet with room, and
 notes by their *route*. It holds the video (`buffer`), asks for what it lacks (`lacks`) and hands it to the
 relay in order (`handing`). It reads headers and hashes notes, but no plan or picture.
+
+It does the same on each of the relay's backhaul links (`outlets`). Orders and inboxes name the neighbour at
+the far end of one by its number plus `ACROSS`.
 """
 
 from struct import Struct
@@ -43,6 +46,11 @@ leaves, and the others may take a slot from it (`sending`).
 
 VIDEO in an order is a packet from a gateway's cable.
 """
+OUTLET = VIDEO + 1
+"""An item about the backhaul link to its addressee. An order sends only on the links that it names so. The
+kind is then the layers to send, and the body is a `COUNT` of the most bytes in a frame. In an inbox the body
+counts the packets that wait for that link, if any do."""
+COUNT = Struct("<I")
 FLOOD_HEAD = Struct("<IHq")
 """A serial number that only rises, a position within it, and a bit for each ward that is to pass it on."""
 WARD_BITS, EVERY_WARD, ANY_WARD = 63, -1, 0xFF
@@ -151,8 +159,11 @@ DEAF = 64
 """Among an inbox's events: the radio has been off since the last."""
 RECABLED = 128
 """Among them for as long as it has a cable though it was installed with none, or the other way round."""
+TIMED, UNTIMED = 256, 512
+"""One of these is always among them if it has backhaul. The first says that it is on the air too, and so has
+true time, as by GPS. The second says that it has only backhaul, so its `READING` gives only a frame."""
 
-INBOX = Struct("<qHqqIHBBBqq")
+INBOX = Struct("<qHqqIHBBHqq")
 """A coarse reading of the clock, and the number of `HEARD` records. The greatest stamp. The epoch, frame (low
 bits) and lease of the packet whose lease reaches furthest. How many frames the relay has to think, which is
 at least one. The events since the last inbox. The stamp that was overtaken, or zeros. Then come a `READING`,

@@ -81,9 +81,8 @@ def fill_packet(radios: Radios, packet: np.void) -> int:
     else:
         room -= add_lacks(radios, packet, room - kept)
     has_news = packet["cover_count"] > 0 or packet["note_count"] or radio["stamp_unsent"]
-    if not (
-        has_news or not layer or radio["sent_frame"] != packet["frame"] or radio["order"]["flags"] & FILL
-    ):
+    is_turn = not (layer or radio["far"])
+    if not (has_news or is_turn or radio["sent_frame"] != packet["frame"] or radio["order"]["flags"] & FILL):
         return 0
     packet["next_serial"] = -1
     asks = radio["order"]["flood_copies"] > 1 and radio["piece_frame"] != packet["frame"]

@@ -27,7 +27,8 @@ def note_asked(radio: np.void, frame: int) -> None:
     if hop != radio["asked_hop"] or not radio["asked_packets"]:
         radio["asked_hop"], radio["asked_packets"], radio["asked_frame"] = hop, 0, frame
     radio["asked_packets"] += 1
-    if radio["asked_packets"] > DEAF_PACKETS and frame - radio["asked_frame"] >= DEAF_FRAMES:
+    waited_frames = frame - radio["asked_frame"] - 2 * radio["delay_frames"]
+    if radio["asked_packets"] > DEAF_PACKETS and waited_frames >= DEAF_FRAMES:
         radio["shunned"][radio["shunned_count"] % MOST_SHUNNED] = hop
         radio["shunned_count"] += 1
         radio["asked_packets"], radio["stamp_frame"] = 0, frame

@@ -1,7 +1,8 @@
 """What the radios remember. One set of arrays stands for a district's radios, so that loops stay short.
 
 In this package a `relay` is a row of those arrays. Orders, packets and notes name a relay by its *number*,
-which is the same all over the city.
+which is the same all over the city. After the relays' rows comes one for each end of a backhaul link
+(`outlets`).
 
 Invariant: the bytes of a packet or a note are stored once, where they were first sent, and radios pass on
 only a packet's *place* (`buffer`) or a note's *address*. So a relay hears the very bytes that its neighbour
@@ -14,11 +15,21 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from lanterncast.model.backhaul import ACROSS, Backhaul
 from lanterncast.model.mesh import Layer, Mesh, Radio
 from lanterncast.model.plan import FORWARD_SLOTS
 from lanterncast.protocol.mac.fields import ITEM, ITEM_BYTES, ORDER, SLOT, Octets, copy, record_at, wide
 from lanterncast.protocol.mac.layout import MOST_COVERED, SEQ_BITS
-from lanterncast.protocol.mac.radio import FLOOD_POSITIONS, FLOODS, MAX_FACT_BYTES, MOST_NOTES, VIDEO
+from lanterncast.protocol.mac.radio import (
+    FLOOD_POSITIONS,
+    FLOODS,
+    MAX_FACT_BYTES,
+    MOST_NOTES,
+    NOBODY,
+    TIMED,
+    UNTIMED,
+    VIDEO,
+)
 from lanterncast.system.native import native_borrowing
 from lanterncast.video.stream.picture import DELAY_S, PICTURES_PER_S
 
@@ -46,11 +57,13 @@ RADIO = np.dtype(
         ("layers", np.uint8),  # that it passes on
         ("packets", np.uint8),  # sent, modulo 256
         ("boot", np.uint8),
+        ("time_event", np.uint16),  # `TIMED`, `UNTIMED` or 0
         ("notes", np.int32),  # waiting, in all queues
         ("yielded", np.int32),  # slots that notes have taken from the video which still waits
         ("yielded_frame", np.int64),  # in which they last took one
         ("base_run", np.int64),  # stream slots in a row that the base layer has wanted
         ("facts", np.int32),  # held
+        ("sibling", np.int32),  # how far on the relay's next row is, in a ring
         ("sent_frame", np.int64),
         ("order", ORDER),  # moved on at each frame
         ("queues", np.int16, (VIDEO, 2)),  # the head's place, and the length
@@ -77,9 +90,16 @@ RADIO = np.dtype(
         ("shunned", np.uint16, MOST_SHUNNED),
         ("shunned_count", np.int64),
         ("stamp_frame", np.int64),  # of the last new stamp, or the last shunning
+        ("far", np.int32),  # an outlet's neighbour, plus `ACROSS`, or 0 on the air
+        ("delay_frames", np.int32),
+        ("link_bytes", np.int64),  # that its link is said to carry in a frame
+        ("frame_bytes", np.int64),  # that its order allows of those
+        ("credit_bytes", np.int64),
     ],
     align=True,
 )
+_FITTED = ["time_event", "sibling", "far", "delay_frames", "link_bytes"]
+"""These follow from the mesh, and outlast a reboot."""
 
 VIDEO_PACKET = np.dtype(
     [
@@ -159,6 +179,7 @@ PACKET = np.dtype(
         ("relay", np.int32),
         ("slot", np.int32),
         ("layer", np.int32),
+        ("backhaul", np.int32),  # 0 on the air; the emulator numbers the other ways from 1
         ("nominal_ns", np.int64),
         ("clock_ns", np.int64),  # the sender's bare oscillator
         ("order", ORDER),  # as it stood; the header's fields come from here
@@ -191,6 +212,7 @@ class Radios(NamedTuple):
     patient_frames: int
     """The delay, or the usual one if that is longer."""
     picture_frames: int
+    outlet_count: int
     numbers: NDArray[np.int64]
     """By relay."""
     rows: NDArray[np.int64]
@@ -235,16 +257,34 @@ def new_radios(mesh: Mesh, delay_s: float, numbers: NDArray[np.int64] | None = N
     """Of all the mesh's relays, or of those with these numbers. Their links to the rest are kept too."""
     numbers = np.arange(len(mesh.relays)) if numbers is None else numbers
     degrees = np.diff(mesh.adjacency.indptr)[numbers]
-    return radios_for(mesh.radio, mesh.layers, delay_s, numbers, degrees, len(mesh.relays))
+    outlets = [(n, each) for n in numbers.tolist() for each in mesh.backhaul_at.get(n, {}).values()]
+    return radios_for(mesh.radio, mesh.layers, delay_s, numbers, degrees, len(mesh.relays), outlets)
 
 
 def radios_for(
-    radio: Radio, ladder: Sequence[Layer], delay_s: float, numbers: NDArray[np.int64], degrees: Any, city: int
+    radio: Radio,
+    ladder: Sequence[Layer],
+    delay_s: float,
+    numbers: NDArray[np.int64],
+    degrees: Any,
+    city: int,
+    outlets: Sequence[tuple[int, Backhaul]] = (),
 ) -> Radios:
-    """Each has so many links, in a `city` of so many relays."""
-    first_link = np.append(0, np.cumsum(degrees, dtype=np.int64))
-    relays, layers, links, rows = len(numbers), len(ladder), first_link[-1], np.full(city, -1, np.int64)
-    rows[numbers] = np.arange(relays)
+    """Each has so many links on the air, in a `city` of so many relays. An outlet is a number and a link."""
+    rows, store_bytes = np.full(city, -1, np.int64), LEAST_STORE_BYTES + len(numbers) * STORE_BYTES_PER_RELAY
+    rows[numbers] = np.arange(len(numbers))
+    numbers = np.append(numbers, np.array([number for number, _ in outlets], np.int64))
+    first_link = np.cumsum([0, *degrees, *[1] * len(outlets)], dtype=np.int64)
+    relays, layers, links, each = len(numbers), len(ladder), first_link[-1], np.zeros(len(numbers), RADIO)
+    for row, (number, link) in enumerate(outlets, relays - len(outlets)):
+        own = rows[number]
+        each["far"][row], each["link_bytes"][row] = (
+            sum(link.ends) - number + ACROSS,
+            radio.frame_bytes(link.mbps),
+        )
+        each["delay_frames"][row] = link.delay_frames(radio.frame_ms)
+        each["sibling"][[row, own]] = own + each["sibling"][own] - row, row - own
+        each["time_event"][own] = TIMED if degrees[own] else UNTIMED
     kept = (radio.frames(delay_s + KEPT_S) * layer.slots + WORD for layer in ladder)
     first_place = np.cumsum([0, 0, *(1 << min(count.bit_length(), SEQ_BITS - 1) for count in kept)])
     places = int(first_place[-1])
@@ -258,13 +298,14 @@ def radios_for(
         radio.frames(delay_s),
         radio.frames(max(delay_s, DELAY_S)),
         radio.frames(1 / PICTURES_PER_S) // 2,
+        len(outlets),
         numbers,
         rows,
-        np.zeros(relays, RADIO),
+        each,
         np.zeros((relays, radio.slots), SLOT),
         np.zeros((relays, MOST_FACTS), HELD_FACT),
         np.zeros((QUEUE_PLACES, VIDEO, relays), np.int64),
-        np.zeros(LEAST_STORE_BYTES + relays * STORE_BYTES_PER_RELAY, np.uint8),
+        np.zeros(store_bytes, np.uint8),
         np.zeros(2, np.int64),
         first_place,
         np.zeros(layers + 1, SPLICE),
@@ -281,10 +322,39 @@ def radios_for(
     )
 
 
+def rows_of(radios: Radios, relay: int) -> list[int]:
+    """Returns a relay's own row, and then those of its outlets."""
+    rows = [relay]
+    while (row := rows[-1] + int(radios.each["sibling"][rows[-1]])) != relay:
+        rows.append(row)
+    return rows
+
+
+def refit(radios: Radios, fitted: NDArray[np.void]) -> None:
+    """Gives the radios back what follows from their mesh, from a copy of `each` as it was made."""
+    radios.each[_FITTED] = fitted[_FITTED]
+
+
+def join_outlet(radios: Radios, row: int) -> None:
+    """A running relay has gained this outlet, which begins with the video that the relay holds."""
+    own = radios.rows[radios.numbers[row]]
+    _clear(radios, row)
+    radios.has[:, row], radios.tracks[row] = radios.has[:, own], radios.tracks[own]
+    radios.tracks["waiting"][row] = 0
+    for name in ("boot", "stamp", "stamp_rest", "heard_frame"):
+        radios.each[name][row] = radios.each[name][own]
+    radios.each["order"]["next_hop"][row] = NOBODY
+
+
 def power_on(radios: Radios, relay: int) -> None:
-    boot = (int(radios.each["boot"][relay]) + 1) % BOOTS
+    for row in rows_of(radios, relay):
+        _clear(radios, row)
+
+
+def _clear(radios: Radios, relay: int) -> None:
+    boot, fitted = (int(radios.each["boot"][relay]) + 1) % BOOTS, radios.each[_FITTED][relay].item()
     radios.each[relay] = np.zeros((), RADIO)
-    radios.each["boot"][relay] = boot
+    radios.each["boot"][relay], radios.each[_FITTED][relay] = boot, fitted
     for never in ("sent_frame", "looked_frame", "lacking_frame", "listed_frame"):
         radios.each[never][relay] = -1
     radios.has[:, relay] = radios.unsent[:, relay] = 0
@@ -336,6 +406,17 @@ def _queued(radios: Radios) -> tuple[NDArray[np.int64], ...]:
     behind = np.arange(len(owners)) - np.searchsorted(owners, owners)
     relays, queues = np.divmod(owners, lengths.shape[1])
     return (heads[relays, queues] + behind) % len(radios.queues), queues, relays
+
+
+@native_borrowing
+def next_row(radios: Radios, row: int) -> int:
+    """Returns the same relay's next row. They form a ring, which has only one if it has no backhaul."""
+    return wide(row + radios.each[row]["sibling"])
+
+
+@native_borrowing
+def has_links(radios: Radios, row: int) -> bool:
+    return bool(radios.first_link[row + 1] > radios.first_link[row])
 
 
 @native_borrowing

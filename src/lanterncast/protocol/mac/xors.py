@@ -35,8 +35,11 @@ def mix(parts: list[Video]) -> Video:
     )
 
 
-def take_video(radios: Radios, video: Video, frame: int) -> None:
-    """A new head-end's low bits may be anything, so a packet's date says on which side of the top it is."""
+def take_video(radios: Radios, video: Video, frame: int, row: int = 0) -> None:
+    """Takes what has come by one of the relay's rows.
+
+    A new head-end's low bits may be anything, so a packet's date says on which side of the top it is.
+    """
     places = (_held_place(radios, *name) for name in video.covers if video.covers[1:])
     covers, size, payload = mix([video, *(video_at(radios, place) for place in places if place >= 0)])
     if len(covers) != 1 or not PREFIX.size <= size <= len(payload):
@@ -47,7 +50,7 @@ def take_video(radios: Radios, video: Video, frame: int) -> None:
     if seq < top and born > top_born:
         seq = top + (seq - top) % _WRAP
     if not top or seq < top + reach(radios, layer) or born >= top_born:
-        inject(radios, 0, np.frombuffer(item(VIDEO, layer, seq, payload[:size]), np.uint8), frame)
+        inject(radios, row, np.frombuffer(item(VIDEO, layer, seq, payload[:size]), np.uint8), frame)
 
 
 def _whole_seq(radios: Radios, layer: int, low_bits: int) -> int:

@@ -1,8 +1,8 @@
 """The slot table: what relays need of a plan, and the chunks that carry it.
 
-A row is a relay's stream slots and, if it has any, the parent that it asks for what it lacks. Its turn is
-fixed. The table has a *page* for each ward (`wards`), and a row's *key* is the ward and then the relay. A
-relay holds its ward's page.
+A row is a relay's stream slots, the layers that it sends on backhaul and, if it sends any, the parent that it
+asks for what it lacks. Its turn is fixed. The table has a *page* for each ward (`wards`), and a row's *key*
+is the ward and then the relay. A relay holds its ward's page.
 
 A *chunk* says: "between these keys, here are the rows of epoch e that have changed since epoch b". With b = 0
 it has all that are not empty. That one form serves for a new epoch, for a relay that has missed some, and for
@@ -23,6 +23,7 @@ from typing import NamedTuple, cast
 import msgspec
 from msgspec import Raw
 
+from lanterncast.model.backhaul import ACROSS
 from lanterncast.model.mesh import Radio
 from lanterncast.model.row import Row, Slots
 from lanterncast.protocol.mac.radio import (
@@ -56,13 +57,17 @@ class TableRow(NamedTuple):
     amendment: Amendment | None = None
     guaranteed_layers: int = 0
     """The most that one of its access points needs for its guaranteed rate."""
+    backhaul: tuple[tuple[int, int], ...] = ()
+    """As in a plan's `Row`."""
 
 
 _encode = msgspec.msgpack.encode
 _decode_body = msgspec.msgpack.Decoder(tuple[list[int], list[Raw]]).decode
 """The steps from key to key, and the rows."""
-_decode_row = msgspec.msgpack.Decoder(list[int | tuple[int, ...] | Amendment | None]).decode
-"""The parent's place among the neighbours, each layer's slots, a nil a guaranteed layer, any amendment."""
+_decode_row = msgspec.msgpack.Decoder(list[int | tuple[int, ...] | bytes | Amendment | None]).decode
+"""The parent's place among the neighbours, each layer's slots, any backhaul, a nil for each guaranteed layer,
+and any amendment."""
+_SENT_ACROSS = Struct("<HB")
 _NO_PARENT, _DRAINED = -1, -2
 EMPTY_ROW = Raw(_encode(()))
 
@@ -71,14 +76,15 @@ def pack_row(
     row: Row, neighbours: Sequence[int], amendment: Amendment | None = None, guaranteed_layers: int = 0
 ) -> Raw:
     last = [*[None] * guaranteed_layers, *([] if amendment is None else [amendment])]
-    if not row.slots:
+    if not (row.slots or row.backhaul):
         return (
             Raw(_encode([_DRAINED if row.drained else _NO_PARENT, *last]))
             if row.drained or last
             else EMPTY_ROW
         )
-    parent = neighbours.index(row.parent) if row.parent in neighbours else _NO_PARENT
-    return Raw(_encode([parent, *[slots[0] if len(slots) == 1 else slots for slots in row.slots], *last]))
+    parent = next((place for place, near in enumerate(neighbours) if near % ACROSS == row.parent), _NO_PARENT)
+    across = [b"".join([_SENT_ACROSS.pack(*each) for each in row.backhaul])] if row.backhaul else []
+    return Raw(_encode([parent, *[own[0] if len(own) == 1 else own for own in row.slots], *across, *last]))
 
 
 def table_epoch(stamped: int) -> int:
@@ -121,9 +127,10 @@ class Table:
         self._stretches: list[Stretch] = [(0, self.low, self.high)]
         self._rows: dict[int, Raw] = {}
         """By key, since any relay in the page may become a neighbour."""
-        self._near = dict.fromkeys((owner, *near), (0, EMPTY_ROW))
+        self._near = dict.fromkeys([relay % ACROSS for relay in (owner, *near)], (0, EMPTY_ROW))
         """The newest epoch for which each of their rows is known, and the row."""
-        self._layers = dict.fromkeys(self._near, 0)
+        self._layers: dict[int, int] = {}
+        """What each sends the owner, by the owner's name for it."""
         self.drained: set[int] = set()
         """Those of them whose newest row says so."""
         self.guaranteed_layers = 0
@@ -163,7 +170,7 @@ class Table:
 
     def layers_of(self, neighbour: int) -> int:
         """In the newest epoch for which its row is known."""
-        return self._layers[neighbour]
+        return self._layers.get(neighbour, 0)
 
     def gaps(self, epoch: int) -> list[Stretch]:
         return [stretch for stretch in self._stretches if stretch[0] < epoch]
@@ -201,8 +208,8 @@ class Table:
         for _, first, end in due:
             self._take_stretch(listed, epoch, base, first, end)
         for relay in self.amendment.neighbours if self.amendment is not None else ():
-            if relay not in self._near:
-                self._add_near(relay)
+            if relay % ACROSS not in self._near:
+                self._add_near(relay % ACROSS)
         return bool(due)
 
     def is_early(self, chunk: bytes) -> bool:
@@ -230,6 +237,8 @@ class Table:
 
     def _read_near(self, relay: int, epoch: int, data: Raw) -> None:
         self._layers[relay] = len((row := self._parse(data)).slots)
+        if row.backhaul or relay + ACROSS in self._layers:
+            self._layers[relay + ACROSS] = dict(row.backhaul).get(self._owner, 0)
         (self.drained.add if row.drained else self.drained.discard)(relay)
         if relay == self._owner:
             self.guaranteed_layers = row.guaranteed_layers
@@ -276,11 +285,17 @@ class Table:
         slots = tuple([(s,) if isinstance(s, int) else s for s in layers if isinstance(s, int | tuple)])
         near = self._neighbours if amendment is None else [*self._neighbours, *amendment.neighbours]
         known = isinstance(place, int) and 0 <= place < len(near)
-        row = TableRow(
-            slots, near[cast(int, place)] if known else None, place == _DRAINED, amendment, layers.count(None)
+        across = next((each for each in layers if isinstance(each, bytes)), b"")
+        if len(across) % _SENT_ACROSS.size:
+            return TableRow()
+        parent, backhaul = (
+            near[cast(int, place)] % ACROSS if known else None,
+            tuple(_SENT_ACROSS.iter_unpack(across)),
         )
+        row = TableRow(slots, parent, place == _DRAINED, amendment, layers.count(None), backhaul)
         used, frame_slots = [slot for layer in slots for slot in layer], self._radio.slots
         fits = len(slots) <= self._layer_count and len(used) <= frame_slots
+        fits &= all(sent <= self._layer_count for _, sent in backhaul)
         fits &= amendment is None or amendment.fits(frame_slots)
         return row if fits and all(0 <= slot < frame_slots for slot in used) else TableRow()
 

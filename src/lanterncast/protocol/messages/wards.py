@@ -37,7 +37,7 @@ def _founding_wards(mesh: Mesh) -> Wards:
     def path_to(relay: int) -> list[int]:
         path = [relay]
         while hops[path[-1]]:
-            path.append(min(mesh.neighbours[path[-1]], key=hops.__getitem__))
+            path.append(min(mesh.joined_to[path[-1]], key=hops.__getitem__))
         return path[::-1]
 
     centres = sorted({centre for _, centre in nearest.values()}, key=path_to)
@@ -50,7 +50,7 @@ def pages_of(mesh: Mesh, wards: Wards) -> list[list[int]]:
     """For each ward, the relays whose rows it holds: its own, and their neighbours."""
     pages: list[set[int]] = [set() for _ in range(max(wards) + 1)]
     for relay, ward in enumerate(wards):
-        pages[ward].update((relay,), mesh.neighbours[relay])
+        pages[ward].update((relay,), mesh.joined_to[relay])
     return list(map(sorted, pages))
 
 
@@ -71,7 +71,7 @@ def _add_centres(mesh: Mesh, centres: tuple[int, ...], nearest: dict[int, tuple[
     todo = deque(centres)
     while todo:
         links, centre = nearest[relay := todo.popleft()]
-        for other in mesh.neighbours[relay]:
+        for other in mesh.joined_to[relay]:
             if other not in nearest or links + 1 < nearest[other][0]:
                 nearest[other] = links + 1, centre
                 todo.append(other)

@@ -12,7 +12,6 @@ from lanterncast.model.alteration import alteration, altered
 from lanterncast.model.backhaul import Backhaul
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh, Site, link
-from lanterncast.model.stand_ins import air_alone
 from lanterncast.nodes.controller.installation import install
 
 Kind = Literal["mend", "link", "roof", "dish", "gateway"]
@@ -42,7 +41,7 @@ def changed(mesh: Mesh, changes: Iterable[Change]) -> Mesh:
     for kind, relays in changes:
         a, b = relays[0], relays[-1]
         if kind == "gateway":
-            sites[a] = structs.replace(sites[a], gateway=True, stand_in=False)
+            sites[a] = structs.replace(sites[a], gateway=True)
         elif kind == "mend":
             losses[a, b] = losses[b, a] = 0
         elif kind == "dish":
@@ -59,7 +58,6 @@ def changed(mesh: Mesh, changes: Iterable[Change]) -> Mesh:
 
 def can_be_applied(mesh: Mesh, change: Change) -> bool:
     """Whether a cluster that was set up from the mesh has room for it among its turns and rescue slots."""
-    mesh = air_alone(mesh)
     try:
         if (new := altered(mesh, alteration(mesh, changed(mesh, [change])))).revisions:
             install(mesh).admit(new)

@@ -14,7 +14,7 @@ from scipy.sparse.csgraph import connected_components, shortest_path
 
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions
-from lanterncast.model.score import unusable_backhaul, unusable_links
+from lanterncast.model.score import all_unusable, unusable_links
 from lanterncast.planner.graphs import Floats, Ints
 from lanterncast.planner.what_if import cut_off_by_each
 from lanterncast.tools.advice.changes import Change
@@ -49,7 +49,7 @@ class Paths:
     def of(mesh: Mesh) -> "Paths":
         now, size = Conditions.of(mesh), len(mesh.relays)
         edges = [*set(mesh.links) - unusable_links(now), *((g, size) for g in mesh.gateways)]
-        edges += {each.pair for each in mesh.backhaul} - unusable_backhaul(mesh, now)
+        edges += {each.name for each in mesh.backhaul} - all_unusable(mesh, now)
         ends = np.array(edges + [edge[::-1] for edge in edges]).T
         graph = sparse.csr_array((np.ones(ends.shape[1]), tuple(ends)), shape=(size + 1, size + 1))
         points = np.array([*map(len, mesh.access_points_at), 0], np.int64)

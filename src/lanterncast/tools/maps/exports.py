@@ -33,7 +33,6 @@ def geojson(mesh: Mesh, plan: Plan, origin: Origin) -> bytes:
         properties = {
             "id": site.id,
             "gateway": site.gateway,
-            **({"stand_in": True} if site.stand_in else {}),
             "role": role,
             "parent": None if row.parent is None else mesh.relays[row.parent].id,
             "receives": received[relay],

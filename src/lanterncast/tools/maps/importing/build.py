@@ -19,7 +19,6 @@ from lanterncast.tools.maps.importing.linking import Links, OneWay
 from lanterncast.tools.maps.importing.placing import place, sketch
 from lanterncast.tools.maps.importing.reading import read_files
 from lanterncast.tools.maps.importing.routers import IpVersion
-from lanterncast.tools.maps.importing.stand_ins import with_stand_ins
 from lanterncast.tools.maps.importing.survey import MAX_LINKS, Note, Position, Roof, Survey
 
 INTERFERENCE_RANGES = 3
@@ -58,7 +57,6 @@ class ImportOptions(Struct, frozen=True, kw_only=True):
     """Of capacities that name none."""
     backhaul_mbps: float | None = None
     """Of a backhaul link that states no capacity."""
-    stand_ins: bool = True
 
 
 def import_mesh(paths: Sequence[Path], options: ImportOptions | None = None) -> tuple[Mesh, list[Note]]:
@@ -130,8 +128,6 @@ def import_mesh(paths: Sequence[Path], options: ImportOptions | None = None) -> 
         slow_links=tuple(((index[a], index[b]), mbps) for (a, b), mbps in slow.items()),
         backhaul=tuple(backhaul_of(survey, found, index, capacities)),
     ).with_way_loss({(index[a], index[b]): found.losses[a, b] for a, b in ways})
-    if options.stand_ins:
-        mesh = with_stand_ins(survey, mesh)
     return mesh, list(survey.notes.values())
 
 

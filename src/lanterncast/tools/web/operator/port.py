@@ -247,7 +247,7 @@ class _Front:
     async def mesh_for_page(self, request: web.Request) -> web.Response:
         mesh = self._mesh
         gone = mesh.retired_links | mesh.links_at(mesh.retired)
-        hops, backhaul = mesh.hops(gone, mesh.retired), mesh.backhaul or founding(mesh).idle_backhaul
+        hops, backhaul = mesh.hops(gone, mesh.retired), mesh.standing_backhaul
         return _json(
             {
                 "run": self._name,
@@ -260,7 +260,6 @@ class _Front:
                 "retired": mesh.retired,
                 "retired_links": [position for position, ends in enumerate(mesh.links) if ends in gone],
                 "backhaul": [each.ends for each in backhaul if mesh.retired.isdisjoint(each.ends)],
-                "backhaul_is_idle": not mesh.backhaul,
                 "fault_buttons": self._fault_buttons,
                 "takes_orders": self._takes_orders,
                 "terms": {word: TERMS[word] for word in _PAGE_TERMS},

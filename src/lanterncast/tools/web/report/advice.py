@@ -4,7 +4,6 @@ import math
 from collections.abc import Iterator
 
 from lanterncast.model.score import left_out_words
-from lanterncast.model.stand_ins import NOT_CARRIED, left_out_of_runs
 from lanterncast.planner.what_if import layers_under_loss
 from lanterncast.tools.advice.advice import RATE_WEIGHT, Advice, Option
 from lanterncast.tools.advice.changes import KINDS, ONE_ROOF_M, in_words
@@ -172,8 +171,7 @@ def _assumptions(advice: Advice) -> Iterator[str]:
     yield f"Relays within {ONE_ROOF_M} m of each other need a cable, so no link between them is weighed."
     if "dish" in market.prices:
         yield f"Dishes span at most {market.dish_range_m:,g} m, and need a survey too."
-        yield from [f"{NOT_CARRIED}, so a run gains nothing by one."] * (not market.mesh.backhaul)
-    yield from filter(None, (*assumptions(market.mesh), left_out_of_runs(market.mesh)))
+    yield from assumptions(market.mesh)
 
 
 def _number(value: float) -> str:

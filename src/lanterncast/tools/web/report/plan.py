@@ -16,7 +16,6 @@ from lanterncast.model.score import (
     reachable,
     tree_links,
 )
-from lanterncast.model.stand_ins import air_alone, left_out_of_runs
 from lanterncast.nodes.controller.recovery import delay_warning, longest_recovery_s, recovery_warning
 from lanterncast.planner.time_reach import guard_warning
 from lanterncast.planner.what_if import (
@@ -69,10 +68,8 @@ def thinning(mesh: Mesh, ladder: Ladder) -> str:
 
 def warnings(mesh: Mesh, plan: Plan) -> list[str]:
     """What every form of `plan` and `explain` must say beside its figures."""
-    air, found = air_alone(mesh), [guard_warning(mesh, plan)]
-    if any(row.turns for row in plan.rows):
-        found.append(recovery_warning(air, plan) or delay_warning(air, plan, DELAY_S))
-    found += [*assumptions(mesh), left_out_of_runs(mesh), _lost_backhaul(mesh)]
+    slow = recovery_warning(mesh, plan) or delay_warning(mesh, plan, DELAY_S)
+    found = [guard_warning(mesh, plan), slow, *assumptions(mesh)]
     return list(dict.fromkeys(filter(None, found)))
 
 
@@ -94,28 +91,14 @@ def assumptions(mesh: Mesh) -> list[str]:
     return found
 
 
-def recovery_s(mesh: Mesh, plan: Plan) -> float | None:
-    """Of a run, which has only the air. None if no relay is on that."""
-    return longest_recovery_s(air_alone(mesh), plan) if any(row.turns for row in plan.rows) else None
-
-
 def backhaul_words(mesh: Mesh, plan: Plan) -> str:
     used = sum(is_across(mesh, plan, *way) for way in tree_links(mesh, plan))
     return f"the tree takes {used:,} of {counted(len(mesh.backhaul), 'link')}"
 
 
-def _lost_backhaul(mesh: Mesh) -> str | None:
-    if not (stand_ins := sum(site.stand_in and site.gateway for site in mesh.relays)):
-        return None
-    return (
-        f"This mesh lacks the backhaul that {counted(stand_ins, 'gateway')} only stand in for, as a run's "
-        "does. For the weaknesses of the real network, name the mesh file that has it."
-    )
-
-
 def plan_figures(mesh: Mesh, plan: Plan) -> list[tuple[str, str]]:
     scored = score_under_loss(mesh, plan)
-    standbys, seconds = sum(len(row.slots) == 1 for row in plan.rows), recovery_s(mesh, plan)
+    standbys, seconds = sum(len(row.slots) == 1 for row in plan.rows), longest_recovery_s(mesh, plan)
     no_path, left_out = len(mesh.access_points) - scored.access_points, left_out_words(mesh, scored)
     return [
         ("Lowest rate", f"{scored.floor_mbps:g} Mbps, which {left_out}"),

@@ -11,7 +11,6 @@ export function showMesh(mesh) {
   write("mesh-name", mesh.name);
   write("mesh-size", `${counted(mesh.standing.length, "relay")} · ${counted(mesh.access_points.length, "access point")}`);
   byId("backhaul-key").hidden = !mesh.backhaul.length;
-  write("backhaul-words", mesh.backhaul_is_idle ? "backhaul, carrying no video" : "backhaul");
   list("terms", Object.entries(mesh.terms), ([word, meaning]) =>
     make("div", {}, make("dt", {}, word), make("dd", {}, meaning)));
 }

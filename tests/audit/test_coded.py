@@ -114,17 +114,18 @@ def test_a_listener_is_credited_with_just_what_random_equations_would_give_it(se
     holdings, open_until = Holdings.empty(size, 2), np.zeros((1, 2), np.int64)
     holdings.heard[:] = 0
     holdings.heard[holes, 1] = FOREVER
-    link, rows = (np.array([0, 1, 2]), np.array([1, 0]), np.ones(2, bool)), []
+    link, rows = (np.array([0, 1, 2]), np.array([1, 0], np.uint32)), []
     for frame in range(1, 2 * len(holes)):
         plain = draw.random() < 0.2
         last = draw.choice(holes) if plain else draw.randrange(size)
         first = last if plain else max(0, last - draw.randrange(64))
-        sent = tuple(np.array([value]) for value in (frame, 0, 0, -1 if plain else first, last, 0, 0))
+        sent = tuple(np.array([value]) for value in (frame, 0, 0, -1, -1 if plain else first, last, -1, -1))
         none = np.empty(0, np.int64)
         deliver(
             sent,
-            np.empty((1, 0), np.int64),
+            np.empty((0, 4), np.int64),
             (none, none),
+            np.empty((0, 3), np.int64),
             link,
             tuple(holdings),
             np.arange(size),

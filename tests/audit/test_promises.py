@@ -90,14 +90,11 @@ class TestOneEpochNoCollision:
         report = stage.audit()
         assert first_breach(report) == (1, "collision", 699, "r3") and report.collisions == 2
 
-    @pytest.mark.parametrize("relays_per_thread", [1, 2, 3])
-    def test_threads_find_the_same_collisions_as_one(self, stage, monkeypatch, relays_per_thread):
+    def test_every_collision_is_counted(self, stage):
         stage.play()
         for frame in range(500, 900):
             stage.also_send(stage.packet(frame, relay=2), slot=0, seq=-1)
-        alone = run_audit(folder := stage.write())
-        monkeypatch.setattr("lanterncast.tools.audit.collisions.RELAYS_PER_THREAD", relays_per_thread)
-        assert alone.collisions == 400 and run_audit(folder) == alone
+        assert stage.audit().collisions == 400
 
     def test_a_committed_plan_has_a_clash_though_it_never_runs(self, stage):
         stage.commits.append((900, revised(FIRST_PLAN, 2, r2={"slots": ((0,), (12,))})))

@@ -19,16 +19,18 @@ gateway is nobody's to lose.
 """
 
 from bisect import bisect_right
-from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Callable, Collection, Container, Iterator, Mapping
+from dataclasses import dataclass
 from functools import reduce
-from heapq import heappop, heappush
 from itertools import chain
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
-from lanterncast.model.mesh import Link, Mesh, link
-from lanterncast.model.plan import Plan, children_of, padded
+from lanterncast.model.mesh import Link, Mesh
+from lanterncast.model.plan import Plan
 from lanterncast.model.world import World
+from lanterncast.record.link_log import UNSET, LinkLog
+from lanterncast.record.searches import NOBODY as NOBODY
+from lanterncast.record.searches import City, PlanInCity
 
 WINDOW_S = 3.0
 """For how long a failure is suspected of what begins after it."""
@@ -41,10 +43,10 @@ WEATHER_S = 0.25
 
 MOST_IN_A_FRAME = 4
 """Moments. Each costs a search of the mesh, and hundreds of relays can die in one frame."""
-
-NOBODY = -1
-"""Failures are numbered from 0, in order. What was amiss from launch is nobody's doing."""
-_UNHURT = 2**62
+MOST_ANSWERS = 500_000
+"""Of searches, counted by relay. Beyond that all are forgotten."""
+ANSWER_OVERHEAD = 10
+PLANS_KEPT = 32
 
 PlanOf = Callable[[], Plan | None]
 LagOf = Callable[[int, int], int]
@@ -81,26 +83,40 @@ class Amiss(NamedTuple):
         return Amiss(unfed, relays, links, world.blocked, world.loss, world.bursts)
 
 
-@dataclass
-class _Faults:
-    """The failure that put each thing out of order."""
+class Shift(NamedTuple):
+    """The same, where what concerns links is only what has changed."""
 
-    unfed: dict[int, int] = field(default_factory=dict)
-    relays: dict[int, int] = field(default_factory=dict)
-    links: dict[Link, int] = field(default_factory=dict)
-    lossy: dict[Link, int] = field(default_factory=dict)
-    cut_off: dict[int, int] | None = None
+    unfed: frozenset[int]
+    relays: frozenset[int]
+    flipped: Collection[Link]
+    """Those that have become usable, or unusable."""
+    blocked: Container[Link]
+    losses: Collection[tuple[Link, float, float]]
+    """Each link that may have changed its loss, with its rate and its `burst_ms`."""
+    is_weather: bool
 
-    def __bool__(self) -> bool:
-        return bool(self.relays or self.links or self.unfed)
+
+class _Faults(NamedTuple):
+    """The failure that put each thing out of order. Those of links are versions of a `LinkLog`."""
+
+    unfed: dict[int, int]
+    relays: dict[int, int]
+    links_from: int
+    links_until: int
+    lossy: int
+    has_any: bool
 
     def joined(self, later: "_Faults") -> "_Faults":
         """All that either has out of order, by the failure that came first."""
-        links = self.links if later.links is self.links else later.links | self.links
-        return _Faults(later.unfed | self.unfed, later.relays | self.relays, links, later.lossy)
+        unfed, relays = (
+            old if new is old else new | old for old, new in zip(self[:2], later[:2], strict=True)
+        )
+        return _Faults(
+            unfed, relays, self.links_from, later.links_until, later.lossy, self.has_any or later.has_any
+        )
 
 
-@dataclass
+@dataclass(slots=True, eq=False)
 class _Moment:
     """Until the next one, neither the faults nor the running plan change."""
 
@@ -113,17 +129,18 @@ class _Moment:
     """2 if that took something down, 1 if it can otherwise stop video, and -1 if it was maintenance."""
     is_weather: bool = False
     """Whether it began with nothing but a change of loss."""
-    found: dict[int, dict[int, int]] = field(default_factory=dict)
-    broken: dict[bool, dict[int, tuple[int, ...]]] = field(default_factory=dict)
     weight: int | None = None
-    """The answers of searches already made."""
-    earliest: int = _UNHURT
+    earliest: int = UNSET
     """Of the other failures that it stands for."""
 
     def joined(self, later: "_Moment") -> "_Moment":
         """Stands for both, which came together."""
-        graver = max(later, self, key=lambda moment: (moment.failure != NOBODY, moment.gravity))
-        earliest = min(each for each in (self.earliest, self.failure, later.failure) if each != NOBODY)
+        graver = (
+            self
+            if (self.failure != NOBODY, self.gravity) > (later.failure != NOBODY, later.gravity)
+            else later
+        )
+        earliest = min([each for each in (self.earliest, self.failure, later.failure) if each != NOBODY])
         faults, is_weather = self.faults.joined(later.faults), self.is_weather and later.is_weather
         return _Moment(
             self.frame, faults, later.plan, graver.failure, graver.gravity, is_weather, earliest=earliest
@@ -135,15 +152,26 @@ class Blame:
         """With a playout delay, a break can come so much later than its failure, or less by `lag_of`."""
         self._mesh, self._amiss = mesh, Amiss.of(World(mesh))
         self._window, self._lead = mesh.radio.frames(WINDOW_S), mesh.radio.frames(LEAD_S)
-        self._joined, self._weather = mesh.hops(), mesh.radio.frames(WEATHER_S)
-        self._losses = {ends: (rate, 0.0) for ends, rate in mesh.link_loss}
-        self._delay, self._lag_of = delay_frames, lag_of
-        links, lossy = (dict.fromkeys(some, NOBODY) for some in (self._amiss.links, self._amiss.loss))
-        self._moments = [_Moment(0, _Faults(links=links, lossy=lossy), lambda: None)]
+        self._weather, self._delay, self._lag_of = mesh.radio.frames(WEATHER_S), delay_frames, lag_of
+        self._numbers: dict[Link, int] = {}
+        self._links, self._lossy = LinkLog(0), LinkLog(0)
+        """The failure that made each link unusable, and the one that last made each lossy link worse."""
+        self._answers: dict[tuple[_Moment, int], dict[int, Any]] = {}
+        self._answered, self._plans = 0, dict[PlanOf, PlanInCity | None]()
+        self.take_mesh(mesh)
+        self._losses = {ends: (rate, 0.0) for ends, rate in self._amiss.loss.items()}
+        self._held = {NOBODY: len(self._amiss.links)} if self._amiss.links else {}
+        """How many links each failure keeps unusable."""
+        for log, some in ((self._links, self._amiss.links), (self._lossy, self._amiss.loss)):
+            for ends in some:
+                log.set(self._numbers[ends], NOBODY)
+        self._moments = [_Moment(0, self._faults({}, {}), lambda: None)]
 
     def take_mesh(self, mesh: Mesh) -> None:
         """One that has grown."""
-        self._mesh, self._joined = mesh, mesh.hops()
+        self._mesh, self._joined, self._city, self._plans = mesh, mesh.hops(), City(mesh, self._numbers), {}
+        for log in (self._links, self._lossy):
+            log.grow(len(self._numbers))
 
     def note(
         self,
@@ -155,45 +183,80 @@ class Blame:
         is_order: bool = False,
     ) -> None:
         """Whatever is newly amiss is `failure`'s doing. `stops_video` is for harm that no world shows."""
-        before, moments, self._amiss = self._amiss, self._moments, amiss
-        old, links = moments[-1].faults, moments[-1].faults.links
-        lossy, is_lossier = self._lossy(amiss, old.lossy, failure)
-        if amiss.links is not before.links:
-            links = dict(links)
-            for ends in before.links - amiss.links:
-                del links[ends]
-            for ends in amiss.links - before.links:
-                links[ends] = lossy.get(ends, failure) if ends in amiss.blocked else failure
-        faults = _Faults(
-            {gateway: old.unfed.get(gateway, failure) for gateway in amiss.unfed},
-            {relay: old.relays.get(relay, failure) for relay in amiss.relays},
-            links,
-            lossy,
-        )
-        took_down = failure in (*faults.unfed.values(), *faults.relays.values()) or failure in links.values()
+        before, self._amiss = self._amiss, amiss
+        touched = self._losses.keys() | amiss.loss.keys() if amiss.touched is None else amiss.touched
+        losses = [(ends, amiss.loss.get(ends, 0), amiss.bursts.get(ends, 0)) for ends in touched]
+        flipped = () if amiss.links is before.links else amiss.links ^ before.links
         is_weather = bool(amiss.touched) or amiss.blocked != before.blocked
+        shift = Shift(amiss.unfed, amiss.relays, flipped, amiss.blocked, losses, is_weather)
+        self.shift(frame, shift, failure, stops_video=stops_video, is_order=is_order)
+
+    def shift(
+        self,
+        frame: int,
+        shift: Shift,
+        failure: int = NOBODY,
+        *,
+        stops_video: bool = False,
+        is_order: bool = False,
+    ) -> None:
+        """Does what `note` does, at the cost of what has changed. A caller keeps to one of the two."""
+        moments, is_weather, old = self._moments, shift.is_weather, self._moments[-1].faults
+        is_lossier = self._note_losses(shift.losses, failure)
+        took_down = self._note_flips(shift, failure)
+        unfed, relays = (
+            was if was.keys() == now else {relay: was.get(relay, failure) for relay in now}
+            for was, now in ((old.unfed, shift.unfed), (old.relays, shift.relays))
+        )
+        faults = self._faults(unfed, relays)
+        took_down = took_down or failure in unfed.values() or failure in relays.values()
         gravity = -1 if is_order else 2 if took_down else stops_video or is_lossier
         if is_weather and len(moments) > 1:
             first, second = moments[-2:]
             if first.is_weather and second.is_weather and frame - first.frame <= self._weather:
                 moments[-2:] = [first.joined(second)]
         moments.append(_Moment(frame, faults, moments[-1].plan, failure, gravity, is_weather))
-        if len(earlier := moments[self._at(frame - 1) + 1 : -1]) >= MOST_IN_A_FRAME:
+        is_crowded = len(moments) > MOST_IN_A_FRAME + 1 and moments[-MOST_IN_A_FRAME - 1].frame >= frame
+        if is_crowded and len(earlier := moments[self._at(frame - 1) + 1 : -1]) >= MOST_IN_A_FRAME:
             moments[-len(earlier) - 1 : -1] = [reduce(_Moment.joined, earlier)]
 
-    def _lossy(self, amiss: Amiss, lossy: dict[Link, int], failure: int) -> tuple[dict[Link, int], bool]:
-        """The failure that last made each lossy link worse, and whether this one has made any so."""
-        links = self._losses.keys() | amiss.loss.keys() if amiss.touched is None else amiss.touched
-        losses = ((ends, (amiss.loss.get(ends, 0), amiss.bursts.get(ends, 0))) for ends in links)
-        changed = {ends: now for ends, now in losses if now != self._losses.get(ends, (0, 0))}
-        lossy, is_lossier = dict(lossy) if changed else lossy, False
-        for ends, now in changed.items():
-            was, self._losses[ends] = self._losses.get(ends, (0, 0)), now
-            if now[0] > was[0] or now[1] > was[1]:
-                lossy[ends], is_lossier = failure, True
-            elif not now[0]:
-                del lossy[ends]
-        return lossy, is_lossier
+    def _faults(self, unfed: dict[int, int], relays: dict[int, int]) -> _Faults:
+        version = self._links.version
+        return _Faults(
+            unfed, relays, version, version, self._lossy.version, bool(unfed or relays or self._held)
+        )
+
+    def _number(self, ends: Link) -> int:
+        """The page may hear of a link before it has the mesh that adds it."""
+        if ends not in self._numbers:
+            self._numbers[ends] = len(self._numbers)
+            for log in (self._links, self._lossy):
+                log.grow(len(self._numbers))
+        return self._numbers[ends]
+
+    def _note_losses(self, losses: Collection[tuple[Link, float, float]], failure: int) -> bool:
+        """Returns whether any is worse."""
+        is_lossier = False
+        for ends, rate, burst_ms in losses:
+            was, self._losses[ends] = self._losses.get(ends, (0, 0)), (rate, burst_ms)
+            if rate > was[0] or burst_ms > was[1]:
+                self._lossy.set(self._number(ends), failure)
+                is_lossier = True
+            elif was[0] and not rate:
+                self._lossy.set(self._number(ends), UNSET)
+        return is_lossier
+
+    def _note_flips(self, shift: Shift, failure: int) -> bool:
+        """Returns whether the failure has made any link unusable. A block is the doing of the link's loss."""
+        for ends in shift.flipped:
+            was = self._links.now[number := self._number(ends)]
+            own = self._lossy.now[number] if ends in shift.blocked else UNSET
+            self._links.set(number, now := UNSET if was != UNSET else failure if own == UNSET else own)
+            if now != UNSET:
+                self._held[now] = self._held.get(now, 0) + 1
+            elif left := self._held.pop(was) - 1:
+                self._held[was] = left
+        return failure in self._held
 
     def switch(self, frame: int, plan: PlanOf) -> None:
         """Call this and `note` in the order of their frames."""
@@ -202,6 +265,8 @@ class Blame:
     def forget(self, frame: int) -> None:
         """No later question is about a break before this frame."""
         del self._moments[: self._at(frame - self._window - self._delay)]
+        self._links.forget(self._moments[0].faults.links_from)
+        self._lossy.forget(self._moments[0].faults.lossy)
 
     def for_loss(self, relay: int, layer: int, start: int, end: int, *, on_air: bool = False) -> int:
         """The failure that took this layer from the relay in frame `start`, until `end` or later.
@@ -224,7 +289,7 @@ class Blame:
             for m in [ahead[0], *behind, *ahead[1:]]
             if m.failure != NOBODY and m.frame > start - self._window
         ]
-        since = min((min(moment.failure, moment.earliest) for moment in recent), default=_UNHURT)
+        since = min((min(moment.failure, moment.earliest) for moment in recent), default=UNSET)
         suspects = chain(
             (
                 self._cause(moment, relay, layer)
@@ -251,20 +316,14 @@ class Blame:
 
     def _cause(self, moment: _Moment, relay: int, layer: int) -> int | None:
         """What stands between a relay and a layer, if anything does."""
-        faults, neighbours = moment.faults, self._mesh.neighbours
-        if relay in faults.relays:
-            return faults.relays[relay]
-        if faults.cut_off is None:
-            faults.cut_off = self._last_straws(faults, neighbours)
-        if relay in faults.cut_off:
-            return faults.cut_off[relay]
-        if layer not in moment.found:
-            rows = padded(plan, self._mesh).rows if faults and (plan := moment.plan()) else ()
-            hearers = [
-                near if len(row.slots) >= layer else () for near, row in zip(neighbours, rows, strict=False)
-            ]
-            moment.found[layer] = self._last_straws(faults, hearers)
-        return moment.found[layer].get(relay)
+        if relay in moment.faults.relays:
+            return moment.faults.relays[relay]
+        for least in (0, layer):
+            if (found := self._answers.get((moment, least))) is None:
+                found = self._keep(moment, least, self._last_straws(moment, least))
+            if relay in found:
+                return int(found[relay])
+        return None
 
     def _on_tree(self, moment: _Moment, relay: int, since: int, *, lossy: bool = False) -> int | None:
         """The first failure from `since` on that had broken a path down the tree, or made it lossy."""
@@ -277,20 +336,14 @@ class Blame:
 
     def _broken(self, moment: _Moment, lossy: bool) -> dict[int, tuple[int, ...]]:
         """For each relay with any on its path down the tree, those failures, the latest first."""
-        if lossy not in moment.broken:
-            faults = _Faults(links=moment.faults.lossy) if lossy else moment.faults
-            plan, found = moment.plan() if faults else None, moment.broken.setdefault(lossy, {})
-            children = children_of(padded(plan, self._mesh)) if plan else []
-            todo = [(g, faults.unfed.get(g, NOBODY), tuple[int, ...]()) for g in self._mesh.gateways if plan]
-            for relay, feed, above in todo:
-                if (own := faults.relays.get(relay, NOBODY)) != NOBODY or feed != NOBODY:
-                    above = tuple(sorted({own, feed, *above} - {NOBODY}, reverse=True))
-                if above:
-                    found[relay] = above
-                for child in children[relay]:
-                    if not self._mesh.relays[child].gateway:
-                        todo.append((child, faults.links.get(link(relay, child), NOBODY), above))
-        return moment.broken[lossy]
+        if (found := self._answers.get((moment, kind := -1 - lossy))) is None:
+            faults, found = moment.faults, {}
+            if lossy and (plan := self._plan_of(moment)):
+                found = plan.broken({}, {}, self._lossy.between(faults.lossy, faults.lossy))
+            elif not lossy and faults.has_any and (plan := self._plan_of(moment)):
+                found = plan.broken(faults.unfed, faults.relays, self._links.between(*faults[2:4]))
+            self._keep(moment, kind, found)
+        return found
 
     def _gravity(self, moment: _Moment) -> int:
         """Gravest is a failure with live relays below it."""
@@ -301,28 +354,24 @@ class Blame:
             moment.weight = moment.gravity + any(relay not in moment.faults.relays for relay in below)
         return moment.weight
 
-    def _last_straws(self, faults: _Faults, hearers: Sequence[Sequence[int]]) -> dict[int, int]:
-        """For each relay that has paths from a gateway and none left, the failure that took the last.
-
-        A path was lost with the earliest failure on it, so this is a search for the widest path.
-        """
-        if not faults or not hearers:
+    def _last_straws(self, moment: _Moment, layer: int) -> dict[int, int]:
+        """Paths keep to where the running plan sends the layer, unless that is 0."""
+        plan = self._plan_of(moment) if layer and moment.faults.has_any else None
+        if not (plan if layer else moment.faults.has_any):
             return {}
-        found: dict[int, int] = {}
-        todo = sorted((-faults.unfed.get(gateway, _UNHURT), gateway) for gateway in self._mesh.gateways)
-        relays, links = faults.relays, faults.links
-        while todo:
-            negated, relay = heappop(todo)
-            width, flood = -negated, [relay]
-            for relay in flood:  # Most steps lose nothing, and need no heap.
-                if relay in found:
-                    continue
-                if relays.get(relay, width) < width:
-                    heappush(todo, (-relays[relay], relay))
-                    continue
-                found[relay] = width
-                for other in hearers[relay]:
-                    if other not in found:
-                        own = links.get((relay, other) if relay < other else (other, relay), width)
-                        heappush(todo, (-own, other)) if own < width else flood.append(other)
-        return {relay: failure for relay, failure in found.items() if failure != _UNHURT}
+        faults, carries = moment.faults, plan.layers >= layer if plan else None
+        return self._city.last_straws(faults.unfed, faults.relays, self._links.between(*faults[2:4]), carries)
+
+    def _plan_of(self, moment: _Moment) -> PlanInCity | None:
+        if moment.plan not in self._plans:
+            if len(self._plans) >= PLANS_KEPT:
+                del self._plans[next(iter(self._plans))]
+            self._plans[moment.plan] = PlanInCity(self._city, plan) if (plan := moment.plan()) else None
+        return self._plans[moment.plan]
+
+    def _keep(self, moment: _Moment, kind: int, found: dict[int, Any]) -> dict[int, Any]:
+        self._answered += ANSWER_OVERHEAD + len(found)
+        if self._answered > MOST_ANSWERS:
+            self._answers, self._answered = {}, len(found)
+        self._answers[moment, kind] = found
+        return found

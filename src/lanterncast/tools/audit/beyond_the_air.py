@@ -10,8 +10,9 @@ from msgspec import Struct
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.record.lines import LineState
+from lanterncast.tools.audit.events import frame_of
 from lanterncast.tools.audit.extent import Extent
-from lanterncast.tools.audit.history import History, frame_of
+from lanterncast.tools.audit.history import History
 from lanterncast.tools.audit.housing import Housing
 from lanterncast.tools.audit.report import SlowLine
 from lanterncast.tools.audit.spans import Span, Steps, at_least, intersect, lasting, stacked, subtract, union

@@ -7,124 +7,142 @@ blocked together, so each speaks for the other. Otherwise each stands alone.
 """
 
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
-from typing import NamedTuple
+from collections.abc import Mapping
 
 import numpy as np
 from numpy.typing import NDArray
 
+from lanterncast.model.backhaul import is_backhaul
 from lanterncast.model.mesh import WEAK_LOSS, Link, Mesh
-from lanterncast.tools.audit.collisions import CollisionCheck
-from lanterncast.tools.audit.extent import Extent
-from lanterncast.tools.audit.report import Findings
-from lanterncast.tools.audit.spans import Span, intersect, lasting, touches, union
-from lanterncast.tools.audit.tables import Ints, pick
-from lanterncast.tools.audit.window import Sent
+from lanterncast.system.native import native
+from lanterncast.tools.audit.spans import Span, lasting, union
+from lanterncast.tools.audit.tables import Ints
+from lanterncast.tools.audit.weather import Weather
+from lanterncast.tools.audit.window import Losses, Sent
 
 BLOCKED_S = 1.0
 
-
-class LinkLoss(NamedTuple):
-    """How a link loses: up is from its lower relay to its higher, and down the reverse."""
-
-    up: float
-    down: float
-    up_burst_ms: float
-    down_burst_ms: float
-
-    @property
-    def burst_ms(self) -> float:
-        return max(self.up_burst_ms, self.down_burst_ms)
+_FIRST, _LAST, _REACH = range(3)
+"""Of a run of losses, in slots: its first, its last or -1, and how much later the next may come."""
+_FROM, _UP, _DOWN, _ALIKE = range(4)
+"""Of a period of a link's weather: its first frame, each direction's reach, and whether they lose alike."""
 
 
-Weather = Mapping[Link, list[tuple[int, LinkLoss]]]
-"""For each link whose loss an event has changed, how it lost from each such frame on."""
-Suspect = tuple[Link, int, int]
-"""A link, and a first frame and an end."""
+class BurstCheck:
+    def __init__(self, mesh: Mesh) -> None:
+        self._mesh, self._slot_ms = mesh, mesh.radio.frame_ms / mesh.radio.slots
+        self._longest = self._slots_in(BLOCKED_S * 1000)
+        self._open: dict[Link, Ints] = {}
+        """The runs of each direction, for the links whose last reception was lost."""
+        self._ended: dict[Link, list[Span]] = defaultdict(list)
 
-
-def blocked_links(extent: Extent, mesh: Mesh, weather: Weather) -> dict[Link, list[Span]]:
-    radio, blocked = mesh.radio, defaultdict(list)
-    slot_ms, suspects = radio.frame_ms / radio.slots, _suspects(extent, mesh, weather)
-    for ends, (slot_number, is_down, drawn) in _transmissions(extent, mesh, suspects).items():
-        period = np.searchsorted([frame for frame, _ in weather[ends]], slot_number // radio.slots, "right")
-        up, down, up_ms, down_ms = np.array([(0, 0, 0, 0), *(loss for _, loss in weather[ends])])[period].T
-        burst_ms, alike = np.where(is_down, down_ms, up_ms), (up == down) & (up_ms == down_ms)
-        for own in (alike | (is_down == 0), alike | (is_down == 1)):
-            when, lost = slot_number[own], drawn[own] > 0
-            joined = lost[:-1] & lost[1:] & (np.diff(when) * slot_ms <= burst_ms[own][:-1])
-            for first, last in when[np.flatnonzero(np.diff(joined, prepend=False, append=False))].reshape(
-                -1, 2
-            ):
-                if (last - first) * slot_ms > BLOCKED_S * 1000:
-                    blocked[ends].append((int(first) // radio.slots, int(last) // radio.slots + 1))
-    return {ends: union(spans) for ends, spans in blocked.items()}
-
-
-def _suspects(extent: Extent, mesh: Mesh, weather: Weather) -> list[Suspect]:
-    """What `lost` alone allows, in whole frames. It spares most records a second reading of `sent`."""
-    radio, table, size = mesh.radio, extent.tables["lost"], len(mesh.relays)
-    limit, found = radio.frames(BLOCKED_S), defaultdict(list)
-    links = sorted(ends for ends, changes in weather.items() if any(loss.burst_ms for _, loss in changes))
-    if not links:
-        return []
-    numbers = np.array([a * size + b for a, b in links])
-    periods, period_reaches = np.array(
-        [
-            (at << 32 | frame, loss.burst_ms and int(loss.burst_ms / radio.frame_ms) + 1)
+    def check(self, sent: Sent, losses: Losses, is_clear: NDArray[np.bool_], weather: Weather) -> None:
+        """`is_clear` marks the packets that met no collision. On backhaul, a loss's hearer is its `to`."""
+        span = int(sent.frame[0]), int(sent.frame[-1])
+        links = [ends for ends in weather.bursty if ends in self._open or weather.has_bursts(ends, span)]
+        if not links:
+            return
+        periods, firsts, runs = list[tuple[int, ...]](), [], np.full((len(links), 2, 3), -1)
+        for at, ends in enumerate(links):
+            firsts.append(len(periods))
+            periods.append((0, 0, 0, True))
+            for frame, (up, down, up_ms, down_ms) in weather.during(ends, span):
+                periods.append(
+                    (frame, *map(self._slots_in, (up_ms, down_ms)), (up, up_ms) == (down, down_ms))
+                )
+            periods.append((2**62, 0, 0, True))
+            runs[at] = self._open.get(ends, -1)
+        ways = [
+            (ends[down], ends[1 - down], at, down, is_backhaul(ends))
             for at, ends in enumerate(links)
-            for frame, loss in [(0, LinkLoss(0, 0, 0, 0)), *weather[ends]]
-        ],
-        np.int64,
-    ).T
-    for start, end in table.windows(min(weather[ends][0][0] for ends in links), table.end):
-        lost = table.read(start, end)
-        number = np.minimum(lost["relay"], lost["sender"]) * size + np.maximum(lost["relay"], lost["sender"])
-        mine = np.isin(number, numbers)
-        keys = np.unique(np.searchsorted(numbers, number[mine]) << 32 | lost["frame"][mine])
-        reach = period_reaches[np.searchsorted(periods, keys, side="right") - 1]
-        (at, frame), reach = np.divmod(keys[reach > 0], 1 << 32), reach[reach > 0]
-        begins = (np.diff(at, prepend=-1) > 0) | (np.diff(frame, prepend=0) > np.roll(reach, 1))
-        at, first, last = at[begins], frame[begins], (frame + reach)[np.roll(begins, -1)]
-        may_go_on = (first <= start + period_reaches.max()) | (last >= end)
-        for run in np.flatnonzero(may_go_on | (last - first >= limit)).tolist():
-            found[links[at[run]]].append((int(first[run]), int(last[run])))
-    suspects = []
-    for ends, spans in found.items():
-        # A block changes nothing for a link that is not even weak.
-        weak = union((a, b) for a, b, loss in lasting(weather[ends]) if max(loss.up, loss.down) <= WEAK_LOSS)
-        suspects += [(ends, a, b) for a, b in union(spans) if b - a >= limit and touches(weak, (a, b))]
-    return suspects
+            for down in (0, 1)
+        ]
+        table = np.array(sorted(ways), np.int64)
+        starts = np.searchsorted(table[:, 0], range(len(self._mesh.relays) + 1))
+        ended = _follow(
+            (sent.frame, sent.slot, sent.relay, sent.to, sent.first_loss),
+            is_clear,
+            (losses.hearer, losses.following),
+            (starts, table),
+            (np.array(periods, np.int64), np.array(firsts, np.int64)),
+            runs,
+            self._mesh.radio.slots,
+            self._longest,
+        )
+        for at, first, last in ended.tolist():
+            self._ended[links[at]].append(self._span(first, last))
+        self._open = {links[at]: runs[at] for at in np.flatnonzero((runs[:, :, _LAST] >= 0).any(axis=1))}
+
+    def blocks(self) -> dict[Link, list[Span]]:
+        """Returns those so far, as if all ended here."""
+        found = {ends: list(spans) for ends, spans in self._ended.items()}
+        for ends, runs in self._open.items():
+            for first, last, _ in runs.tolist():
+                if last - first > self._longest:
+                    found.setdefault(ends, []).append(self._span(first, last))
+        return found
+
+    def _span(self, first: int, last: int) -> Span:
+        return first // self._mesh.radio.slots, last // self._mesh.radio.slots + 1
+
+    def _slots_in(self, length_ms: float) -> int:
+        """Returns the most slots that last no longer."""
+        slots = round(length_ms / self._slot_ms)
+        return slots - (slots * self._slot_ms > length_ms)
 
 
-def _transmissions(extent: Extent, mesh: Mesh, suspects: list[Suspect]) -> dict[Link, Ints]:
-    """For each link, when an end sent with no collision, in slots; which end; and whether it was lost."""
-    parts, table = defaultdict(list), extent.tables["sent"]
-    for span in intersect(union((start, end) for _, start, end in suspects), extent.air):
-        for start, end in table.windows(*span):
-            here = [suspect for suspect in suspects if suspect[1] < end and start < suspect[2]]
-            for ends, part in _in_window(extent, mesh, (start, end), here):
-                parts[ends].append(part)
-    return {ends: np.unique(np.concatenate(own, axis=1), axis=1) for ends, own in parts.items()}
+def that_matter(blocks: Mapping[Link, list[Span]], weather: Weather) -> dict[Link, list[Span]]:
+    """A block changes nothing for a link that is not even weak."""
+
+    def matters(ends: Link, span: Span) -> bool:
+        return any(loss.rate <= WEAK_LOSS for _, _, loss in lasting(weather.during(ends, span)))
+
+    found = {
+        ends: [span for span in union(own) if matters(ends, span)] for ends, own in sorted(blocks.items())
+    }
+    return {ends: spans for ends, spans in found.items() if spans}
 
 
-def _in_window(
-    extent: Extent, mesh: Mesh, window: Span, suspects: list[Suspect]
-) -> Iterator[tuple[Link, Ints]]:
-    slots, size, unheeded = mesh.radio.slots, len(mesh.relays), Findings(mesh)  # the main pass reports
-    rows, ends = extent.tables["sent"].read(*window), [relay for link, _, _ in suspects for relay in link]
-    near = np.isin(rows["relay"], np.union1d(ends, mesh.interference[ends].indices)) if ends else slice(0)
-    sent = Sent.of(pick(rows, near), mesh, unheeded)
-    if not len(sent.frame):
-        return
-    lost = extent.tables["lost"].read(*window)
-    losses = ((lost["frame"] * slots + lost["slot"]) * size + lost["sender"]) * size + lost["relay"]
-    losses = np.append(np.sort(losses[np.isin(lost["relay"], ends)]), np.iinfo(np.int64).max)
-    clear: NDArray[np.bool_] = ~CollisionCheck(mesh, unheeded).check(sent) & np.isin(sent.relay, ends)
-    frame, relay, slot_number = sent.frame[clear], sent.relay[clear], (sent.frame * slots + sent.slot)[clear]
-    for (a, b), start, end in suspects:
-        low, high = np.searchsorted(frame, (start, end))
-        rows = low + np.flatnonzero((relay[low:high] == a) | (relay[low:high] == b))
-        reception = (slot_number[rows] * size + relay[rows]) * size + (a + b - relay[rows])
-        drawn = losses[np.searchsorted(losses, reception)] == reception
-        yield (a, b), np.stack([slot_number[rows], relay[rows] == b, drawn])
+@native
+def _follow(
+    sent: tuple[Ints, Ints, Ints, Ints, Ints],
+    is_clear: NDArray[np.bool_],
+    losses: tuple[Ints, Ints],
+    ways: tuple[Ints, Ints],
+    weather: tuple[Ints, Ints],
+    runs: Ints,
+    slots: int,
+    longest: int,
+) -> Ints:
+    """Carries the `runs` on. Returns the link, first slot and last slot of each long one that has ended."""
+    (frame, slot, relay, to, first_loss), (hearer, following) = sent, losses
+    (starts, table), (periods, period_of) = ways, weather
+    most = 2 * len(runs) * (2 + min(len(frame), (frame[-1] + 1 - frame[0]) * slots // longest))
+    ended = np.empty((min(most, 2 * len(runs) + 2 * len(hearer)), 3), np.int64)
+    count, deaf_to = 0, np.full(len(starts), -1)
+    for row in range(len(frame)):
+        sender = relay[row]
+        if starts[sender] == starts[sender + 1] or not is_clear[row]:
+            continue
+        loss, now = first_loss[row], frame[row] * slots + min(slot[row], slots - 1)
+        while loss >= 0:
+            deaf_to[hearer[loss]], loss = row, following[loss]
+        for way in range(starts[sender], starts[sender + 1]):
+            listener, link, down = table[way, 1], table[way, 2], table[way, 3]
+            if to[row] != (listener if table[way, 4] else -1):
+                continue
+            while periods[period_of[link] + 1, _FROM] <= frame[row]:
+                period_of[link] += 1
+            period, is_lost = period_of[link], deaf_to[listener] == row
+            for side in range(2):
+                if side != down and not periods[period, _ALIKE]:
+                    continue
+                first, last = runs[link, side, _FIRST], runs[link, side, _LAST]
+                if last < 0 or not is_lost or now - last > runs[link, side, _REACH]:
+                    if last - first > longest:
+                        ended[count, 0], ended[count, 1], ended[count, 2] = link, first, last
+                        count += 1
+                    runs[link, side, _FIRST] = now
+                runs[link, side, _LAST] = now if is_lost else -1
+                runs[link, side, _REACH] = periods[period, _UP + down]
+    return ended[:count]

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from lanterncast.tools.audit.history import History
+from lanterncast.tools.audit.events import Events
 from lanterncast.tools.audit.report import Findings
 from lanterncast.tools.audit.spans import (
     FOREVER,
@@ -30,8 +30,8 @@ class Claims:
     Where its rows may be `lacking`, it is taken to claim the base layer, which leaves it to the air to deny.
     """
 
-    def __init__(self, table: TableReader, lacking: list[Span], history: History, findings: Findings) -> None:
-        mesh = history.mesh
+    def __init__(self, table: TableReader, lacking: list[Span], events: Events, findings: Findings) -> None:
+        mesh = events.mesh
         self._top, limits = len(mesh.layers), {"relay": len(mesh.relays), "layers": len(mesh.layers) + 1}
         said = Service(len(mesh.relays), 2)
         for window in table.windows(0, FOREVER):
@@ -45,13 +45,13 @@ class Claims:
         self.stops: list[list[int]] = [[] for _ in mesh.relays]
         """When each relay was killed or paused."""
         self.kills: list[list[int]] = [[] for _ in mesh.relays]
-        for frame, action in history.faults:
+        for frame, action in events.faults:
             for relay in action.relays if action.do in ("kill", "pause") else ():
                 self.stops[relay].append(frame)
                 if action.do == "kill":
                     self.kills[relay].append(frame)
         self.steps = Service(len(mesh.relays), 2)
-        for relay, (steps, down) in enumerate(zip(said, history.down, strict=True)):
+        for relay, (steps, down) in enumerate(zip(said, events.down(), strict=True)):
             own = self._interrupted(relay, steps, down) if down or self.kills[relay] else steps
             if lacking:
                 base, *upper = (at_least(own, k) for k in range(1, self._top + 1))

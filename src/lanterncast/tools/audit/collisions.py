@@ -1,10 +1,8 @@
 """No two interfering relays send in one slot, or overlap in true time."""
 
-from concurrent.futures import ThreadPoolExecutor
-from itertools import pairwise
-
 import numpy as np
 from numpy.typing import NDArray
+from scipy.sparse.csgraph import reverse_cuthill_mckee
 
 from lanterncast.model.mesh import Mesh
 from lanterncast.system.native import native
@@ -13,7 +11,6 @@ from lanterncast.tools.audit.tables import Ints
 from lanterncast.tools.audit.window import Sent
 
 MAX_ERROR_NS = 2**58
-RELAYS_PER_THREAD = 1200
 
 START_NS, SLOT_NUMBER, RELAY = range(3)
 """The lines of a table of transmissions. A slot's number counts from the first slot of frame 0."""
@@ -28,51 +25,45 @@ class CollisionCheck:
             np.int64
         )
         self._interferes, self._earlier = _interference_bits(mesh), np.empty((3, 0), np.int64)
+        self._words = _interference_words(mesh)
 
     def take_mesh(self, mesh: Mesh) -> None:
         """Its interference counts from now on."""
         if mesh is not self._mesh:
             self._mesh, self._interferes = mesh, _interference_bits(mesh)
+            self._words = _interference_words(mesh)
 
     def check(self, sent: Sent) -> NDArray[np.bool_]:
         """Returns whether each of these transmissions collided with one of them, or with an earlier one."""
-        radio = self._mesh.radio
-        start_ns = sent.frame * radio.frame_ns + self._slot_starts_ns[sent.slot]
-        start_ns += sent.error_ns.clip(-MAX_ERROR_NS, MAX_ERROR_NS)
-        table = np.stack([start_ns, sent.frame * radio.slots + sent.slot, sent.relay])
-        collided = self._search(table, by_slot=True)
+        radio, collided = self._mesh.radio, np.zeros(len(sent.frame), np.bool_)
+        if len(rows := _crowded(sent.frame, sent.slot, sent.relay, *self._words)):
+            collided[rows] = self._search(self._table(sent, rows), by_slot=True)
         # Pairs in one slot are done. Any other overlap needs two errors that differ by more than the guard.
-        still_on_air = self._earlier[:, self._earlier[START_NS] + self._lasts_ns > start_ns.min()]
-        self._earlier = table
+        earlier, self._earlier = self._earlier, self._table(sent, slice(None))
+        still_on_air = earlier[:, earlier[START_NS] + self._lasts_ns > self._earlier[START_NS].min()]
         if still_on_air.size or np.ptp(sent.error_ns) >= radio.guard_us * 1000 - 2:
-            table = np.concatenate([still_on_air, table], axis=1)
+            table = np.concatenate([still_on_air, self._earlier], axis=1)
             order = np.argsort(table[START_NS])
             rows = order[self._search(table.take(order, axis=1), False, sent.frame[0] * radio.slots)]
             rows -= still_on_air.shape[1]
             collided[rows[rows >= 0]] = True
         return collided
 
-    def _search(self, table: Ints, by_slot: bool, new_from: int = 0) -> NDArray[np.bool_]:
-        def among(firsts: tuple[int, int]) -> tuple[int, Ints]:
-            examples = np.zeros((room, 2), np.int64)
-            lines = key, table[SLOT_NUMBER], table[RELAY]
-            count = _pairs(lines, firsts, reach, self._interferes, by_slot, new_from, examples, collided)
-            return count, examples[:count]
+    def _table(self, sent: Sent, rows: Ints | slice) -> Ints:
+        radio, frame, slot = self._mesh.radio, sent.frame[rows], sent.slot[rows]
+        start_ns = frame * radio.frame_ns + self._slot_starts_ns[slot]
+        start_ns += sent.error_ns[rows].clip(-MAX_ERROR_NS, MAX_ERROR_NS)
+        return np.stack([start_ns, frame * radio.slots + slot, sent.relay[rows]])
 
+    def _search(self, table: Ints, by_slot: bool, new_from: int = 0) -> NDArray[np.bool_]:
         key, reach = (table[SLOT_NUMBER], 1) if by_slot else (table[START_NS], self._lasts_ns)
-        room, collided = self._findings.room(Clause.COLLISION), np.zeros(len(key), np.bool_)
-        parts = 1 + len(self._mesh.relays) // RELAYS_PER_THREAD
-        with ThreadPoolExecutor(parts) as threads:
-            found = list(
-                (threads.map if parts > 1 else map)(
-                    among, pairwise(len(key) * part // parts for part in range(parts + 1))
-                )
-            )
-        examples = np.concatenate([examples for _, examples in found])[:room]
-        for first, second in examples:
+        collided, lines = np.zeros(len(key), np.bool_), (key, table[SLOT_NUMBER], table[RELAY])
+        examples = np.zeros((self._findings.room(Clause.COLLISION), 2), np.int64)
+        count = _pairs(lines, reach, self._interferes, by_slot, new_from, examples, collided)
+        for first, second in examples[:count]:
             self._describe(*table[:, first].tolist(), *table[:, second].tolist())
-        if more := sum(count for count, _ in found) - len(examples):
-            self._findings.counts[Clause.COLLISION] += more
+        if count > len(examples):
+            self._findings.counts[Clause.COLLISION] += count - len(examples)
         return collided
 
     def _describe(
@@ -100,10 +91,45 @@ def _interference_bits(mesh: Mesh) -> NDArray[np.uint8]:
     return bits
 
 
+def _interference_words(mesh: Mesh) -> tuple[Ints, Ints, Ints, NDArray[np.uint64]]:
+    """Numbers the relays so that interferers are close, and lists the few 64-bit words that hold each one's.
+
+    Returns each relay's number, where its words begin, their positions, and their bits. They include itself.
+    """
+    size, pairs = len(mesh.relays), mesh.interference.tocoo()
+    number, width = np.argsort(reverse_cuthill_mckee(mesh.interference, True)), size // 64 + 1
+    relay, other = np.append(pairs.row, range(size)), number[np.append(pairs.col, range(size))]
+    words = np.zeros((size, width), np.uint64)
+    np.bitwise_or.at(words, (relay, other // 64), np.uint64(1) << (other % 64).astype(np.uint64))
+    relay, position = np.nonzero(words)
+    return number, np.searchsorted(relay, range(size + 1)), position.copy(), words[relay, position]
+
+
+@native
+def _crowded(
+    frame: Ints, slot: Ints, relay: Ints, number: Ints, starts: Ints, position: Ints, bits: NDArray[np.uint64]
+) -> Ints:
+    """Returns the rows of each slot in which any two interfere. It takes a few steps a row, in any city."""
+    sending, found, count = np.zeros(len(number) // 64 + 1, np.uint64), np.empty(len(frame), np.int64), 0
+    first = 0
+    while first < len(frame):
+        end, clash = first, np.uint64(0)
+        while end < len(frame) and slot[end] == slot[first] and frame[end] == frame[first]:
+            for word in range(starts[relay[end]], starts[relay[end] + 1]):
+                clash |= sending[position[word]] & bits[word]
+            sending[number[relay[end]] >> 6] |= np.uint64(1) << np.uint64(number[relay[end]] & 63)
+            end += 1
+        for row in range(first, end):
+            sending[number[relay[row]] >> 6] = 0
+            if clash:
+                found[count], count = row, count + 1
+        first = end
+    return found[:count]
+
+
 @native
 def _pairs(
     lines: tuple[Ints, Ints, Ints],
-    firsts: tuple[int, int],
     reach: int,
     interferes: NDArray[np.uint8],
     same_slot: bool,
@@ -114,10 +140,9 @@ def _pairs(
     """Counts and marks interfering pairs whose sorted keys are less than `reach` apart, and lists a few.
 
     Only pairs in one slot count, or only the others; and one of the two must be in slot `new_from` or later.
-    The earlier of the two must be in the range `firsts`.
     """
     count, (key, slot_number, relay) = 0, lines
-    for first in range(firsts[0], firsts[1]):
+    for first in range(len(key)):
         bits = interferes[relay[first]]
         for second in range(first + 1, len(key)):
             if key[second] - key[first] >= reach:

@@ -5,20 +5,22 @@ from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from functools import lru_cache
 from heapq import merge
+from itertools import pairwise
 from typing import NamedTuple
 
 from msgspec import ValidationError, convert, structs
 
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import Mesh
+from lanterncast.model.mesh import Link, Mesh
 from lanterncast.model.plan import LOST_EPOCHS, Ladder, Plan, ladder_of, load_plan
 from lanterncast.model.reason import Reason
 from lanterncast.model.row import Row, Turn
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import control_share
+from lanterncast.record.tree import tree_link
+from lanterncast.tools.audit.events import frame_of
 from lanterncast.tools.audit.extent import Extent
 from lanterncast.tools.audit.growth import Growth
-from lanterncast.tools.audit.history import frame_of
 from lanterncast.tools.audit.report import PROMISES_PROPER, Clause, Findings
 from lanterncast.tools.audit.shelf import RowShelf
 from lanterncast.tools.audit.spans import FOREVER
@@ -33,7 +35,8 @@ def changed_rows(mesh: Mesh, before: Plan, after: Plan, among: Iterable[int]) ->
     thinner = [old - new for old, new in zip(ladder_of(mesh, before), ladder_of(mesh, after), strict=False)]
 
     def only_thinned(old: Row, new: Row) -> bool:
-        return (old.parent, old.turns, len(old.slots)) == (new.parent, new.turns, len(new.slots)) and all(
+        was, now = ((row.parent, row.turns, len(row.slots), row.backhaul) for row in (old, new))
+        return was == now and all(
             had == has or (set(has) < set(had) and by > 0)
             for had, has, by in zip(old.slots, new.slots, thinner, strict=False)
         )
@@ -57,6 +60,11 @@ def path_up(plan: Plan, relay: int) -> list[int]:
     while relay < len(plan.rows) > len(path) and (parent := plan.rows[path[-1]].parent) is not None:
         path.append(parent)
     return path
+
+
+def links_up(mesh: Mesh, plan: Plan, relay: int) -> list[Link]:
+    """The links of that path, of either kind."""
+    return [tree_link(mesh, plan, parent, child) for child, parent in pairwise(path_up(plan, relay))]
 
 
 class Commits:
@@ -188,7 +196,7 @@ class Commits:
         else:
             self._check(plan, epoch, frame)
             self._measure_turns(plan)
-            is_rescue = may_be_twin and all(len(row.slots) <= 1 for row in plan.rows)
+            is_rescue = may_be_twin and all(row.most_layers <= 1 for row in plan.rows)
         if is_new:
             self._keep(epoch, frame, is_rescue, ladder_of(self._mesh, plan) if plan else ())
         self.last_epoch = epoch

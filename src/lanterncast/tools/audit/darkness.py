@@ -1,6 +1,6 @@
 """Who was without the base layer, reachable or not: for how long, why, and after which failure."""
 
-from bisect import bisect_left
+from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from itertools import accumulate
@@ -10,7 +10,7 @@ from lanterncast.model.world import Why
 from lanterncast.record.blame import LEAD_S, NOBODY, Blame
 from lanterncast.tools.audit.history import History
 from lanterncast.tools.audit.report import DarkAccessPoint
-from lanterncast.tools.audit.spans import Span, at_least, intersect, lasting, only_changes, subtract
+from lanterncast.tools.audit.spans import Span, at_least, intersect, lasting, subtract
 from lanterncast.tools.audit.spool import Service
 
 
@@ -36,11 +36,9 @@ class Darkness:
         self._mesh, self._history = history.mesh, history
         self._lead = history.mesh.radio.frames(LEAD_S)
         self.spells: list[Spell] = []
-        unreachable = only_changes((frame, now.why_unreachable) for frame, now in history.situations)
         for relay in history.housing.vacant:
             dark = subtract([counted], at_least(service[relay], 1))
-            whys = [(f, s.get(relay, Why.OUTAGE)) for f, s in unreachable if dark]
-            reasons = list(lasting(only_changes(whys)))
+            reasons = list(lasting(history.reasons.get(relay, [(0, Why.OUTAGE)]))) if dark else []
             own = intersect(dark, subtract(unserved[relay], history.unreachable[relay]))
             for down in unserved[relay]:
                 failure = self._server_fault(down)
@@ -51,8 +49,7 @@ class Darkness:
                         self._less_orders(
                             Spell(relay, max(start, a), min(end, b), why, failure), span, reasons
                         )
-                        for a, b, why in reasons
-                        if a < end and start < b
+                        for a, b, why in _during(reasons, start, end)
                     ]
         self.spells = [
             spell._replace(start=start, end=end, points=points)
@@ -75,7 +72,7 @@ class Darkness:
         if spell.why is not Why.MAINTENANCE and spell.failure != NOBODY:
             return spell
         lately = dark[0] - history.delay_frames - self._lead
-        begun = [a for a, b, why in reasons if why is Why.MAINTENANCE and a < spell.end and b > lately]
+        begun = [a for a, _, why in _during(reasons, lately, spell.end) if why is Why.MAINTENANCE]
         housed = [end for _, end in history.housing.vacant[spell.relay] if end < spell.end]
         order = history.last_order(0, max(begun + housed)) if begun else NOBODY
         return spell._replace(failure=NOBODY, order=order)
@@ -114,3 +111,8 @@ class Darkness:
             }
             found.append(DarkAccessPoint(mesh.access_points[point].id, round(sum(why.values()), 3), why))
         return sorted(found, key=lambda point: -point.dark_s)
+
+
+def _during(reasons: list[tuple[int, int, Why]], start: int, end: int) -> list[tuple[int, int, Why]]:
+    first = bisect_right(reasons, start, key=lambda reason: reason[1])
+    return reasons[first : bisect_left(reasons, end, key=lambda reason: reason[0])]

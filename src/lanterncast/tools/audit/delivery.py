@@ -78,10 +78,11 @@ HAD, UNHEARD, TOO_SOON = range(3)
 
 @native
 def deliver(
-    sent: tuple[Ints, Ints, Ints, Ints, Ints, Ints, Ints],
-    covers: Ints,
-    lost: tuple[Ints, Ints],
-    links: tuple[Ints, Ints, NDArray[np.bool_]],
+    sent: tuple[Ints, Ints, Ints, Ints, Ints, Ints, Ints, Ints],
+    xors: Ints,
+    losses: tuple[Ints, Ints],
+    arrivals: Ints,
+    links: tuple[Ints, NDArray[np.uint32]],
     holdings: Tables,
     keys: Ints,
     open_until: Ints,
@@ -89,64 +90,69 @@ def deliver(
 ) -> NDArray[np.int8]:
     """Returns, for each transmission, whether its sender had all that it covers, and for long enough.
 
-    `first` is -1 for a plain packet, and otherwise the first packet of the block that ends with `last`.
-    `covers` has the packets of an XOR, and then -1.
-    `open_until` has, by layer and relay, the newest key that an equation has reached.
+    `last` is a packet's line, or -1 without video. `first` is -1 for a plain packet, and otherwise the first
+    of the block that ends with `last`. A line of `xors` has the packets of an XOR, and then -1.
+    `links` lists who can hear each relay on the air. What backhaul brings is in `arrivals`, in order, as a
+    frame, a hearer and a packet. `open_until` has, by layer and relay, the newest key that an equation has
+    reached.
     """
-    frame, slot, relay, first, last, sending, losses = sent
-    lost_sending, lost_relay = lost
-    starts, receivers, is_open = links
-    heard, wait, equation = holdings
-    verdicts = np.full(len(frame), HAD, np.int8)
-    deaf_to = np.full(heard.shape[1], -1)
-    for row in range(len(frame)):
-        sender, packet, now, ready = relay[row], last[row], frame[row], slot[row] + FORWARD_SLOTS
-        mixed = 0
-        while mixed < covers.shape[1] and covers[row, mixed] >= 0:
-            mixed += 1
-        for at in range(mixed or (1 if first[row] < 0 else packet + 1 - first[row])):
-            held = covers[row, at] if mixed else packet - at
+    frame, slot, relay, to, first, last, covers, first_loss = sent
+    (hearer, following), (starts, listeners), (heard, wait, equation) = losses, links, holdings
+    verdicts, deaf_to = np.full(len(frame), HAD, np.int8), np.full(heard.shape[1], -1)
+    newest_open, arrived = open_until.max(), 0
+    for row in range(len(frame) + 1):
+        while arrived < len(arrivals) and (row == len(frame) or arrivals[arrived, 0] <= frame[row]):
+            now, listener, packet = arrivals[arrived, 0], arrivals[arrived, 1], arrivals[arrived, 2]
+            _take(holdings, keys, open_until, listener, packet, now, FORWARD_SLOTS - 1, slots)
+            arrived += 1
+        if row == len(frame) or last[row] < 0:
+            continue
+        sender, packet, now, ready, xor = (
+            relay[row],
+            last[row],
+            frame[row],
+            slot[row] + FORWARD_SLOTS,
+            covers[row],
+        )
+        for at in range(xors.shape[1] if xor >= 0 else 1 if first[row] < 0 else packet + 1 - first[row]):
+            held = xors[xor, at] if xor >= 0 else packet - at
+            if held < 0:
+                break
             if heard[held, sender] == FOREVER:
                 verdicts[row] = UNHEARD
                 break
             since = now - heard[held, sender]
             if since < THINK_FRAMES and since * slots + slot[row] < abs(wait[held, sender]):
                 verdicts[row] = TOO_SOON
-        loss = losses[row]
-        while loss < len(lost_sending) and lost_sending[loss] == sending[row]:
-            deaf_to[lost_relay[loss]] = row
-            loss += 1
+        if to[row] >= 0:
+            continue
+        loss = first_loss[row]
+        while loss >= 0:
+            deaf_to[hearer[loss]], loss = row, following[loss]
+        if xor < 0 and first[row] < 0 and keys[packet] > newest_open:  # Nearly all are so.
+            for entry in range(starts[sender], starts[sender + 1]):
+                near = listeners[entry]
+                if heard[packet, near] == FOREVER and deaf_to[near] != row:
+                    heard[packet, near], wait[packet, near] = now, ready
+            continue
         for entry in range(starts[sender], starts[sender + 1]):
-            listener = receivers[entry]
-            if not is_open[entry] or deaf_to[listener] == row:
+            listener = int(listeners[entry])
+            if deaf_to[listener] == row:
                 continue
-            if mixed:
-                packet = _only_hole(heard, listener, covers, row)
-                if packet < 0:
-                    continue
-            key = keys[packet]
-            layer = key >> SEQ_BITS
             if first[row] >= 0:
-                changed = _add_equation(heard, equation, listener, first[row], packet)
+                changed, key = _add_equation(heard, equation, listener, first[row], packet), keys[packet]
                 if changed >= 0:
-                    open_until[layer, listener] = max(open_until[layer, listener], key)
+                    open_until[key >> SEQ_BITS, listener] = max(open_until[key >> SEQ_BITS, listener], key)
+                    newest_open = max(newest_open, key)
                     _solve(holdings, listener, first[row], changed, now, slots)
-            elif heard[packet, listener] == FOREVER:
-                heard[packet, listener], wait[packet, listener] = now, ready
-                if key <= open_until[layer, listener]:
-                    end = packet + int(equation[packet, listener]) - 1
-                    equation[packet, listener] = 0
-                    changed = _add_equation(heard, equation, listener, packet + 1, end)
-                    _solve(holdings, listener, packet, max(changed, packet), now, slots)
-            elif key <= open_until[layer, listener] and wait[packet, listener] < 0:
-                sooner = (now - heard[packet, listener]) * slots + ready
-                wait[packet, listener] = max(wait[packet, listener], -sooner)
+            elif (new := packet if xor < 0 else _only_hole(heard, listener, xors, xor)) >= 0:
+                _take(holdings, keys, open_until, listener, new, now, ready, slots)
     return verdicts
 
 
 @native
 def false_xors(layer: Ints, seq: Ints, seq_from: Ints, covers: Ints) -> NDArray[np.bool_]:
-    """Which rows have `covers` that no XOR could have, or that the rest of the row belies."""
+    """Which of these XORs have `covers` that none could have, or that the rest of the row belies."""
     false = np.zeros(len(layer), np.bool_)
     for row in range(len(layer)):
         count, highest = 0, (0, 0)
@@ -157,9 +163,27 @@ def false_xors(layer: Ints, seq: Ints, seq_from: Ints, covers: Ints) -> NDArray[
                 for other in covers[row, :at]:
                     false[row] |= other == packet
                 false[row] |= packet % COVER_LAYERS == 0
-        if count:
-            false[row] |= count < 2 or seq_from[row] >= 0 or highest != (layer[row], seq[row])
+        false[row] |= count < 2 or seq_from[row] >= 0 or highest != (layer[row], seq[row])
     return false
+
+
+@native_borrowing
+def _take(
+    holdings: Tables, keys: Ints, open_until: Ints, relay: int, packet: int, now: int, ready: int, slots: int
+) -> None:
+    """Gives a relay a whole packet, which may solve its equations."""
+    heard, wait, equation = holdings
+    is_open = keys[packet] <= open_until[keys[packet] >> SEQ_BITS, relay]
+    if heard[packet, relay] == FOREVER:
+        heard[packet, relay], wait[packet, relay] = now, ready
+        if is_open:
+            end = packet + int(equation[packet, relay]) - 1
+            equation[packet, relay] = 0
+            changed = _add_equation(heard, equation, relay, packet + 1, end)
+            _solve(holdings, relay, packet, max(changed, packet), now, slots)
+    elif is_open and wait[packet, relay] < 0:
+        sooner = (now - heard[packet, relay]) * slots + ready
+        wait[packet, relay] = max(wait[packet, relay], -sooner)
 
 
 @native_borrowing

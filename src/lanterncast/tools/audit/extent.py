@@ -4,18 +4,19 @@ A run that was cut short leaves files that end at different frames. The judged p
 of them, by as long as a relay may take to report a break, so that a missing row is never read as a breach.
 """
 
+import os
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-from msgspec import Struct
+from msgspec import DecodeError, Struct, json
 
 from lanterncast.model.errors import UNJUDGEABLE, UserError
 from lanterncast.model.files import decode_json, read_text
 from lanterncast.model.mesh import USABLE_LOSS, Radio
 from lanterncast.record.record import LINGER_S, RUN_MARK, VERSION, RunInfo
-from lanterncast.record.tables import COLUMNS, FORGOTTEN, TRIMMED_PLANS, Table, trimmed_before
+from lanterncast.record.tables import FORGOTTEN, SCHEMAS, TRIMMED_PLANS, Table, trimmed_before
 from lanterncast.system.durable import End, unsaved_from, whole_spans
 from lanterncast.tools.audit.inventory import (
     has_lost_its_times,
@@ -28,7 +29,10 @@ from lanterncast.tools.audit.pictures import LATE_S
 from lanterncast.tools.audit.spans import FOREVER, Span, intersect, subtract, union
 from lanterncast.tools.audit.tables import TableReader
 
+AIR_TABLES = ("sent", "lost", "backhaul")
 OPTIONAL_LOGS = ("viewers.jsonl", "pacing.jsonl", "sources.jsonl")
+TAIL_BYTES = 4096
+_OBJECT = dict[str, Any]
 SLACK_S = 2 * LATE_S
 """How far from its own frame a row can bear on a verdict, since a break is noticed late and dated back."""
 ROWS_LATE_S = 0.05
@@ -40,6 +44,10 @@ class EarlierReport(Struct):
     last_frame: int | None = None
     real_time_factor: float | None = None
     longest_stall_s: float | None = None
+
+
+class _Framed(Struct):
+    frame: int
 
 
 class Extent:
@@ -62,7 +70,9 @@ class Extent:
             self.info.last_frame is None and (self.info.mode or (self.notes and not main))
         )
         self.finished &= self.info.left_at == FOREVER
-        self.tables = {name: TableReader(directory, name, not self.finished) for name in COLUMNS}
+        self.tables = {name: TableReader(directory, name, not self.finished) for name in SCHEMAS}
+        self.packets = [self.tables["sent"], self.tables["backhaul"]]
+        self.sent_end = sent_end = max(table.end for table in self.packets)
         pictures = self.tables["pictures"]
         if stated is None and any(
             (pictures.read(*w)["slots"] > 0).any() for w in pictures.windows(0, FOREVER)
@@ -80,7 +90,7 @@ class Extent:
         self._capped = self.trimmed_before, self.start
         self.trimmed_before, self.start = (max(frame, self.info.joined_at) for frame in self._capped)
         ends = stated_ends(directory)
-        missing: dict[str, list[Span]] = {name: self._missing(name, ends) for name in COLUMNS}
+        missing: dict[str, list[Span]] = {name: self._missing(name, ends) for name in SCHEMAS}
         short = dict(self._short_parts(ends))
         self.doubts = list(self._unsaved())
         """Why it cannot show that any promise was kept."""
@@ -96,8 +106,8 @@ class Extent:
                 self.lost_ends = set(self.cut_at)
             else:
                 early = {name for name in short if is_older_than_its_end(directory / name, directory)}
-                self.lost_ends = short.keys() - early - COLUMNS.keys()
-                self.finished = not early - {name for name in COLUMNS if missing[name]}
+                self.lost_ends = short.keys() - early - SCHEMAS.keys()
+                self.finished = not early - {name for name in SCHEMAS if missing[name]}
             self.doubts += (f"{name} has lost its end" for name in sorted(self.lost_ends))
         self.delay_frames = radio.frames(self.info.delay_s or 0)
         """0 in a record from before there was a playout delay."""
@@ -106,10 +116,10 @@ class Extent:
         if "lost" in self.cut_at:  # Unlike an event, a loss has no bearing on much later frames.
             last = max(end.frame for part, end in ends.items() if part.startswith("lost/"))
             self._lacks["lost"] = [(self.cut_at["lost"] - 1, last + 1)]
-        for name in ("sent", "lost"):
+        for name in AIR_TABLES:
             self._lacks[name] = union(self._lacks.get(name, []) + missing[name])
+        self._lacks["sent"] = union(self._lacks["sent"] + self._lacks["backhaul"])
 
-        sent_end = self.tables["sent"].end
         air = union(air) if air else [(0, sent_end if main else FOREVER)]
         self.whole_end = FOREVER
         """All but `sent` and `lost` is whole before this frame."""
@@ -165,11 +175,12 @@ class Extent:
         path = self.directory / name
         if name != "commits.jsonl" and not path.exists():
             return
+        prefix = f"{path}, line "
         for number, line in enumerate(_lines_of(path), start=1):
-            if text := line.decode("utf-8-sig", errors="replace").strip():
-                place = f"{path}, line {number}"
+            if text := line.decode(errors="replace").removeprefix("\ufeff").strip():
+                place = f"{prefix}{number}"
                 try:
-                    yield place, decode_json(text, dict[str, Any], place)
+                    yield place, decode_json(text, _OBJECT, place)
                 except UserError:
                     if name in OPTIONAL_LOGS:
                         self.notes.append(f"{name} is damaged at line {number}, and was read only that far")
@@ -188,14 +199,17 @@ class Extent:
         return None
 
     def _missing(self, name: Table, ends: dict[str, End]) -> list[Span]:
-        """Only in `sent` and `lost` may a finished record have gaps, since the rest is then judged alone."""
-        folder, of_the_air = self.directory / name, name in ("sent", "lost")
+        """Only in the air's tables may a finished record have gaps, since the rest is then judged alone."""
+        folder, of_the_air = self.directory / name, name in AIR_TABLES
         capped = bool(self._capped[0 if of_the_air else 1])
         spans = missing_files(folder, self.tables[name], ends, capped=capped)
         # A writer that states no ends leaves at least one file.
         owes_files = self.finished and self.info.mode and not capped and (spans or not ends)
         written = {part.partition("/")[0] for part in ends}
-        has_no_rows = not self.finished and written >= {"sent", "commits.jsonl"} and name not in written
+        if name == "backhaul" and name not in written:  # It has no files until it has rows.
+            return spans
+        has_begun = "commits.jsonl" in written and not written.isdisjoint(("sent", "backhaul"))
+        has_no_rows = not self.finished and has_begun and name not in written
         if not (folder.is_dir() or has_no_rows) or (owes_files and not any(folder.rglob("*.parquet"))):
             raise UserError(f"{self.directory} {UNJUDGEABLE}: the files of {name}/ are missing")
         if spans and self.finished and not of_the_air:
@@ -205,9 +219,12 @@ class Extent:
 
     def _follow_the_cap(self) -> None:
         """In a copy, the cap may have gone further than its marks say."""
-        sent, pictures = (oldest_file(self.directory / name) for name in ("sent", "pictures"))
-        if self.trimmed_before and sent:
-            self.trimmed_before = max(self.trimmed_before, sent.first_frame)
+        sent, across, pictures = (
+            oldest_file(self.directory / name) for name in ("sent", "backhaul", "pictures")
+        )
+        firsts = [name.first_frame for name in (sent, across) if name and name.number]
+        if self.trimmed_before:
+            self.trimmed_before = max([self.trimmed_before, *firsts])
         if self.start and pictures and pictures.first_frame > self.start:
             self.start = pictures.last_frame + 1
 
@@ -224,16 +241,18 @@ class Extent:
                 table = self.tables[name]
                 newest = table.end - 1 if table.damaged_from == FOREVER else table.damaged_from - 1
             else:
+                if _last_frame(self.directory / name) >= saved.frame:
+                    continue
                 frames = (fields.get("frame") for _, fields in self.lines(name))
                 newest = max((frame for frame in frames if isinstance(frame, int)), default=-1)
             if newest < saved.frame and saved.frame >= (
-                self.trimmed_before if name in ("sent", "lost") else self.start
+                self.trimmed_before if name in AIR_TABLES else self.start
             ):
                 yield name, newest + 1
 
     def _common_end(self, main: list[Span], air: list[Span]) -> int:
         ends = [table.damaged_from for table in self.tables.values()]
-        ends.append(self.tables["sent"].end if not air or air[-1][1] == FOREVER else air[-1][1])
+        ends.append(self.sent_end if not air or air[-1][1] == FOREVER else air[-1][1])
         if main:
             ends.append(main[0][1] if main[0][0] == 0 else 0)
         else:
@@ -259,6 +278,14 @@ class Extent:
             yield f"and it removed all but the {left} before frame {self.start}, so the figures begin there"
         if self.gaps:
             yield self._gap_words + f": without transmissions, {unchecked}" * bool(self._unsent)
+
+
+def _last_frame(path: Path) -> int:
+    """Returns that of a log's last line, or -1 if it cannot easily be had."""
+    with suppress(OSError, DecodeError), path.open("rb") as file:
+        file.seek(max(0, file.seek(0, os.SEEK_END) - TAIL_BYTES))
+        return json.decode(file.read().rstrip().rpartition(b"\n")[2], type=_Framed).frame
+    return -1
 
 
 def _lines_of(path: Path) -> Iterator[bytes]:

@@ -2,22 +2,27 @@
 
 What a mesh adds carries packets, and interferes, from the first frame of the epoch that brings it in.
 A relay gains or loses its cable in that frame too. mesh.json calls it a gateway if it ever was one.
+A backhaul link's new capacity, loss and delay hold from the `apply` itself.
 """
 
 import dataclasses
 from bisect import bisect_right
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import lru_cache
 from typing import NamedTuple
 
+import numpy as np
+
 from lanterncast.model.alteration import alteration, altered, differences
+from lanterncast.model.backhaul import Backhaul, BackhaulEntry, backhaul_link, read_backhaul
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Link, Mesh
 from lanterncast.model.mesh_file import load_mesh
 from lanterncast.model.plan import Plan
 from lanterncast.record.meshes import mesh_files
 from lanterncast.tools.audit.extent import Extent
-from lanterncast.tools.audit.spans import FOREVER, Span, covers, lasting, union
+from lanterncast.tools.audit.spans import FOREVER, Span, covers, held_at, lasting, union
+from lanterncast.tools.audit.tables import windows
 
 
 class Size(NamedTuple):
@@ -33,6 +38,8 @@ class Stage(NamedTuple):
     size: Size
     unplugged: frozenset[int]
     """The gateways of mesh.json that are ordinary relays meanwhile."""
+    backhaul: tuple[Backhaul, ...]
+    """The links that have been brought in, as the epoch's mesh rates them."""
 
 
 class Growth:
@@ -44,7 +51,7 @@ class Growth:
         """The same, with the positions of mesh.json."""
         for frame, document in wanted:
             new = altered(mesh, alteration(mesh, document))
-            if new.revisions:
+            if any(each.relays or each.links or each.cabled or each.backhaul for each in new.revisions):
                 raise UserError(f"mesh.json lacks relays or links that the apply of frame {frame} added")
             self.applied.append((frame, new))
         first = info.first_grown or _unnamed(mesh, [new for _, new in self.applied], extent)
@@ -53,17 +60,23 @@ class Growth:
         self._ordered = [(0, size)]
         for frame, new in self.applied:
             self._ordered.append((frame, size := Size(*map(max, size, self._least, _size_of(new)))))
+        founding = mesh.backhaul if info.backhaul is None else _founding_backhaul(mesh, info.backhaul)
+        self._rated = [(0, founding)]
+        """The backhaul links that had been ordered by each frame, with their latest ratings."""
+        for frame, new in self.applied:
+            if (rated := _with(self._rated[-1][1], new.standing_backhaul)) != self._rated[-1][1]:
+                self._rated.append((frame, rated))
         self.files = mesh_files(extent.directory)
         self.lacking = sorted(set(info.mesh_epochs) - self.files.keys())
         """The epochs whose mesh is lost. Each is taken to have brought in all that had been ordered."""
         later = set(mesh.gateways).difference(info.gateways or mesh.gateways)
         unplugged = frozenset(relay for relay in later if relay < self.at_launch.relays)
-        self.stages = [Stage(0, 0, self.at_launch, unplugged)]
+        self.stages = [Stage(0, 0, self.at_launch, unplugged, founding)]
         self._of_stage = lru_cache(2)(self._cut_down)
         has_changed = (
             max(size, self._least) > self.at_launch or later or any(new.uncabled for _, new in self.applied)
         )
-        awaited = sorted([*self.files, *self.lacking]) if has_changed else []
+        awaited = sorted([*self.files, *self.lacking]) if has_changed or info.backhaul is not None else []
         for _, fields in extent.lines("commits.jsonl") if awaited else ():
             epoch, seen = fields.get("epoch"), fields.get("frame")
             # A size cap may have taken a mesh's own line.
@@ -73,8 +86,20 @@ class Growth:
     def ordered_by(self, frame: int) -> Size:
         return self._ordered[bisect_right(self._ordered, frame, key=lambda each: each[0]) - 1][1]
 
+    @property
+    def rerated_frames(self) -> list[int]:
+        return [frame for frame, _ in self._rated[1:]]
+
     def unbuilt_in(self, frame: int) -> frozenset[Link]:
-        return frozenset(self._mesh.links[self._stage_in(frame).size.links :])
+        stage = self._stage_in(frame)
+        return self._beyond(stage.size, stage.backhaul)
+
+    def unordered_in(self, frame: int) -> frozenset[Link]:
+        return self._beyond(self.ordered_by(frame), held_at(self._rated, frame))
+
+    def _beyond(self, size: Size, backhaul: tuple[Backhaul, ...]) -> frozenset[Link]:
+        names = {each.name for each in self._mesh.backhaul}.difference(each.name for each in backhaul)
+        return frozenset(self._mesh.links[size.links :]).union(names)
 
     def unplugged_in(self, frame: int) -> frozenset[int]:
         return self._stage_in(frame).unplugged
@@ -101,6 +126,18 @@ class Growth:
         }
         return self._of_stage(stage._replace(unplugged=stage.unplugged - roots))
 
+    def backhaul_in(self, frame: int) -> tuple[Backhaul, ...]:
+        """Returns every link as it was rated then, or else as it would first be."""
+        later = (each for _, rated in reversed(self._rated) for each in rated)
+        return _with(self._mesh.backhaul, (*later, *held_at(self._rated, frame)))
+
+    def ratings_in(self, frame: int) -> dict[Link, list[Backhaul]]:
+        """Until its epoch begins, a link that an `apply` has changed may have either rating."""
+        ratings = {each.name: [each] for each in self.backhaul_in(frame)}
+        for each in self._stage_in(frame).backhaul:
+            ratings[each.name].append(each)
+        return ratings
+
     def birth_frame(self, relay: int) -> int:
         return next((stage.frame for stage in self.stages if relay < stage.size.relays), FOREVER)
 
@@ -115,10 +152,15 @@ class Growth:
         size = told or max(self._least, self.ordered_by(ordered_in))
         last = self.stages[-1]
         unplugged = self._unplugged_by(epoch, frame, last.unplugged)
-        if size > last.size or unplugged != last.unplugged:
-            self.stages.append(
-                Stage(_first_frame(extent, epoch, frame), epoch, max(size, last.size), unplugged)
+        backhaul = held_at(self._rated, frame)
+        if self._mesh.backhaul and epoch in self.files:
+            file = load_mesh(self.files[epoch], recorded=True)
+            backhaul = _with(
+                last.backhaul, altered(self._mesh, alteration(self._mesh, file)).standing_backhaul
             )
+        if size > last.size or (unplugged, backhaul) != (last.unplugged, last.backhaul):
+            first = _first_frame(extent, epoch, frame)
+            self.stages.append(Stage(first, epoch, max(size, last.size), unplugged, backhaul))
 
     def _unplugged_by(self, epoch: int, frame: int, before: frozenset[int]) -> frozenset[int]:
         """A roof that is removed stays as it was."""
@@ -143,11 +185,21 @@ class Growth:
     def _cut_down(self, stage: Stage) -> Mesh:
         mesh, size = self._mesh, stage.size
         mesh = mesh.with_gateways(r for r in mesh.gateways if r < size.relays and r not in stage.unplugged)
-        return (
-            dataclasses.replace(mesh, links=mesh.links[: size.links])
-            if size.links < len(mesh.links)
-            else mesh
-        )
+        if size.links < len(mesh.links) or stage.backhaul != mesh.backhaul:
+            return dataclasses.replace(mesh, links=mesh.links[: size.links], backhaul=stage.backhaul)
+        return mesh
+
+
+def _with(links: Iterable[Backhaul], later: Iterable[Backhaul]) -> tuple[Backhaul, ...]:
+    return tuple({each.name: each for each in (*links, *later)}.values())
+
+
+def _founding_backhaul(mesh: Mesh, entries: list[BackhaulEntry]) -> tuple[Backhaul, ...]:
+    index, names = mesh.relay_index, {each.name for each in mesh.backhaul}
+    for a, b in (entry.ends for entry in entries):
+        if backhaul_link(index.get(a, -1), index.get(b, -1)) not in names:
+            raise UserError(f"mesh.json lacks the backhaul link from {a!r} to {b!r}, which run.json has")
+    return read_backhaul(entries, index)
 
 
 def _size_of(mesh: Mesh) -> Size:
@@ -170,11 +222,10 @@ def _unnamed(mesh: Mesh, applied: list[Mesh], extent: Extent) -> Size:
 
 def _first_frame(extent: Extent, epoch: int, committed: int) -> int:
     """In which it or a later one was sent. Where the air's record is missing, that of its commit."""
-    table = extent.tables["sent"]
     if not covers(extent.air, committed):
         return committed
-    for window in table.windows(committed, FOREVER):
-        rows = table.read(*window)
-        if len(frames := rows["frame"][rows["epoch"] >= epoch]):
+    for window in windows(extent.packets, committed, FOREVER):
+        parts = (table.read(*window) for table in extent.packets)
+        if len(frames := np.concatenate([rows["frame"][rows["epoch"] >= epoch] for rows in parts])):
             return int(frames.min())
     return FOREVER

@@ -105,7 +105,7 @@ def _unvouched(history: History) -> list[Span]:
     gateways, found = frozenset(history.mesh.gateways), []
     removed = [(0, frozenset[int]()), *((frame, mesh.retired) for frame, mesh in history.applied)]
     for start, end, now in lasting(history.situations):
-        away = gateways & (now.amiss.relays | now.unfed) - now.unstarted - history.growth.unplugged_in(start)
+        away = gateways & (now.down | now.unfed) - now.unstarted - history.growth.unplugged_in(start)
         for since, until, retired in () if now.majority else lasting(removed):
             found += intersect([(start, end)], [(since, until)]) if away - retired else []
     return union(found)

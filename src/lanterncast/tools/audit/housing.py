@@ -1,11 +1,12 @@
 """Where each access point was, and when: `apply` adds, moves and removes them during a run."""
 
-from bisect import bisect_right
+from collections import Counter
 from collections.abc import Sequence
 from functools import cached_property
+from itertools import accumulate
 
 from lanterncast.model.mesh import AccessPoint, Mesh
-from lanterncast.tools.audit.spans import FOREVER, Span, covers, lasting, subtract, union
+from lanterncast.tools.audit.spans import FOREVER, Span, Steps, covers, lasting, subtract, union
 
 Stay = tuple[int, int, AccessPoint]
 
@@ -31,7 +32,6 @@ class Housing:
                 own += [(frame, now.get(point.id))] * (now.get(point.id) != own[-1][1])
         self.stays: list[list[Stay]] = [[(a, b, at) for a, b, at in lasting(own) if at] for own in changes]
         """For each access point, each span in which it stood unchanged."""
-        self._applied, self._counts = [frame for frame, _ in applied], dict[tuple[frozenset[int], int], int]()
         self._first_relays = [point.relay for point in mesh.access_points]
         self.removals = [[frame for frame, at in own[1:] if not at] for own in changes]
         """When each left the mesh, and so lost its viewers."""
@@ -60,12 +60,14 @@ class Housing:
     def points_at(self, relay: int, frame: int) -> tuple[int, ...]:
         return tuple(point for start, end, point in self._by_relay[relay] if start <= frame < end)
 
-    def count_at(self, relays: frozenset[int], frame: int) -> int:
-        """The access points of all these."""
-        key = relays, bisect_right(self._applied, frame)
-        if key not in self._counts:
-            self._counts[key] = sum(len(self.points_at(relay, frame)) for relay in relays)
-        return self._counts[key]
+    def count_outside(self, away: Sequence[list[Span]]) -> Steps:
+        """Returns how many access points stood, from each frame on, at relays that were not `away`."""
+        changes: Counter[int] = Counter()
+        for relay, stays in enumerate(self._by_relay):
+            for start, end in (span for stay in stays for span in subtract([stay[:2]], away[relay])):
+                changes[start] += 1
+                changes[end] -= 1
+        return list(zip(frames := sorted(changes), accumulate(map(changes.__getitem__, frames)), strict=True))
 
     def divide(self, relay: int, span: Span) -> list[tuple[int, int, tuple[int, ...]]]:
         """The parts of a span in which a relay had access points, each with which."""

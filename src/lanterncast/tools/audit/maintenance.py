@@ -2,8 +2,7 @@
 
 import dataclasses
 from collections.abc import Iterator
-
-import numpy as np
+from functools import lru_cache
 
 from lanterncast.model.alteration import differences
 from lanterncast.model.mesh import Mesh
@@ -14,9 +13,9 @@ from lanterncast.tools.audit.commits import Commits
 from lanterncast.tools.audit.extent import Extent
 from lanterncast.tools.audit.history import History
 from lanterncast.tools.audit.outages import MAX_OUTAGE_S
-from lanterncast.tools.audit.paths import Paths, running_from
+from lanterncast.tools.audit.paths import Paths
 from lanterncast.tools.audit.report import Clause, Drain, Findings
-from lanterncast.tools.audit.shelf import Running
+from lanterncast.tools.audit.shelf import RowShelf, Running, running_in
 from lanterncast.tools.audit.shortfalls import FAILING
 from lanterncast.tools.audit.spans import (
     FOREVER,
@@ -28,7 +27,6 @@ from lanterncast.tools.audit.spans import (
     union,
     value_at,
 )
-from lanterncast.tools.audit.window import Sent
 
 LOSSY = "its path lost enough to cost a picture by itself"
 NO_DISKS = "the controllers said that their disks took no writes"
@@ -40,32 +38,29 @@ class Maintenance:
         self._limit = self._mesh.radio.frames(MAX_OUTAGE_S)
         situations = list(lasting(history.situations))
         self._with_majority = union((start, end) for start, end, now in situations if now.majority)
-        self._on_air = union((start, end) for start, end, now in situations if now.reachable)
+        self._on_air = union((start, end) for start, end, now in situations if now.is_on_air)
         self._able = intersect(self._with_majority, self._on_air)
         """When a new plan could be committed and started."""
         self.no_disks = without_disks(extent, history)
 
-    def check_silence(self, sent: Sent, unknown: list[Span]) -> None:
-        """A drain has 3 s to take hold, once there is a majority.
+    def check_silence(self, packets: RowShelf[tuple[int, int, int]], unknown: list[Span]) -> None:
+        """Takes the frame, relay and epoch of each video packet from a drained relay.
 
-        It holds at once in a plan that marks it, and in that plan's rescue.
+        A drain has 3 s to take hold, once there is a majority. It holds at once in a plan that marks it, and
+        in that plan's rescue.
         """
-        for relay, spans in self._history.drained.items():
-            rows = np.flatnonzero((sent.relay == relay) & (sent.seq >= 0))
-            if not len(rows):
-                continue
-            due = subtract(union((self._surely_due(start), end) for start, end in spans), unknown)
-            late = [
-                covers(due, frame) or (covers(spans, frame) and self._marks(epoch, relay))
-                for frame, epoch in zip(sent.frame[rows].tolist(), sent.epoch[rows].tolist(), strict=True)
-            ]
-            if self.no_disks:
-                owed = union((self._deadline(start, self._able), end) for start, end in spans)
-                frames = set(sent.frame[rows[np.logical_not(late)]].tolist())
-                self._pass_over(Clause.DRAINED, NO_DISKS, sum(covers(owed, frame) for frame in frames))
-            sent.report(
-                self._findings, Clause.DRAINED, rows[late], lambda _: "sent video, though it was drained"
-            )
+        drained, waited, last = self._history.drained.items(), 0, None
+        due = {
+            r: subtract(union((self._surely_due(a), b) for a, b in spans), unknown) for r, spans in drained
+        }
+        owed = {r: union((self._deadline(a, self._able), b) for a, b in spans) for r, spans in drained}
+        marked = lru_cache(4)(self._commits.drained)
+        for frame, relay, epoch in packets:
+            if covers(due[relay], frame) or relay in marked(epoch):
+                self._findings.add(Clause.DRAINED, frame, relay, "sent video, though it was drained")
+            elif self.no_disks and covers(owed[relay], frame) and (frame, relay) != last:
+                waited, last = waited + 1, (frame, relay)
+        self._pass_over(Clause.DRAINED, NO_DISKS, waited)
 
     def check_harm(
         self,
@@ -149,10 +144,10 @@ class Maintenance:
         """Each mesh that was ordered or is owed again, with its frame; and when each was refused."""
         given = self._history.applied
         orders, refused_in = list(given), [FOREVER] * len(given)
-        for back in self._history.take_backs:
+        for back in self._history.events.take_backs:
             for number in back.refused:
                 refused_in[number] = back.frame
-        for back in reversed(self._history.take_backs):
+        for back in reversed(self._history.events.take_backs):
             before = given[back.refused[0] - 1][1] if back.refused[0] else at_launch
             orders.insert(back.place, (back.frame, before))
             refused_in.insert(back.place, FOREVER)
@@ -164,7 +159,9 @@ class Maintenance:
     def _drains(self, running: Running, counted: Span) -> Iterator[Drain]:
         for relay, spans in self._history.drained.items():
             for start, end in intersect(spans, [(0, counted[1])]):
-                idle = (frame for frame, epoch in running_from(running, start) if self._marks(epoch, relay))
+                idle = (
+                    frame for frame, epoch in running_in(running, (start, end)) if self._marks(epoch, relay)
+                )
                 safe = next(idle, FOREVER)
                 yield Drain(
                     self._mesh.relays[relay].id,
@@ -178,10 +175,12 @@ class Maintenance:
         """The access points that would have no path even if all that has been added were on."""
         history, mesh = self._history, self._mesh
         now, ordered = history.situation_at(frame), history.growth.ordered_by(frame)
-        coming = history.growth.unbuilt_in(frame).intersection(mesh.links[: ordered.links])
-        off = now.amiss.relays - now.unstarted.intersection(range(ordered.relays))
-        joined = mesh.hops(now.amiss.links - coming, off, now.unfed, now.drained)
-        dark = (r for r, why in now.why_unreachable.items() if why is Why.MAINTENANCE and r not in joined)
+        coming = history.growth.unbuilt_in(frame) - history.growth.unordered_in(frame)
+        off = now.down - now.unstarted.intersection(range(ordered.relays))
+        joined = mesh.hops(history.unusable_in(frame) - coming, off, now.unfed, now.drained)
+        dark = (
+            r for r in history.reasons if history.why_dark(r, frame) is Why.MAINTENANCE and r not in joined
+        )
         return sum(len(history.housing.points_at(relay, frame)) for relay in dark)
 
     def _marks(self, epoch: int, relay: int) -> bool:

@@ -1,22 +1,20 @@
 """No reachable access point is without the base layer for more than 3 s, unless it is excused."""
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterator
 from itertools import chain, pairwise
 
-from msgspec import structs
-
-from lanterncast.model.mesh import Mesh
+from lanterncast.model.backhaul import is_backhaul
+from lanterncast.model.mesh import Link
 from lanterncast.model.plan import Plan
-from lanterncast.model.row import Row
-from lanterncast.model.score import heard_layers
 from lanterncast.record.history_cap import MAX_OUTAGE_S as MAX_OUTAGE_S
 from lanterncast.tools.audit.commits import Commits
 from lanterncast.tools.audit.extent import Extent
+from lanterncast.tools.audit.forest import Passes, unless_drained
 from lanterncast.tools.audit.head_end_waits import HeadEndWaits, without_majority
 from lanterncast.tools.audit.history import History, Situation
 from lanterncast.tools.audit.report import Clause, Excuse, Findings
-from lanterncast.tools.audit.shelf import Running
+from lanterncast.tools.audit.shelf import Running, running_in
 from lanterncast.tools.audit.spans import (
     FOREVER,
     Span,
@@ -77,12 +75,13 @@ def check_outages(
     long = sorted((a, b, relay) for relay, spans in outages.items() for a, b in spans if b - a > limit)
     if not any(outages.values()):
         return [], 0
-    by_relay = _plan_excuses(mesh, lasting(history.situations), running, commits)
+    dark = union(span for spans in outages.values() for span in spans)
+    by_relay = _plan_excuses(history, dark, running, commits)
     if crashed := history.by_own_fault():
         by_relay = [subtract(union(own), crashed) for own in by_relay]
     unknown = _unknown_plans(extent, running, commits)
     perhaps = intersect(without_majority(history), unknown) + extent.lacking("events.jsonl")
-    blocked = _unknown_blocks(extent, history, running, commits)
+    blocked = _unknown_blocks(history, intersect(dark, extent.without_losses), running, commits)
     excused: dict[str, dict[int, int]] = defaultdict(dict)
     for start, end, relay in long:
         breaches = unexcused(relay, (start, end), by_relay[relay] + perhaps + blocked[relay])
@@ -123,47 +122,50 @@ def _unknown_plans(extent: Extent, running: Running, commits: Commits) -> list[S
     return at_least(only_changes(steps), True)
 
 
-def _unknown_blocks(extent: Extent, history: History, running: Running, commits: Commits) -> list[list[Span]]:
-    """For each relay, when long bursts may have cut it off, or off its plans, and `lost` is not there."""
-    mesh = history.mesh
-    at_worst = [
-        (*span, worst)
-        for start, end, situation in lasting(history.situations)
-        if (worst := situation.with_bursts_blocking()) is not situation
-        for span in intersect([(start, end)], extent.without_losses)
-    ]
-    spans = _plan_excuses(mesh, at_worst, running, commits)
-    for start, end, worst in at_worst:
-        joined = mesh.hops(worst.amiss.links, worst.amiss.relays, worst.unfed, worst.drained)
-        for own in (own for relay, own in enumerate(spans) if relay not in joined):
-            own.append((start, end))
-    return spans
-
-
-def _without(plan: Plan, drained: frozenset[int]) -> Plan:
-    """A rescue's plan gives drained relays slots, which they leave unused."""
-    rows = (Row() if relay in drained else row for relay, row in enumerate(plan.rows))
-    return structs.replace(plan, rows=tuple(rows)) if drained else plan
+def _unknown_blocks(
+    history: History, spans: list[Span], running: Running, commits: Commits
+) -> list[list[Span]]:
+    """For each relay, when in these spans long bursts may have cut it off, or off its plans."""
+    bursty = union((start, end) for start, end, now in lasting(history.situations) if now.has_long_bursts)
+    spans = intersect(spans, bursty)
+    found = _plan_excuses(history, spans, running, commits, bursts_block=True)
+    for span, now in _situations_in(history, spans):
+        ways = [unless_drained(now.drained)]
+        for relay, own in history.without_path(span, ways, now.unfed, bursts_block=True).items():
+            found[relay] += own
+    return found
 
 
 def _plan_excuses(
-    mesh: Mesh, situations: Iterable[tuple[int, int, Situation]], running: Running, commits: Commits
+    history: History, spans: list[Span], running: Running, commits: Commits, *, bursts_block: bool = False
 ) -> list[list[Span]]:
     """For each relay, when there was no majority, and no plan that needs none could bring it the base layer.
 
     Those are the running plan, and its rescue, which the head-end can call by itself.
     """
-    excuses: list[list[Span]] = [[] for _ in mesh.relays]
-    for start, end, situation in situations:
-        for epoch_start, epoch_end, epoch in () if situation.majority else lasting(chain([(0, 0)], running)):
-            for span in intersect([(start, end)], [(epoch_start, epoch_end)]):
-                rescue = [epoch + 1] if commits.is_rescue(epoch + 1) else []
-                plans = filter(None, map(commits.plan, (epoch, *rescue)))
-                ordinary = commits.plan(epoch - commits.is_rescue(epoch))
-                drained = ordinary.drained if ordinary else frozenset()
-                down, unfed = situation.down_links(mesh), situation.unfed if situation.head_ends else ()
-                heard = [heard_layers(mesh, _without(plan, drained), down, unfed=unfed) for plan in plans]
-                for relay, own in enumerate(excuses):
-                    if not any(layers[relay] for layers in heard):
-                        own.append(span)
+    excuses: list[list[Span]] = [[] for _ in history.mesh.relays]
+    for (start, end), now in _situations_in(history, intersect(spans, without_majority(history))):
+        for since, until, epoch in lasting(running_in(running, (start, end))):
+            rescue = [epoch + 1] if commits.is_rescue(epoch + 1) else []
+            ordinary = commits.plan(epoch - commits.is_rescue(epoch))
+            drained = ordinary.drained if ordinary else frozenset()
+            ways = [_sends_base(plan, drained) for plan in map(commits.plan, (epoch, *rescue)) if plan]
+            span, unfed = (since, min(until, end)), now.unfed if now.head_ends else ()
+            for relay, own in history.without_path(span, ways, unfed, bursts_block=bursts_block).items():
+                excuses[relay] += own
     return excuses
+
+
+def _situations_in(history: History, spans: list[Span]) -> Iterator[tuple[Span, Situation]]:
+    for start, end, now in lasting(history.situations) if spans else ():
+        yield from ((span, now) for span in intersect([(start, end)], spans))
+
+
+def _sends_base(plan: Plan, drained: frozenset[int]) -> Passes:
+    """A rescue's plan gives drained relays slots, which they leave unused."""
+
+    def passes(sender: int, hearer: int, ends: Link) -> bool:
+        row = plan.rows[sender]
+        return sender not in drained and bool(row.layers_to(hearer) if is_backhaul(ends) else row.slots)
+
+    return passes

@@ -11,6 +11,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from lanterncast.model.mesh import Mesh
 from lanterncast.system.native import native_borrowing
 from lanterncast.tools.audit.claims import Claims
 from lanterncast.tools.audit.history import History
@@ -37,10 +38,11 @@ def due_frame(course: Ints, left: int, delay_frames: int) -> int:
 class Playout:
     """Each life of a relay opens with a course at the whole delay, and a row that keeps to that adds none."""
 
-    def __init__(self, table: TableReader, footage: Footage, claims: Claims, history: History) -> None:
-        self.skipped: dict[int, list[Span]] = {}
-        """By relay, the frames that count as dark in place of the pictures that it skipped."""
-        self._skip_frames = history.mesh.radio.frames(SKIP_AFTER_S) - ROUNDING_FRAMES
+    def __init__(self, table: TableReader, footage: Footage, claims: Claims, mesh: Mesh) -> None:
+        self._returns: list[tuple[int, int, int, int, int]] = []
+        """The relay, start and end of each break after which pictures were passed over, the lag before it,
+        and when the next picture left."""
+        self._skip_frames = mesh.radio.frames(SKIP_AFTER_S) - ROUNDING_FRAMES
         self.delay_frames = delay = footage.late_frames
         self.false_rows: list[tuple[int, int, str]] = []
         """The frame and relay of each that names a picture which cannot have been due then, and why."""
@@ -49,8 +51,6 @@ class Playout:
         it."""
         self._footage, self._lives = footage, [sorted({0, *kills}) for kills in claims.kills]
         own = [[[0, FOREVER, -FOREVER, 0, delay]] for _ in self._lives]
-        # A head-end that is killed and restarted within one frame has cut everybody off too.
-        no_head_end = union((frame, frame + 1) for frame, now in history.situations if not now.head_ends)
         unborn = [lives[:0:-1] for lives in self._lives]
 
         def add(relay: int, start: int, left: int, picture: int, lag: int) -> None:
@@ -62,11 +62,11 @@ class Playout:
                 add(relay, unborn[relay].pop(), -FOREVER, 0, delay)
             if was_lit and frame + ROUNDING_FRAMES < due_frame(np.array(own[relay][-1]), left, delay):
                 self.skips.append((frame, relay, picture))
-            if broke < frame and not any(
-                touches(away, (broke - delay, frame)) for away in (history.unreachable[relay], no_head_end)
-            ):
+            if broke < frame:
                 since, *_, lag = own[relay][-1]
-                self._note_skipped(relay, frame, min(delay, lag + (broke - since) // (EASING + 1)), left)
+                lag = min(delay, lag + (broke - since) // (EASING + 1))
+                if frame - lag < left - footage.interval_frames:
+                    self._returns.append((relay, broke, frame, lag, left))
             if min(frame - left, own[relay][-1][LAG]) < delay:
                 add(relay, frame, left, picture, frame - left)
         for relay, starts in enumerate(unborn):
@@ -99,12 +99,21 @@ class Playout:
         start, *_, lag = courses[max(int(np.searchsorted(courses[:, START], frame)) - 1, 0)].tolist()
         return int(min(self.delay_frames, lag + (frame - start) // (EASING + 1)))
 
-    def _note_skipped(self, relay: int, frame: int, old_lag: int, left: int) -> None:
-        """Where the head-end made no pictures, none was skipped."""
-        if frame - old_lag < left - self._footage.interval_frames:
-            lefts = [part.frame for part in self._footage.parts(frame - old_lag, left)]
-            lengths = np.diff(np.concatenate([*lefts, [left]])).clip(max=self._footage.interval_frames)
-            self.skipped.setdefault(relay, []).append((frame, frame + int(lengths.sum())))
+    def skipped(self, history: History) -> dict[int, list[Span]]:
+        """Returns, by relay, the frames that count as dark in place of the pictures that it skipped.
+
+        Where the head-end made no pictures, none was skipped.
+        """
+        # A head-end that is killed and restarted within one frame has cut everybody off too.
+        no_head_end = union((frame, frame + 1) for frame, now in history.situations if not now.head_ends)
+        skipped: dict[int, list[Span]] = {}
+        for relay, broke, frame, old_lag, left in self._returns:
+            lately = broke - self.delay_frames, frame
+            if not (touches(history.unreachable[relay], lately) or touches(no_head_end, lately)):
+                lefts = [part.frame for part in self._footage.parts(frame - old_lag, left)]
+                lengths = np.diff(np.concatenate([*lefts, [left]])).clip(max=self._footage.interval_frames)
+                skipped.setdefault(relay, []).append((frame, frame + int(lengths.sum())))
+        return skipped
 
     def _courses_of(self, relay: int) -> Ints:
         return self.courses[self._first[relay] : self._first[relay + 1]]

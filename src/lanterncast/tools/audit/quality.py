@@ -8,7 +8,8 @@ import numpy as np
 
 from lanterncast.model.mesh import AccessPoint, Mesh
 from lanterncast.model.world import asks_of
-from lanterncast.tools.audit.history import Counts, History
+from lanterncast.tools.audit.events import Counts
+from lanterncast.tools.audit.history import History
 from lanterncast.tools.audit.ladders import Worth
 from lanterncast.tools.audit.spans import Span, at_least, intersect, touches, union
 from lanterncast.tools.audit.spool import Service
@@ -116,7 +117,7 @@ def stretches_of(
     relay, default = at.relay, at.asks
     changes: list[tuple[int, str, int | Counts]] = [(f, "receives", layers) for f, layers in service[relay]]
     changes += [(frame, "worth", at) for at, (frame, _) in enumerate(worths)]
-    changes += [(frame, "viewers", counts) for frame, counts in history.viewers_at(point)]
+    changes += [(frame, "viewers", counts) for frame, counts in history.events.viewers_at(point)]
     for start, end in history.unreachable[relay]:
         changes += [(start, "reachable", False), (end, "reachable", True)]
     changes.sort(key=lambda change: change[0])

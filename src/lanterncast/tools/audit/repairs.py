@@ -1,19 +1,22 @@
-"""What each failure cost. `model.blame` says which failure each loss belongs to."""
+"""What each failure cost. `record.blame` says which failure each loss belongs to."""
 
 from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from functools import partial
+from heapq import merge
 from itertools import chain, pairwise
+from operator import itemgetter
 from typing import NamedTuple
 
-from lanterncast.model.mesh import link
-from lanterncast.model.plan import Plan, children_of
+from lanterncast.model.backhaul import is_backhaul
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.plan import Plan
 from lanterncast.model.world import Action
-from lanterncast.record.blame import LEAD_S, NOBODY, WINDOW_S, Blame
-from lanterncast.tools.audit.commits import Commits
+from lanterncast.record.blame import LEAD_S, NOBODY, WINDOW_S, Blame, Shift
+from lanterncast.tools.audit.commits import Commits, links_up, path_up
 from lanterncast.tools.audit.darkness import Darkness, Spell
-from lanterncast.tools.audit.history import Change, History
+from lanterncast.tools.audit.history import History
 from lanterncast.tools.audit.playout import Playout
 from lanterncast.tools.audit.quality import Tally
 from lanterncast.tools.audit.report import Repair
@@ -64,7 +67,7 @@ def _asked_about(history: History, commits: Commits, running: Running, service: 
     unfed = union((start, end) for start, end, situation in lasting(history.situations) if situation.unfed)
     for relay in history.housing.vacant:
         no_matter = union(at_least(service[relay], 1) + subtract(history.unreachable[relay], unfed))
-        spans = union(spans + subtract([(0, FOREVER)], no_matter))
+        spans += subtract([(0, FOREVER)], no_matter)
     return union((start - window - 2, end + lead + 1) for start, end in spans)
 
 
@@ -80,15 +83,15 @@ def blame_of(
     blame = Blame(history.mesh, history.delay_frames, playout.lag_frames if playout else None)
     asked = asked or _asked_about(history, commits, running, service)
     ran = pairwise(chain(running, [(FOREVER, 0)]))
-    switches = ((start, epoch) for (start, epoch), (end, _) in ran if touches(asked, (start, end + 1)))
-    changes: list[tuple[int, int | Change]] = [*switches, *((c.frame, c) for c in history.changes)]
-    for frame, change in sorted(changes, key=lambda entry: entry[0]):
-        if not isinstance(change, Change):
+    switches = ((start, None, epoch) for (start, epoch), (end, _) in ran if touches(asked, (start, end + 1)))
+    steps: Iterable[tuple[int, int | None, int | Shift]] = merge(switches, history.changes, key=itemgetter(0))
+    for frame, number, change in steps:
+        if isinstance(change, int):
             blame.switch(frame, partial(commits.plan, change))
-        elif change.event is not None and _harms(history.faults[change.event][1]):
-            blame.note(frame, change.amiss, change.event, is_order=change.event in history.maintenance)
+        elif number is not None and _harms(history.faults[number][1]):
+            blame.shift(frame, change, number, is_order=number in history.maintenance)
         else:
-            blame.note(frame, change.amiss)
+            blame.shift(frame, change)
     return blame
 
 
@@ -122,6 +125,7 @@ class Repairs:
         self._short_of = [
             self._short(range(len(tallies)), floor) for floor in range(len(self._mesh.layers) + 1)
         ]
+        self._reachable_aps = history.housing.count_outside(history.unreachable)
         self._falls = self._charge_falls()
         self._changed: dict[int, set[int]] = defaultdict(set)
         self._repaired: dict[int, set[int]] = defaultdict(set)
@@ -146,12 +150,11 @@ class Repairs:
         return number not in self._history.maintenance and bool(
             (action.do in ("kill", "pause") and action.relays)
             or (action.do == "cut" and action.links)
-            or number in self._history.links_failed
+            or number in self._history.events.links_failed
         )
 
     def _measure(self, number: int) -> Repair:
         (frame, action), spells = self._history.faults[number], self._spells[number]
-        reachable = self._history.situation_at(frame).reachable
         soon = [s for s in spells if frame < s.end and s.start < frame + self._window]
         outages = [
             end - start
@@ -159,7 +162,7 @@ class Repairs:
             for start, end in intersect(self._outages[spell.relay], [self._counted])
             if spell.start < end and start < spell.end and frame < end
         ]
-        falls = [fall for fall in self._falls[number] if fall.relay in reachable]
+        falls = [fall for fall in self._falls[number] if self._history.is_reachable(fall.relay, frame)]
         hit = [(f.relay, f.frame) for f in falls] + [(s.relay, s.start) for s in soon]
         back = self._floor_back(frame, hit)
         dark, by_reason = self._darkness.access_points(spells), self._darkness.seconds_by_reason(spells)
@@ -175,7 +178,7 @@ class Repairs:
             dark_ap_s=round(sum(by_reason.values()), 3),
             dark_longest_s=dark[0].dark_s if dark else 0.0,
             dark_ap_s_by_reason=by_reason,
-            reachable_aps=self._history.housing.count_at(reachable, frame),
+            reachable_aps=value_at(self._reachable_aps, frame),
             kind=action.do,
         )
 
@@ -183,13 +186,22 @@ class Repairs:
         """Each failure's own, of those that came soon enough after it."""
         near = union((frame - self._lead, frame + self._window) for frame in self._failures.values())
         near, charged = intersect(near, [self._counted]), defaultdict(list)
-        for relay, steps in enumerate(self._service):
-            for (_, _, had), (start, end, has) in pairwise(lasting(steps)):
-                if has < had and covers(near, start):
-                    failure = self._blame.for_loss(relay, has + 1, start, end)
-                    if failure in self._failures and start < self._failures[failure] + self._window:
-                        before = (self._failures[failure] - self._lead, self._failures[failure] + 1)
-                        charged[failure].append(_Fall(relay, start, has < max(values_in(steps, before))))
+        falls = [
+            (start, end, relay, has)
+            for relay, steps in enumerate(self._service)
+            for (_, _, had), (start, end, has) in pairwise(lasting(steps))
+            if has < had and covers(near, start)
+        ]
+        blamed: dict[int, list[tuple[int, int, int]]] = defaultdict(list)
+        for start, end, relay, has in sorted(falls):  # `Blame` remembers only its latest searches.
+            failure = self._blame.for_loss(relay, has + 1, start, end)
+            if failure in self._failures and start < self._failures[failure] + self._window:
+                blamed[relay].append((start, has, failure))
+        for relay, own in blamed.items():
+            steps = self._service[relay]
+            for start, has, failure in own:
+                before = (self._failures[failure] - self._lead, self._failures[failure] + 1)
+                charged[failure].append(_Fall(relay, start, has < max(values_in(steps, before))))
         return charged
 
     def _charge_rows(self) -> Iterator[tuple[int, frozenset[int], bool]]:
@@ -241,15 +253,9 @@ class Repairs:
         return max([frame, *(end for relay, at in hit for start, end in short[relay] if start <= at < end)])
 
     def _bystanders(self, frame: int, action: Action, falls: list[_Fall]) -> int:
-        plan = self._commits.plan(value_at(self._running, frame))
-        below = _at_or_below(plan, action) if plan else set(action.relays)
-        return len(
-            {
-                relay
-                for relay, at, is_new_low in falls
-                if is_new_low and relay not in below and not covers(self._history.unreachable[relay], at)
-            }
-        )
+        hit = {f.relay for f in falls if f.is_new_low and self._history.is_reachable(f.relay, f.frame)}
+        plan = self._commits.plan(value_at(self._running, frame)) if hit else None
+        return sum(not _is_at_or_below(self._mesh, plan, relay, action) for relay in hit)
 
     def _seconds(self, frames: int) -> float:
         return round(frames * self._mesh.radio.frame_ms / 1000, 3)
@@ -257,7 +263,7 @@ class Repairs:
 
 def _harms(action: Action) -> bool:
     hits = action.relays or action.controllers or action.head_end or action.cables or action.links != ()
-    return bool(hits and (action.do in ("kill", "pause", "cut", "isolate") or action.rate))
+    return bool(hits and (action.do in ("kill", "pause", "cut", "isolate") or action.rate or action.mbps))
 
 
 def _stops_head_end(action: Action) -> bool:
@@ -265,15 +271,9 @@ def _stops_head_end(action: Action) -> bool:
     return action.do == "hand_over" or (action.do in ("kill", "pause", "isolate", "cut") and hits)
 
 
-def _at_or_below(plan: Plan, action: Action) -> set[int]:
-    links = None if action.links is None else set(action.links)
-    todo = list(action.relays) + [
-        relay
-        for relay, row in enumerate(plan.rows)
-        if row.parent is not None and (links is None or link(relay, row.parent) in links)
-    ]
-    children, found = children_of(plan), set(todo)
-    for relay in todo:
-        todo += [child for child in children[relay] if child not in found]
-        found.update(children[relay])
-    return found
+def _is_at_or_below(mesh: Mesh, plan: Plan | None, relay: int, action: Action) -> bool:
+    if plan is None:
+        return relay in action.relays
+    links = links_up(mesh, plan, relay)
+    is_hit = any(not is_backhaul(ends) if action.links is None else ends in action.links for ends in links)
+    return is_hit or any(each in action.relays for each in path_up(plan, relay))

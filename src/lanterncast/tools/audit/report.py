@@ -42,6 +42,8 @@ class Clause(Enum):
     MISCONFIGURED = 1, "sent-while-misconfigured"
     DRAINED = 1, "video-while-drained"
     OVERSIZE = 1, "oversize-packet"
+    WRONG_BACKHAUL = 1, "backhaul-not-given"
+    OVER_CAPACITY = 1, "backhaul-over-capacity"
     COLLISION = 1, "collision"
     RAGGED_SWITCH = 1, "ragged-switch"
     COMMIT_FALLS = 2, "commit-does-not-rise"
@@ -133,6 +135,13 @@ class Findings:
             self._examples[clause].append(
                 Breach(promise, label, frame if frame is None else int(frame), name, what)
             )
+
+    def take(self, later: "Findings") -> None:
+        """Adds the breaches and doubts of a check that was made apart."""
+        self.counts.update(later.counts)
+        for clause, examples in later._examples.items():
+            self._examples[clause] += examples[: self.room(clause)]
+        self._doubts = later._doubts | self._doubts
 
     def room(self, clause: Clause) -> int:
         """How many more breaches of this clause are worth describing."""

@@ -15,10 +15,12 @@ from numpy.typing import NDArray
 from scipy import sparse
 from scipy.sparse.csgraph import dijkstra
 
-from lanterncast.model.mesh import WEAK_LOSS, link
+from lanterncast.model.backhaul import USABLE_BASES, backhaul_link, is_backhaul
+from lanterncast.model.mesh import WEAK_LOSS, Link, link
 from lanterncast.model.plan import Plan
 from lanterncast.tools.audit.commits import path_up
 from lanterncast.tools.audit.history import History
+from lanterncast.tools.audit.spans import held_at
 
 TRIES = 40
 """Of first fit. Each begins with the sender for which the last had no room."""
@@ -26,6 +28,8 @@ TREES = 12
 """Of cheap paths. Each after the first has its links' costs shaken, since the shortest may be too crowded."""
 FILL = 0.9
 """Of a layer's slots, by video. The encoder aims at less, and the rest is for repairs."""
+CONTROL_MBPS = 0.1
+"""A witness leaves so much of a backhaul link to other packets than video."""
 
 
 class Room:
@@ -35,6 +39,8 @@ class Room:
         self._history, self._mesh, self.plan = history, history.growth.mesh_in(frame), plan
         self._trees = cache(self._grow)
         self._now, self._lately = history.situation_at(frame), history.lately(frame)
+        self._ratings = history.growth.ratings_in(frame)
+        self._throttled = held_at(history.events.states, frame).throttled
 
     def fits(self, owed: Mapping[int, int]) -> bool:
         """`owed` has whole layers by relay. They go down the plan's own tree, or the cheapest paths."""
@@ -53,6 +59,25 @@ class Room:
             path.append(above)
         return path
 
+    def cheap_links(self, relay: int) -> list[Link]:
+        return [self._way(parent, child, 1) for child, parent in pairwise(self.cheap_path(relay))]
+
+    def _way(self, sender: int, hearer: int, layers: int) -> Link:
+        """Returns the backhaul link between them if that surely has room, and otherwise the air's."""
+        if hearer not in self._mesh.backhaul_at.get(sender, ()):
+            return link(sender, hearer)
+        name, history = backhaul_link(sender, hearer), self._history
+        loss, most = self._loss_on(name, sender), history.usable_loss if layers > 1 else WEAK_LOSS
+        mbps = min(self._throttled.get(name, math.inf), *(each.mbps for each in self._ratings[name]))
+        is_thin = mbps < USABLE_BASES * self._mesh.layers[0].mbps
+        if (
+            loss > most
+            or is_thin
+            or self._mesh.layers[layers - 1].mbps * _slots_each(loss) / FILL + CONTROL_MBPS > mbps
+        ):
+            return link(sender, hearer)
+        return name
+
     def _grow(self, tree: int) -> list[int]:
         """Each relay's parent, or a negative number."""
         if not (fed := [gateway for gateway in self._mesh.gateways if gateway not in self._now.unfed]):
@@ -64,16 +89,23 @@ class Room:
     @cached_property
     def _costs(self) -> sparse.csr_array:
         costs = sparse.dok_array((size := len(self._mesh.relays), size))
-        for sender, hearer in (way for ends in self._mesh.links for way in (ends, ends[::-1])):
+        pairs = (*self._mesh.links, *(each.ends for each in self._mesh.backhaul))
+        for sender, hearer in (way for ends in pairs for way in (ends, ends[::-1])):
             if (loss := self._loss(sender, hearer)) <= WEAK_LOSS:
                 costs[sender, hearer] = _slots_each(loss) * (size if loss > self._history.usable_loss else 1)
         return costs.tocsr()
 
-    def _loss(self, sender: int, hearer: int) -> float:
-        now, ends = self._now, link(sender, hearer)
-        if ends in now.cut or sender in now.drained or not now.amiss.relays.isdisjoint(ends):
+    def _loss(self, sender: int, hearer: int, layers: int = 1) -> float:
+        ends = self._way(sender, hearer, layers)
+        return (
+            self._loss_on(ends, sender) if is_backhaul(ends) or hearer in self._mesh.neighbours[sender] else 1
+        )
+
+    def _loss_on(self, ends: Link, sender: int) -> float:
+        now = self._now
+        if ends in now.cut or sender in now.drained or not now.down.isdisjoint(ends):
             return 1
-        return self._history.worst_loss(ends, self._lately)
+        return self._history.weather.worst_loss(ends, self._lately)
 
     def _carries(self, paths: tuple[tuple[tuple[int, ...], int], ...]) -> bool:
         """Each leads up from a relay, with its layers."""
@@ -83,9 +115,10 @@ class Room:
                 return False
             most = self._history.usable_loss if layers > 1 else WEAK_LOSS
             for child, parent in pairwise(path):
-                if (loss := self._loss(parent, child)) > most:
+                if (loss := self._loss(parent, child, layers)) > most:
                     return False
-                sent[parent].append((layers, loss))
+                if not is_backhaul(self._way(parent, child, layers)):
+                    sent[parent].append((layers, loss))
         need, base = self._base_beside(set(sent)), self._mesh.whole_ladder[0]
         for sender, own in sent.items():
             slots = sum(self._mesh.whole_ladder[: max(own)[0]])
@@ -100,7 +133,7 @@ class Room:
         def is_unfed(relay: int) -> bool:
             parent, near = rows[relay].parent, senders.intersection(mesh.neighbours[relay])
             price = _slots_each(min(self._loss(parent, relay), WEAK_LOSS)) if parent is not None else 0
-            losses = (self._loss(sender, relay) for sender in near)
+            losses = (self._loss_on(link(sender, relay), sender) for sender in near)
             return bool(price) and not any(loss < 1 and _slots_each(loss) <= price for loss in losses)
 
         paths = [path_up(self.plan, relay) for relay in self._history.housing.vacant]

@@ -1,10 +1,9 @@
 """One pass over a record: every check, then every figure."""
 
 import weakref
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Iterable
 from contextlib import ExitStack
-from heapq import merge
 from itertools import chain
 from pathlib import Path
 
@@ -13,7 +12,6 @@ import numpy as np
 
 from lanterncast.model.errors import UNJUDGEABLE, UserError
 from lanterncast.model.mesh import AccessPoint
-from lanterncast.model.mesh_file import load_mesh
 from lanterncast.model.plan import MAX_CYCLE_FRAMES
 from lanterncast.record.breach_mark import breach_seen_in
 from lanterncast.record.shows import Shows
@@ -21,36 +19,31 @@ from lanterncast.system.durable import write_durably
 from lanterncast.tools.audit import quality, timing
 from lanterncast.tools.audit.audience import Crowd
 from lanterncast.tools.audit.beyond_the_air import Lines, Servers
-from lanterncast.tools.audit.claims import Claims
-from lanterncast.tools.audit.commits import Commits
+from lanterncast.tools.audit.bursts import that_matter
 from lanterncast.tools.audit.darkness import Darkness
-from lanterncast.tools.audit.decoding import Chains, Decoding
-from lanterncast.tools.audit.extent import Extent
+from lanterncast.tools.audit.decoding import Chains
+from lanterncast.tools.audit.evidence import Evidence
 from lanterncast.tools.audit.guarantees import Guarantees
 from lanterncast.tools.audit.head_end_waits import HeadEndWaits
-from lanterncast.tools.audit.hearing import Hearing
-from lanterncast.tools.audit.history import LEAD_S, SETTLE_S, History
+from lanterncast.tools.audit.history import SETTLE_S, History, clear_of
 from lanterncast.tools.audit.ladders import worth_over_time
+from lanterncast.tools.audit.lags import check_lags
 from lanterncast.tools.audit.maintenance import Maintenance
 from lanterncast.tools.audit.outages import MAX_OUTAGE_S, check_outages, find_outages
 from lanterncast.tools.audit.paths import Paths
-from lanterncast.tools.audit.pictures import LATE_S, Footage
-from lanterncast.tools.audit.playout import Playout
+from lanterncast.tools.audit.pictures import LATE_S
 from lanterncast.tools.audit.repairs import Repairs, blame_of, near_failures
 from lanterncast.tools.audit.replay import Progress, Replay
-from lanterncast.tools.audit.report import PROMISES_PROPER, Clause, Excuse, Findings, Repair, Report
-from lanterncast.tools.audit.schedule import ScheduleCheck
+from lanterncast.tools.audit.report import Clause, Excuse, Repair, Report
 from lanterncast.tools.audit.service import Leeway, verified_service
-from lanterncast.tools.audit.shelf import Running
 from lanterncast.tools.audit.shortfalls import Shortfalls
 from lanterncast.tools.audit.snapshot import may_be_growing, snapshot
 from lanterncast.tools.audit.spans import FOREVER, Span, covers, intersect, subtract, union, value_at
 from lanterncast.tools.audit.spool import Service
 from lanterncast.tools.audit.starvation import find_starvations, pictures_aired
 from lanterncast.tools.audit.steadiness import Steadiness
-from lanterncast.tools.audit.unrecorded import Unrecorded
 from lanterncast.tools.audit.video import Video
-from lanterncast.tools.audit.viewing import Viewed, Viewing
+from lanterncast.tools.audit.viewing import Viewed
 from lanterncast.tools.audit.weak_links import check_weak_links
 
 _SEEN = {
@@ -92,41 +85,31 @@ class Audit:
             kept = ExitStack()  # For as long as this object, which reads plans as they are asked for.
             weakref.finalize(self, kept.close)
             directory = kept.enter_context(snapshot(directory))
-        self.mesh = mesh = load_mesh(directory / "mesh.json", recorded=True)
-        self._findings = findings = Findings(mesh)
-        self._extent = extent = Extent(directory, mesh.radio)
-        for why in extent.doubts:
-            findings.doubt(PROMISES_PROPER, why)
-        if extent.cut_at.keys() - {"commits.jsonl"} or "events.jsonl" in extent.lost_ends:
-            findings.doubt([0, *[-1] * ("events.jsonl" in extent.lost_ends)], extent.doubts[0])
-        self.history = History(extent, mesh, findings)
-        self.commits = Commits(extent, mesh, findings, self.history.growth)
-        for epoch in (epoch for epoch in self.history.growth.lacking if epoch in self.commits):
-            findings.doubt((*PROMISES_PROPER, 0), f"the record lacks meshes/{epoch}.json")
-        self._footage = Footage(extent.tables["pictures"], mesh, findings, extent.delay_frames)
-        self._unrecorded = Unrecorded(extent, self.history, self._footage, findings)
-        self._claims = Claims(extent.tables["served"], extent.lacking("served"), self.history, findings)
-        served = extent.tables["served"]
-        self.playout = (
-            Playout(served, self._footage, self._claims, self.history) if extent.delay_frames else None
+        evidence = Evidence(directory)
+        self.mesh = mesh = evidence.mesh
+        self.commits, self.playout = evidence.commits, evidence.playout
+        self._extent, self._findings = extent, findings = evidence.extent, evidence.findings
+        self._footage, self._unrecorded, self._claims = evidence.footage, evidence.unrecorded, evidence.claims
+        aired = Replay(evidence).play(progress)
+        findings.take(aired.findings)
+        self._transmissions, self._delay_frames, chains = (
+            aired.transmissions,
+            aired.delay_frames,
+            aired.chains,
         )
-
-        end, self._first_frame = extent.end, extent.info.first_frame
-        if self._first_frame is None:
-            self._first_frame = timing.infer_first_frame(self.history, self._claims, end)
-        start = end if self._first_frame is None else max(self._first_frame, extent.start)
-        self.counted: Span = (min(start, end), end)
-        self._lines = Lines(extent, self.history)
-        settled = self._clear_of(
-            self.history.unsettled(by_weather=False) + extent.lacking("events.jsonl", "lost")
-        )
-
-        self._transmissions = 0
-        self._delays: list[int] = []
-        self.running, chains = self._replay_air(settled, progress)
+        self.running = aired.running
         """The newest epoch on the air, from each frame on."""
         if extent.trimmed_before and not self._transmissions:
             findings.doubt([1, 2, 3], "a size cap left no transmission in the frames that are judged")
+
+        self.history = history = History(evidence.events, that_matter(aired.blocks, evidence.events.weather))
+        self._first_frame = evidence.first_frame(history)
+        self.counted = evidence.counted(self._first_frame)
+        self._lines = Lines(extent, history)
+        troubled = history.unsettled(by_weather=False) + extent.lacking("events.jsonl", "lost")
+        check_lags(aired.suspects, history, self._clear_of(troubled), findings)
+        self._maintenance = Maintenance(extent, history, self.commits, findings)
+        self._maintenance.check_silence(aired.suspects.drained, extent.lacking("events.jsonl"))
         self._received, servers = self._verify_service(chains), Servers(extent, mesh)
         self.service = servers.pass_on(self._received)
         """For each relay, the layers that its viewers could have from each frame on."""
@@ -141,7 +124,7 @@ class Audit:
         self._check_outages(Clause.OUTAGE, self._outages)
         self._doubt_the_edges()
         self._starved_frames = self._check_starvation(viewed)
-        self._maintenance = self._check_maintenance(servers)
+        self._check_maintenance(servers)
         self._blame = blame_of(self.history, self.commits, self.running, self.service, self.playout)
         self.darkness = Darkness(self.history, self.service, self._blame, self.counted, servers.down)
         self.worth = worth_over_time(mesh, self._footage, self.commits, self.running)
@@ -216,16 +199,14 @@ class Audit:
         if info.joined_at and any(covers(spans, info.joined_at) for spans in self._outages.values()):
             self._findings.doubt([4], "no record says when the outage began with which this one opens")
 
-    def _check_maintenance(self, servers: Servers) -> Maintenance:
-        history, extent = self.history, self._extent
+    def _check_maintenance(self, servers: Servers) -> None:
+        history, extent, maintenance = self.history, self._extent, self._maintenance
         history.note_idle(lambda frame: self.commits.drained(value_at(self.running, frame)))
-        maintenance = Maintenance(extent, history, self.commits, self._findings)
         if history.maintenance:
-            paths = Paths(history, self.commits, self.running, extent.tables["lost"])
+            paths = Paths(history, self.commits, self.running)
             maintenance.check_harm(self._outages, paths, self._aired, self._quiet(servers), self.counted)
             judged = max(extent.start, extent.trimmed_before), extent.end
             maintenance.check_applied(extent.info.access_points, self.running, judged)
-        return maintenance
 
     def _quiet(self, servers: Servers) -> list[Span]:
         """When nothing has lately failed. Links may lose packets, and change their loss."""
@@ -261,36 +242,7 @@ class Audit:
         return spans
 
     def _clear_of(self, troubled: list[Span], delay_frames: int = 0) -> list[Span]:
-        settle = self.mesh.radio.frames(SETTLE_S) + delay_frames
-        lead = self.mesh.radio.frames(LEAD_S)
-        return subtract([(0, FOREVER)], union((start - lead, end + settle) for start, end in troubled))
-
-    def _replay_air(self, settled: list[Span], progress: Progress) -> tuple[Running, list[Chains | Viewed]]:
-        findings, extent = self._findings, self._extent
-        schedule = ScheduleCheck(extent, self.history, self.commits, settled, findings)
-        replay = Replay(extent, self.history, schedule, findings, progress)
-        chains: list[Chains | Viewed] = []
-        kills: dict[int, list[int]] = defaultdict(list)
-        for frame, action in self.history.faults if self.playout else ():
-            for relay in action.relays if action.do == "kill" else ():
-                kills[frame].append(relay)
-        for whole in extent.air:
-            hearing = Hearing(extent, self.history, self._footage, self._unrecorded, whole[0], findings)
-            decoding = (
-                Viewing(self._footage, hearing, self._claims, self.playout, self.counted, whole[0])
-                if self.playout
-                else Decoding(self._footage, hearing, self._claims, self.counted, whole[0])
-            )
-            replay.play(whole, hearing, decoding, kills)
-            chains.append(decoding.finish(whole[1]))
-            self._delays += [] if decoding.delay_frames is None else [decoding.delay_frames]
-        self._transmissions = replay.transmissions
-        unseen = ((frame, epoch) for frame, epoch in self.commits.planned() if not covers(extent.air, frame))
-        running, newest = Running(2), None
-        for frame, epoch in merge(unseen, schedule.running):
-            if newest is None or epoch > newest:
-                running.append((frame, newest := epoch))
-        return running, chains
+        return clear_of(self.mesh.radio, troubled, delay_frames)
 
     def _checkable(self, short_s: float = LATE_S) -> list[Span]:
         """Claims can be checked from the first keyframe whose packets were kept, until near the end."""
@@ -312,7 +264,9 @@ class Audit:
                 relay, [(frame, frame + 1)], 2, leeway.lasting_frames
             ):
                 self._findings.add(Clause.OVERCLAIM, frame, relay, f"says that it served {why_false}")
-        skipped = self.playout.skipped if self.playout and not extent.lacking("events.jsonl") else {}
+        skipped = (
+            self.playout.skipped(self.history) if self.playout and not extent.lacking("events.jsonl") else {}
+        )
         return verified_service(
             self.mesh,
             extent,
@@ -402,7 +356,7 @@ class Audit:
             collisions=counts[Clause.COLLISION],
             epochs=len(self.commits),
             epochs_run=len(self.running),
-            delay_ms_max=max(self._delays) * mesh.radio.frame_ms if self._delays else None,
+            delay_ms_max=None if self._delay_frames is None else self._delay_frames * mesh.radio.frame_ms,
             raises=raises,
             ask_to_service_p99_s=round(float(p99_frames) * frame_s, 3),
             asks_unmet_share=round(1 - (raises - self._waits[None]) / raises, 4) if raises else 0.0,

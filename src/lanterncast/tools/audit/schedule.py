@@ -1,4 +1,8 @@
-"""Transmissions against epochs: each is allowed by a committed plan, and epochs move forward together."""
+"""Transmissions against epochs: each is allowed by a committed plan, and epochs move forward together.
+
+Whether a relay was late to switch, or to stop for a drain, depends on who was reachable. That is known only
+once all the air has been read, so such rows are set aside as `Suspects`.
+"""
 
 from functools import lru_cache
 from typing import NamedTuple
@@ -6,18 +10,27 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from lanterncast.model.plan import MAX_CYCLE_FRAMES
+from lanterncast.model.plan import MAX_CYCLE_FRAMES, Plan
+from lanterncast.model.score import layers_passed
 from lanterncast.system.native import native
-from lanterncast.tools.audit.commits import Commits
-from lanterncast.tools.audit.extent import Extent
-from lanterncast.tools.audit.history import History
-from lanterncast.tools.audit.maintenance import Maintenance
-from lanterncast.tools.audit.paths import Paths
+from lanterncast.tools.audit.backhaul import Ways
+from lanterncast.tools.audit.evidence import Evidence
+from lanterncast.tools.audit.history import clear_of
+from lanterncast.tools.audit.paths import SwitchPaths
 from lanterncast.tools.audit.report import Clause, Findings
-from lanterncast.tools.audit.shelf import Running
-from lanterncast.tools.audit.spans import FOREVER, Span, covers, lasting, subtract
+from lanterncast.tools.audit.shelf import RowShelf, Running
+from lanterncast.tools.audit.spans import FOREVER, Span, covers, intersect, subtract
 from lanterncast.tools.audit.tables import Ints
-from lanterncast.tools.audit.window import Sent
+from lanterncast.tools.audit.window import ON_AIR, Sent
+
+
+class Suspects(NamedTuple):
+    lags: RowShelf[tuple[int, int, int, int]]
+    """The frame, relay and epoch of each packet that lagged on a sound path, and the newest epoch."""
+    rises: RowShelf[tuple[int, int, int, int, int]]
+    """In those frames: each relay that ran more layers than its parent, that parent, and both counts."""
+    drained: RowShelf[tuple[int, int, int]]
+    """The frame, relay and epoch of each video packet from a drained relay."""
 
 
 class _Grants(NamedTuple):
@@ -30,37 +43,37 @@ class _Grants(NamedTuple):
     phases: NDArray[np.uint32]
     """A bit for each phase in which there is a control turn."""
     cycle_frames: int
+    across: Ints
+    """By a backhaul link's way, the layers that it is to carry."""
 
 
 class ScheduleCheck:
-    def __init__(
-        self,
-        extent: Extent,
-        history: History,
-        commits: Commits,
-        settled: list[Span],
-        findings: Findings,
-    ) -> None:
-        self._history, mesh = history, history.mesh
-        self._mesh, self._commits, self._settled, self._findings = mesh, commits, settled, findings
-        self._without_events, self._without_commits = map(extent.lacking, ("events.jsonl", "commits.jsonl"))
+    def __init__(self, evidence: Evidence, findings: Findings) -> None:
+        self._mesh, self._findings, self._ways = evidence.mesh, findings, Ways(evidence.mesh)
         self._grants = lru_cache(4)(self._tabulate)
-        self._last_frame = np.full(len(mesh.relays), -1)
-        self._last_epoch = np.full(len(mesh.relays), -1)
-        self.running = Running(2)
-        self._paths = Paths(history, commits, self.running, extent.tables["lost"])
-        self._maintenance = Maintenance(extent, history, commits, findings)
+        self._last_frame = np.full(len(self._mesh.relays), -1)
+        self._last_epoch = np.full(len(self._mesh.relays), -1)
+        self.running, self.suspects = Running(2), Suspects(RowShelf(4), RowShelf(5), RowShelf(3))
+        self.take(evidence)
+
+    def take(self, evidence: Evidence) -> None:
+        extent, events, self._commits = evidence.extent, evidence.events, evidence.commits
+        self._without_events, self._without_commits = map(extent.lacking, ("events.jsonl", "commits.jsonl"))
+        self._misconfigured, self._drained = events.misconfigured(), events.drained()
+        self._paths = SwitchPaths(events, self._commits, self.running, extent)
+        troubled = [(frame, frame + 1) for frame in events.failure_frames()]
+        self._may_be_calm = clear_of(self._mesh.radio, troubled + extent.lacking("events.jsonl", "lost"))
 
     def check(self, sent: Sent) -> None:
+        def too_long(row: int) -> str:
+            return f"sent {sent.bytes[row]} bytes in one {'slot' if sent.to[row] == ON_AIR else 'packet'}"
+
         oversize = np.flatnonzero(sent.bytes > self._mesh.radio.slot_bytes)
-        sent.report(
-            self._findings, Clause.OVERSIZE, oversize, lambda i: f"sent {sent.bytes[i]} bytes in one slot"
-        )
+        sent.report(self._findings, Clause.OVERSIZE, oversize, too_long)
         self._check_each_relay(sent)
-        self._check_silence(sent)
+        self._check_silence(sent, (int(sent.frame[0]), int(sent.frame[-1]) + 1))
         self._check_switches(sent)
-        self._maintenance.check_silence(sent, self._without_events)
-        changes = np.flatnonzero(np.diff(sent.epoch)) + 1
+        changes = np.flatnonzero(sent.epoch[1:] != sent.epoch[:-1]) + 1
         for epoch in np.unique(sent.epoch[np.append(changes, 0)]).tolist():
             self._check_epoch(sent, epoch)
 
@@ -69,20 +82,26 @@ class ScheduleCheck:
         moved = np.flatnonzero(before != sent.epoch)
 
         def what(row: int) -> str:
-            return f"sent epoch {sent.epoch[row]} in slot {sent.slot[row]}, after epoch {before[row]}"
+            return f"sent epoch {sent.epoch[row]} {sent.where(row, self._mesh)}, after epoch {before[row]}"
 
         sent.report(self._findings, Clause.TWO_EPOCHS, moved[same_frame[moved]], what)
         sent.report(self._findings, Clause.EPOCH_FALLS, moved[sent.epoch[moved] < before[moved]], what)
 
-    def _check_silence(self, sent: Sent) -> None:
+    def _check_silence(self, sent: Sent, window: Span) -> None:
         def what(row: int) -> str:
-            return f"sent in slot {sent.slot[row]}, though its site configuration was for another mesh"
+            return f"sent {sent.where(row, self._mesh)}, though its site configuration was for another mesh"
 
-        for start, end, situation in lasting(self._history.situations):
-            for span in subtract([(start, end)], self._without_events) if situation.misconfigured else ():
-                first, last = np.searchsorted(sent.frame, span)
-                rows = first + np.flatnonzero(np.isin(sent.relay[first:last], list(situation.misconfigured)))
-                sent.report(self._findings, Clause.MISCONFIGURED, rows, what)
+        def rows_of(relays: list[int], span: Span) -> Ints:
+            first, end = np.searchsorted(sent.frame, span)
+            return np.asarray(first + np.flatnonzero(np.isin(sent.relay[first:end], relays)))
+
+        for start, end, relays in self._misconfigured:
+            for span in subtract(intersect([(start, end)], [window]), self._without_events):
+                sent.report(self._findings, Clause.MISCONFIGURED, rows_of(list(relays), span), what)
+        for relay, spans in self._drained.items():
+            for rows in (rows_of([relay], span) for span in intersect(spans, [window])):
+                for row in rows[sent.seq[rows] >= 0]:
+                    self.suspects.drained.append((sent.frame[row], relay, sent.epoch[row]))
 
     def _check_epoch(self, sent: Sent, epoch: int) -> None:
         committed = self._commits.frame(epoch)
@@ -105,14 +124,24 @@ class ScheduleCheck:
             kind = (
                 f"layer {sent.layer[row]}" if sent.layer[row] else "control" if sent.seq[row] < 0 else "video"
             )
-            return f"sent {kind} in slot {sent.slot[row]}, which epoch {epoch} does not give it for that"
+            return f"sent {kind} {sent.where(row, self._mesh)}, which epoch {epoch} does not give it for that"
 
-        refused = _refused(rows, sent.frame, sent.slot, sent.relay, sent.layer, sent.seq, *grants)
+        if self._ways.ends:
+            rows, across = (
+                rows[sent.to[rows] == ON_AIR],
+                rows[(sent.to[rows] != ON_AIR) & (sent.seq[rows] >= 0)],
+            )
+            given, layer = (
+                grants.across[self._ways.of(sent.relay[across], sent.to[across])],
+                sent.layer[across],
+            )
+            sent.report(self._findings, Clause.WRONG_BACKHAUL, across[(layer == 0) | (layer > given)], what)
+        refused = _refused(rows, sent.frame, sent.slot, sent.relay, sent.layer, sent.seq, *grants[:4])
         sent.report(self._findings, Clause.WRONG_SLOT, rows[refused], what)
 
     def _check_switches(self, sent: Sent) -> None:
         """While nothing fails, only a relay that may have missed the newest epoch is behind it."""
-        firsts = np.append(0, np.flatnonzero(np.diff(sent.frame)) + 1)
+        firsts = np.append(0, np.flatnonzero(sent.frame[1:] != sent.frame[:-1]) + 1)
         ends = np.append(firsts[1:], len(sent.frame))
         so_far = self.running[-1][1] if self.running else 0
         newest = np.maximum.accumulate(np.maximum.reduceat(sent.epoch, firsts).clip(so_far))
@@ -120,33 +149,32 @@ class ScheduleCheck:
         for step in zip(sent.frame[firsts[rises]].tolist(), newest[rises].tolist(), strict=True):
             self.running.append(step)
         for at in np.flatnonzero(np.minimum.reduceat(sent.epoch, firsts) < newest):
-            if covers(self._settled, sent.frame[firsts[at]]):
-                rows = np.arange(firsts[at], ends[at])
-                behind, frame = sent.relay[rows[sent.epoch[rows] < newest[at]]], int(sent.frame[rows[0]])
-                away = [
-                    relay
-                    for relay in set(behind.tolist())
-                    if self._history.is_returning(relay, frame) or self._paths.may_miss_a_switch(relay, frame)
-                ]
-                self._report_ragged(sent, rows[~np.isin(sent.relay[rows], away)], newest[at])
+            if covers(self._may_be_calm, frame := int(sent.frame[firsts[at]])):
+                relays, epochs = (column[firsts[at] : ends[at]] for column in (sent.relay, sent.epoch))
+                behind = set(relays[epochs < newest[at]].tolist())
+                if behind != (
+                    away := {relay for relay in behind if self._paths.may_miss_a_switch(relay, frame)}
+                ):
+                    here = [
+                        row
+                        for row in zip(relays.tolist(), epochs.tolist(), strict=True)
+                        if row[0] not in away
+                    ]
+                    self._note_lags(frame, here, int(newest[at]))
 
-    def _report_ragged(self, sent: Sent, rows: Ints, newest: int) -> None:
-        sent.report(
-            self._findings,
-            Clause.RAGGED_SWITCH,
-            rows[sent.epoch[rows] < newest],
-            lambda i: (
-                f"still sent epoch {sent.epoch[i]} when epoch {newest} was running and the mesh had settled"
-            ),
-        )
-        if (sent.epoch[rows] < newest).any() and self._findings.room(Clause.ROWS_RISE):
-            epochs = dict(zip(sent.relay[rows].tolist(), sent.epoch[rows].tolist(), strict=True))
-            plans = {relay: self._commits.plan(epoch) for relay, epoch in epochs.items()}
-            running = {relay: plan.rows[relay] for relay, plan in plans.items() if plan is not None}
-            for relay, row in running.items():
-                if row.parent in running and len(row.slots) > (above := len(running[row.parent].slots)):
-                    what = f"ran a row with {len(row.slots)} layers while its parent ran one with {above}"
-                    self._findings.add(Clause.ROWS_RISE, sent.frame[rows[0]], relay, what)
+    def _note_lags(self, frame: int, packets: list[tuple[int, int]], newest: int) -> None:
+        """Takes the relay and the epoch of each."""
+        for relay, epoch in packets:
+            if epoch < newest:
+                self.suspects.lags.append((frame, relay, epoch, newest))
+        plans = {relay: self._commits.plan(epoch) for relay, epoch in dict(packets).items()}
+        running: dict[int, Plan] = {relay: plan for relay, plan in plans.items() if plan}
+        for relay, plan in running.items():
+            row = plan.rows[relay]
+            if row.parent is not None and row.parent in running:
+                above = layers_passed(self._mesh, running[row.parent], row.parent, relay)
+                if row.most_layers > above:
+                    self.suspects.rises.append((frame, relay, row.parent, row.most_layers, above))
 
     def _tabulate(self, epoch: int) -> _Grants | None:
         plan = self._commits.plan(epoch)
@@ -154,7 +182,12 @@ class ScheduleCheck:
             return None
         shape = (len(plan.rows), self._mesh.radio.slots)
         top = np.array([min(len(row.slots), len(self._mesh.layers)) for row in plan.rows], np.int8)
-        grants = _Grants(np.full(shape, -1, np.int8), top, np.zeros(shape, np.uint32), plan.cycle_frames)
+        across = np.array(
+            [plan.rows[sender].layers_to(hearer) for sender, hearer in self._ways.ends], np.int64
+        )
+        grants = _Grants(
+            np.full(shape, -1, np.int8), top, np.zeros(shape, np.uint32), plan.cycle_frames, across
+        )
         layers, phases = grants.layers.data, grants.phases.data  # quicker than numpy, one cell at a time
         for relay, row in enumerate(plan.rows):
             for layer, slots in enumerate(row.slots[: len(self._mesh.layers)], start=1):

@@ -4,6 +4,7 @@ import os
 import struct
 import tempfile
 import weakref
+from bisect import bisect_left
 from collections.abc import Iterator
 from contextlib import suppress
 from typing import IO, Any, Generic, TypeVar
@@ -60,3 +61,10 @@ class RowShelf(Generic[Row]):
 
 Running = RowShelf[tuple[int, int]]
 """The newest epoch on the air, from each frame on."""
+
+
+def running_in(running: Running, span: tuple[int, int]) -> Iterator[tuple[int, int]]:
+    """Gives the span's first frame and each switch within it, with the epoch that ran from then."""
+    first, end = bisect_left(running, (span[0] + 1,)), bisect_left(running, (span[1],))
+    yield span[0], running[first - 1][1] if first else 0
+    yield from map(running.__getitem__, range(first, end))

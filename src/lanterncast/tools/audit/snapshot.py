@@ -8,7 +8,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from lanterncast.model.errors import UserError
-from lanterncast.record.tables import COLUMNS
+from lanterncast.record.tables import SCHEMAS
 from lanterncast.system.durable import FOREVER, whole_spans
 from lanterncast.system.scratch import scratch_folder
 
@@ -35,7 +35,7 @@ def _copy(directory: Path, into: Path) -> None:
         _mirror(directory / "whole", into / "whole", shutil.copyfile)
         for path in (*directory.glob("*.jsonl"), *directory.glob("*.json")):
             shutil.copyfile(path, into / path.name)
-        for name in ("epochs", "meshes", *COLUMNS):
+        for name in ("epochs", "meshes", *SCHEMAS):
             _mirror(directory / name, into / name, _share)
         for path in directory.glob("*-before-*"):
             (into / path.name).touch()

@@ -1,6 +1,7 @@
 """Stretches of frames, and values that change at given frames."""
 
 from bisect import bisect_right
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import chain, groupby, pairwise
 from typing import Any, TypeVar
@@ -28,7 +29,10 @@ def union(spans: Iterable[Span]) -> list[Span]:
 
 
 def intersect(these: Sequence[Span], those: Sequence[Span]) -> list[Span]:
-    common, i, j = [], 0, 0
+    if not (these and those):
+        return []
+    common = []
+    i, j = max(bisect_right(these, those[0]) - 1, 0), max(bisect_right(those, these[0]) - 1, 0)
     while i < len(these) and j < len(those):
         start, end = max(these[i][0], those[j][0]), min(these[i][1], those[j][1])
         if start < end:
@@ -41,7 +45,10 @@ def intersect(these: Sequence[Span], those: Sequence[Span]) -> list[Span]:
 
 
 def subtract(these: Sequence[Span], those: Sequence[Span]) -> list[Span]:
-    edges = [-FOREVER, *(edge for span in those for edge in span), FOREVER]
+    if not these:
+        return []
+    near = those[max(bisect_right(those, these[0]) - 1, 0) : bisect_right(those, (these[-1][1], FOREVER))]
+    edges = [-FOREVER, *(edge for span in near for edge in span), FOREVER]
     return intersect(these, list(zip(edges[::2], edges[1::2], strict=True)))
 
 
@@ -70,9 +77,24 @@ def at_least(steps: Steps, value: int) -> list[Span]:
     return union((start, end) for start, end, held in lasting(steps) if held >= value)
 
 
+def spans_by_member(steps: Iterable[tuple[int, frozenset[int]]]) -> dict[int, list[Span]]:
+    """Returns when each number was in a set that changes, lowest number first."""
+    edges, before = defaultdict[int, list[int]](list), frozenset[int]()
+    for start, _, members in lasting(steps):
+        for member in members ^ before:
+            edges[member].append(start)
+        before = members
+    return {n: list(zip(own[::2], [*own[1::2], FOREVER], strict=False)) for n, own in sorted(edges.items())}
+
+
 def value_at(steps: Steps | Running, frame: int) -> int:
     before = bisect_right(steps, (frame, FOREVER))
     return steps[before - 1][1] if before else 0
+
+
+def held_at(steps: Sequence[tuple[int, T]], frame: int) -> T:
+    """The first step must be no later than the frame."""
+    return steps[bisect_right(steps, frame, key=lambda step: step[0]) - 1][1]
 
 
 def values_in(steps: Steps, span: Span) -> list[int]:

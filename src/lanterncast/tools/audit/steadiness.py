@@ -7,13 +7,14 @@ path is the one down the tree of the running plan.
 from collections.abc import Iterator
 from functools import cached_property
 
-from lanterncast.model.mesh import link
+from lanterncast.model.mesh import Link
+from lanterncast.record.tree import uplinks
 from lanterncast.tools.audit.commits import Commits
 from lanterncast.tools.audit.history import History
 from lanterncast.tools.audit.quality import MAX_SWITCHES_PER_MIN, busiest_minute
 from lanterncast.tools.audit.report import Clause, Findings
 from lanterncast.tools.audit.shelf import Running
-from lanterncast.tools.audit.spans import Span, covers, intersect, lasting, subtract, union
+from lanterncast.tools.audit.spans import Span, covers, lasting, subtract, union
 
 
 class Steadiness:
@@ -54,20 +55,21 @@ class Steadiness:
         return [(a, b) for a, b in subtract([(start, end)], union(self._uneven(relay))) if b - a >= least]
 
     def _uneven(self, relay: int) -> Iterator[Span]:
-        for span, parents in self._trees:
+        for span, links in self._trees:
             child = relay
-            for _ in parents:  # An invalid plan may have a cycle.
-                if (parent := parents[child]) is None:
+            for _ in links:  # An invalid plan may have a cycle.
+                if (uplink := links[child]) is None:
                     break
-                yield from intersect(self._history.uneven_loss.get(link(child, parent), []), [span])
-                child = parent
+                yield from self._history.weather.uneven(uplink, span)
+                child = sum(uplink) - child
 
     @cached_property
-    def _trees(self) -> list[tuple[Span, list[int | None]]]:
-        """Each relay's parent, for as long as nobody's changes."""
-        trees: list[tuple[Span, list[int | None]]] = []
-        for start, end, epoch in lasting(self._running) if self._history.uneven_loss else ():
-            parents = [row.parent for row in plan.rows] if (plan := self._commits.plan(epoch)) else []
-            since = trees.pop()[0][0] if trees and trees[-1][1] == parents else start
-            trees.append(((since, end), parents))
+    def _trees(self) -> list[tuple[Span, list[Link | None]]]:
+        """The link from each relay's parent, for as long as nobody's changes."""
+        trees: list[tuple[Span, list[Link | None]]] = []
+        shared: dict[Link | None, Link | None] = {}
+        for start, end, epoch in lasting(self._running) if self._history.weather.changes else ():
+            own = uplinks(self._mesh, plan) if (plan := self._commits.plan(epoch)) else []
+            since = trees.pop()[0][0] if trees and trees[-1][1] == own else start
+            trees.append(((since, end), [shared.setdefault(ends, ends) for ends in own]))
         return trees

@@ -37,8 +37,8 @@ class _Pace(Struct):
 
 def infer_first_frame(history: History, claims: Claims, end_frame: int) -> int | None:
     """From an event's `at`, or else the first frame in which every reachable access point had the base."""
-    if history.start_frame is not None and 0 <= history.start_frame < end_frame:
-        return history.start_frame
+    if (start_frame := history.events.start_frame) is not None and 0 <= start_frame < end_frame:
+        return start_frame
     dark = union(span for spans in find_outages(history, claims.steps, end_frame).values() for span in spans)
     return next((start for start, _ in subtract([(0, end_frame)], dark)), None)
 

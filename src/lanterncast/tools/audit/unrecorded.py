@@ -13,8 +13,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lanterncast.tools.audit.delivery import Frames
+from lanterncast.tools.audit.events import Events
 from lanterncast.tools.audit.extent import Extent
-from lanterncast.tools.audit.history import History
 from lanterncast.tools.audit.pictures import SEQ_BITS, Footage
 from lanterncast.tools.audit.report import Findings
 from lanterncast.tools.audit.spans import FOREVER, Span, union
@@ -37,15 +37,15 @@ class _Tail:
 
 
 class Unrecorded:
-    def __init__(self, extent: Extent, history: History, footage: Footage, findings: Findings) -> None:
+    def __init__(self, extent: Extent, events: Events, footage: Footage, findings: Findings) -> None:
         self._footage, self._findings, self._late = footage, findings, footage.late_frames
-        self._slots = np.array(history.mesh.whole_ladder)
-        self._gateways, relays = list(history.mesh.gateways), len(history.mesh.relays)
-        notice, end = history.mesh.radio.frames(NOTICE_S), extent.tables["sent"].end
-        losses = [(frame - notice, frame) for frame in history.head_ends_lost]
+        self._slots = np.array(events.mesh.whole_ladder)
+        self._gateways, relays = list(events.mesh.gateways), len(events.mesh.relays)
+        notice, end = events.mesh.radio.frames(NOTICE_S), extent.sent_end
+        losses = [(frame - notice, frame) for frame in events.head_ends_lost()]
         losses += [(start - notice, end) for start, _ in extent.lacking("events.jsonl")]
         if extent.info.mode == "run":
-            touched = (frame + 1 for frame, action in history.faults if action.head_ends)
+            touched = (frame + 1 for frame, action in events.faults if action.head_ends)
             losses.append((max([end - notice, *touched]), end))
         self._tails = [
             _Tail(frame, lost, footage.newest_keys(frame + 1), np.full(relays, frame))

@@ -7,8 +7,9 @@ from itertools import groupby
 import numpy as np
 
 from lanterncast.record.shows import SOURCE_DOWN_S, Shows
+from lanterncast.tools.audit.events import frame_of
 from lanterncast.tools.audit.extent import Extent
-from lanterncast.tools.audit.history import History, frame_of
+from lanterncast.tools.audit.history import History
 from lanterncast.tools.audit.pictures import Footage
 from lanterncast.tools.audit.quality import Stretch
 from lanterncast.tools.audit.report import SourceOutage

@@ -77,7 +77,7 @@ class Viewing:
         """Judges these relays on what they have heard, and then takes it from them."""
         self.advance(frame)
         self._close(relays, frame)
-        self._hearing.forget(relays)
+        self._hearing.forget(relays, frame)
         self._arrived[:, relays] = FOREVER
         self._cursors[relays, :_LAST_DUE] = [self._playout.life(relay, frame) for relay in relays.tolist()]
 

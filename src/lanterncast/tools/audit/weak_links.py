@@ -5,14 +5,12 @@ witness (`room`), over links that lose singly.
 """
 
 from functools import partial
-from itertools import pairwise
 
-from lanterncast.model.mesh import link
 from lanterncast.tools.audit.history import History
 from lanterncast.tools.audit.report import Clause
 from lanterncast.tools.audit.room import Room
 from lanterncast.tools.audit.shortfalls import NO_ROOM, Shortfalls
-from lanterncast.tools.audit.spans import Span, at_least, intersect, subtract, union
+from lanterncast.tools.audit.spans import Span, at_least, covers, intersect, subtract, union
 from lanterncast.tools.audit.spool import Service
 
 PATIENCE_S = 15.0
@@ -41,10 +39,8 @@ def check_weak_links(history: History, service: Service, counted: Span, shortfal
 
 
 def _doubt(history: History, relay: int, room: Room, frame: int) -> str | None:
-    if any(
-        history.has_bursts(link(*ends), history.lately(frame)) for ends in pairwise(room.cheap_path(relay))
-    ):
+    if any(history.weather.has_bursts(ends, history.lately(frame)) for ends in room.cheap_links(relay)):
         return BURSTS
     # Others behind weak links may have had the only room, so it must suffice for them too.
-    weak = (r for r in history.situation_at(frame).weakly_reached if history.housing.points_at(r, frame))
-    return None if room.fits(dict.fromkeys(weak, 1)) else NO_ROOM
+    weak = (r for r in history.reasons if covers(history.weakly_reached[r], frame))
+    return None if room.fits({r: 1 for r in sorted(weak) if history.housing.points_at(r, frame)}) else NO_ROOM

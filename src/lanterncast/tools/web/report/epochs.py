@@ -94,9 +94,9 @@ class Epochs:
         links = [link(index[a], index[b]) for a, b in change.links if a in index and b in index]
         links += sorted(mesh.links_at(relays))
         if change.kind == "failure":
-            amiss = history.situation_at(frame).amiss
-            down = [r for r in (*relays, *(end for ends in links for end in ends)) if r in amiss.relays]
-            cut = [ends for ends in links if ends in amiss.links or ends[0] == ends[1]]
+            stopped = history.situation_at(frame).down
+            down = [r for r in (*relays, *(end for ends in links for end in ends)) if r in stopped]
+            cut = [ends for ends in links if history.is_unusable(ends, frame) or ends[0] == ends[1]]
             if (
                 stop := max((self._last(("down", each), frame) for each in (*down, *cut)), default=NOBODY)
             ) >= 0:

@@ -144,7 +144,7 @@ def lossy_links(audit: Audit) -> list[LossyLink]:
         for relay in reversed(tree_order(mesh, plan)):
             if plan and (parent := plan.rows[relay].parent) is not None:
                 sums[parent] += sums[relay]
-                if (rate := history.loss_of(link(parent, relay), frame)) and sums[relay, 0]:
+                if (rate := history.weather.loss_of(link(parent, relay), frame)) and sums[relay, 0]:
                     own = zip(plan.rows[parent].slots, ladder_of(mesh, plan), strict=False)
                     spare = sum(len(slots) - needed for slots, needed in own)
                     seen[parent, relay].append((rate, spare, *sums[relay, :2], *everyone - sums[relay, 2:]))

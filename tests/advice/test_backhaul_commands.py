@@ -130,7 +130,6 @@ def test_export_draws_backhaul_with_what_it_carries(say):
     assert [each["role"] for each in features[:5]] == ["gateway", "sender", "sender", "sender", "listener"]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="W1034")
 def test_a_run_keeps_the_backhaul_of_its_mesh_plan_and_scenario(say):
     say(PLAN, town())
     Path("night.jsonl").write_text('{"seconds": 1}\n{"at": 0.5, "do": "cut", "backhaul": ["all"]}\n')
@@ -143,7 +142,6 @@ def test_a_run_keeps_the_backhaul_of_its_mesh_plan_and_scenario(say):
     assert (losses[0]["relay"], losses[0]["cut_off"]) == ("g", 4)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="W1034")
 def test_w1034_a_roof_that_only_a_dish_feeds_goes_dark_with_its_feeder(say):
     Path("night.jsonl").write_text('{"seconds": 5}\n{"at": 0.1, "do": "kill", "relays": ["hub"]}\n')
     assert say("simulate mesh.json --scenario night.jsonl --out record --json", town())["dark_aps_max"] == 4

@@ -9,7 +9,7 @@ from lanterncast.model.mesh import Layer, Radio
 from lanterncast.protocol.mac import radio as mac
 from lanterncast.protocol.mac.layout import stamp_bytes
 from tests.mac.shadow import Shadow
-from tests.simulation.stories import running, sketch, unaudited
+from tests.simulation.stories import running, sketch
 
 
 @pytest.mark.parametrize(("slot_bytes", "head_ends"), [(128, 1), (540, 2)])
@@ -45,7 +45,7 @@ def test_they_agree_on_backhaul_too(tmp_path, monkeypatch):
         air, backhaul=tuple(Backhaul(ends, mbps, 0.1, 0.05, delay_ms) for ends, mbps, delay_ms in links)
     )
     shadow = Shadow(monkeypatch, mesh, delay_s=1.5)
-    with unaudited(mesh, tmp_path, delay_s=1.5) as city:
+    with running(mesh, tmp_path, delay_s=1.5) as city:
         for verb in ("kill", "restart"):
             city.do(verb, relays=["x"])
             city.wait(1)

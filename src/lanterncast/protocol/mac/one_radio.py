@@ -217,7 +217,7 @@ class OneRadio:
         """A batch, which is empty if the order is unsound, and the video from a gateway's cable."""
         data, ends = np.frombuffer(order, np.uint8), np.array([len(order)])
         room, videos = np.empty(ENVELOPE.size + len(order), np.uint8), []
-        if not make_batch(self._radios, data, self._radios.numbers, ends, room):
+        if not make_batch(self._radios, data, self._radios.numbers[:1], ends, room):
             return data[:0], []
         at = ORDER.size + Order(*ORDER.unpack_from(order)).slot_count * SLOT.size
         kept = order[:at]

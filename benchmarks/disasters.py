@@ -1,6 +1,6 @@
 """Simulated disasters in cities of 300, 500 and 900 relays: many runs, each audited.
 
-python benchmarks/disasters.py [KIND ...] [--seed 0] [--runs 24] [--radios]
+python benchmarks/disasters.py [KIND ...] [--seed 0] [--runs 24] [--radios] [--backhaul]
 
 It prints a line of JSON for each run, then one for each kind, and exits 1 if a promise was broken. A kind's
 figures are of each run's longest outage or starvation.
@@ -13,10 +13,12 @@ import random
 import statistics
 import sys
 import tempfile
+from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
 
+from lanterncast.emulator.simulation.backhaul import with_backhaul
 from lanterncast.emulator.simulation.random_runs import draw_radio
 from lanterncast.emulator.simulation.simulation import Simulation
 from lanterncast.emulator.simulation.stories import Stories
@@ -124,9 +126,9 @@ class Watch:
             self.base_only_s = round(seconds - max(self._faults, default=0), 2)
 
 
-def play(job):
+def play(job, backhaul=False):
     kind, seed, *_ = job
-    mesh, scenario = draw(*job)
+    mesh, scenario = with_backhaul(*draw(*job)) if backhaul else draw(*job)
     with tempfile.TemporaryDirectory() as out:
         with RecordWriter(out, mesh, mode="simulate", controllers=scenario.controllers, seed=seed) as record:
             city = Simulation(mesh, scenario, record)
@@ -156,6 +158,7 @@ def main():
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--runs", type=int, default=24)
     parser.add_argument("--radios", action="store_true", help="draw other radios, layers and clocks too")
+    parser.add_argument("--backhaul", action="store_true", help="draw backhaul links and their faults too")
     parser.add_argument("--workers", type=int, help="default: one for each core")
     args = parser.parse_args()
     if unknown := set(args.kinds) - set(KINDS):
@@ -165,7 +168,7 @@ def main():
     jobs = [(kind, seed, args.radios) for kind in args.kinds for seed in seeds]
     runs = []
     with multiprocessing.Pool(args.workers, maxtasksperchild=8) as pool:
-        for run in pool.imap_unordered(play, jobs):
+        for run in pool.imap_unordered(partial(play, backhaul=args.backhaul), jobs):
             print(json.dumps(run), flush=True)
             runs.append(run)
     for kind in args.kinds:

@@ -6,12 +6,15 @@ import random
 import statistics
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
+from functools import partial
 from typing import Any
 
-from msgspec import structs
+from msgspec import structs, to_builtins
 
+from lanterncast.emulator.simulation.backhaul import draw_link
 from lanterncast.emulator.simulation.maintenance import put_off
 from lanterncast.emulator.simulation.stories import AFTERMATH_S
+from lanterncast.model.backhaul import backhaul_entries
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.mesh_file import mesh_json
@@ -52,13 +55,17 @@ def changes(mesh: Mesh, chance: random.Random, times: Iterable[float], *, mishap
         earlier.append(json.loads(mesh_json(world.mesh)))
         editor = _Editor(json.loads(mesh_json(world.mesh)), chance, reach_m, f"new-{number}")
         edits: list[Callable[[], object]] = [*[editor.add_roof] * 4, editor.add_link, editor.add_gateway]
+        if mesh.backhaul:
+            edits += [
+                partial(edit, mesh) for edit in (editor.add_dish, editor.add_wired_roof, editor.rerate) * 2
+            ]
         chance.choice(edits + [editor.add_row, editor.remove_roof, editor.replace_roof] * mishaps)()
         goes_back = mishaps and chance.random() < 0.1
         yield (event := Event(at, "apply", mesh=chance.choice(earlier) if goes_back else editor.file))
         world.apply(resolve(world, event))
         if mishaps and chance.random() < 0.3 and len(world.mesh.relays) > len(mesh.relays):
             roof = chance.randrange(len(mesh.relays), len(world.mesh.relays))
-            names = tuple(world.mesh.relays[r].id for r in (roof, *world.mesh.neighbours[roof][:2]))
+            names = tuple(world.mesh.relays[r].id for r in (roof, *world.mesh.joined_to[roof][:2]))
             yield Event(down := round(at + chance.random(), 2), "kill", relays=names)
             yield Event(round(down + chance.random(), 2), "restart", relays=names)
 
@@ -102,6 +109,27 @@ class _Editor:
             file["links"].append([site["id"], name])
             file.get("link_loss", []).append([site["id"], name, round(self._chance.uniform(0, 0.3), 2)])
 
+    def add_dish(self, mesh: Mesh, ends: list[str] | None = None) -> None:
+        """It takes the place of any that the two roofs have."""
+        ends = ends or [site["id"] for site in self._chance.sample(self.file["relays"], 2)]
+        drawn = draw_link(self._chance, mesh, (0, 1), lossy=bool(mesh.link_loss))
+        others = [each for each in self.file.get("backhaul", ()) if set(each["ends"]) != set(ends)]
+        self.file["backhaul"] = [*others, *to_builtins(backhaul_entries([drawn], ends))]
+
+    def add_wired_roof(self, mesh: Mesh) -> None:
+        """Backhaul feeds it. It may have no link on the air, or only one to a second new roof."""
+        feeder, links = self._chance.choice(self.file["relays"]), list(self.file["links"])
+        roof = self.add_roof()
+        self.add_dish(mesh, [feeder["id"], roof["id"]])
+        if self._chance.random() < 0.7:
+            self.file["links"] = links
+            if self._chance.random() < 0.5:
+                self.file["links"] = [*list(links), [roof["id"], self.add_roof(roof)["id"]]]
+
+    def rerate(self, mesh: Mesh) -> None:
+        if self.file.get("backhaul"):
+            self.add_dish(mesh, self._chance.choice(self.file["backhaul"])["ends"])
+
     def remove_roof(self, site: Document | None = None) -> None:
         file, name = self.file, (site or self._chance.choice(self.file["relays"][-4:]))["id"]
         if any(other.get("gateway") and other["id"] != name for other in file["relays"]):
@@ -109,6 +137,8 @@ class _Editor:
             file["access_points"] = [point for point in file["access_points"] if point["relay"] != name]
             for key in file.keys() & {"links", "link_loss"}:
                 file[key] = [ends for ends in file[key] if name not in ends]
+            for key in file.keys() & {"backhaul"}:
+                file[key] = [each for each in file[key] if name not in each["ends"]]
 
     def replace_roof(self) -> None:
         self.add_roof(site := self._chance.choice(self.file["relays"]))

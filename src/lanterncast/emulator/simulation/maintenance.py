@@ -50,6 +50,8 @@ def _applies(chance: random.Random, mesh: Mesh, seconds: float) -> Iterator[Even
     while (at := round(at + chance.choice((0.3, 15)) * chance.random(), 2)) < seconds:
         retired = frozenset(chance.sample(others, min(len(others), chance.randrange(3))))
         links = frozenset(chance.sample(mesh.links, min(len(mesh.links), chance.randrange(4))))
+        if mesh.backhaul and chance.random() < 0.5:
+            links |= {chance.choice(mesh.backhaul).name}
         roofs = [relay for relay in range(len(mesh.relays)) if relay not in retired]
         points = {point.id: point for point in mesh.access_points if point.relay not in retired}
         for name in (chance.choice(mesh.access_points).id, f"added {chance.randrange(3)}"):

@@ -11,6 +11,7 @@ from pathlib import Path
 from msgspec import Struct, structs
 
 from lanterncast.emulator.simulation.absences import with_absence
+from lanterncast.emulator.simulation.backhaul import with_backhaul
 from lanterncast.emulator.simulation.growth import with_growth
 from lanterncast.emulator.simulation.maintenance import with_maintenance
 from lanterncast.emulator.simulation.random_runs import draw_run
@@ -54,9 +55,11 @@ def run_seed(
     absences: bool = False,
     maintenance: bool = False,
     growth: bool = False,
+    backhaul: bool = False,
 ) -> Outcome:
     """With `keep_in`, leaves the record there, and in it the scenario that was drawn."""
     mesh, scenario, planner = draw_run(seed, most_relays, lossy=lossy, head_ends=head_ends)
+    mesh, scenario = with_backhaul(mesh, scenario, lossy=lossy) if backhaul else (mesh, scenario)
     scenario = with_maintenance(mesh, scenario) if maintenance else scenario
     scenario = with_growth(mesh, scenario) if growth else scenario
     scenario, skip = with_absence(mesh, scenario) if absences else (scenario, None)
@@ -99,6 +102,7 @@ def run_seeds(
     absences: bool = False,
     maintenance: bool = False,
     growth: bool = False,
+    backhaul: bool = False,
 ) -> Iterator[Outcome]:
     """In the order of `seeds`."""
     pool = ProcessPoolExecutor(workers, multiprocessing.get_context("spawn"))
@@ -112,6 +116,7 @@ def run_seeds(
                 absences=absences,
                 maintenance=maintenance,
                 growth=growth,
+                backhaul=backhaul,
             ),
             seeds,
         )

@@ -3,8 +3,8 @@
 Invariant: the plan in every `PlanDone` keeps `model.rules`, and has the turns of the plan that it follows.
 """
 
-from itertools import accumulate
 from functools import partial
+from itertools import accumulate
 
 from msgspec import Struct, structs
 

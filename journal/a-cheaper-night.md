@@ -20,14 +20,24 @@ No line of Python takes over 2%. A relay's samples fall on the first touch of ea
 
 | Change, by itself | Gain | Kept? |
 |---|---|---|
-| The compiled relay's objects stay off the collector's list, and a record keeps two pieces without a list | Relays took 7.9 s, not 9.1, beside an unchanged planner's 7.9 and 8.0 | Yes |
-| A simulation saves every 5 s, or when many rows wait. Each save wrote the unfinished files again. | Not measured alone. By the rates, a row is encoded about 1.3 to 1.6 times, not 2.3 to 3.5. | Yes |
+| The compiled relay's objects stay off the collector's list, and a record keeps two pieces without a list | Relays take 5 to 6% less in each of the four pairs below | Yes |
+| A simulation saves every 5 s, or when many rows wait. Each save wrote the unfinished files again. | Most of the rest of those pairs' gain. By the rates, a row is encoded about 1.3 to 1.6 times, not 2.3 to 3.5. | Yes |
 | The relay is compiled for a comparison of small cities too. It was used if it was there, but nothing made it again after an edit. | A plain wake took 279 µs and a compiled one 58, by an earlier trial | Yes |
 | Reading the radios' arrays in order before each frame, with variants drawn frame by frame | 2,641 to 2,505 ns a packet in the festival, and 5,606 to 5,100 in the night. That is under 2% of either. | No |
 | Huge pages for `malloc`, and for Python's objects too | 37.7 and 36.9 s, against 35.3 | No |
 | Debian's optimised Python | Relays 8.4 s and the planner 8.6, against 7.9 and 7.9 | No |
 | Parquet's byte-stream split, or deltas, in place of dictionaries | 77 or 69 ns a row of `sent`, not 105. Older readers lack the first, and the second is a quarter larger. | No |
 | One shared tuple for each way, as the key of a controller's tables | About a tenth of hearing facts, which is 1% of the festival | No |
+
+Runs on two different cores misled me: the same changes came out 14% better in a rough night and 3% worse in the festival. So each of these pairs shared one core, and `play`, which did not change, agrees within 2%.
+
+| CPU seconds, without the audit | Before | After |
+|---|---|---|
+| 20 s of the festival, twice | 65.9, 62.0 | 62.5, 58.8 |
+| Rough night 3 | 74.8 | 69.4 |
+| 40 s of rough night 4 | 85.8 | 81.2 |
+
+The trials of huge pages and Debian's Python were on different cores, so they rule out only large gains.
 
 I had expected prefetching to be the cure, since the samples looked like misses. They probably hide mispredicted branches: one reception in five is lost at random. Passes without branches over a packet's hearers were not tried.
 

@@ -1,5 +1,7 @@
 """F810: in a large city, 3% of the links take too long to be measured and reported."""
 
+from random import Random
+
 import pytest
 
 from lanterncast.nodes.controller.downpour import Downpour
@@ -14,8 +16,21 @@ def test_f810_half_as_many_links_make_a_downpour_if_they_are_many_and_lose_heavi
     relays, share, loss, calls
 ):
     downpour = Downpour(mesh := generate_city(relays, 1))
-    for pair in mesh.links[: int(share * len(mesh.links))]:
+    for pair in Random(1).sample(mesh.links, int(share * len(mesh.links))):
         downpour.note_unusable(pair, loss)
-    assert downpour.is_on == downpour.is_unmeasured == calls
+    assert downpour.is_on == downpour.is_wide() == calls
     downpour.note_rescue(0)
-    assert not downpour.is_unmeasured and downpour.is_measured == calls
+    assert not downpour.is_wide() and downpour.is_measured == calls
+
+
+def test_f1036_the_links_of_one_district_make_no_downpour_however_many_they_are():
+    downpour = Downpour(mesh := generate_city(900, 1))
+    district = set(list(mesh.hops())[:80])
+    for pair in filter(district.issuperset, mesh.links):
+        downpour.note_unusable(pair, 0.6)
+    assert downpour.is_on and not downpour.is_wide()
+
+
+def test_f810_links_that_fall_silent_all_over_the_city_make_one_before_any_is_measured():
+    downpour = Downpour(mesh := generate_city(900, 1))
+    assert downpour.is_wide(Random(1).sample(mesh.links, len(mesh.links) // 50))

@@ -66,7 +66,7 @@ def test_one_failure_is_only_repaired_but_after_another_all_who_lost_their_path_
     watch.after(30, watch.page(A, lost=[B]))
     assert not watch.darkness.to_patch
     watch.after(1, watch.page(P, lost=[Q]))
-    assert watch.darkness.begin_patch(watch.frame, watch.plan, LEASE) == {B, C}
+    assert watch.darkness.begin_patch(watch.frame, LEASE) == {B, C}
     watch.after(100, watch.page(A))
     assert watch.darkness.to_patch == {B, C}
     watch.after(LEASE)
@@ -76,7 +76,7 @@ def test_one_failure_is_only_repaired_but_after_another_all_who_lost_their_path_
 def test_a_patch_stays_whole_while_any_of_its_relays_is_dark():
     watch = Watch(led=True)
     watch.after(1, watch.page(A, lost=[B]), watch.page(P, lost=[Q]))
-    watch.darkness.begin_patch(watch.frame, watch.plan, LEASE)
+    watch.darkness.begin_patch(watch.frame, LEASE)
     watch.after(70, watch.page(A))
     watch.after(80, watch.page(C, Light.DARK))
     assert watch.darkness.to_patch == {B, C}
@@ -121,19 +121,22 @@ def test_a_district_too_deep_for_a_patch_to_cross_in_time_is_rescued_at_once(hop
     watch = Watch(mesh, Plan(1, 1, tuple(Row(None, ((0,),) * (r != 3)) for r in range(4 + hops))), led=True)
     watch.after(50, watch.page(A, lost=[B]), watch.page(B, Light.DARK, lost=[A]))
     watch.after(1, watch.page(2 + hops, lost=[3 + hops]))
-    watch.darkness.begin_patch(watch.frame, watch.plan, LEASE)
+    watch.darkness.begin_patch(watch.frame, LEASE)
     assert watch.after(1) == rescued
 
 
 @pytest.mark.parametrize("restarted", [False, True])
-def test_a_relay_that_is_slow_to_light_after_its_restart_says_nothing_of_its_path(restarted):
+def test_an_overdue_relay_gets_its_patch_first_and_then_the_rescue_in_time(restarted):
     watch = Watch(led=True)
     watch.darkness.many = 3
     watch.after(400, watch.page(B, lost=[C] * restarted))
     watch.after(100, watch.page(B), watch.page(C, Light.BLANK if restarted else Light.LIT))
     watch.after(1, watch.page(C, Light.OVERDUE))
-    watch.darkness.begin_patch(watch.frame, watch.plan, LEASE)
-    assert watch.after(1) != restarted
+    watch.darkness.begin_patch(watch.frame, LEASE)
+    went_dark = watch.frame - 100
+    assert not watch.after(1) and C in watch.darkness.to_patch
+    watch.insist(C, 1.2)
+    assert watch.starts[0] + LEASE - went_dark <= 220
 
 
 @pytest.mark.parametrize(("rebooted", "frames", "rescued"), [(4, 45, True), (4, 20, False), (3, 90, False)])

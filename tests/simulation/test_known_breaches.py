@@ -89,11 +89,14 @@ def test_f62_a_districts_only_link_recovers_from_hopeless_loss(tmp_path):
     assert not city.report.breaches
 
 
-@open_bug("F810")
 @pytest.mark.long
 def test_f810_a_failure_as_heavy_loss_ends_in_a_city_of_which_nothing_warns():
-    run = play(("loss", 7301007, True))
-    raise_if_late(run["breaches"], max(run["outage_s"], run["starvation_s"]), at_most_s=5)
+    assert play(("loss", 7301007, True))["breaches"] == []
+
+
+@pytest.mark.long
+def test_f810_a_failure_just_after_most_relays_have_rebooted():
+    assert play(("blip", 7300012, False))["breaches"] == []
 
 
 @open_bug("F1170", strict=True)
@@ -109,10 +112,6 @@ def test_f1171_two_head_ends_in_a_lossy_city_that_grows():
     raise_if_late(run.problems, run.longest_outage_s, at_most_s=3.2)
 
 
-@open_bug("F1172", strict=True)
 @pytest.mark.long
 def test_f1172_a_drained_roof_sends_no_video():
-    run = run_seed(16, 20, maintenance=True, growth=True, lossy=True, head_ends=2)
-    assert len(run.problems) <= 1 and all("video-while-drained" in problem for problem in run.problems)
-    if run.problems:
-        raise KnownBreachError(run.problems[0])
+    assert run_seed(16, 20, maintenance=True, growth=True, lossy=True, head_ends=2).problems == ()

@@ -23,11 +23,11 @@ def test_many_relays_that_only_reboot_need_none(rebooted, down_s, tmp_path):
         assert city.rescues == []
 
 
-def test_a_relay_that_only_the_rescue_lights_cannot_keep_calling_it(tmp_path, monkeypatch):
+def test_a_relay_that_only_the_rescue_would_light_cannot_call_it(tmp_path, monkeypatch):
     with running(TOWN, tmp_path, clean=False) as city:
         leaf = next(r for r, row in enumerate(city.plan.rows) if not row.slots and TOWN.access_points_at[r])
         pictures = city.relay(leaf).pictures
         push = pictures.push
         monkeypatch.setattr(pictures, "push", lambda *run: push(*run) if city.rescuing else None)
         city.wait(15)
-        assert len(city.rescues) == 1
+        assert city.rescues == []

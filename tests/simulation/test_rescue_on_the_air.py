@@ -153,12 +153,12 @@ def test_one_controller_with_no_majority_calls_for_it_and_the_majority_ends_it(t
     assert longest_break_s(city.report) < 1.5
 
 
-def test_a_relay_that_no_rescue_can_light_calls_for_only_one(tmp_path, monkeypatch):
+def test_a_relay_that_nothing_can_light_calls_for_none(tmp_path, monkeypatch):
     with running(TOWN, tmp_path, clean=False) as city:
         blind = next(r for r, row in enumerate(city.plan.rows) if not row.slots and TOWN.access_points_at[r])
         monkeypatch.setattr(city.relay(blind).pictures, "push", lambda *run: None)
         city.wait(25)
-        assert (len(city.rescues), city.rescuing, dark(city)) == (1, False, [blind])
+        assert (len(city.rescues), city.rescuing, dark(city)) == (0, False, [blind])
 
 
 @pytest.mark.parametrize("seed", [60033, 84039, 85072, 86088, 87121])

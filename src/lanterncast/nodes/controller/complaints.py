@@ -25,6 +25,10 @@ class Complaints:
         self._suspect: Set[int] = frozenset()
         """One that was alone in calling for it, until a link fails or returns."""
         self._broken_then = beliefs.links.broken
+        self._owed = reach.owed
+        self._unowed_at: dict[int, int] = {}
+        self._owed_at: dict[int, int] = {}
+        """When each relay came back within reach, after a real absence. No video was owed to it before."""
 
     def note_rescue(self, frame: int, callers: Set[int]) -> None:
         """Call in every frame of a rescue."""
@@ -45,6 +49,7 @@ class Complaints:
             self._suspect = self._suspect & beliefs.lights.keys()
         if beliefs.links.broken != self._broken_then:
             self._suspect = frozenset()
+        self._note_returns(frame)
         if not beliefs.is_fed(frame):
             return set()
         owed = reach.reachable if reach.lossy_everywhere else reach.owed
@@ -56,7 +61,7 @@ class Complaints:
                 said = beliefs.word_at[relay] - frames(DARK_S if light is Light.DARK else OVERDUE_S)
                 known = before.get(relay, cut_off_at.get(relay, frame))
                 fed = beliefs.fed_since if known >= beliefs.fed_since else 0
-                self.since[relay] = max(min(known, said), fed, rescued)
+                self.since[relay] = max(min(known, said), fed, rescued, self._owed_at.get(relay, 0))
         lately = max(frame - frames(PROMISE_S), beliefs.fed_since, rescued)
         by = frame - frames(DARK_S)
         dark = {r for r, since in self.since.items() if since <= by and beliefs.word_at[r] > lately}
@@ -64,3 +69,12 @@ class Complaints:
             for relay in [r for r in dark if beliefs.word_at[r] <= frame - frames(NEWS_S)]:
                 del self.since[relay]
         return dark & self.since.keys()
+
+    def _note_returns(self, frame: int) -> None:
+        """News of a return takes a moment. A short absence may only have been a wrong guess."""
+        if (owed := self._reach.owed) is not self._owed:
+            self._unowed_at |= dict.fromkeys(self._owed - owed, frame)
+            for relay in owed - self._owed:
+                if self._unowed_at.pop(relay, frame) <= frame - self._frames(PROMISE_S):
+                    self._owed_at[relay] = frame - self._frames(DARK_S)
+            self._owed = owed

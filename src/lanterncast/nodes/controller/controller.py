@@ -72,6 +72,8 @@ class Controller:
         self._proof: Committed | None = None
         self._resend_at = self._head_end_at = self._gateways_epoch = 0
         self._order_waits_since = 0
+        self._repair_at: int | None = None
+        """When the repair that is being planned was asked for."""
         self._resend_frames = max(1, mesh.radio.frames(RESEND_S))
 
     @property
@@ -137,6 +139,7 @@ class Controller:
                 self._decider.hear(event)
             case PlanDone() | PlanFailed():
                 mesh = self._installation.mesh
+                self._repair_at = None if event.job.kind == "repair" else self._repair_at
                 then = event.job.orders.mesh_in(mesh)
                 if then is mesh or (event.job.kind == "search" and descends_from(mesh, then)):
                     self._policy.finish(frame, event)
@@ -149,7 +152,9 @@ class Controller:
             # The store may be electing a leader of its own, which is time enough to plan a repair.
             effects += filter(None, [self._job(frame, self.commit)])
         for effect in effects:
-            if isinstance(effect, SwapStore):
+            if isinstance(effect, PlanJob) and effect.kind == "repair" and not effect.is_trial:
+                self._repair_at = frame
+            elif isinstance(effect, SwapStore):
                 self._swapping = effect.commit
                 self._nonce_before_swap = self._head_end.nonce if self._head_end else 0
         return effects
@@ -186,10 +191,15 @@ class Controller:
         if not (status and status.epoch and self._leadership.is_unled(frame) and self.beliefs.cabled(frame)):
             return []
         watch = self._policy.watch
-        watch.look(frame, self._padded(self.commit), status, led=self.leading and self._policy.can_repair)
+        watch.look(frame, self._padded(self.commit), status, led=self._can_repair(frame))
         if watch.state is State.RESCUING and self._order_waits(frame, status):
             watch.state = State.RETURNING
         return [alarm] if ticked and (alarm := watch.take_alarm(frame)) else []
+
+    def _can_repair(self, frame: int) -> bool:
+        """A planner that fails, or is slow to answer, leaves the dark as badly off as no leader does."""
+        due = frame - self._installation.mesh.radio.frames(CURE_S)
+        return self.leading and self._policy.can_repair and (self._repair_at is None or self._repair_at > due)
 
     def _order_waits(self, frame: int, status: HeadEndStatus) -> bool:
         """Whether a rescue that has had its chance holds up an order that is due, or an undrain."""

@@ -1,17 +1,19 @@
-"""Who is without video, and which cure that calls for. Each costs more than the one before it.
+"""Who is without video, and which cure that calls for. The cure follows the size of the trouble.
 
 A *repair* routes round the failures that are known. After several, more has failed than is known, since a
 dark district reports slowly. So whoever has lost its path gets a *patch*, and so does a relay that is
-overdue. The *rescue* takes the upper layers from the whole city. It is for relays that no leader can patch or
-no patch lights in time, unless it is known to miss more than those, for a failure of most of the city, and
-for a `downpour`.
+overdue. The *rescue* takes the upper layers from the whole city. Where a leader can patch, it is only for
+trouble that takes in a tenth of the city: at the last moment at which it can help, or at once if a patch
+would be nearly as large. Where none can, it is for any relay that is overdue.
 
 Invariant: every cure is a committed plan, so a wrong guess costs time or quality and nothing else.
 """
 
+from collections import deque
 from collections.abc import Set
+from statistics import median_low
 
-from lanterncast.model.mesh import Mesh, link
+from lanterncast.model.mesh import Link, Mesh, link
 from lanterncast.model.plan import Plan
 from lanterncast.nodes.controller.beliefs import Beliefs
 from lanterncast.nodes.controller.complaints import Complaints
@@ -21,9 +23,15 @@ from lanterncast.protocol.messages.cable import DARK_S, OVERDUE_S, PROMISE_S, Li
 
 LAST_RESCUE_S = 2.2
 """A rescue that starts so long after a relay went dark still has time to light it."""
+SMALL_SHARE, LARGE_SHARE = 0.1, 0.5
+"""Trouble that takes in less of the city than the first calls no rescue. A patch for more than the second
+would cost about as many layers as the rescue, and be slower."""
 MANY_RELAYS = 20
+MASS_FAILURES = 4
+"""So many at once are no coincidence, and so more are yet to be reported."""
 CURE_S = 0.6
-"""A repair takes a lease and this: to notice the failure, plan, commit, and get a keyframe through."""
+"""A repair takes a lease and this: to notice the failure, plan, commit, and get a keyframe through. It is
+also time enough to elect a leader."""
 FRAMES_PER_HOP = 2.9
 """For a table or the time to cross the dark."""
 FRAMES_PER_ROW = 0.1
@@ -34,6 +42,16 @@ STARTS_S, STARTING_RELAYS = 0.9, 120
 
 def _many_of(mesh: Mesh) -> float:
     return min(MANY_RELAYS, len(mesh.relays) / 2)
+
+
+def _count_failures(failed: Set[Link]) -> int:
+    """Links that share a relay may be one failure."""
+    if not failed or set.intersection(*map(set, failed)):
+        return len(failed) and 1
+    ends = set[int]()
+    for pair in sorted(failed):
+        ends.update(pair if ends.isdisjoint(pair) else ())
+    return max(2, len(ends) // 2)
 
 
 class Darkness:
@@ -47,20 +65,26 @@ class Darkness:
         self._returning: frozenset[int] = frozenset()
         self._dark: Set[int] = frozenset()
         self._uncured: Set[int] = frozenset()
-        self._patched_until: dict[int, int] = {}
+        self._patched_at: dict[int, int] = {}
+        """When each relay's patch was due on the air."""
+        self._dark_meanwhile = set[int]()
+        """Those that have been dark since the last patch was begun. It may be all that has lit them."""
         self._cut_off_at: dict[int, int] = {}
         """When a failure took each relay's path, if that was lately. A repair since then proves nothing."""
         self._complaints = Complaints(mesh, beliefs, reach)
         self._away_since = self._looked_at = self._spread_at = self._unheard_count = 0
-        self._too_slow_at = self._rebooted_at = -self._frames(PROMISE_S)
+        self._rebooted_at = self._led_at = -self._frames(PROMISE_S)
+        """When most relays were last rebooting, and when a leader may last have been at work."""
+        self._failures = deque[tuple[int, int]]()
+        """The recent frames in which failures were new, each with their number."""
 
     def take_mesh(self, mesh: Mesh) -> None:
-        self._mesh = self._complaints.mesh = mesh
+        self._mesh = self._complaints.mesh = self._beliefs.links.losses.downpour.mesh = mesh
         self.many = _many_of(mesh)
 
     @property
     def to_patch(self) -> Set[int]:
-        return self._patched_until.keys() | self._uncured | self.unheard
+        return self._patched_at.keys() | self._uncured | self.unheard
 
     @property
     def unheard(self) -> frozenset[int]:
@@ -70,107 +94,150 @@ class Darkness:
     def needs_rescue(self, frame: int, plan: Plan, lease_frames: int, *, led: bool) -> bool:
         """Call in every frame outside a rescue, with the newest plan. It also moves `to_patch` on."""
         frames, beliefs, reach = self._frames, self._beliefs, self._reach
-        struck = self._struck(frame)
+        if led or frame > self._looked_at + frames(DARK_S):
+            self._led_at = frame
+        failed = self._failed_links(frame)
+        struck = self._struck(frame, failed)
         dark = self._dark = self._complaints.dark(frame, plan, lease_frames, self._cut_off_at, self.many)
         since = self._complaints.since
         late = {relay for relay in dark if frame >= since[relay] + frames(OVERDUE_S)}
         overdue = {relay for relay in late if beliefs.lights[relay] is Light.OVERDUE}
-        self._uncured = struck | dark if struck or len(dark) >= self.many else overdue
-        self.is_urgent = bool(
-            overdue or (self.is_urgent and dark) or (self._uncured and not (struck or self._patched_until))
-        )
-        self.many_wait = len(dark | (reach.stranded - reach.returned())) >= self.many
+        self._choose_patch(frame, struck, overdue)
+        if self._has_most_failed(frame, lease_frames):
+            return True
+        if struck and dark and frame < self._rebooted_at + frames(LAST_RESCUE_S):
+            return True  # The reboot has already used up the time for a patch.
         missed = reach.beyond_rescue if led else reach.beyond_rescue - reach.stranded
-        helps = len(missed) <= len((struck | dark) - reach.beyond_rescue)
-        self._returning = self.unheard if self._has_grown(frame) else frozenset()
-        if not self._can_patch(lease_frames):
-            self._too_slow_at = frame if len(self._uncured) >= self.many else self._too_slow_at
-            self._uncured, led = frozenset(), False
-        if dark.isdisjoint(self._patched_until):
-            self._patched_until = {r: until for r, until in self._patched_until.items() if until > frame}
-        wait = frames(LAST_RESCUE_S) - lease_frames if led and not reach.lossy_everywhere else 0
-        late = {relay for relay in late if frame >= since[relay] + wait}
-        late = late and late - reach.beyond_rescue
-        # Word that a few have video again may have been lost. The words of many only queue.
-        afresh = {r for r in late if beliefs.word_at[r] + frames(DARK_S) >= since[r] + wait}
-        callers = late if len(late) >= self.many else afresh & overdue
-        too_slow = dark and frame < self._too_slow_at + frames(NEWS_S)
-        has_most_failed = self._has_most_failed(frame, lease_frames)
-        return has_most_failed or (helps and bool(callers or too_slow or self._is_drenched()))
+        if len(missed) > len((struck | dark) - reach.beyond_rescue):
+            return False
+        return (
+            self._is_drenched(failed)
+            or self._is_too_large(frame, plan, lease_frames, struck, overdue)
+            or (
+                (not led or reach.lossy_everywhere)
+                and self._is_called(frame, lease_frames, late, overdue, led=led)
+            )
+        )
 
-    def begin_patch(self, frame: int, plan: Plan, lease_frames: int) -> frozenset[int]:
+    def begin_patch(self, frame: int, lease_frames: int) -> frozenset[int]:
         """Whom the next repair is to patch. They stay so until what the patch uncovers has been heard."""
-        if new := self._uncured - self._patched_until.keys():
-            self._patched_until |= dict.fromkeys(new, frame + lease_frames + self._frames(NEWS_S))
-            if self._is_too_slow(frame, new, plan, lease_frames):
-                self._too_slow_at = frame
+        new, self._dark_meanwhile = self._dark_meanwhile.union(self._uncured), set()
+        self._patched_at = dict.fromkeys(new, frame + lease_frames) | self._patched_at
         returned = self._reach.returned()
         left_out = (returned & self._reach.stranded) - self._beliefs.links.presumed_dead
-        wanted = left_out and self._has_grown(frame) and self._can_patch(lease_frames)
-        if wanted and not self._is_too_deep(returned, lease_frames):
-            self._returning = frozenset(returned)
-        return self.unheard.union(self._patched_until)
+        if left_out and self._has_grown(frame) and not self._reach.is_crowded:
+            spare_frames = self._frames(LAST_RESCUE_S - DARK_S - CURE_S) - lease_frames
+            if self._crossing_frames(returned) <= spare_frames:
+                self._returning = frozenset(returned)
+        return self.unheard.union(self._patched_at)
 
     def note_rescue(self, frame: int) -> None:
         """Call in every frame of a rescue."""
         self._complaints.note_rescue(frame, self._dark)
         self._beliefs.links.losses.downpour.note_rescue(frame)
         self.many_wait = len(self._reach.beyond_rescue) >= self.many
-        self._too_slow_at, self._away_since = -self._frames(PROMISE_S), frame
-        self._uncured, self._patched_until, self._cut_off_at = frozenset(), {}, {}
+        self._away_since, self._rebooted_at = frame, -self._frames(PROMISE_S)
+        self._uncured, self._patched_at, self._cut_off_at = frozenset(), {}, {}
+        self._dark_meanwhile = set()
 
     def note_past_rescue(self, frame: int) -> None:
         """One ran until then, while nobody looked. So what relays had said by its end calls for no other."""
         self._complaints.rescued_until = max(self._complaints.rescued_until, frame)
 
-    def _is_drenched(self) -> bool:
-        """In a heavy downpour, word of darkness would come too late."""
-        downpour, lights = self._beliefs.links.losses.downpour, self._beliefs.lights
-        return downpour.is_unmeasured and (downpour.is_heavy or not self._reach.owed.isdisjoint(lights))
+    def _choose_patch(self, frame: int, struck: Set[int], overdue: Set[int]) -> None:
+        """A patch turns urgent for a relay that is overdue, unless an earlier one is yet to reach it."""
+        dark, reach, patched_at, frames = self._dark, self._reach, self._patched_at, self._frames
+        self._uncured = struck | dark if struck or len(dark) >= self.many else overdue
+        said_at = self._beliefs.word_at
+        self.is_urgent = bool(
+            any(said_at[r] >= patched_at[r] + frames(DARK_S) if r in patched_at else True for r in overdue)
+            or (self.is_urgent and dark)
+        )
+        self.many_wait = len(dark | (reach.stranded - reach.returned())) >= self.many
+        self._returning = self.unheard if self._has_grown(frame) else frozenset()
+        if reach.is_crowded:  # There is room only for the few who need one most.
+            self._uncured = overdue if len(dark) < self.many else frozenset()
+        if dark.isdisjoint(patched_at):
+            self._patched_at = {r: at for r, at in patched_at.items() if at + frames(NEWS_S) > frame}
+        self._dark_meanwhile = self._dark_meanwhile.union(self._uncured) if self._patched_at else set()
+
+    def _is_called(
+        self, frame: int, lease_frames: int, late: Set[int], overdue: Set[int], *, led: bool
+    ) -> bool:
+        """Whether somebody is overdue. A leader that has only just been lost may soon have a successor."""
+        frames, since = self._frames, self._complaints.since
+        if not led and frame < self._led_at + frames(CURE_S):
+            last_frames = frames(LAST_RESCUE_S) - lease_frames
+            late = {relay for relay in late if self._led_at < since[relay] + last_frames <= frame}
+        late = late and late - self._reach.beyond_rescue
+        return len(late) >= self.many or not late.isdisjoint(overdue)
+
+    def _are_still_dark(self, dark: Set[int], frame: int) -> bool:
+        """Word that a few have video again may have been lost. The words of many only queue."""
+        said_since = frame - self._frames(DARK_S)
+        return len(dark) >= self.many or any(self._beliefs.word_at[relay] >= said_since for relay in dark)
+
+    def _is_too_large(
+        self, frame: int, plan: Plan, lease_frames: int, struck: Set[int], overdue: Set[int]
+    ) -> bool:
+        """Whether a tenth of the city is still dark, and cannot wait for repairs and patches any longer.
+
+        Words from the dark are slow. So those who have spoken since it fell stand for the whole district.
+        """
+        frames, dark, relays = self._frames, self._dark, len(self._mesh.relays)
+        if not dark:
+            return False
+        since, said_at = median_low(self._complaints.since[relay] for relay in dark), self._beliefs.word_at
+        failures = max((count for at, count in self._failures if at >= since), default=0)
+        sure = dark if failures >= MASS_FAILURES or len(dark) >= self.many else overdue
+        district = self._patched_at.keys() | struck | dark | self._reach.below(plan, sure)
+        heard = sum(relay in dark or said_at[relay] > since + frames(DARK_S) for relay in district)
+        if (share := len(district) / relays * len(dark) / heard) < SMALL_SHARE:
+            return False
+        last_frame = since + frames(LAST_RESCUE_S) - lease_frames
+        is_unknown = failures >= MASS_FAILURES or (
+            not failures and bool(sure) and frame >= since + frames(OVERDUE_S)
+        )
+        if (is_unknown and share >= LARGE_SHARE) or (failures != 1 and self._reach.is_crowded):
+            return True
+        if failures != 1:  # Only one failure's repair is sure enough to be waited for to the last.
+            last_frame -= round(self._crossing_frames(district))
+        return frame >= last_frame and self._are_still_dark(dark, last_frame)
+
+    def _is_drenched(self, failed: Set[Link]) -> bool:
+        """In a heavy downpour, word of darkness would come too late. Its worst links read as down."""
+        links = self._beliefs.links
+        downpour, is_felt = links.losses.downpour, not self._reach.owed.isdisjoint(self._beliefs.lights)
+        silent = [pair for pair in failed if self._dark and links.presumed_dead.isdisjoint(pair)]
+        return downpour.is_wide(silent) and (downpour.is_heavy or is_felt)
 
     def _has_grown(self, frame: int) -> bool:
         return frame < self._reach.grown_at + self._frames(PROMISE_S)
 
-    def _can_patch(self, lease_frames: int) -> bool:
-        """Whether there is room for a patch, and time for one and then for the rescue."""
-        in_time = self._frames(OVERDUE_S) + 2 * lease_frames <= self._frames(LAST_RESCUE_S)
-        return in_time and not self._reach.is_crowded
+    def _crossing_frames(self, district: Set[int]) -> float:
+        """For a patch to be planned, and for its table to cross the district hop by hop."""
+        return FRAMES_PER_ROW * len(district) + FRAMES_PER_HOP * self._reach.depth(district)
 
-    def _is_too_slow(self, frame: int, new: Set[int], plan: Plan, lease_frames: int) -> bool:
-        """Whether many need a patch that begins too late, or whose table has too far to go, hop by hop."""
-        frames, known = self._frames, new | self._dark | self._above_unexplained(frame, new, plan)
-        district = new | (known | self._reach.behind(plan, known)) - self._patched_until.keys()
-        if len(district) < self.many:
-            return False
-        waited = frame - min(self._complaints.since.get(relay, frame) for relay in new)
-        is_late = waited >= frames(OVERDUE_S) or frame < self._rebooted_at + frames(NEWS_S)
-        return is_late or self._is_too_deep(district, lease_frames)
+    def _failed_links(self, frame: int) -> Set[Link]:
+        """The usable links that have lately gone down, and for longer than a burst."""
+        links = self._beliefs.links
+        if not (self._cut_off_at or self._reach.cut_off or self._dark):
+            return frozenset()
+        lost = {link(*ends) for ends in links.lost_since(frame - self._frames(NEWS_S))}
+        return (lost & links.reported) - links.losses.unusable
 
-    def _is_too_deep(self, district: Set[int], lease_frames: int) -> bool:
-        crossing = FRAMES_PER_ROW * len(district) + FRAMES_PER_HOP * self._reach.depth(district)
-        return self._frames(DARK_S + CURE_S) + lease_frames + crossing > self._frames(LAST_RESCUE_S)
-
-    def _above_unexplained(self, frame: int, new: Set[int], plan: Plan) -> set[int]:
-        """If no report, loss or restart explains an overdue relay, anything on its path may have failed."""
-        if self._has_grown(frame) and frame >= self._rebooted_at + self._frames(PROMISE_S):
-            return set()
-        above, losses = set(), self._beliefs.links.losses
-        for relay in new - self._cut_off_at.keys():
-            child, overdue = relay, self._beliefs.lights.get(relay) is Light.OVERDUE
-            while overdue and (parent := plan.rows[child].parent) is not None and child not in above:
-                above.add(child)
-                overdue, child = not losses.is_lossy(link(child, parent)), parent
-        return above
-
-    def _struck(self, frame: int) -> Set[int]:
+    def _struck(self, frame: int, failed: Set[Link]) -> Set[int]:
         """Those that have lately lost their path, if more than one relay or link has failed."""
-        lately, reach, links = frame - self._frames(NEWS_S), self._reach, self._beliefs.links
+        lately, reach = frame - self._frames(NEWS_S), self._reach
         earlier = {relay: at for relay, at in self._cut_off_at.items() if at > lately}
         self._cut_off_at = dict.fromkeys(reach.cut_off, frame) | earlier
-        failures = self._cut_off_at and links.lost_since(lately)
-        if not failures or set.intersection(*failures):
+        while self._failures and self._failures[0][0] < frame - self._frames(PROMISE_S):
+            self._failures.popleft()
+        if (count := _count_failures(failed)) > (not self._cut_off_at):
+            self._failures.append((frame, count))
+        if count <= 1:
             return frozenset()
-        return (self._cut_off_at.keys() & reach.owed) - links.presumed_dead
+        return (self._cut_off_at.keys() & reach.owed) - self._beliefs.links.presumed_dead
 
     def _has_most_failed(self, frame: int, lease_frames: int) -> bool:
         """Whether most of the city has come back within reach, and is slow to light.

@@ -12,6 +12,8 @@ from collections.abc import Collection
 from lanterncast.model.mesh import Mesh, Way
 
 LEAST_LINKS, LEAST_SHARE = 3, 0.03
+WIDE_SHARE = 1 / 3
+"""So much of the city must be at their listeners, or beside those."""
 TOGETHER_S = 4.0
 HEAVY_LOSS = 0.45
 """Radios mend the base layer through less, as in a squall, so that waits until a relay is dark."""
@@ -23,6 +25,7 @@ class Downpour:
     def __init__(self, mesh: Mesh) -> None:
         self.spoilt_at = 0
         """When a link was last found to have turned unusable."""
+        self.mesh = mesh
         self._many = max(LEAST_LINKS, LEAST_SHARE * len(mesh.links))
         self._together_frames = mesh.radio.frames(TOGETHER_S)
         self._spoilt: dict[Way, float] = {}
@@ -57,16 +60,23 @@ class Downpour:
     @property
     def is_measured(self) -> bool:
         """Whether a rescue has run in it."""
-        return self.is_on and min(self._recent.values()) <= self._rescued_at and not self.is_unmeasured
+        return self.is_on and min(self._recent.values()) <= self._rescued_at and not self.is_wide()
 
-    @property
-    def is_unmeasured(self) -> bool:
-        """Whether it has come since the last rescue. One roof's trouble says nothing of other links."""
+    def is_wide(self, silent: Collection[Way] = ()) -> bool:
+        """Whether it has come since the last rescue, and all over the city. The `silent` count as its worst.
+
+        The trouble of one roof or district says nothing of other links.
+        """
         new = [way for way, at in self._recent.items() if at > self._rescued_at]
-        return self._are_many(new) and not set.intersection(*map(set, new))
+        if not self._are_many(new, len(silent)) or set.intersection(*map(set, (*new, *silent))):
+            return False
+        listeners, neighbours = {listener for _, listener in (*new, *silent)}, self.mesh.neighbours
+        around = listeners.union(*(neighbours[relay] for relay in listeners))
+        return len(around) >= WIDE_SHARE * len(neighbours)
 
-    def _are_many(self, ways: Collection[Way]) -> bool:
-        return len(ways) >= self._many or self._count_heavy(ways) >= max(SURE_LINKS, self._many / 2)
+    def _are_many(self, ways: Collection[Way], silent: int = 0) -> bool:
+        heavy = self._count_heavy(ways) + silent
+        return len(ways) + silent >= self._many or heavy >= max(SURE_LINKS, self._many / 2)
 
     def _count_heavy(self, ways: Collection[Way]) -> int:
         return sum(self._spoilt.get(way, 0) > HEAVY_LOSS for way in ways)

@@ -396,7 +396,7 @@ class Policy:
         conditions, ends = self._conditions(), self._state is State.RETURNING
         rival = self.improving.start_for_repair(frame, newest, conditions, ends, bool(self._reach.stranded))
         dark, orders = (
-            self.watch.darkness.begin_patch(frame, newest.plan, newest.lease_frames),
+            self.watch.darkness.begin_patch(frame, newest.lease_frames),
             self.obeying.orders,
         )
         self._links = self._links._replace(unheard=self.watch.darkness.unheard)

@@ -163,9 +163,17 @@ class Reach:
         now, *otherwise = (len(self._left_out(each, links)) for each, links in cases)
         return now - max(otherwise)
 
-    def behind(self, plan: Plan, dark: Set[int]) -> Set[int]:
-        """Those that the plan feeds only through these, or not at all."""
-        return self._left_out(plan, self._beliefs.links.broken | self._mesh.links_at(dark))
+    def below(self, plan: Plan, dark: Set[int]) -> Set[int]:
+        """Those that are owed video, and that the plan's tree feeds through these."""
+        rows, neighbours, found, todo = plan.rows, self._mesh.neighbours, set[int](), list(dark)
+        while todo:
+            relay = todo.pop()
+            children = [
+                near for near in neighbours[relay] if rows[near].parent == relay and near not in found
+            ]
+            found.update(children)
+            todo += children
+        return found & self.owed
 
     def depth(self, district: Set[int]) -> int:
         """The hops from the relays outside it to its farthest."""

@@ -1,13 +1,10 @@
-# F1172: a drained roof sends video in one frame (open)
+# F1172: a drained roof sent video in a rescue
 
-**Found by** the swarm, and replayed on 2d2993a3.
+**Found by** the swarm: `--seed 16 --relays 20 --head-ends 2 --maintenance --growth --lossy`. The audit reported `video-while-drained` for one frame.
 
-```sh
-lanterncast swarm --seed 16 --relays 20 --head-ends 2 --maintenance --growth --lossy --out record
-```
+**Cause.** The roof restarted during the rescue of a plan that drained it, and the first row that it heard was of the next plan, which did not. It went by its newest row, and so sent for the rest of that rescue.
+The audit saw only the frame in which the roof had been drained again.
 
-The audit reports `video-while-drained` for r2 in frame 7854, which breaks promise 1.
+**Fix.** In a rescue a relay goes by its row of the plan beneath as well as by its newest. If it lacks that row, it waits for a stamp to clear it.
 
-**What is known.** When it was first seen, at a135c65d, a roof had been put back and taken back within one rescue. It has not been traced further.
-
-**Test.** `test_f1172_...` in tests/simulation/test_known_breaches.py is a strict expected failure.
+**Test.** `test_f1172_...` in tests/simulation/test_known_breaches.py.

@@ -55,8 +55,8 @@ class Timetable:
 
     @property
     def may_be_drained(self) -> bool:
-        """Whether it is in a rescue, and neither its row nor a stamp has said."""
-        return self.rescuing and self.cleared != self.epoch and self.table.own_epoch < self.epoch - 1
+        """Whether it is in a rescue, and neither a stamp nor its row of the plan beneath has said."""
+        return self.rescuing and self.cleared != self.epoch and not self.table.has_own_row(self.epoch - 1)
 
     @property
     def hops(self) -> int:
@@ -76,10 +76,9 @@ class Timetable:
             self._rescue_slots = self._rescue_slots or ((new.slots,) if new.slots else ())
             self._rescuers |= frozenset(new.rescuers)
         self.turn = self._turn if self.is_born else None
-        rescue_slots = () if self.table.is_drained else self._rescue_slots
-        rescued = (
-            () if self.table.is_drained else tuple((n - ACROSS, 1) for n in self._rescuers if n >= ACROSS)
-        )
+        is_drained = self.table.is_drained or (self.rescuing and self.table.own_row(epoch - 1).drained)
+        rescue_slots = () if is_drained else self._rescue_slots
+        rescued = () if is_drained else tuple((n - ACROSS, 1) for n in self._rescuers if n >= ACROSS)
         row = TableRow(rescue_slots, backhaul=rescued) if self.rescuing else self.table.own_row(epoch)
         self.backhaul = {far + ACROSS: layers for far, layers in row.backhaul}
         self.slots, self.parent = row.slots, NOBODY if row.parent is None else row.parent

@@ -152,14 +152,12 @@ class Table:
         return self._owner in self.drained
 
     @property
-    def own_epoch(self) -> int:
-        """The newest for which the owner's row is known."""
-        return self._near[self._owner][0]
-
-    @property
     def first_epoch(self) -> int:
         """For which the owner's row is held."""
         return min((first for first, _, _ in self._own), default=0)
+
+    def has_own_row(self, epoch: int) -> bool:
+        return any(first <= epoch <= last for first, last, _ in self._own)
 
     def own_row(self, epoch: int) -> TableRow:
         """An empty one for an epoch whose row is unknown."""
@@ -259,7 +257,7 @@ class Table:
             for place, (first, last, same) in enumerate(list(self._own)):
                 if base <= last < epoch:
                     self._own[place] = first, epoch, same
-        elif not any(first <= epoch <= last for first, last, _ in self._own):
+        elif not self.has_own_row(epoch):
             self._own.append((epoch, epoch, self._parse(row)))
 
     def _take_stretch(self, listed: dict[int, Raw], epoch: int, base: int, low: int, high: int) -> None:

@@ -190,19 +190,29 @@ class Darkness:
         since, said_at = median_low(self._complaints.since[relay] for relay in dark), self._beliefs.word_at
         failures = max((count for at, count in self._failures if at >= since), default=0)
         sure = dark if failures >= MASS_FAILURES or len(dark) >= self.many else overdue
+        if not failures and len(dark) >= self.many:
+            sure = self._with_paths(plan, dark)
         district = self._patched_at.keys() | struck | dark | self._reach.below(plan, sure)
         heard = sum(relay in dark or said_at[relay] > since + frames(DARK_S) for relay in district)
         if (share := len(district) / relays * len(dark) / heard) < SMALL_SHARE:
             return False
         last_frame = since + frames(LAST_RESCUE_S) - lease_frames
-        is_unknown = failures >= MASS_FAILURES or (
-            not failures and bool(sure) and frame >= since + frames(OVERDUE_S)
-        )
+        is_unknown = failures >= MASS_FAILURES or (not failures and self._patched_at and overdue)
         if (is_unknown and share >= LARGE_SHARE) or (failures != 1 and self._reach.is_crowded):
             return True
         if failures != 1:  # Only one failure's repair is sure enough to be waited for to the last.
             last_frame -= round(self._crossing_frames(district))
         return frame >= last_frame and self._are_still_dark(dark, last_frame)
+
+    def _with_paths(self, plan: Plan, dark: Set[int]) -> set[int]:
+        """If neither a report nor loss explains their darkness, anything on their paths may have failed."""
+        found, losses = set(dark), self._beliefs.links.losses
+        for relay in dark:
+            while (parent := plan.rows[relay].parent) is not None and parent not in found:
+                if losses.is_lossy(link(relay, parent)) or plan.rows[parent].parent is None:
+                    break
+                found.add(relay := parent)
+        return found
 
     def _is_drenched(self, failed: Set[Link]) -> bool:
         """In a heavy downpour, word of darkness would come too late. Its worst links read as down."""
@@ -223,8 +233,7 @@ class Darkness:
         links = self._beliefs.links
         if not (self._cut_off_at or self._reach.cut_off or self._dark):
             return frozenset()
-        lost = {link(*ends) for ends in links.lost_since(frame - self._frames(NEWS_S))}
-        return (lost & links.reported) - links.losses.unusable
+        return (links.lost_since(frame - self._frames(NEWS_S)) & links.reported) - links.losses.unusable
 
     def _struck(self, frame: int, failed: Set[Link]) -> Set[int]:
         """Those that have lately lost their path, if more than one relay or link has failed."""

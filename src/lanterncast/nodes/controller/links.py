@@ -185,9 +185,9 @@ class Links:
         if is_unexplained and frame < self._wary_until:
             self._lapsing_until = frame + self._mesh.radio.frames(PROMISE_S)
 
-    def lost_since(self, frame: int) -> list[set[int]]:
-        """The ends of each link that is down, and was first reported so after that frame."""
-        return [set(pair) for pair, at in self._reported_down.items() if at > frame]
+    def lost_since(self, frame: int) -> set[Link]:
+        """The links that are down, and were first reported so after that frame."""
+        return {pair for pair, at in self._reported_down.items() if at > frame}
 
     def _review(self, frame: int) -> None:
         mesh, (silent_gateways, unfed_gateways) = self._mesh, self._gateways

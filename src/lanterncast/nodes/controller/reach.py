@@ -165,7 +165,7 @@ class Reach:
 
     def below(self, plan: Plan, dark: Set[int]) -> Set[int]:
         """Those that are owed video, and that the plan's tree feeds through these."""
-        rows, neighbours, found, todo = plan.rows, self._mesh.neighbours, set[int](), list(dark)
+        rows, neighbours, found, todo = plan.rows, self._mesh.joined_to, set[int](), list(dark)
         while todo:
             relay = todo.pop()
             children = [

@@ -11,7 +11,7 @@ from weakref import WeakValueDictionary, ref
 
 from msgspec import Struct, structs
 
-from lanterncast.model.backhaul import Backhaul, backhaul_link
+from lanterncast.model.backhaul import Backhaul
 from lanterncast.model.errors import UserError
 from lanterncast.model.lineage import founding, revised
 from lanterncast.model.mesh import MAX_RELAYS, AccessPoint, Link, Mesh, Revision, Revisions, Way, link
@@ -31,6 +31,8 @@ class Alteration(Struct, frozen=True, cache_hash=True, dict=True):
     losses: tuple[tuple[Way, float], ...] = ()
     """Where they are not those with which the link was installed or added."""
     uncabled: frozenset[int] = frozenset()
+    rerated: tuple[Backhaul, ...] = ()
+    """The backhaul links whose capacity, loss or delay has changed since they were installed or added."""
 
 
 _in_use: WeakValueDictionary[tuple[Mesh, Alteration], Mesh] = WeakValueDictionary()
@@ -52,7 +54,8 @@ def alteration(mesh: Mesh, wanted: Mesh) -> Alteration | None:
     place = [mesh.relay_index[site.id] for site in wanted.relays]
     retired = frozenset(range(len(mesh.relays))) - {p for r, p in enumerate(place) if r not in wanted.retired}
     kept = {link(place[a], place[b]) for a, b in wanted.standing_links} | mesh.links_at(retired)
-    kept |= {backhaul_link(place[a], place[b]) for a, b in (each.ends for each in wanted.standing_backhaul)}
+    backhaul = [_placed(each, place, mesh) for each in wanted.standing_backhaul]
+    kept |= {each.name for each in backhaul}
     points, usual = (
         (structs.replace(p, relay=place[p.relay]) for p in wanted.access_points),
         set(mesh.access_points),
@@ -69,6 +72,9 @@ def alteration(mesh: Mesh, wanted: Mesh) -> Alteration | None:
         mesh.revisions,
         tuple((way, now.get(way, 0.0)) for way in sorted(changed)),
         frozenset(mesh.gateways) - {place[relay] for relay in wanted.gateways} - retired,
+        tuple(
+            each for each in _rerated(mesh, backhaul) if each not in mesh.backhaul_at[each.ends[0]].values()
+        ),
     )
     return Alteration(founding(mesh).digest, *parts) if any(parts) else None
 
@@ -94,7 +100,17 @@ def check_new_ids(before: Mesh, after: Mesh) -> None:
 
 
 def check_rescue(before: Mesh, after: Mesh) -> None:
-    """Raises UserError if access points would be left with only gateways that send nothing in a rescue."""
+    """Raises UserError if access points would be left with only gateways that send nothing in a rescue.
+
+    Whether a backhaul link carries the base layer in a rescue is settled as it is installed.
+    """
+    base = after.layers[0].mbps
+    for was, now in zip(revised(after, after.revisions).backhaul, after.backhaul, strict=True):
+        if (was.mbps < base) != (now.mbps < base):
+            raise UserError(
+                f"the backhaul from {_link_name([after.relays[end].id for end in now.ends])} cannot change "
+                f"from one side of the base layer's {base:g} Mbps to the other without `setup`"
+            )
     if not (silent := after.revisions[-1].crowded_out if after.revisions else frozenset()):
         return
     had, has = (mesh.hops(mesh.retired_links, mesh.retired, silent).keys() for mesh in (before, after))
@@ -156,6 +172,7 @@ def _altered(installed: Mesh, change: Alteration) -> Mesh:
         retired=change.retired,
         retired_links=change.retired_links,
         installed=installed,
+        backhaul=_rerated(mesh, change.rerated),
     )
     new = new.with_way_loss(mesh.way_loss | dict(change.losses)) if change.losses else new
     vars(new).update(
@@ -174,15 +191,20 @@ def _revision(mesh: Mesh, wanted: Mesh) -> Revision:
     lossy = (way for ends in new for way in (ends, ends[::-1]) if way in wanted.way_loss)
     gateways = sorted(place[relay] for relay in wanted.gateways if place[relay] < len(mesh.relays))
     backhaul = [_placed(each, place, mesh) for each in wanted.standing_backhaul]
-    had = {each.name: each for each in mesh.backhaul}
     return Revision(
         sites,
         tuple((place[a], place[b]) for a, b in new),
         tuple(((place[a], place[b]), wanted.way_loss[a, b]) for a, b in lossy),
         cabled=tuple(relay for relay in gateways if not mesh.relays[relay].gateway),
-        backhaul=tuple(each for each in backhaul if each.name not in had),
-        rerated=tuple(each for each in backhaul if had.get(each.name, each) != each),
+        backhaul=tuple(
+            each for each in backhaul if each.ends[1] not in mesh.backhaul_at.get(each.ends[0], ())
+        ),
     )
+
+
+def _rerated(mesh: Mesh, links: Iterable[Backhaul]) -> tuple[Backhaul, ...]:
+    """Returns the mesh's backhaul, with these in place of their namesakes."""
+    return tuple({each.name: each for each in (*mesh.backhaul, *links)}.values())
 
 
 def _placed(wanted: Backhaul, place: Sequence[int], mesh: Mesh) -> Backhaul:
@@ -253,10 +275,6 @@ def _obstacles(mesh: Mesh, wanted: Mesh) -> Iterator[str]:
         yield f"number more than {MAX_RELAYS:,} relays, with those that it has removed"
     if moved := [at.id for at in wanted.relays if places.get(at.id, (at.x, at.y)) != (at.x, at.y)]:
         yield f"change the place of {_named(moved)}"
-    base, now = mesh.layers[0].mbps, _backhaul_by_id(wanted)
-    wide = (name for name, (mbps, *_) in _backhaul_by_id(mesh).items() if mbps >= base)
-    if thinned := [name for name in wide if name in now and now[name][0] < base]:
-        yield f"make the backhaul from {_named(thinned)} thinner than the base layer, though it can remove it"
 
 
 def _link_name(ends: Sequence[str]) -> str:

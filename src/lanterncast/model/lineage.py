@@ -47,10 +47,9 @@ def revised(mesh: Mesh, revisions: Revisions) -> Mesh:
 @lru_cache(maxsize=4)
 def _revised(mesh: Mesh, revisions: Revisions) -> Mesh:
     ways = [way for revision in revisions for way in revision.links]
-    rated = [*mesh.backhaul, *(each for one in revisions for each in (*one.backhaul, *one.rerated))]
     grown = replace(
         mesh,
-        backhaul=tuple({each.name: each for each in rated}.values()),
+        backhaul=(*mesh.backhaul, *(each for revision in revisions for each in revision.backhaul)),
         relays=(*mesh.relays, *(site for revision in revisions for site in revision.relays)),
         links=(*mesh.links, *(link(*way) for way in ways)),
         listed_backward=mesh.listed_backward | {(b, a) for a, b in ways if a > b},

@@ -132,8 +132,6 @@ class Revision(Struct, frozen=True, omit_defaults=True):
     crowded_out: frozenset[int] = frozenset()
     """The gateways for which the rescue had no slots when it was admitted."""
     backhaul: tuple[Backhaul, ...] = ()
-    rerated: tuple[Backhaul, ...] = ()
-    """The backhaul links that it adds, and the earlier ones whose capacity, loss or delay it changes."""
 
     @property
     def new_neighbours(self) -> list[tuple[int, int]]:

@@ -216,7 +216,7 @@ class World:
         for revision in mesh.revisions[len(self.mesh.revisions) :]:
             for way, rate in revision.losses:
                 self.apply(Action("loss", links=(link(*way),), rate=rate, ways=(way,)))
-            self._take_backhaul((*revision.backhaul, *revision.rerated))
+            self._take_backhaul(revision.backhaul)
         old, index = self.mesh.access_points, mesh.access_point_index
         for relay in {point.relay for point in set(old) ^ set(mesh.access_points)}:
             point_ids, here = (

@@ -78,6 +78,8 @@ class RunInfo(Struct, omit_defaults=True):
     """Those that have a file in meshes/, so that one which is lost is missed."""
     mesh_sizes: tuple[tuple[int, int, int], ...] = ()
     """Each of those epochs, with how many relays and links had been added by then, removed or not."""
+    backhaul_sizes: tuple[tuple[int, int], ...] = ()
+    """The same for backhaul links, in the epochs that have any."""
     joined_at: Annotated[int, Meta(ge=0, lt=FOREVER)] = 0
     """If the show was running already, the first frame that this record can answer for."""
     left_at: Annotated[int, Meta(ge=0, le=FOREVER)] = FOREVER
@@ -290,15 +292,15 @@ class RecordWriter:
     def _take_mesh(self, mesh: Mesh) -> None:
         is_first, self._is_altered = not self._is_altered, True
         self._mesh, ever = mesh, self._ever
+        if self.info.backhaul is None and mesh.backhaul != founding(mesh).backhaul:
+            self.info.backhaul = backhaul_entries(founding(mesh).backhaul, list(mesh.relay_index))
+            self._save_info()
         new = tuple(point for point in mesh.access_points if point.id not in ever.access_point_index)
         if new or mesh.revisions != ever.revisions:
             whole = revised(mesh, mesh.revisions)
             self._ever = dataclasses.replace(whole, access_points=ever.access_points + new)
             if self.info.gateways is None and any(revision.cabled for revision in mesh.revisions):
                 self.info.gateways = founding(mesh).gateways
-                self._save_info()
-            if self.info.backhaul is None and whole.backhaul != founding(mesh).backhaul:
-                self.info.backhaul = backhaul_entries(founding(mesh).backhaul, list(mesh.relay_index))
                 self._save_info()
             replace = self._texts.replace_first if self._is_claimed else self._texts.replace
             replace("mesh.json", mesh_json(self._ever))
@@ -312,6 +314,7 @@ class RecordWriter:
         self._texts.append(f"meshes/{epoch}.json", mesh_json(mesh))
         self.info.mesh_epochs += (epoch,)
         self.info.mesh_sizes += ((epoch, len(mesh.relays), len(mesh.links)),)
+        self.info.backhaul_sizes += ((epoch, len(mesh.backhaul)),) * bool(mesh.backhaul)
         self._save_info()
 
     def real_viewers(self, frame: int, access_point: int | str, counts: Sequence[int]) -> None:

@@ -243,6 +243,16 @@ class Air:
         ):
             bits[edges] = bits[edges] & ~CUT | CUT * cut
 
+    def rerate(self, links: Iterable[Backhaul]) -> None:
+        """These backhaul links have this capacity and delay from now on, and their radios know it."""
+        radio, edges = self._mesh.radio, self._channel.backhaul
+        for each in links:
+            both = self._backhaul_edges([each.name])
+            edges["link_bytes"][both] = radio.frame_bytes(each.mbps)
+            edges["delay_frames"][both] = each.delay_frames(radio.frame_ms)
+        for district in self._districts.values():
+            district.rerate()
+
     def throttle(self, links: Iterable[Link], mbps: float | None) -> None:
         """These backhaul links really carry no more than that. Their radios are not told."""
         real_bytes = max(1, self._mesh.radio.frame_bytes(mbps)) if mbps else 0
@@ -389,7 +399,7 @@ class Air:
         for revision in growth.revisions[len(before.revisions) :]:
             bits[:, self._edges(starmap(link, revision.links))] = UNBUILT
             across[self._backhaul_edges(each.name for each in revision.backhaul)] = UNBUILT
-            self._rate_backhaul((*revision.backhaul, *revision.rerated))
+            self._rate_backhaul(revision.backhaul)
             for way, rate in revision.losses:
                 self.set_loss(rate, ways=[way])
         for revision in growth.revisions[before.in_force : growth.in_force]:
@@ -425,8 +435,9 @@ class Air:
             self._backhaul_places[way] for pair in links if is_backhaul(pair) for way in (pair, pair[::-1])
         ]
 
-    def _rate_backhaul(self, links: Iterable[Backhaul]) -> None:
-        """Gives these links the losses of their file."""
+    def _rate_backhaul(self, links: Sequence[Backhaul]) -> None:
+        """Makes these links as their file has them."""
+        self.rerate(links)
         for each in links:
             for way in (each.ends, each.ends[::-1]):
                 self.set_loss(each.loss_from(way[0]), backhaul_ways=[way])

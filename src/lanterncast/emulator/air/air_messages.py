@@ -5,6 +5,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from lanterncast.model.backhaul import Backhaul
 from lanterncast.model.lineage import Recabling
 from lanterncast.model.mesh import Link, Revisions, Way
 from lanterncast.protocol.net.ticks import Pictures
@@ -51,6 +52,10 @@ class Loss(_Message, frozen=True):
     backhaul_ways: tuple[Way, ...] = ()
 
 
+class Rerate(_Message, frozen=True):
+    links: Sequence[Backhaul]
+
+
 class Throttle(_Message, frozen=True):
     links: tuple[Link, ...]
     mbps: float | None
@@ -76,7 +81,7 @@ class Carry(_Message, frozen=True):
     oscillators: bytes
 
 
-Command = Switch | Desert | Cut | Loss | Throttle | Grow | Forget | Carry
+Command = Switch | Desert | Cut | Loss | Rerate | Throttle | Grow | Forget | Carry
 
 
 class Physics(_Message, frozen=True):

@@ -64,6 +64,12 @@ class BackhaulEnds:
         most = radios.outlet_count * mesh.radio.slots + 1
         self._packets, self._carried = np.zeros(most, PACKET), np.zeros(most, CARRIED)
         self._reception = np.zeros(1, RECEPTION)
+        self.rerate()
+
+    def rerate(self) -> None:
+        """Tells the outlets what their links are rated at."""
+        for name in ("link_bytes", "delay_frames"):
+            self._radios.each[name][self.rows[self.places]] = self._channel.backhaul[name][self.places]
 
     def step(
         self, inboxes: Inboxes, frame: int, district: int, crossing: bytes

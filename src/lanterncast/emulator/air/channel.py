@@ -26,10 +26,14 @@ EDGE = np.dtype(
 )
 """A link in one direction. `back` is the place of the other direction."""
 BACKHAUL_EDGE = np.dtype(
-    [("throttled_bytes", np.int64), *((name, EDGE[name]) for name in EDGE.names or ())], align=True
+    [
+        *((name, np.int64) for name in ("link_bytes", "throttled_bytes", "delay_frames")),
+        *((name, EDGE[name]) for name in EDGE.names or ()),
+    ],
+    align=True,
 )
-"""The same for backhaul, with what it really carries in a frame if it is throttled, or else 0. Link n of the
-mesh has the places 2n, from its first end, and 2n + 1."""
+"""The same for backhaul, with what it is rated to carry in a frame, and what it is throttled to, or 0. Link n
+of the mesh has the places 2n, from its first end, and 2n + 1."""
 CUT, UNBUILT = np.uint8(1), np.uint8(2)
 """The bits of `cut`: by a fault, and until the epoch that brings the link in."""
 FRAMES_KEPT = 3

@@ -176,6 +176,10 @@ class District:
                 order["start_ns"], order["length_ns"] = frame * self._channel.frame_ns, self._channel.frame_ns
                 order["rate"] = 0
 
+    def rerate(self) -> None:
+        if self._backhaul:
+            self._backhaul.rerate()
+
     def fall_silent(self) -> None:
         """Frames pass in which no radio sends."""
         self._held, self._rival_keys = self._held[:0], self._rival_keys[:0]

@@ -31,17 +31,13 @@ class Growth(Struct, frozen=True):
     """The radios whose clocks were set as their cables were plugged in."""
 
     def mesh_from(self, mesh: Mesh) -> Mesh:
-        """With every relay and link, but only the interference and the ratings of backhaul in force."""
+        """With every relay and link, but only the interference in force."""
         whole = revised(mesh, self.revisions)
         if self.in_force == len(self.revisions):
             return whole
-        built = self.built(mesh)
-        interference, backhaul = (
-            built.interference.copy(),
-            (*built.backhaul, *whole.backhaul[len(built.backhaul) :]),
-        )
+        interference = self.built(mesh).interference.copy()
         interference.resize(len(whole.relays), len(whole.relays))
-        vars(partial := dataclasses.replace(whole, backhaul=backhaul))["interference"] = interference
+        vars(partial := dataclasses.replace(whole))["interference"] = interference
         return partial
 
     def built(self, mesh: Mesh) -> Mesh:

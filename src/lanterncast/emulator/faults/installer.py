@@ -43,6 +43,7 @@ class Installer:
         self._is_aired, self._aired_revisions = False, 0
         self._begun_at = 0.0
         self._losses: dict[Way, float] = {}
+        self._backhaul_losses: dict[Way, float] = {}
         """Those that it has set. Each run begins with the ones that its links were installed with."""
         self._wanted: tuple[object, Wanted] | None = None
 
@@ -128,6 +129,12 @@ class Installer:
             if (rate := mesh.way_loss.get(way, 0)) != before.get(way, 0) and link(*way) in standing:
                 self._losses[way] = rate
                 yield Action("loss", at, links=(link(*way),), rate=rate, ways=(way,))
+        added = revised(mesh, mesh.revisions).backhaul_at
+        for each in mesh.standing_backhaul:
+            for a, b in (each.ends, each.ends[::-1]):
+                if (rate := each.loss_from(a)) != self._backhaul_losses.get((a, b), added[a][b].loss_from(a)):
+                    self._backhaul_losses[a, b] = rate
+                    yield Action("loss", at, links=(each.name,), rate=rate, backhaul_ways=((a, b),))
 
     def _returns(self, now: Wanted, at: float) -> Iterator[Action]:
         world = self._world

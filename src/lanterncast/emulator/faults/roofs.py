@@ -7,7 +7,7 @@ outlast any restart, though no machine's folder changes.
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping
 
-from lanterncast.emulator.air.air_messages import Command, Cut, Grow, Loss, Throttle
+from lanterncast.emulator.air.air_messages import Command, Cut, Grow, Loss, Rerate, Throttle
 from lanterncast.emulator.faults.installer import Installer
 from lanterncast.emulator.faults.nodes import Node
 from lanterncast.emulator.machines.keeper_messages import Added
@@ -89,6 +89,8 @@ class Roofs:
 def on_the_links(action: Action) -> list[Command]:
     if action.do in ("cut", "mend"):
         return [Cut(action.links or (), action.do == "cut")]
+    if action.mesh and action.mesh.backhaul:
+        return [Rerate(action.mesh.standing_backhaul)]
     if action.do == "loss":
         return [Loss(action.rate, action.links, action.burst_ms, action.ways, action.backhaul_ways)]
     return [Throttle(action.links or (), action.mbps)] if action.do == "throttle" else []
@@ -111,5 +113,5 @@ def as_in_the_file(mesh: Mesh, since: Mesh | None = None) -> list[Command]:
         Cut(links + names, False),
         *(Loss(rate, None, ways=tuple(some)) for rate, some in ways.items()),
         *(Loss(rate, None, backhaul_ways=tuple(some)) for rate, some in across.items()),
-        *[Throttle(names, None)] * bool(names),
+        *((Rerate(backhaul), Throttle(names, None)) if names else ()),
     ]

@@ -264,6 +264,7 @@ class Simulation:
         elif action.mesh:
             self._relays += [_RelayNode() for _ in action.mesh.relays[len(self._relays) :]]
             self._roofs.grow(action.mesh, self.installer.births)
+            self._roofs.on_air(Air.rerate, action.mesh.standing_backhaul)
             for index in self.world.point_ids:
                 self._place_viewers(index)
         elif action.do == "loss":

@@ -21,6 +21,7 @@ from lanterncast.nodes.controller.ported_jobs import installed_turns, on_ports
 from lanterncast.planner import work
 from lanterncast.planner.backhaul.outcome import outcome
 from lanterncast.planner.backhaul.planning import changed, refitted
+from lanterncast.planner.backhaul.ports import Ported
 from lanterncast.planner.drains import as_leaves, silenced
 from lanterncast.planner.local import repair
 from lanterncast.planner.local.climb import STYLES
@@ -255,7 +256,7 @@ def _lack(mesh: Mesh, plan: Plan, conditions: Conditions) -> tuple[float, float]
 def vet(mesh: Mesh, job: PlanJob, plan: Plan) -> PlanDone:
     """Checks a job's result, and works out what committing it takes."""
     before, down_links = job.plan, job.conditions.down_links
-    if plan is not before:
+    if plan is not before and not isinstance(mesh, Ported):  # That is checked once it is a real plan again.
         for breach in broken_rules(mesh, plan, since=before):
             raise BrokenPlan(f"{job.kind}: {breach}")
     now = outcome(mesh, plan, job.conditions)

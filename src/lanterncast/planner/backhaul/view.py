@@ -107,6 +107,7 @@ class View:
 
         def send(node: int, parent: int | None, layers: int) -> None:
             room = min(mesh.most_slots.get(node, ends[-1]), real.radio.slots - 1)
+            layers *= not rows[node].drained
             slots = tuple(tuple(range(*cut)) for cut in pairwise(ends[: layers + 1]) if cut[1] <= room)
             rows[node] = Row(parent, slots, turns[node], rows[node].drained)
 
@@ -125,7 +126,9 @@ class View:
             rows[relay] = replace(rows[relay], parent=parent, backhaul=())
             if not mesh.on_air[own]:
                 send(own, above, received[relay])
-        return replace(plan, rows=tuple(rows))
+        # A throttle may now be thinner than the plan has it, and a port that has lost its tap hears less.
+        fed = zip(rows, received_layers(mesh, replace(plan, rows=tuple(rows))), strict=True)
+        return replace(plan, rows=tuple(replace(r, slots=r.slots[:n]) if r.slots[n:] else r for r, n in fed))
 
     def reversed_taps(self, found: Plan) -> set[Way]:
         """Those from whose ports a plan would feed the feeders, which no radio can do."""

@@ -132,11 +132,8 @@ class Growth:
         return _with(self._mesh.backhaul, (*later, *held_at(self._rated, frame)))
 
     def ratings_in(self, frame: int) -> dict[Link, list[Backhaul]]:
-        """Until its epoch begins, a link that an `apply` has changed may have either rating."""
-        ratings = {each.name: [each] for each in self.backhaul_in(frame)}
-        for each in self._stage_in(frame).backhaul:
-            ratings[each.name].append(each)
-        return ratings
+        """A link that an `apply` changes has its new rating from that event's frame on."""
+        return {each.name: [each] for each in self.backhaul_in(frame)}
 
     def birth_frame(self, relay: int) -> int:
         return next((stage.frame for stage in self.stages if relay < stage.size.relays), FOREVER)
@@ -158,6 +155,7 @@ class Growth:
             backhaul = _with(
                 last.backhaul, altered(self._mesh, alteration(self._mesh, file)).standing_backhaul
             )
+        backhaul = _with(self._mesh.backhaul[: dict(extent.info.backhaul_sizes).get(epoch, 0)], backhaul)
         if size > last.size or (unplugged, backhaul) != (last.unplugged, last.backhaul):
             first = _first_frame(extent, epoch, frame)
             self.stages.append(Stage(first, epoch, max(size, last.size), unplugged, backhaul))

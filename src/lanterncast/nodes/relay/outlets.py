@@ -1,9 +1,11 @@
 """What a relay sends on each of its backhaul links: the plan's layers, unless the link cannot carry them.
 
-A link may be thinner than the mesh file says, or shared with other traffic. Repairs turn any such overrun
-into heavy loss, which no usable link has otherwise. So a far end that sees it says how much got through. The
-sender then keeps below that, and stops the layers that do not fit. It also stops its top layer if a queue
-stands. After a while it tries the plan's layers again, and waits twice as long if that fails.
+A link may be thinner than the mesh file says, or shared with other traffic. Repairs turn any such *overrun*
+into heavy loss, which no usable link has otherwise. So a far end that sees it says how much got through, and
+the sender stops the layers that do not fit. It also stops its top layer if a queue stands.
+
+Now and then it *probes*: it pads the link to the rate of one more layer, and asks what gets through. So it
+takes a layer up again only once that fits, and a probe that fails changes nothing for viewers.
 
 Invariant: it never stops the base layer, and always leaves room to mend that.
 """
@@ -15,36 +17,48 @@ from struct import Struct
 from lanterncast.model.backhaul import ACROSS
 from lanterncast.model.mesh import MAX_LAYERS, USABLE_LOSS
 from lanterncast.nodes.relay.config import RelayConfig
-from lanterncast.protocol.mac.radio import CALL, COUNT, HEARD, OUTLET, STALE, item
-from lanterncast.protocol.messages.notes import OVERRUN
+from lanterncast.protocol.mac.radio import CALL, COUNT, HEARD, OUTLET, PADDED, STALE, item
+from lanterncast.protocol.messages.notes import CARRIED, PROBE
 
-CARRIED = Struct("<HI")
-"""The body of an `OVERRUN`: the far end's number, and the bytes that it has heard in each frame."""
-CATCH_UP = 4
-"""An outlet sends at most so many times the rate of its layers."""
-LOOK_S, OVERRUN_LOSS, LEAST_PACKETS = 0.4, 2 * USABLE_LOSS, 100
-"""A link is judged so often. It is overrun if it has lost this share of at least so many packets."""
+PROBE_BODY, CARRIED_BODY = Struct("<H"), Struct("<H?III")
+"""Each opens with its sender's number. The second then says whether it answers a probe, and how many packets
+were heard and missed in how many frames."""
+CATCH_UP, HEADROOM = 4.0, 1.5
+"""An outlet sends at most so many times the rate of its layers. The second is for one that is held back."""
+LOOK_S, LEAST_PACKETS = 0.4, 100
+"""A link is judged so often, and an overrun only by so many packets."""
+OVERRUN_LOSS, PASSING_LOSS = 2 * USABLE_LOSS, 1 - 1.1 / HEADROOM
+"""A probe that loses no more than the second has carried its layers with a tenth to spare."""
 BURST_FRAMES = 2
 """An overrun link carries something in nearly every frame. A longer gap is a burst or a cut."""
-SPARED = 0.05
-"""Of what an overrun link has carried."""
-FIRST_HOLD_S, LONGEST_HOLD_S = 4.0, 64.0
-_UNLIMITED = 1 << 31
+PROBE_LOOKS = 4
+"""A probe that has no answer ends after so many looks."""
+FIRST_HOLD_S, LONGEST_HOLD_S = 8.0, 64.0
+"""Between probes. That doubles each time that a layer passes its probe, and then does not fit after all."""
+_LONG_AGO = -(1 << 40)
 
 
 class _Outlet:
-    def __init__(self, hold_frames: int) -> None:
-        self.planned, self.most_layers, self.most_bytes = 0, MAX_LAYERS, _UNLIMITED
-        self.hold_frames, self.held_from = hold_frames, -(1 << 40)
+    def __init__(self) -> None:
+        self.planned, self.most = 0, MAX_LAYERS
+        self.hold_frames = self.probe_frame = 0
+        self.is_probing = False
+        """It probes from `probe_frame` on."""
+        self.lowered_frame = self.raised_frame = _LONG_AGO
         self.waiting = self.waited = 0
         """The packets that wait to be sent, now and at the last look."""
-        self.packets = self.missed = 0
-        """From the far end, since the last look."""
-        self.had_burst = False
+        self.looked_frame = self.packets = self.missed = 0
+        """What has come from the far end since the last look."""
+        self.had_burst = self.owes_answer = False
+        self.probed_until = 0
+        """Until then the far end may be probing."""
 
     @property
     def layers(self) -> int:
-        return min(self.planned, self.most_layers)
+        return min(self.planned, self.most)
+
+    def count_afresh(self, frame: int) -> None:
+        self.looked_frame, self.packets, self.missed, self.had_burst = frame, 0, 0, False
 
 
 class Outlets:
@@ -53,8 +67,8 @@ class Outlets:
         self.is_empty = True
         self._number, self._outbox, self._slot_bytes = config.index, outbox, radio.slot_bytes
         self._packets = [0, *accumulate(layer.slots for layer in config.layers)]
-        """That 0, 1, 2, ... whole layers take in a frame."""
-        self._look_frames, self._looked_frame = max(1, radio.frames(LOOK_S)), 0
+        """What 0, 1, 2, ... whole layers take in a frame."""
+        self._look_frames = max(1, radio.frames(LOOK_S))
         self._first_hold, self._longest_hold = radio.frames(FIRST_HOLD_S), radio.frames(LONGEST_HOLD_S)
         self._outlets: dict[int, _Outlet] = {}
         self._items: dict[bool, bytes] = {}
@@ -64,7 +78,7 @@ class Outlets:
         """Takes those that are across backhaul, and new."""
         for far in neighbours:
             if far >= ACROSS and far not in self._outlets:
-                self._outlets[far], self.is_empty = _Outlet(self._first_hold), False
+                self._outlets[far], self.is_empty = _Outlet(), False
                 self._items.clear()
 
     def use(self, layers: dict[int, int]) -> None:
@@ -77,65 +91,98 @@ class Outlets:
         """Returns its part of an order. Unless it `streams`, that allows only control."""
         if streams not in self._items:
             self._items[streams] = b"".join(
-                [
-                    item(OUTLET, outlet.layers * streams, far, COUNT.pack(self._frame_bytes(outlet)))
-                    for far, outlet in self._outlets.items()
-                ]
+                [self._item(far, each, streams) for far, each in self._outlets.items()]
             )
         return self._items[streams]
 
-    def hear(self, records: bytes, frame: int) -> None:
-        """Takes an inbox's `HEARD` records. A link that only a row names may be the only way to that row."""
-        if frame >= self._looked_frame + self._look_frames:
-            self._look(frame)
-        for outlet in self._outlets.values():
-            outlet.waiting = 0
+    def hear(self, records: bytes, frame: int) -> bytes:
+        """Takes an inbox's `HEARD` records, and returns them without the losses that probes have caused."""
+        excused: list[int] = []
         for far, packets, missed, _, _, _, _, run_frames in HEARD.iter_unpack(records):
             if far >= ACROSS:
-                self.add((far,))
+                if far not in self._outlets:  # It may be the only way to the row that names it.
+                    self.add((far,))
                 outlet = self._outlets[far]
                 outlet.packets, outlet.missed = outlet.packets + packets, outlet.missed + missed
                 outlet.had_burst |= run_frames % STALE > BURST_FRAMES
+                if frame < outlet.probed_until:
+                    excused.append(far)
+        for far, outlet in self._outlets.items():
+            if frame >= outlet.looked_frame + self._look_frames:
+                self._judge_hearing(far, outlet, frame)
+                self._judge_sending(far, outlet, frame)
+            outlet.waiting = 0
+        if not excused:
+            return records
+        heard = HEARD.iter_unpack(records)
+        return b"".join(
+            [HEARD.pack(*each[:2], each[2] * (each[0] not in excused), *each[3:]) for each in heard]
+        )
 
     def note_waiting(self, far: int, body: bytes) -> None:
         if far in self._outlets:
             (self._outlets[far].waiting,) = COUNT.unpack(body)
 
-    def hear_overrun(self, body: bytes, frame: int) -> None:
-        """Word that was on its way when the sender last backed off is passed over."""
-        if len(body) != CARRIED.size:
+    def hear_note(self, kind: int, body: bytes, frame: int) -> None:
+        if len(body) != (PROBE_BODY if kind == PROBE else CARRIED_BODY).size:
             return
-        far, carried_bytes = CARRIED.unpack(body)
-        outlet = self._outlets.get(far + ACROSS)
-        if outlet is not None and frame >= outlet.held_from + 2 * self._look_frames:
-            outlet.most_bytes = int((1 - SPARED) * carried_bytes)
-            fitting = [count for count in self._packets[1:] if count * self._slot_bytes <= outlet.most_bytes]
-            self._hold(outlet, len(fitting), frame)
+        outlet = self._outlets.get(PROBE_BODY.unpack_from(body)[0] + ACROSS)
+        if outlet is None:
+            return
+        if kind == PROBE:
+            outlet.count_afresh(frame)
+            outlet.owes_answer, outlet.probed_until = True, frame + PROBE_LOOKS * self._look_frames
+            return
+        _, is_answer, packets, missed, frames = CARRIED_BODY.unpack(body)
+        if is_answer and outlet.is_probing:
+            sent = packets + missed
+            fits = missed <= PASSING_LOSS * sent and sent >= frames * self._packets[outlet.layers]
+            self._end_probe(outlet, frame, fits=fits)
+        elif not (is_answer or outlet.is_probing) and frame >= outlet.lowered_frame + 2 * self._look_frames:
+            self._lower(outlet, sum([count * frames <= packets for count in self._packets[1:]]), frame)
 
-    def _look(self, frame: int) -> None:
-        frames, self._looked_frame = frame - self._looked_frame, frame
-        for far, outlet in self._outlets.items():
-            sent = outlet.packets + outlet.missed
-            if sent >= LEAST_PACKETS and outlet.missed > OVERRUN_LOSS * sent and not outlet.had_burst:
-                carried = CARRIED.pack(self._number, outlet.packets * self._slot_bytes // frames)
-                self._outbox.append(item(CALL, OVERRUN, far, carried))
-            if outlet.waiting >= outlet.waited > self._look_frames * self._packets[outlet.layers]:
-                self._hold(outlet, outlet.layers - 1, frame)
-                outlet.waiting = 0
-            elif outlet.most_layers < MAX_LAYERS and frame >= outlet.held_from + outlet.hold_frames:
-                outlet.most_layers, outlet.most_bytes = MAX_LAYERS, _UNLIMITED
-                self._items.clear()
-            outlet.waited, outlet.packets, outlet.missed, outlet.had_burst = outlet.waiting, 0, 0, False
-
-    def _hold(self, outlet: _Outlet, layers: int, frame: int) -> None:
-        if outlet.most_layers == MAX_LAYERS:
-            recurs = frame < outlet.held_from + 2 * outlet.hold_frames
-            outlet.hold_frames = (
-                min(2 * outlet.hold_frames, self._longest_hold) if recurs else self._first_hold
+    def _judge_hearing(self, far: int, outlet: _Outlet, frame: int) -> None:
+        sent = outlet.packets + outlet.missed
+        is_heavy = sent >= LEAST_PACKETS and outlet.missed > OVERRUN_LOSS * sent
+        if outlet.owes_answer or (is_heavy and not outlet.had_burst and frame >= outlet.probed_until):
+            counts = outlet.packets, outlet.missed, max(0, frame - outlet.looked_frame)
+            self._outbox.append(
+                item(CALL, CARRIED, far, CARRIED_BODY.pack(self._number, outlet.owes_answer, *counts))
             )
-        outlet.most_layers, outlet.held_from = max(1, min(layers, outlet.most_layers, MAX_LAYERS - 1)), frame
+        outlet.owes_answer = False
+        outlet.count_afresh(frame)
+
+    def _judge_sending(self, far: int, outlet: _Outlet, frame: int) -> None:
+        if outlet.waiting >= outlet.waited > self._look_frames * self._packets[outlet.layers]:
+            self._lower(outlet, outlet.layers - 1, frame)
+        elif outlet.is_probing and frame >= outlet.probe_frame + PROBE_LOOKS * self._look_frames:
+            self._end_probe(outlet, frame, fits=False)
+        elif outlet.most < outlet.planned and not outlet.is_probing and frame >= outlet.probe_frame:
+            outlet.is_probing, outlet.probe_frame = True, frame
+            self._outbox.append(item(CALL, PROBE, far, PROBE_BODY.pack(self._number)))
+            self._items.clear()
+        outlet.waited = outlet.waiting
+
+    def _lower(self, outlet: _Outlet, layers: int, frame: int) -> None:
+        was_in_vain = outlet.lowered_frame < outlet.raised_frame > frame - self._longest_hold
+        if was_in_vain:
+            outlet.hold_frames = min(2 * outlet.hold_frames, self._longest_hold)
+        elif frame > outlet.lowered_frame + self._longest_hold:
+            outlet.hold_frames = self._first_hold
+        outlet.most, outlet.lowered_frame, outlet.waiting = max(1, min(layers, outlet.most)), frame, 0
+        self._end_probe(outlet, frame, fits=False)
+
+    def _end_probe(self, outlet: _Outlet, frame: int, *, fits: bool) -> None:
+        outlet.is_probing, outlet.probe_frame = False, frame + (0 if fits else outlet.hold_frames)
+        if fits:
+            outlet.most = outlet.most + 1 if outlet.most + 1 < outlet.planned else MAX_LAYERS
+            outlet.raised_frame = frame
         self._items.clear()
 
-    def _frame_bytes(self, outlet: _Outlet) -> int:
-        most = CATCH_UP * self._slot_bytes * self._packets[outlet.layers]
-        return max(min(most, outlet.most_bytes), CATCH_UP * self._slot_bytes * self._packets[1])
+    def _item(self, far: int, outlet: _Outlet, streams: bool) -> bytes:
+        is_padded = outlet.is_probing and outlet.most < outlet.planned
+        packets = self._packets[outlet.layers + is_padded] * (
+            HEADROOM if outlet.most < outlet.planned else CATCH_UP
+        )
+        frame_bytes = int(self._slot_bytes * max(packets, CATCH_UP * self._packets[1]))
+        return item(OUTLET, (outlet.layers | PADDED * is_padded) * streams, far, COUNT.pack(frame_bytes))

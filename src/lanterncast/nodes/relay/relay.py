@@ -44,7 +44,7 @@ from lanterncast.protocol.mac.radio import (
 )
 from lanterncast.protocol.messages.cable import PROMISE_S, Claim, Feed, Notice, Report, Stamp
 from lanterncast.protocol.messages.leases import Leases
-from lanterncast.protocol.messages.notes import CHUNK, OVERRUN, WANT_ROWS
+from lanterncast.protocol.messages.notes import CARRIED, CHUNK, PROBE, WANT_ROWS
 from lanterncast.protocol.messages.stamps import (
     UNKNOWN,
     clears,
@@ -165,9 +165,7 @@ class Relay:
         if frame > self._wake_frame or events & mac.DEAF:  # This process was stopped.
             self._lose_touch()
             self._neighbours.deaf_until = frame
-        self._neighbours.hear(heard, frame)
-        if self._time_event:
-            self._outlets.hear(heard, frame)
+        self._neighbours.hear(self._outlets.hear(heard, frame) if self._time_event else heard, frame)
         if new_stamp:
             self._stamp, self._stamp_frame = (stamp, stamp_rest), frame
             if overtaken:  # Only an overtaken stamp says when its epoch starts.
@@ -293,8 +291,8 @@ class Relay:
                 self.pictures.push(kind, seq, inbox, start, at)
             elif route == mac.OUTLET:
                 self._outlets.note_waiting(seq, inbox[start:at])
-            elif kind == OVERRUN:
-                self._outlets.hear_overrun(inbox[start:at], self.frame)
+            elif kind in (PROBE, CARRIED):
+                self._outlets.hear_note(kind, inbox[start:at], self.frame)
             elif kind == CHUNK:
                 self._sync.hear_chunk(route, inbox[start:at])
                 self._row_is_stale = True

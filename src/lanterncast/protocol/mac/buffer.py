@@ -191,9 +191,7 @@ def take(radios: Radios, relay: int, place: int) -> None:
     is_awaited = is_fresh or seq >= track["wanted"] or seq < track["top_before"]
     track["wanted"] += track["wanted"] == seq
     if is_awaited and layer <= radios.each[relay]["layers"] and seq >= track["skipped"]:
-        radios.unsent[place // WORD, relay] |= 1 << place % WORD
-        track["next"] = min(track["next"], seq) if track["waiting"] else seq
-        track["waiting"] += 1
+        mark_unsent(radios, relay, place)
 
 
 @native_borrowing
@@ -281,6 +279,15 @@ def _is_too_late(radios: Radios, relay: int, packet: np.void, frame: int) -> boo
             if holds(radios, relay, layer, seq) and radios.video[place_of(radios, layer, seq)]["keyframe"]:
                 track["skipped"] = seq
     return bool(age > radios.delay_frames or packet["seq"] < track["skipped"])
+
+
+@native_borrowing
+def mark_unsent(radios: Radios, relay: int, place: int) -> None:
+    """It must not be waiting already."""
+    seq, track = radios.video[place]["seq"], radios.tracks[relay, radios.video[place]["layer"]]
+    radios.unsent[place // WORD, relay] |= 1 << place % WORD
+    track["next"] = min(track["next"], seq) if track["waiting"] else seq
+    track["waiting"] += 1
 
 
 @native_borrowing

@@ -39,6 +39,7 @@ from lanterncast.protocol.mac.radio import (
     NOTE_HEADER_BYTES,
     OFFER,
     OUTLET,
+    PADDED,
     STAMP_BYTES,
     TABLE,
     VIDEO,
@@ -150,7 +151,8 @@ def _renew(radios: Radios, row: int, data: Octets, at: int, frame: int) -> None:
     if radio["sibling"]:
         narrow_order(radio, radios.numbers[row])
     if radio["far"]:
-        radio["layers"], most_bytes = _allowance(data, at, wide(radio["far"]))
+        layers, most_bytes = _allowance(data, at, wide(radio["far"]))
+        radio["layers"], radio["is_padded"] = layers % PADDED, layers >= PADDED
         open_outlet(radios, radio, most_bytes)
     take_stamp(radio, order["stamp"], order["stamp_rest"])
     if order["next_hop"] == radios.numbers[row]:  # Its uplink is back, so nobody would acknowledge them.
@@ -193,7 +195,7 @@ def _is_sound(radios: Radios, data: Octets) -> bool:
             sound = 1 <= item["kind"] <= radios.layer_count and item["target"] >= 0
             sound &= PREFIX_BYTES <= item["size"] <= radios.payload_bytes
         elif item["route"] == OUTLET:
-            sound = item["kind"] <= radios.layer_count and item["size"] == COUNT_BYTES
+            sound = item["kind"] % PADDED <= radios.layer_count and item["size"] == COUNT_BYTES
         else:
             sound = item["route"] in (FLOOD, CALL, TABLE, OFFER)
             sound &= FLOOD_HEAD_BYTES * (item["route"] == FLOOD) <= item["size"] <= most_note

@@ -11,7 +11,14 @@ Invariant: all the rows of a relay hold the same video and the same stamp.
 import numpy as np
 
 from lanterncast.model.backhaul import ACROSS
-from lanterncast.protocol.mac.buffer import has_place, take_in_all
+from lanterncast.protocol.mac.buffer import (
+    has_place,
+    holds,
+    mark_unsent,
+    place_of,
+    take_in_all,
+    waiting_packets,
+)
 from lanterncast.protocol.mac.fields import ITEM_BYTES, nearest, wide
 from lanterncast.protocol.mac.filters import is_new_flood, renews, take_stamp
 from lanterncast.protocol.mac.floods import push_flood
@@ -98,6 +105,8 @@ def fill_outlet(radios: Radios, row: int, frame: int, nth: int, packet: np.void)
         return 0
     packet["relay"], packet["frame"], packet["slot"] = row, nearest(wide(order["frame"]), frame), nth
     packet["layer"] = not order["lapsed"] or renews(radio["stamp"], radio["stamp_rest"], order["lapsed"])
+    if radio["is_padded"] and radio["layers"] and nth and not waiting_packets(radios, row):
+        _queue_again(radios, row)
     size = fill_packet(radios, packet)
     packet["layer"] *= packet["cover_count"] > 0
     packet["relay"] = radios.numbers[row]
@@ -114,6 +123,14 @@ def date_by_arrival(packet: np.void, delay_frames: int) -> None:
     packet["frame"] += 1 + delay_frames
     packet["order"]["lease"] = max(0, wide(packet["order"]["lease"]) - 1 - delay_frames)
     packet["slot"] = packet["nominal_ns"] = packet["clock_ns"] = 0
+
+
+@native_borrowing
+def _queue_again(radios: Radios, row: int) -> None:
+    """The newest packet of the base layer."""
+    newest = wide(radios.tracks[row, 1]["top"]) - 1
+    if newest >= 0 and holds(radios, row, 1, newest):
+        mark_unsent(radios, row, place_of(radios, 1, newest))
 
 
 @native_borrowing

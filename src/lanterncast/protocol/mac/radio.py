@@ -51,6 +51,8 @@ OUTLET = VIDEO + 1
 kind is then the layers to send, and the body is a `COUNT` of the most bytes in a frame. In an inbox the body
 counts the packets that wait for that link, if any do."""
 COUNT = Struct("<I")
+PADDED = 0x80
+"""Added to those layers, it has the outlet fill all those bytes, with copies of a base packet."""
 FLOOD_HEAD = Struct("<IHq")
 """A serial number that only rises, a position within it, and a bit for each ward that is to pass it on."""
 WARD_BITS, EVERY_WARD, ANY_WARD = 63, -1, 0xFF

@@ -95,6 +95,7 @@ RADIO = np.dtype(
         ("link_bytes", np.int64),  # that its link is said to carry in a frame
         ("frame_bytes", np.int64),  # that its order allows of those
         ("credit_bytes", np.int64),
+        ("is_padded", np.bool_),
     ],
     align=True,
 )

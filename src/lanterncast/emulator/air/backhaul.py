@@ -37,6 +37,8 @@ CARRIED = np.dtype(
     ]
 )
 """A row of the record."""
+_WAY = np.dtype([("credit_bytes", np.int64), ("arrival_frame", np.int64)])
+"""The second is that of its last packet. None overtakes another, even when the link's delay shrinks."""
 _APART = 0x5BD1E995
 """It keeps the draws for backhaul apart from those for the air."""
 
@@ -57,7 +59,7 @@ class BackhaulEnds:
         self.rows = np.full(len(channel.backhaul), -1, np.int64)
         """By such a place: the outlet's row, or -1 if that is elsewhere."""
         self.rows[self.places] = np.arange(first, len(radios.each))
-        self.credit_bytes = np.zeros(len(channel.backhaul), np.int64)
+        self.ways = np.zeros(len(channel.backhaul), _WAY)
         self.on_the_way: Octets = np.zeros(0, np.uint8)
         self._homes = np.append(-1, homes[channel.backhaul["receiver"]])
         self._districts = np.unique(self._homes[1 + self.places]).tolist()
@@ -78,9 +80,7 @@ class BackhaulEnds:
         channel, radios, records = self._channel, self._radios, self._packets.view(np.uint8)
         waiting = np.concatenate([self.on_the_way, np.frombuffer(crossing, np.uint8)])
         left = _deliver(channel, radios, inboxes, self.rows, frame, waiting, records, self._reception)
-        sent, carried = _send(
-            channel, radios, self.places, self.credit_bytes, frame, self._packets, self._carried
-        )
+        sent, carried = _send(channel, radios, self.places, self.ways, frame, self._packets, self._carried)
         out, told = np.empty(borders.most_bytes(radios, carried), np.uint8), dict[int, bytes]()
         homes = self._homes[self._packets["backhaul"][:carried]]
         for to in self._districts:
@@ -124,7 +124,7 @@ def _send(
     channel: Channel,
     radios: Radios,
     places: NDArray[np.int64],
-    credit_bytes: NDArray[np.int64],
+    ways: NDArray[np.void],
     frame: int,
     packets: NDArray[np.void],
     rows: NDArray[np.void],
@@ -134,15 +134,17 @@ def _send(
     for row, place in enumerate(places, len(radios.each) - len(places)):
         radio, edge, nth = radios.each[row], channel.backhaul[place], wide(0)
         real_bytes = min(radio["link_bytes"], edge["throttled_bytes"] or radio["link_bytes"])
-        credit_bytes[place] = min(credit_bytes[place], 0) + real_bytes
+        ways[place]["credit_bytes"] = min(ways[place]["credit_bytes"], 0) + real_bytes
         while not edge["cut"] & UNBUILT:
             packet, logged = packets[carried], rows[sent]
             size = fill_outlet(radios, row, frame, nth, packet)
             if not size:
                 break
             time_ns = frame * channel.frame_ns + nth * channel.slot_ns
-            is_dropped = edge["cut"] or credit_bytes[place] <= 0 or not channel.live[0, edge["receiver"]]
-            credit_bytes[place] -= size * (not is_dropped)
+            is_dropped = (
+                edge["cut"] or ways[place]["credit_bytes"] <= 0 or not channel.live[0, edge["receiver"]]
+            )
+            ways[place]["credit_bytes"] -= size * (not is_dropped)
             logged["lost"] = is_dropped or is_lost(
                 channel, edge, place, mix(channel.seed + time_ns) >> 1, time_ns
             )
@@ -153,10 +155,10 @@ def _send(
                 size,
             )
             logged["seq"] = radios.video[packet["covers"][0]]["true_seq"] if packet["cover_count"] else -1
-            packet["backhaul"], packet["start_ns"] = (
-                place + 1,
-                (frame + 1 + radio["delay_frames"]) * channel.frame_ns,
+            arrival = ways[place]["arrival_frame"] = max(
+                ways[place]["arrival_frame"], frame + 1 + radio["delay_frames"]
             )
-            date_by_arrival(packet, wide(radio["delay_frames"]))
+            packet["backhaul"], packet["start_ns"] = place + 1, arrival * channel.frame_ns
+            date_by_arrival(packet, wide(arrival - frame - 1))
             sent, carried, nth = sent + 1, carried + (not logged["lost"]), nth + 1
     return sent, carried

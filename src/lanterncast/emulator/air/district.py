@@ -194,7 +194,7 @@ class District:
             "aired": self._aired,
         }
         if self._backhaul:
-            own |= {"on_the_way": self._backhaul.on_the_way, "credit_bytes": self._backhaul.credit_bytes}
+            own |= {"on_the_way": self._backhaul.on_the_way, "ways": self._backhaul.ways}
         return state.state_of(self.radios) | own
 
     def restore(self, arrays: Mapping[str, NDArray[Any]]) -> None:
@@ -202,9 +202,9 @@ class District:
         self._addresses[:], self._held = arrays["addresses"], arrays["held"]
         self._rival_keys, self._aired = arrays["rival_keys"], arrays["aired"]
         if self._backhaul:
-            self._backhaul.on_the_way, self._backhaul.credit_bytes[:] = (
+            self._backhaul.on_the_way, self._backhaul.ways[:] = (
                 arrays["on_the_way"],
-                arrays["credit_bytes"],
+                arrays["ways"],
             )
         self._inboxes = new_inboxes(self.radios, self._channel.frame_ns, self._owned)
 
@@ -221,7 +221,7 @@ class District:
             outlets = self._backhaul.rows[old._backhaul.places]
             rows, links = np.append(rows, outlets), np.append(links, self.radios.first_link[outlets])
             self._backhaul.on_the_way = old._backhaul.on_the_way
-            self._backhaul.credit_bytes[: len(old._backhaul.credit_bytes)] = old._backhaul.credit_bytes
+            self._backhaul.ways[: len(old._backhaul.ways)] = old._backhaul.ways
         copy_memory(before, self.radios, links, rows)
         copy_memory(old._inboxes, self._inboxes, links)
         state.refit(self.radios, fitted)

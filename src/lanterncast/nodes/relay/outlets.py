@@ -32,7 +32,7 @@ OVERRUN_LOSS, PASSING_LOSS = 2 * USABLE_LOSS, 1 - 1.1 / HEADROOM
 BURST_FRAMES = 2
 """An overrun link carries something in nearly every frame. A longer gap is a burst or a cut."""
 PROBE_LOOKS = 4
-"""A probe that has no answer ends after so many looks."""
+"""A probe asks at each look, and ends after so many if it has no answer."""
 FIRST_HOLD_S, LONGEST_HOLD_S = 8.0, 64.0
 """Between probes. That doubles each time that a layer passes its probe, and then does not fit after all."""
 _LONG_AGO = -(1 << 40)
@@ -130,7 +130,8 @@ class Outlets:
         if outlet is None:
             return
         if kind == PROBE:
-            outlet.count_afresh(frame)
+            if not outlet.owes_answer:
+                outlet.count_afresh(frame)
             outlet.owes_answer, outlet.probed_until = True, frame + PROBE_LOOKS * self._look_frames
             return
         _, is_answer, packets, missed, frames = CARRIED_BODY.unpack(body)
@@ -159,17 +160,20 @@ class Outlets:
             self._end_probe(outlet, frame, fits=False)
         elif outlet.most < outlet.planned and not outlet.is_probing and frame >= outlet.probe_frame:
             outlet.is_probing, outlet.probe_frame = True, frame
-            self._outbox.append(item(CALL, PROBE, far, PROBE_BODY.pack(self._number)))
             self._items.clear()
+        if outlet.is_probing:
+            self._outbox.append(item(CALL, PROBE, far, PROBE_BODY.pack(self._number)))
         outlet.waited = outlet.waiting
 
     def _lower(self, outlet: _Outlet, layers: int, frame: int) -> None:
+        if max(1, layers) >= outlet.layers:
+            return
         was_in_vain = outlet.lowered_frame < outlet.raised_frame > frame - self._longest_hold
         if was_in_vain:
             outlet.hold_frames = min(2 * outlet.hold_frames, self._longest_hold)
         elif frame > outlet.lowered_frame + self._longest_hold:
             outlet.hold_frames = self._first_hold
-        outlet.most, outlet.lowered_frame, outlet.waiting = max(1, min(layers, outlet.most)), frame, 0
+        outlet.most, outlet.lowered_frame, outlet.waiting = max(1, layers), frame, 0
         self._end_probe(outlet, frame, fits=False)
 
     def _end_probe(self, outlet: _Outlet, frame: int, *, fits: bool) -> None:

@@ -8,6 +8,6 @@ lanterncast swarm --seed 19 --relays 20 --head-ends 2 --maintenance --growth --l
 
 r3 is reachable without a second of base pictures for 3.10 s, from frame 1900, which breaks promise 4.
 
-**What is known.** The head-ends are paused in turn. The figure was the same at 38143b33. The cause has not been traced, and may be F1170's.
+**Cause.** It is [F1170](bug-F1170-starvation-with-two-head-ends.md)'s. The record's pictures have gaps of about 0.5 s at four takeovers, with runs of 0.23, 0.63 and 0.30 s between them. The relay that starves is the gateway.
 
 **Test.** `test_f1171_...` in tests/simulation/test_known_breaches.py is a strict expected failure.

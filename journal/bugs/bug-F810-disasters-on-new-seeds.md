@@ -1,4 +1,4 @@
-# F810: disasters on new seeds break promise 4 (three of four are open)
+# F810: disasters on new seeds break promise 4
 
 **Found by** a model that ran `python -m benchmarks.disasters` on 9889ad5f: 100 runs with `--seed 7300000 --runs 20`, and 40 with `--radios --seed 7301000 --runs 8`. Only these four had a breach.
 
@@ -9,7 +9,7 @@
 | `mass` 7301004, `--radios` | Yes | 4.65 | 4.32 |
 | `downpour` 7301004, `--radios` | Yes | 3.68 | 3.84 |
 
-Each was traced by logging the leader's state and every relay's feeder, table and queue. The causes differ. The downpour was [F920](bug-F920-a-large-downpour-is-seen-late.md), which is fixed. The other three are open.
+Each was traced by logging the leader's state and every relay's feeder, table and queue. The causes differ. The downpour was [F920](bug-F920-a-large-downpour-is-seen-late.md), which is fixed. The other three were cured by [calling the rescue by the size of the trouble](../the-size-of-the-trouble.md), which has the figures.
 
 **`blip` 7300012.** The rebooted relay has its first stamp after 1.5 s, just as 95 relays die, and is left with no sender beside it. The leader still has not heard from half the city.
 Its first repair has no patch, and the first patch is for 17 relays and does not light this one. Each epoch waits for the one before. The third lights it, 2.9 s after the reboot, and the keyframe takes the rest.
@@ -30,6 +30,4 @@ After each, hundreds of relays say that they are dark. On the path that was trac
 | `loss` 7301007 | 2.37, 4.47 | 1.50, 4.53 |
 | `mass` 7301004 | 1.99, 4.65 | 2.71, 4.73 |
 
-**Not tried.** The leader could hold repairs while a large patch's table crosses the dark, as `Relighting` does in crowded frames.
-
-**Test.** `loss` 7301007 is an expected failure in tests/simulation/test_known_breaches.py.
+**Tests.** `loss` 7301007 and `blip` 7300012 are in tests/simulation/test_known_breaches.py.

@@ -61,7 +61,12 @@ def set_up(args: argparse.Namespace, mesh: Mesh, settings: Settings, earlier: Ne
     stayed = [place.host in hosts for place in (earlier or network).controllers]
     has_moved = (earlier or network).has_moved or 2 * sum(stayed) <= len(stayed)
     network = replace(
-        network, salt=salt, has_moved=has_moved, turnovers=turnovers, former_gateways=tuple(sorted(former))
+        network,
+        spares_masts=earlier.spares_masts if earlier and keeps_mesh else True,
+        salt=salt,
+        has_moved=has_moved,
+        turnovers=turnovers,
+        former_gateways=tuple(sorted(former)),
     )
     cables, commands = network.cables(mesh, keys), dict[str, list[str]]()
     for role in cabled_roles(cables):

@@ -70,10 +70,14 @@ def roomy_turns(mesh: Mesh) -> Turns:
     return turns
 
 
-def roomy_rescue(mesh: Mesh, rescue: Plan, most_slots: int) -> Plan:
+def roomy_rescue(mesh: Mesh, rescue: Plan, most_slots: int, spares_masts: bool) -> Plan:
     """That for the `foreseen` mesh, if it leaves nobody fewer slots."""
     turns, wider = Turns.of(rescue), foreseen(mesh)
-    if wider is not mesh and keeps_apart(wider, turns) and (roomy := rescue_plan(wider, turns, most_slots)):
+    if (
+        wider is not mesh
+        and keeps_apart(wider, turns)
+        and (roomy := rescue_plan(wider, turns, most_slots, spares_masts))
+    ):
         pairs = zip(roomy.rows, rescue.rows, strict=True)
         if all(len(_streams(new)) >= len(_streams(old)) for new, old in pairs):
             return with_room(wider, roomy)

@@ -110,7 +110,10 @@ class Conductor:
 
     async def _conduct(self) -> None:
         live = self.live
-        installation, _ = await asyncio.gather(asyncio.to_thread(install, self._mesh), self._gather_roles())
+        installation, _ = await asyncio.gather(
+            asyncio.to_thread(install, self._mesh, spares_masts=self._cluster.spares_masts),
+            self._gather_roles(),
+        )
         if self.interrupted or self.needs_sequel:
             return
         scenario = self._job.scenario

@@ -71,6 +71,7 @@ def on_this_machine(
             groups=tuple(GroupPlace(free(), LOOPBACK, host) for _ in range(max(homes) + 1)),
             settings=settings,
             secret=new_secret(),
+            spares_masts=True,
             relay_groups=tuple(homes),
             relays={site.id: RelayPlace(homes[n], ports[site.id]) for n, site in enumerate(mesh.relays)},
             page_credential=new_secret(),
@@ -137,7 +138,18 @@ def on_machines(
     relays = {name: RelayPlace(group, kept.get(name) or next(ports)) for name, group in homes.items()}
     if next(ports) > 1 << 16:
         raise UserError(f"there are too few ports above --first-port for {len(mesh.relays)} relays")
-    cluster = Cluster(front, hub, conductor, source, members, places, settings, new_secret(), relays=relays)
+    cluster = Cluster(
+        front,
+        hub,
+        conductor,
+        source,
+        members,
+        places,
+        settings,
+        new_secret(),
+        relays=relays,
+        spares_masts=earlier.spares_masts if earlier else True,
+    )
     cluster = replace(cluster, standby=next(iter(standby), None)).placed(mesh)
     return cluster if cluster.added_port(0) == added_from else replace(cluster, first_added_port=added_from)
 

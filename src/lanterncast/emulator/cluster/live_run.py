@@ -142,11 +142,11 @@ class LiveRun:
         self._first_fault: str | None = None
         self._viewer_ports = {relay: at[1] for relay, at in Ways.planned(cluster, mesh).addresses.items()}
         self._paused_servers: set[str] = set()
-        self._run_id = ""
+        self._run_id, self._spares_masts = "", cluster.spares_masts
 
     @cached_property
     def installation(self) -> Installation:
-        return install(self._mesh)
+        return install(self._mesh, spares_masts=self._spares_masts)
 
     @property
     def rescue(self) -> Plan | None:

@@ -151,7 +151,9 @@ class _DeputyConductor:
         return self._stored if self._stored.run_id == run_id else Stored(run_id)
 
     async def _keep_the_ledger(self) -> None:
-        founders = await asyncio.to_thread(lambda: install(self._mesh).packed_sites())
+        founders = await asyncio.to_thread(
+            lambda: install(self._mesh, spares_masts=self._cluster.spares_masts).packed_sites()
+        )
         hub_index, agreement, roof_supervisor = (
             self._deputy.hub_index,
             self._cluster.agreement(self._mesh),

@@ -6,6 +6,7 @@ outlast any restart, though no machine's folder changes.
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping
+from functools import partial
 
 from lanterncast.emulator.air.air_messages import Command, Cut, Grow, Loss, Rerate, Throttle
 from lanterncast.emulator.faults.installer import Installer
@@ -27,6 +28,7 @@ class Roofs:
         self.viewer_ports: dict[int, dict[int, int]] = defaultdict(dict)
         """By group and relay."""
         self._world, self._installer = world, installer
+        self._install = partial(install, spares_masts=cluster.spares_masts)
         self._groups = [cluster.group_of(relay) for relay in range(len(world.mesh.relays))]
         """The founders'."""
         self.sites: dict[int, bytes] = {}
@@ -67,7 +69,7 @@ class Roofs:
         """Returns whether any of them had yet to be given its site configuration."""
         mesh, new = self._world.mesh, [r for r in relays if r >= len(self._groups) and r not in self.sites]
         self.sites |= {
-            relay: install(mesh).site(relay, self._installer.birth_of(relay)).pack() for relay in new
+            relay: self._install(mesh).site(relay, self._installer.birth_of(relay)).pack() for relay in new
         }
         return bool(new)
 
@@ -83,7 +85,7 @@ class Roofs:
         for relay in range(len(self._world.mesh.relays), len(mesh.relays)):
             if not self.port_of(relay - len(self._groups), mesh.relays[relay].id):
                 raise UserError(f"no port is left for the viewers of relay {mesh.relays[relay].id!r}")
-        return install(self._world.mesh).admit(mesh)
+        return self._install(self._world.mesh).admit(mesh)
 
 
 def on_the_links(action: Action) -> list[Command]:

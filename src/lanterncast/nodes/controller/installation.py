@@ -113,10 +113,13 @@ class Installation:
         return structs.replace(plan, rows=tuple(rows))
 
 
-def install(mesh: Mesh, turns: Turns | None = None) -> Installation:
-    """`turns` are from a plan that may have been made elsewhere. Only the founders' count."""
+def install(mesh: Mesh, turns: Turns | None = None, *, spares_masts: bool = True) -> Installation:
+    """`turns` are from a plan that may have been made elsewhere. Only the founders' count.
+
+    A cluster's nodes must all give its `Cluster.spares_masts`.
+    """
     turns = turns and turns._replace(of_relay=turns.of_relay[: len(founding(mesh).relays)])
-    return _install(founding(mesh), turns or roomy_turns(founding(mesh))).revised(mesh)
+    return _install(founding(mesh), turns or roomy_turns(founding(mesh)), spares_masts).revised(mesh)
 
 
 @lru_cache(maxsize=4)
@@ -134,9 +137,9 @@ def _revise(founders: Installation, mesh: Mesh) -> Installation:
 
 
 @lru_cache(maxsize=4)
-def _install(mesh: Mesh, turns: Turns) -> Installation:
-    full = _found(mesh, turns, rescue_plan(mesh, turns, MOST_RESCUE_SLOTS))
-    rescue = full.rescue and roomy_rescue(mesh, full.rescue, MOST_RESCUE_SLOTS)
+def _install(mesh: Mesh, turns: Turns, spares_masts: bool) -> Installation:
+    full = _found(mesh, turns, rescue_plan(mesh, turns, MOST_RESCUE_SLOTS, spares_masts))
+    rescue = full.rescue and roomy_rescue(mesh, full.rescue, MOST_RESCUE_SLOTS, spares_masts)
     return full if rescue == full.rescue else replace(_found(mesh, turns, rescue), without_room=full)
 
 

@@ -91,7 +91,11 @@ class _Shell:
         self._cluster, self._own, self._turnover = cluster, own, turnover
         self._index, self._signing_key = index, signing_key(cluster.plan_key, mesh)
         self._controller = Controller(
-            index, len(cluster.controllers), install(mesh), cluster.run_id, cluster.settings.planned_with
+            index,
+            len(cluster.controllers),
+            install(mesh, spares_masts=cluster.spares_masts),
+            cluster.run_id,
+            cluster.settings.planned_with,
         )
         self._cables = Cables(cluster, "controller", index, self._hear)
         self._arbiter = Bystander(CONTROLLER, index, mesh.radio)

@@ -57,6 +57,8 @@ class Network(Struct, frozen=True, forbid_unknown_fields=True):
     """Whether most of its controllers were ever replaced at once."""
     turnovers: int = 0
     """How often its `run_id` has changed, which may have been back to an earlier one."""
+    spares_masts: bool = False
+    """As `Cluster.spares_masts`."""
 
     def cables(self, mesh: Mesh, keys: Keys) -> Cluster:
         """Nodes that were set up for another mesh have another `run_id`, and are refused."""
@@ -78,7 +80,12 @@ class Network(Struct, frozen=True, forbid_unknown_fields=True):
         groups = tuple(GroupPlace(NOWHERE, at.host, at.host) for at in named.values())
         cables = self.cables(mesh, keys)
         return msgspec.structs.replace(
-            cables, groups=cables.groups + groups, relays=relays, settings=self.settings, plan_key=keys.plans
+            cables,
+            groups=cables.groups + groups,
+            relays=relays,
+            settings=self.settings,
+            plan_key=keys.plans,
+            spares_masts=self.spares_masts,
         )
 
 

@@ -111,7 +111,7 @@ def issued_sites(folder: Path, network: Network) -> Iterator[SiteFile]:
 def site_files(network: Network, mesh: Mesh, keys: Keys) -> Iterator[SiteFile]:
     if mesh.backhaul:
         raise UserError(f"standalone nodes cannot use backhaul links yet, and mesh {mesh.name!r} has some")
-    late_ns, installation = lateness_ns(mesh), install(mesh)
+    late_ns, installation = lateness_ns(mesh), install(mesh, spares_masts=network.spares_masts)
     plan_key = public_key(signing_key(keys.plans, mesh))
     for relay, site in enumerate(mesh.relays):
         config = RelayConfig.of(mesh, installation.site(relay), delay_s=float(network.settings.delay_s))

@@ -130,6 +130,8 @@ class Cluster(Struct, frozen=True, forbid_unknown_fields=True):
     """With real radios, the key that guards the store. Head-ends and controllers have it, and no roof."""
     first_added_port: int = 0
     """Where those of the roofs that `apply` adds begin, if that is not above all others."""
+    spares_masts: bool = False
+    """Whether masts come first for spare rescue slots. They do not in a set-up from before 0.5.0."""
 
     @property
     def store_secret(self) -> str:
@@ -192,6 +194,7 @@ class Cluster(Struct, frozen=True, forbid_unknown_fields=True):
             len(self.controllers),
             len(self.head_ends),
             [self.group_of(relay) for relay in range(len(mesh.relays))],
+            self.spares_masts,
         )
         return hashlib.sha256(msgspec.msgpack.encode(shared)).hexdigest()[:16]
 

@@ -28,7 +28,11 @@ from lanterncast.tools.web.operator.viewer_poll import ViewerPoll
 class Page:
     def __init__(self, cluster: Cluster, mesh: Mesh, *, has_hub: bool = True) -> None:
         self._has_hub = has_hub
-        self._cluster, self._mesh, self._rescue = cluster, mesh, install(mesh).rescue
+        self._cluster, self._mesh, self._rescue = (
+            cluster,
+            mesh,
+            install(mesh, spares_masts=cluster.spares_masts).rescue,
+        )
         self._ways = Ways.planned(cluster, mesh)
         self._viewer_poll = ViewerPoll(self._ways.addresses)
         self._take: Callable[[socket.socket], Awaitable[object]] | None = None

@@ -163,7 +163,7 @@ class ReportedView:
 
     def _take_mesh(self, mesh: Mesh) -> None:
         if mesh.revisions != self._mesh.revisions:
-            self._rescue = install(mesh).rescue
+            self._rescue = install(mesh, spares_masts=self._cluster.spares_masts).rescue
         self._mesh, self.watching, self.addresses = mesh, {}, Ways.planned(self._cluster, mesh).addresses
         self.world.apply(Action("apply", mesh=mesh))
         self.world.unstarted.clear()  # No node can tell a roof that has yet to start from a dead one.

@@ -1,0 +1,50 @@
+"""Roofs that were installed before 0.5.0 keep their rescue slots, though a new set-up gives masts more."""
+
+import json
+from dataclasses import replace
+
+import pytest
+
+from lanterncast.cli.main import main
+from lanterncast.model.mesh import Layer, Radio
+from lanterncast.model.mesh_file import load_mesh, mesh_json
+from lanterncast.nodes.controller.installation import install
+from lanterncast.nodes.standalone.network import Keys, Network, load, load_site
+from lanterncast.protocol.net.config import CLUSTER_FILE, load_cluster
+from tests.simulation.test_masts_in_a_rescue import mast_city
+
+MESH = replace(
+    mast_city(Radio(frame_ms=100, slots=44, guard_us=400)), layers=(Layer(0.04, 1), Layer(0.08, 1))
+)
+RELEASED_FINGERPRINT = 8419066694655359355
+"""As 0.4.0 gave it."""
+PLACES = ["--head-end", "10.0.0.2", "--controllers", "10.0.0.3", "10.0.0.4", "10.0.0.5"]
+
+
+def set_up(tmp_path, name, is_old, *options):
+    """Twice, and in between the file `name` may lose what 0.4.0 did not write."""
+    (mesh := tmp_path / "mesh.json").write_bytes(mesh_json(MESH))
+    folder = tmp_path / "folder"
+    assert main(command := ["setup", str(mesh), "--out", str(folder), *PLACES, *options]) == 0
+    document = json.loads((folder / name).read_text())
+    if is_old:
+        del document["spares_masts"]
+    (folder / name).write_text(json.dumps(document))
+    assert main(command) == 0
+    return folder
+
+
+@pytest.mark.parametrize("is_old", [False, True])
+def test_f1036_a_networks_controllers_and_roofs_agree_on_the_slots_that_it_began_with(is_old, tmp_path):
+    folder = set_up(tmp_path, "network.json", is_old, "--interface", "radio0")
+    mesh = load_mesh(folder / "mesh.json")
+    cluster = load(folder / "network.json", Network).cluster(mesh, load(folder / "keys.json", Keys))
+    mast = load_site(folder / "sites/m.json").config.site
+    assert mast == install(mesh, spares_masts=cluster.spares_masts).site(1)
+    assert (mast.fingerprint == RELEASED_FINGERPRINT, len(mast.rescue_slots) == 1) == (is_old, is_old)
+
+
+@pytest.mark.parametrize("is_old", [False, True])
+def test_f1036_a_cluster_keeps_them_too_since_its_store_may_hold_added_roofs(is_old, tmp_path):
+    folder = set_up(tmp_path, CLUSTER_FILE, is_old, "--air", "10.0.0.1", "--relays", "10.0.0.6")
+    assert load_cluster(folder).spares_masts != is_old

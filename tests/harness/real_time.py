@@ -23,7 +23,7 @@ TIMELESS = """
     lanterncast.emulator.simulation lanterncast.planner lanterncast.tools.advice lanterncast.tools.audit
     lanterncast.record lanterncast.tools.maps lanterncast.system lanterncast.api
     lanterncast.emulator.comparison lanterncast.cli.main tests.outside.trial.simulate tests.air.virtual_city
-    tests.air.virtual_machines benchmarks.loss_sweep
+    tests.air.virtual_machines benchmarks.loss_sweep lanterncast.tools.follower
 """.split()  # noqa: SIM905
 """These use workers, read the clock or stand in for it, but a busy machine only makes them slower."""
 

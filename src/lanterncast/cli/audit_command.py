@@ -3,6 +3,7 @@
 import argparse
 import logging
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -13,6 +14,7 @@ from lanterncast.system.garbage import collect_rarely
 from lanterncast.tools.audit import Audit, Report, examine
 from lanterncast.tools.audit.report import PROMISES, as_sentence
 from lanterncast.tools.audit.run import save_report
+from lanterncast.tools.follower import Follower
 
 BREACHES_SHOWN = 20
 REPAIRS_SHOWN = 12
@@ -31,18 +33,34 @@ def run(args: argparse.Namespace) -> int:
     return audit_and_print(args.record, args.json, not_shown=NOT_SHOWN)
 
 
-def audit_and_print(directory: Path, as_json: bool, not_shown: int = 0) -> int:
+def audit_and_print(
+    directory: Path, as_json: bool, follower: Follower | None = None, not_shown: int = 0
+) -> int:
     """How every command that makes a record ends. Returns the exit code, which is 1 only for a breach.
 
     A broadcast on a slow machine has still been made, so only `audit` itself fails for what it cannot tell.
     """
-    report = examine_with_progress(directory).report
+    report = _followed(follower) or _examined(directory)
     try:
         save_report(directory, report)
     except OSError as error:
         log.warning("%s: report.json was not written: %s", directory.resolve(), error.strerror)
     _print_report(report, as_json)
     return 0 if report.all_kept else not_shown if report.ok else 1
+
+
+def _followed(follower: Follower | None) -> Report | None:
+    with progress_bar() as bar:
+        bar.add_task("Checking the end of the record", total=None)
+        answer = follower and follower.report()
+    return msgspec.json.decode(answer, type=Report) if answer else None
+
+
+def _examined(directory: Path) -> Report:
+    audit = examine_with_progress(directory)
+    with suppress(OSError):
+        audit.keep()
+    return audit.report
 
 
 def examine_with_progress(directory: Path) -> Audit:

@@ -15,6 +15,7 @@ from lanterncast.model.scenario import MAX_SECONDS, Scenario, load_scenario
 from lanterncast.protocol.net.config import LOOPBACK, Settings
 from lanterncast.system.durable import FOREVER, unsaved_from, whole_spans
 from lanterncast.system.scratch import scratch_folder
+from lanterncast.tools.follower import Follower
 
 OPEN_ENDED_CAP_MB = 1000
 
@@ -164,13 +165,13 @@ def state_dir(kept: Path | None) -> Iterator[Path]:
         yield kept.resolve()
 
 
-def audit_and_report(ending: Ending, job: Job, *, as_json: bool) -> int:
+def audit_and_report(ending: Ending, job: Job, follower: Follower | None = None, *, as_json: bool) -> int:
     """An interrupt is the proper end of an open-ended run."""
     from lanterncast.cli.audit_command import audit_and_print
 
     if not ending.counted:
         raise KeyboardInterrupt
-    if ending.record and (code := audit_and_print(ending.record, as_json)):
+    if ending.record and (code := audit_and_print(ending.record, as_json, follower)):
         return code
     return report_beside_the_audit(ending) or (130 if ending.interrupted and not job.open_ended else 0)
 

@@ -18,6 +18,7 @@ from lanterncast.nodes.hosting.roles import cabled_roles, roles_of
 from lanterncast.nodes.standalone.cabled import CabledNodes
 from lanterncast.nodes.standalone.network import is_network
 from lanterncast.protocol.net.config import MESH_FILE, load_cluster, page_credential_in
+from lanterncast.tools.follower import Follower
 
 AIR = "air"
 STATE_FOLDER = "store"
@@ -65,10 +66,16 @@ def run(args: argparse.Namespace) -> int:
     cluster = replace(cluster, page_credential=page_credential_in(args.folder))
     job = options.job_from(args, mesh, len(cluster.controllers), len(cluster.head_ends))
     job = dataclasses.replace(job, is_service=job.open_ended)
-    with closing_files_if_killed(), conduct(cluster, mesh, roles, state_dir, job) as finish:
+    with (
+        closing_files_if_killed(),
+        Follower(job.cap_bytes) as follower,
+        conduct(
+            cluster, mesh, roles, state_dir, dataclasses.replace(job, on_record=follower.follow)
+        ) as finish,
+    ):
         ending = finish()
         if not (ending.suspended and ending.counted):
-            return options.audit_and_report(ending, job, as_json=args.json)
+            return options.audit_and_report(ending, job, follower, as_json=args.json)
         _say_who_audits(ending)
         code = options.report_without_an_audit(ending)
     if args.json:

@@ -12,6 +12,7 @@ from lanterncast.cli.audit_command import examine_with_progress
 from lanterncast.model.errors import UNJUDGEABLE, UserError
 from lanterncast.record.record import RUN_MARK
 from lanterncast.tools.audit.report import Verdict, as_sentence
+from lanterncast.tools.audit.run import recall
 from lanterncast.tools.web.report import audience, sheets
 from lanterncast.tools.web.report.night import Night
 from lanterncast.tools.web.report.night_page import Chapter, gravest, night_page
@@ -48,7 +49,7 @@ def run(args: argparse.Namespace) -> int:
     chapters, left_out = [], [f"{record} no longer holds a record" for record in emptied]
     for record in records:
         try:
-            chapters.append(Chapter(str(record), examine_with_progress(record)))
+            chapters.append(Chapter(str(record), recall(record) or examine_with_progress(record)))
         except UserError as error:  # A night of restarts leaves records of runs that never began.
             left_out.append(str(error))
             if UNJUDGEABLE not in str(error) or len(left_out) == len(args.records):

@@ -24,6 +24,7 @@ from lanterncast.model.scenario import MAX_CONTROLLERS, MAX_HEAD_ENDS
 from lanterncast.nodes.hosting.roles import roles_of
 from lanterncast.protocol.net.config import MAX_GROUPS
 from lanterncast.system.durable import in_time
+from lanterncast.tools.follower import Follower
 
 _MEMORY = Path("/dev/shm")
 _FOLDER_S = 3
@@ -67,7 +68,7 @@ def run_here(args: argparse.Namespace, mesh: Mesh, job: Job, state: Path | None,
     settings = options.settings_from(args, mesh)
     if settings.record:
         in_time(partial(_check_folder_of, Path(settings.record)), _FOLDER_S)
-    with ExitStack() as record:
+    with Follower(job.cap_bytes) as follower, ExitStack() as record:
         with (
             on_this_machine(
                 mesh,
@@ -82,9 +83,11 @@ def run_here(args: argparse.Namespace, mesh: Mesh, job: Job, state: Path | None,
             _handed_over(cluster.page_credential),
             ExitStack() as ports,
         ):
-            job = dataclasses.replace(job, port_of=ports_for_added_roofs(cluster.front, ports))
+            job = dataclasses.replace(
+                job, port_of=ports_for_added_roofs(cluster.front, ports), on_record=follower.follow
+            )
             finish = record.enter_context(conduct(cluster, mesh, roles_of(cluster), state_dir, job))
-        return options.audit_and_report(finish(), job, as_json=args.json)
+        return options.audit_and_report(finish(), job, follower, as_json=args.json)
 
 
 def _check_folder_of(recording: Path) -> None:

@@ -21,6 +21,7 @@ from numpy.typing import NDArray
 from lanterncast.model.world import Action, World
 from lanterncast.record.meshes import mesh_files
 from lanterncast.record.tables import (
+    AUDITS_FILES,
     FOLDED_LOGS,
     FORGOTTEN,
     LOGS,
@@ -94,7 +95,8 @@ class HistoryCap:
         if (air_from := trimmed_before(directory)) == self._air_from:
             return
         tables = written_files(directory, "pictures", "served")
-        size = sum(map(size_of, (*tables, *(directory / name for name in LOGS))))
+        others = *(directory / name for name in LOGS), *directory.glob(f"{AUDITS_FILES}*")
+        size = sum(map(size_of, (*tables, *others)))
         if size > MOST_SHARE * self._cap_bytes:
             start = trimmed_before(directory, FORGOTTEN)
             end = max((name.last_frame for name in tables.values()), default=0)

@@ -82,8 +82,11 @@ TRIMMED_PLANS = "trimmed-before-epoch-"
 FORGOTTEN = "forgotten-before-frame-"
 """The same for the frame from which all else is kept."""
 
+AUDITS_FILES = "whole/audit-"
+"""Begins the name of each file in which the audit keeps what it has found so far."""
+
 SPARED = "whole/spared-"
-"""The same for an earlier epoch whose plan is kept too."""
+"""Begins the name of an empty file for an epoch whose plan is kept, though it is before that mark."""
 
 FILE_ROWS = 200_000
 FILE_FRAMES = 2000

@@ -30,7 +30,8 @@ _OWN_FILES = {
     "": rf"(mesh|run|report)\.json|\.(mesh|run|report)|\.?({'|'.join(map(re.escape, LOGS))})|{_MARKS}",
     "epochs": r"\d+(\.again-in-frame-\d+)?\.json",
     "meshes": r"\d+\.json",
-    "whole": rf"\.?(air|main)-\d+(\.json|-\d+({UNSAVED})?)?|run-[0-9a-f]+|spared-\d+|{BROKEN_BY}.+",
+    "whole": rf"\.?(air|main)-\d+(\.json|-\d+({UNSAVED})?)?|run-[0-9a-f]+|spared-\d+|{BROKEN_BY}.+"
+    r"|\.?audit-(report|(checked|sealed)-\d+-\d+)",
 }
 """By folder, tables aside. A name that begins with a dot is that of a file which is being written."""
 _INSIDE = "later"

@@ -30,6 +30,8 @@ class Job:
     """In place of `Cluster.added_port`, where the run chooses its own ports."""
     launched_s: float = field(default_factory=time.monotonic)
     run_id: str = field(default_factory=lambda: secrets.token_hex(8))
+    on_record: Callable[[Path], None] = lambda path: None
+    """Called with a path that will lead to each record, until the next call."""
     term: int = 0
     """Of its hub. It is 0 unless it joins a show that is running."""
 
@@ -51,6 +53,7 @@ class Job:
             continues=True,
             may_join=may_join,
             port_of=self.port_of,
+            on_record=self.on_record,
         )
 
 

@@ -92,6 +92,7 @@ def conduct(
 
         made = afterwards.enter_context(_named_in_errors(RecordPlace(job, afterwards)))
         afterwards.callback(_await_record, made, supervisor)
+        job.on_record(made.path)
         return made
 
     with ExitStack() as afterwards:

@@ -73,9 +73,9 @@ class BurstCheck:
             self._ended[links[at]].append(self._span(first, last))
         self._open = {links[at]: runs[at] for at in np.flatnonzero((runs[:, :, _LAST] >= 0).any(axis=1))}
 
-    def blocks(self) -> dict[Link, list[Span]]:
-        """Returns those so far, as if all ended here."""
-        found = {ends: list(spans) for ends, spans in self._ended.items()}
+    def take_blocks(self) -> dict[Link, list[Span]]:
+        """Hands over those that have ended since it was last asked, and the others as they stand."""
+        found, self._ended = dict(self._ended), defaultdict(list)
         for ends, runs in self._open.items():
             for first, last, _ in runs.tolist():
                 if last - first > self._longest:

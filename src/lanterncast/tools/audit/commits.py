@@ -12,14 +12,15 @@ from msgspec import ValidationError, convert, structs
 
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Link, Mesh
-from lanterncast.model.plan import LOST_EPOCHS, Ladder, Plan, ladder_of, load_plan
+from lanterncast.model.plan import LOST_EPOCHS, Ladder, Plan, ladder_of, load_plan, padded
 from lanterncast.model.reason import Reason
 from lanterncast.model.row import Row, Turn
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import control_share
 from lanterncast.record.tree import tree_link
+from lanterncast.tools.audit.chapters import Chapters
 from lanterncast.tools.audit.events import frame_of
-from lanterncast.tools.audit.extent import Extent
+from lanterncast.tools.audit.extent import Extent, Outdated, Place
 from lanterncast.tools.audit.growth import Growth
 from lanterncast.tools.audit.report import PROMISES_PROPER, Clause, Findings
 from lanterncast.tools.audit.shelf import RowShelf
@@ -68,9 +69,20 @@ def links_up(mesh: Mesh, plan: Plan, relay: int) -> list[Link]:
 
 
 class Commits:
-    def __init__(self, extent: Extent, mesh: Mesh, findings: Findings, growth: Growth) -> None:
-        self._folder, self._mesh, self._findings = extent.directory / "epochs", mesh, findings
-        self._extent = extent
+    def __init__(
+        self,
+        extent: Extent,
+        mesh: Mesh,
+        findings: Findings,
+        growth: Growth,
+        chapters: Chapters,
+        *,
+        checks_rules: bool = True,
+    ) -> None:
+        self._folder, self._mesh, self.findings = extent.directory / "epochs", mesh, findings
+        self._place, self._chapters, self._checks_rules = Place(), chapters, checks_rules
+        self.has_lost_plans = False
+        """Whether a size cap has removed any that no chapter has."""
         self.plan = lru_cache(PLANS_KEPT)(self._load)
         """The plan of a committed epoch, or None if its file is missing or damaged."""
         self._in_order = RowShelf[tuple[int, int, int, int]](len(_Commit._fields))
@@ -83,14 +95,31 @@ class Commits:
         self.cycle_frames = 1
         """The longest of any plan."""
         self._unreadable: dict[int, str] = {}
-        self._plans_from, self._judged_from = extent.plans_from, extent.start
         self._has_rescues, self.last_epoch = extent.info.version >= 3, 0
         # One rescue plan is committed again and again, and turns seldom move.
         self._broken_rules, self._growth = lru_cache(2)(broken_rules), growth
         self._turns: list[tuple[Turn, ...]] = []
         self._drains: list[tuple[int, frozenset[int]]] = [(0, frozenset())]
         """From each epoch on. Under a size cap the log says so, since the plans may go."""
-        for place, fields in extent.lines("commits.jsonl"):
+        self.read_on(extent, growth)
+
+    def read_on(self, extent: Extent, growth: Growth) -> None:
+        """Takes what has been committed since. It is of no more use if it raises."""
+        was, now = (
+            [s[1:] for s in each.stages if s.epoch <= self.last_epoch] for each in (self._growth, growth)
+        )
+        if was != now:
+            raise Outdated("a plan was checked against another mesh")
+        self._extent, self._growth, self._plans_from, self._judged_from = (
+            extent,
+            growth,
+            extent.plans_from,
+            extent.start,
+        )
+        if self._unreadable:  # They may have been written since.
+            self._unreadable.clear()
+            self.plan.cache_clear()
+        for place, fields in extent.lines("commits.jsonl", self._place):
             epoch, frame = fields.get("epoch"), frame_of(fields, place)
             if frame >= extent.whole_end:
                 break
@@ -122,6 +151,12 @@ class Commits:
         """The frame and epoch of each that is no rescue, sorted."""
         both = self._in_order, sorted(self._others.values(), key=lambda commit: (commit.frame, commit.epoch))
         return merge(*(((frame, epoch) for epoch, frame, rescue, _ in some if not rescue) for some in both))
+
+    def between(self, start: int, end: int) -> list[int]:
+        """Returns the epochs that were first seen in these frames."""
+        first, last = (bisect_left(self._in_order, frame, key=lambda row: row[1]) for frame in (start, end))
+        others = (epoch for epoch, commit in self._others.items() if start <= commit.frame < end)
+        return sorted([*(self._in_order[at][0] for at in range(first, last)), *others])
 
     def reasons(self) -> Iterator[tuple[int, Reason]]:
         """What the leader made each epoch for. Nothing is judged by it, so a damaged one is left out."""
@@ -172,7 +207,7 @@ class Commits:
             self._others[epoch] = commit
 
     def _take(self, epoch: int, frame: int) -> None:
-        add, plan = self._findings.add, self.plan(epoch)
+        add, plan = self.findings.add, self.plan(epoch)
         if len(self) and epoch <= self.last_epoch:
             add(
                 Clause.COMMIT_FALLS,
@@ -183,13 +218,13 @@ class Commits:
         follows_its_twin = epoch - 1 in self or not len(self)  # The first may be an earlier run's.
         if len(self) and epoch - self.last_epoch >= LEAP_EPOCHS and frame >= self._judged_from:
             why = f"commits leap from epoch {self.last_epoch} to {epoch}, so the store had lost some"
-            self._findings.doubt([2], why)
+            self.findings.doubt([2], why)
         may_be_twin = self._has_rescues and epoch % 2 == 0 and follows_its_twin
         is_new, is_rescue = epoch not in self, False
         if plan is None and epoch < self._plans_from:
-            is_rescue = may_be_twin
+            is_rescue, self.has_lost_plans = may_be_twin, True
         elif plan is None:
-            self._findings.doubt(PROMISES_PROPER, f"the record lacks a plan: {self._unreadable[epoch]}")
+            self.findings.doubt(PROMISES_PROPER, f"the record lacks a plan: {self._unreadable[epoch]}")
         elif not is_new:
             for path in sorted(self._folder.glob(f"{epoch}.again-*.json")):
                 add(Clause.COMMIT_CHANGES, frame, None, f"epoch {epoch} has a second plan, {path.name}")
@@ -203,13 +238,13 @@ class Commits:
 
     def _check(self, plan: Plan, epoch: int, frame: int) -> None:
         if plan.epoch != epoch:
-            self._findings.add(
+            self.findings.add(
                 Clause.COMMIT_CHANGES, frame, None, f"epochs/{epoch}.json holds epoch {plan.epoch}"
             )
         mesh = self._growth.mesh_of(epoch, None if epoch % 2 else plan)
-        for rule in self._broken_rules(mesh, structs.replace(plan, epoch=0)):
+        for rule in self._broken_rules(mesh, structs.replace(plan, epoch=0)) if self._checks_rules else ():
             clause = Clause.PLAN_RISES if " layers but receives " in rule else Clause.INVALID_PLAN
-            self._findings.add(clause, frame, None, f"in epoch {epoch}, {rule}")
+            self.findings.add(clause, frame, None, f"in epoch {epoch}, {rule}")
 
     def _measure_turns(self, plan: Plan) -> None:
         known, self._turns = self._turns, [row.turns for row in plan.rows]
@@ -222,6 +257,8 @@ class Commits:
         try:
             return load_plan(self._folder / f"{epoch}.json", self._mesh)
         except UserError as error:
+            if plan := self._chapters.plan(epoch):
+                return padded(plan, self._mesh)
             if epoch >= self._plans_from:
                 self._unreadable[epoch] = str(error)
             return None

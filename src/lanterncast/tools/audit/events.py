@@ -4,7 +4,7 @@ Nothing here depends on what was sent, so the air can be checked against it. `Hi
 """
 
 import dataclasses
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from itertools import zip_longest
 from typing import Any, NamedTuple
 
@@ -15,11 +15,11 @@ from lanterncast.model.mesh import Link, Mesh
 from lanterncast.model.resolving import resolve
 from lanterncast.model.scenario import FIELDS, MAX_CONTROLLERS, Event, applied_mesh, parse_event
 from lanterncast.model.world import Action, World
-from lanterncast.tools.audit.extent import Extent
+from lanterncast.tools.audit.extent import Extent, Outdated, Place
 from lanterncast.tools.audit.growth import Growth
 from lanterncast.tools.audit.housing import Housing
 from lanterncast.tools.audit.refusals import Refusal, take_backs
-from lanterncast.tools.audit.report import Clause, Findings
+from lanterncast.tools.audit.report import Clause
 from lanterncast.tools.audit.spans import FOREVER, Span, held_at, lasting, only_changes, spans_by_member
 from lanterncast.tools.audit.spool import Spool
 from lanterncast.tools.audit.weather import LinkLoss, Weather
@@ -44,9 +44,17 @@ class State(NamedTuple):
         return State(frozenset(world.down_relays()), frozenset(world.cut), *sets, dict(world.throttled))
 
 
+class Crash(NamedTuple):
+    """A node crashed or hung."""
+
+    clause: Clause
+    frame: int
+    what: str
+
+
 class Events:
-    def __init__(self, extent: Extent, mesh: Mesh, findings: Findings) -> None:
-        info = extent.info
+    def __init__(self, extent: Extent, mesh: Mesh, first_frames: Mapping[int, int]) -> None:
+        info, self._places = extent.info, (Place(), Place())
         self.mesh, self.usable_loss, self.head_ends = mesh, info.usable_loss, info.head_ends
         self.delay_frames = extent.delay_frames
         self._scripted, self._real = (
@@ -56,12 +64,11 @@ class Events:
         self._unordered: list[Line] = []
         self._timed: tuple[int, float] | None = None
         events = self._read(extent)
-        self.crashes = _check_causes(self._unordered, findings)
-        """The frames in which a node crashed or hung."""
-        self.growth = Growth(extent, mesh, [(f, applied_mesh(e)) for f, e in events if e.do == "apply"])
+        self._wanted = [(frame, applied_mesh(event)) for frame, event in events if event.do == "apply"]
+        self.growth = Growth(extent, mesh, self._wanted, first_frames)
         applied = self.growth.applied
-        has_refusals = any("taken_back" in fields for _, fields in self._unordered)
-        self.take_backs = take_backs(_refusals(extent, mesh) if has_refusals else (), applied)
+        self._basis = self._basis_now()
+        self.take_backs = take_backs(_refusals(extent, mesh) if self._refusals() else (), applied)
         in_doubt = [(applied[each.refused[0]][0], each.frame) for each in self.take_backs]
         self.housing = Housing(mesh, info.access_points, applied, in_doubt)
         self.controllers = max(info.controllers or 0, _controllers_needed(events, info.controllers is None))
@@ -73,6 +80,29 @@ class Events:
         self.weather = Weather(self._world)
         self.states = [(0, State.of(self._world))]
         self._carry_out(events)
+
+    def read_on(self, extent: Extent, first_frames: Mapping[int, int]) -> None:
+        """Takes what has been added to the logs since. It is of no more use if it raises."""
+        events, last = self._read(extent), self.faults[-1][0] if self.faults else 0
+        self.growth = Growth(extent, self.mesh, self._wanted, first_frames)
+        is_plain = all(frame >= last and event.do != "apply" for frame, event in events)
+        if (
+            not is_plain
+            or self._basis != self._basis_now()
+            or _controllers_needed(events, False) > self.controllers
+        ):
+            raise Outdated("an event bears on earlier ones")
+        self._carry_out(events)
+
+    def _basis_now(self) -> object:
+        """Returns all but the events that went into carrying them out."""
+        return [self.growth.ordered_by(frame) for frame, _ in self._wanted], self._refusals()
+
+    def _refusals(self) -> int:
+        return sum("taken_back" in fields for _, fields in self._unordered)
+
+    def crashes(self) -> list[Crash]:
+        return list(_crashes(self._unordered))
 
     @property
     def start_frame(self) -> int | None:
@@ -157,7 +187,7 @@ class Events:
     def _read(self, extent: Extent) -> list[tuple[int, Event]]:
         """Notes the viewers, and returns the other events in the order of their frames."""
         mesh, events, idle = self.mesh, [], World(self.mesh)
-        for line in extent.lines("events.jsonl"):
+        for line in extent.lines("events.jsonl", self._places[0]):
             if "cause" in line[1] or "taken_back" in line[1]:
                 self._unordered.append(line)
             for frame, event in _events([line], mesh, self.head_ends):
@@ -167,7 +197,7 @@ class Events:
                     _note_viewers(self._scripted, frame, resolve(idle, event))
                 else:
                     events.append((frame, event))
-        for frame, event in _events(extent.lines("viewers.jsonl"), mesh, do="viewers"):
+        for frame, event in _events(extent.lines("viewers.jsonl", self._places[1]), mesh, do="viewers"):
             _note_viewers(self._real, frame, resolve(idle, event))
         return sorted(events, key=lambda entry: entry[0])
 
@@ -209,9 +239,7 @@ def frame_of(fields: dict[str, Any], place: str, key: str = "frame") -> int:
     return frame
 
 
-def _check_causes(lines: Iterable[Line], findings: Findings) -> set[int]:
-    """Returns the frames in which a node crashed or hung."""
-    frames = set()
+def _crashes(lines: Iterable[Line]) -> Iterator[Crash]:
     for place, fields in lines:
         if (cause := fields.get("cause")) in ("crash", "stall"):
             nodes = [f"relay {name}" for name in fields.get("relays") or ()]
@@ -219,9 +247,7 @@ def _check_causes(lines: Iterable[Line], findings: Findings) -> set[int]:
             nodes += ["the head-end"] if fields.get("head_end") else []
             who = ", ".join(nodes[:3]) + (f" and {len(nodes) - 3} more" if len(nodes) > 3 else "")
             clause, verb = (Clause.CRASH, "crashed") if cause == "crash" else (Clause.HANG, "hung")
-            findings.add(clause, frame_of(fields, place), None, f"{who or 'a process'} {verb}")
-            frames.add(frame_of(fields, place))
-    return frames
+            yield Crash(clause, frame_of(fields, place), f"{who or 'a process'} {verb}")
 
 
 def _events(

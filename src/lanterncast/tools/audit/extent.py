@@ -5,12 +5,13 @@ of them, by as long as a relay may take to report a break, so that a missing row
 """
 
 import os
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from msgspec import DecodeError, Struct, json
+from msgspec import DecodeError, Struct, json, structs
 
 from lanterncast.model.errors import UNJUDGEABLE, UserError
 from lanterncast.model.files import decode_json, read_text
@@ -32,6 +33,7 @@ from lanterncast.tools.audit.tables import TableReader
 AIR_TABLES = ("sent", "lost", "backhaul")
 OPTIONAL_LOGS = ("viewers.jsonl", "pacing.jsonl", "sources.jsonl")
 TAIL_BYTES = 4096
+_NEWS = ("first_frame", "last_frame", "wall_zero", "mesh_epochs", "mesh_sizes", "backhaul_sizes", "method")
 _OBJECT = dict[str, Any]
 SLACK_S = 2 * LATE_S
 """How far from its own frame a row can bear on a verdict, since a break is noticed late and dated back."""
@@ -50,8 +52,25 @@ class _Framed(Struct):
     frame: int
 
 
+@dataclass
+class Place:
+    """In a log that grows."""
+
+    offset: int = 0
+    number: int = 1
+    before: bytes = b""
+    """The line that ends there."""
+
+
+class Outdated(Exception):
+    """The record has changed by more than growing, so what has been read of it must be read anew."""
+
+
 class Extent:
-    def __init__(self, directory: Path, radio: Radio) -> None:
+    def __init__(
+        self, directory: Path, radio: Radio, checked: Sequence[Span] = (), earlier: "Extent | None" = None
+    ) -> None:
+        """The air has been `checked` already in some spans. `earlier` is from when the record was shorter."""
         self.directory = directory
         if (runs := len(list(directory.glob(f"{RUN_MARK}*")))) > 1:
             cause = "as a copy does that is brought up to date without deleting"
@@ -70,7 +89,10 @@ class Extent:
             self.info.last_frame is None and (self.info.mode or (self.notes and not main))
         )
         self.finished &= self.info.left_at == FOREVER
-        self.tables = {name: TableReader(directory, name, not self.finished) for name in SCHEMAS}
+        ends, known = stated_ends(directory), earlier.tables if earlier else {}
+        self.tables: dict[Table, TableReader] = {
+            name: TableReader(directory, name, not self.finished, known.get(name)) for name in SCHEMAS
+        }
         self.packets = [self.tables["sent"], self.tables["backhaul"]]
         self.sent_end = sent_end = max(table.end for table in self.packets)
         pictures = self.tables["pictures"]
@@ -89,7 +111,6 @@ class Extent:
         self._follow_the_cap()
         self._capped = self.trimmed_before, self.start
         self.trimmed_before, self.start = (max(frame, self.info.joined_at) for frame in self._capped)
-        ends = stated_ends(directory)
         missing: dict[str, list[Span]] = {name: self._missing(name, ends) for name in SCHEMAS}
         short = dict(self._short_parts(ends))
         self.doubts = list(self._unsaved())
@@ -141,9 +162,15 @@ class Extent:
             min(horizon, self.end + radio.frames(LINGER_S - ROWS_LATE_S)) if is_whole else self.end
         )
         """An interrupt leaves the last frames that viewers had uncounted, but they are on record."""
-        air, judged = subtract(air, self._lacks["sent"]), [(self.trimmed_before, self.end)]
+        air = subtract(air, self._lacks["sent"])
         self.air = intersect(air, [(self.trimmed_before, horizon)])
         """The spans in which `sent` is whole."""
+        removed = subtract(intersect(air, [(self.info.joined_at, self.trimmed_before)]), checked)
+        self.unchecked_before = (
+            max([self.info.joined_at, *(end for _, end in removed)]) if checked else self.trimmed_before
+        )
+        """The end of what a size cap took before it had been checked."""
+        judged = [(self.unchecked_before, self.end)]
         self._unsent = subtract(judged, air)
         self.gaps = union(self._unsent + intersect(judged, self._lacks["lost"]))
         """Where `sent` or `lost` is not whole, apart from what a size cap took."""
@@ -155,6 +182,17 @@ class Extent:
         spans = ", ".join(f"{start} to {end - 1}" for start, end in self.gaps)
         return f"the record lacks the transmissions or losses of frames {spans}"
 
+    @property
+    def settings(self) -> dict[str, Any]:
+        """What run.json says, less what it adds as a run goes on."""
+        return {name: value for name, value in structs.asdict(self.info).items() if name not in _NEWS}
+
+    @property
+    def plans_note(self) -> str:
+        were = "they were not checked, and " * bool(self.unchecked_before)
+        costs = "what failures cost while they ran is less exact"
+        return f"it also removed the plans before epoch {self.plans_from}: {were}{costs}"
+
     def lacking(self, *names: str) -> list[Span]:
         """The frames on which rows that these parts have lost could bear.
 
@@ -165,28 +203,35 @@ class Extent:
     @property
     def without_losses(self) -> list[Span]:
         """Where the record cannot show that bursts had blocked a link."""
-        return self._widened([(0, self.trimmed_before), *self.gaps])
+        return self._widened([(0, max(self.unchecked_before, self.start)), *self.gaps])
 
     def _widened(self, spans: Iterable[Span]) -> list[Span]:
         return union((max(a - self._slack, 0), min(b + self._slack, FOREVER)) for a, b in spans if a < b)
 
-    def lines(self, name: str) -> Iterator[tuple[str, dict[str, Any]]]:
-        """The objects in a JSON Lines file, up to where it is torn if it may be."""
-        path = self.directory / name
+    def lines(self, name: str, place: Place | None = None) -> Iterator[tuple[str, dict[str, Any]]]:
+        """The objects in a JSON Lines file, up to where it is torn if it may be.
+
+        It begins at `place`, and moves that past each line when the next is asked for.
+        """
+        path, place = self.directory / name, place or Place()
         if name != "commits.jsonl" and not path.exists():
             return
         prefix = f"{path}, line "
-        for number, line in enumerate(_lines_of(path), start=1):
+        for line in _lines_of(path, place):
             if text := line.decode(errors="replace").removeprefix("\ufeff").strip():
-                place = f"{prefix}{number}"
+                where = f"{prefix}{place.number}"
                 try:
-                    yield place, decode_json(text, _OBJECT, place)
+                    yield where, decode_json(text, _OBJECT, where)
                 except UserError:
                     if name in OPTIONAL_LOGS:
-                        self.notes.append(f"{name} is damaged at line {number}, and was read only that far")
+                        self.notes.append(
+                            f"{name} is damaged at line {place.number}, and was read only that far"
+                        )
                     elif self.finished or (line.endswith(b"\n") and b"\0" not in line):
                         raise
                     return
+            place.offset, place.before = place.offset + len(line), line
+            place.number += line.endswith(b"\n")
 
     def _read_info(self) -> RunInfo | None:
         path = self.directory / "run.json"
@@ -265,14 +310,13 @@ class Extent:
             yield f"the show was running already, and this record has nothing before frame {joined_at}"
         if self.info.left_at < FOREVER:
             yield f"the air's machine was lost in frame {self.info.left_at}, and the show went on without it"
-        if self.trimmed_before > joined_at:
-            before = f"before frame {self.trimmed_before}"
+        if self.trimmed_before > self.unchecked_before:
+            yield f"a size cap removed checked transmissions before frame {self.trimmed_before}"
+        if self.unchecked_before > joined_at:
+            before = f"before frame {self.unchecked_before}"
             yield f"a size cap removed transmissions {before}: until then {unchecked}"
         if self.plans_from:
-            yield (
-                f"it also removed the plans before epoch {self.plans_from}: they were not checked, and what"
-                " failures cost while they ran is less exact"
-            )
+            yield self.plans_note
         if self.start > joined_at:
             left = "failures" + " and long outages" * self.info.keeps_outages
             yield f"and it removed all but the {left} before frame {self.start}, so the figures begin there"
@@ -288,9 +332,12 @@ def _last_frame(path: Path) -> int:
     return -1
 
 
-def _lines_of(path: Path) -> Iterator[bytes]:
+def _lines_of(path: Path, place: Place) -> Iterator[bytes]:
     try:
         with path.open("rb") as file:
+            file.seek(place.offset - len(place.before))
+            if file.read(len(place.before)) != place.before:
+                raise Outdated(f"{path} has been shortened")
             yield from file
     except OSError as error:
         raise UserError(f"{path}: {error.strerror}") from error

@@ -7,7 +7,7 @@ A backhaul link's new capacity, loss and delay hold from the `apply` itself.
 
 import dataclasses
 from bisect import bisect_right
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -43,9 +43,11 @@ class Stage(NamedTuple):
 
 
 class Growth:
-    def __init__(self, extent: Extent, mesh: Mesh, wanted: Sequence[tuple[int, Mesh]]) -> None:
-        """`wanted` has the frame and the document of each `apply`."""
-        info, self._mesh = extent.info, mesh
+    def __init__(
+        self, extent: Extent, mesh: Mesh, wanted: Sequence[tuple[int, Mesh]], first_frames: Mapping[int, int]
+    ) -> None:
+        """`wanted` has the frame and the document of each `apply`. Some epochs' `first_frames` are known."""
+        info, self._mesh, self._first_frames = extent.info, mesh, first_frames
         self.at_launch = size = Size(len(mesh.relays[: info.relays]), len(mesh.links[: info.links]))
         self.applied: list[tuple[int, Mesh]] = []
         """The same, with the positions of mesh.json."""
@@ -82,6 +84,10 @@ class Growth:
             # A size cap may have taken a mesh's own line.
             while isinstance(epoch, int) and isinstance(seen, int) and awaited and awaited[0] <= epoch:
                 self._note_commit(extent, awaited.pop(0), seen)
+
+    def first_frames(self, end: int) -> dict[int, int]:
+        """Returns those of the stages before this frame, by their epochs."""
+        return {stage.epoch: stage.frame for stage in self.stages[1:] if stage.frame < end}
 
     def ordered_by(self, frame: int) -> Size:
         return self._ordered[bisect_right(self._ordered, frame, key=lambda each: each[0]) - 1][1]
@@ -157,7 +163,7 @@ class Growth:
             )
         backhaul = _with(self._mesh.backhaul[: dict(extent.info.backhaul_sizes).get(epoch, 0)], backhaul)
         if size > last.size or (unplugged, backhaul) != (last.unplugged, last.backhaul):
-            first = _first_frame(extent, epoch, frame)
+            first = self._first_frames.get(epoch) or _first_frame(extent, epoch, frame)
             self.stages.append(Stage(first, epoch, max(size, last.size), unplugged, backhaul))
 
     def _unplugged_by(self, epoch: int, frame: int, before: frozenset[int]) -> frozenset[int]:

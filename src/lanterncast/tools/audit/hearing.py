@@ -50,8 +50,9 @@ def deafness(evidence: Evidence) -> list[tuple[int, int, Deaf]]:
 
 
 class Hearing:
-    def __init__(self, evidence: Evidence, from_frame: int) -> None:
+    def __init__(self, evidence: Evidence, from_frame: int, findings: Findings) -> None:
         self._mesh = mesh = evidence.mesh
+        self._findings = findings
         self._keep_frames = mesh.radio.frames(KEEP_S) + evidence.extent.delay_frames
         self._takes_time = evidence.extent.info.version >= 2
         """Then it is also a breach to send a packet sooner than a radio could."""
@@ -74,9 +75,9 @@ class Hearing:
         self._without_pictures, self._deafness = evidence.extent.lacking("pictures"), deafness(evidence)
         self._cabled_spans = evidence.events.growth.cabled_spans()
 
-    def check(self, sent: Sent, losses: Losses, carried: Ints, findings: Findings) -> None:
+    def check(self, sent: Sent, losses: Losses, carried: Ints) -> None:
         """`carried` has a line for each packet that backhaul delivered: when it came, and its row."""
-        is_video = self._is_video(sent, findings)
+        is_video = self._is_video(sent)
         places, keys, last_sent = _distinct(sent.layer, sent.seq, sent.frame, is_video)
         coded = np.flatnonzero(is_video & (sent.seq_from >= 0))
         lengths = sent.seq[coded] - sent.seq_from[coded]
@@ -97,12 +98,10 @@ class Hearing:
             sent, np.flatnonzero(is_video & self.gateway[sent.relay]), (first, last), xors, verdicts
         )
         self._unrecorded.note_hearers(self.keys, self.holdings.heard)
-        self._report(
-            sent, findings, Clause.UNHEARD, np.flatnonzero(verdicts == UNHEARD), "it had not heard it"
-        )
+        self._report(sent, Clause.UNHEARD, np.flatnonzero(verdicts == UNHEARD), "it had not heard it")
         if self._takes_time:
             too_soon = np.flatnonzero(verdicts == TOO_SOON)
-            self._report(sent, findings, Clause.TOO_SOON, too_soon, "it had only just got it")
+            self._report(sent, Clause.TOO_SOON, too_soon, "it had only just got it")
 
     def is_open(self, sender: Ints, hearer: Ints, frame: Ints) -> NDArray[np.bool_]:
         """Whether each of these packets on backhaul, in order, had an uncut link to a live end."""
@@ -207,26 +206,26 @@ class Hearing:
         made = self._footage.existed(key, frame)
         for start, _ in self._without_pictures:
             made |= (frame >= start) & ~self._footage.existed(key, np.full(len(key), FOREVER))
-        made[~made] = self._unrecorded.may_hold(key[~made], frame[~made])
+        made[~made] = self._unrecorded.may_hold(key[~made], frame[~made], self._findings)
         return made
 
-    def _is_video(self, sent: Sent, findings: Findings) -> NDArray[np.bool_]:
+    def _is_video(self, sent: Sent) -> NDArray[np.bool_]:
         """Whether each row has video, and could be what it says."""
         is_video = (sent.seq >= 0) & (sent.layer > 0)
         coded = np.flatnonzero(is_video & (sent.seq_from >= 0))
         lengths = sent.seq[coded] - sent.seq_from[coded]
         odd = coded[(lengths < 0) | (lengths >= MAX_BLOCK)]
-        self._report(sent, findings, Clause.IMPOSSIBLE_ROW, odd, f"a block is 1 to {MAX_BLOCK} packets")
+        self._report(sent, Clause.IMPOSSIBLE_ROW, odd, f"a block is 1 to {MAX_BLOCK} packets")
         rows = np.flatnonzero(sent.covers >= 0)
         false = rows[
             false_xors(sent.layer[rows], sent.seq[rows], sent.seq_from[rows], sent.xors[sent.covers[rows]])
         ]
         why = f"an XOR covers 2 to {MAX_COVERS} packets, and is listed under the last of its highest layer"
-        self._report(sent, findings, Clause.IMPOSSIBLE_ROW, false, why)
+        self._report(sent, Clause.IMPOSSIBLE_ROW, false, why)
         is_video[odd] = is_video[false] = False
         return is_video
 
-    def _report(self, sent: Sent, findings: Findings, clause: Clause, rows: Ints, why: str) -> None:
+    def _report(self, sent: Sent, clause: Clause, rows: Ints, why: str) -> None:
         def what(row: int) -> str:
             block = f"a code over seq {sent.seq_from[row]} to " if sent.seq_from[row] >= 0 else ""
             block = "an XOR with " if sent.covers[row] >= 0 else block
@@ -239,7 +238,7 @@ class Hearing:
                 f" but {'the head-end had not made it' if cabled else why}"
             )
 
-        sent.report(findings, clause, rows, what)
+        sent.report(self._findings, clause, rows, what)
 
     def _follow(self, keys: Ints, frame: int) -> None:
         """Makes room for these packets and the next, and forgets those that have long been off the air."""

@@ -119,13 +119,14 @@ class History:
 
     def by_own_fault(self) -> list[Span]:
         """When a head-end, controller or gateway was down because it had crashed or hung."""
+        crashes = {crash.frame for crash in self.events.crashes()}
         return union(
             (
                 frame,
                 next((at for at, now in self.situations if at > frame and now.runs(action, roots)), FOREVER),
             )
             for frame, action in self.faults
-            if frame in self.events.crashes and action.do in ("kill", "pause")
+            if frame in crashes and action.do in ("kill", "pause")
             if (roots := set(action.relays) & set(self.mesh.gateways))
             or action.controllers
             or action.head_ends

@@ -5,7 +5,7 @@ from operator import itemgetter
 
 from lanterncast.tools.audit.history import History
 from lanterncast.tools.audit.report import Clause, Findings
-from lanterncast.tools.audit.schedule import Suspects
+from lanterncast.tools.audit.schedule import Suspects, rows_of
 from lanterncast.tools.audit.spans import Span, covers
 
 _FRAME = itemgetter(0)
@@ -13,9 +13,9 @@ _FRAME = itemgetter(0)
 
 def check_lags(suspects: Suspects, history: History, settled: list[Span], findings: Findings) -> None:
     """A relay that has lately been unreachable may lag."""
-    rises = groupby(suspects.rises, _FRAME)
+    rises = groupby(rows_of(suspects.rises, 5), _FRAME)
     risen_in, risen = next(rises, (None, iter(())))
-    for frame, together in groupby(suspects.lags, _FRAME):
+    for frame, together in groupby(rows_of(suspects.lags, 4), _FRAME):
         lags = list(together) if covers(settled, frame) else []
         away = {relay for _, relay, _, _ in lags if history.is_returning(relay, frame)}
         lags = [lag for lag in lags if lag[1] not in away]

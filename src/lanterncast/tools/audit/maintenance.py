@@ -1,7 +1,7 @@
 """What the operator's orders promise: a drained relay sends no video, and no order costs a base picture."""
 
 import dataclasses
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from functools import lru_cache
 
 from lanterncast.model.alteration import differences
@@ -15,7 +15,7 @@ from lanterncast.tools.audit.history import History
 from lanterncast.tools.audit.outages import MAX_OUTAGE_S
 from lanterncast.tools.audit.paths import Paths
 from lanterncast.tools.audit.report import Clause, Drain, Findings
-from lanterncast.tools.audit.shelf import RowShelf, Running, running_in
+from lanterncast.tools.audit.shelf import Running, running_in
 from lanterncast.tools.audit.shortfalls import FAILING
 from lanterncast.tools.audit.spans import (
     FOREVER,
@@ -43,7 +43,7 @@ class Maintenance:
         """When a new plan could be committed and started."""
         self.no_disks = without_disks(extent, history)
 
-    def check_silence(self, packets: RowShelf[tuple[int, int, int]], unknown: list[Span]) -> None:
+    def check_silence(self, packets: Iterable[tuple[int, ...]], unknown: list[Span]) -> None:
         """Takes the frame, relay and epoch of each video packet from a drained relay.
 
         A drain has 3 s to take hold, once there is a majority. It holds at once in a plan that marks it, and

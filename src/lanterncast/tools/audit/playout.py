@@ -75,6 +75,16 @@ class Playout:
         self.courses = np.array([course for courses in own for course in courses], np.int64)
         self._first = np.cumsum([0, *map(len, own)])
 
+    def first_courses(self) -> Ints:
+        """Returns the position of each relay's first course."""
+        return self._first[:-1]
+
+    def before(self, frame: int) -> bytes:
+        """Returns all that it says of the frames before this one."""
+        courses = self.courses[self.courses[:, START] < frame]
+        courses[:, UNTIL] = courses[:, UNTIL].clip(max=frame)
+        return courses.tobytes()
+
     def life(self, relay: int, frame: int) -> tuple[int, int]:
         """The first course of the life that a relay had in this frame, and the one after its last."""
         first, courses = int(self._first[relay]), self._courses_of(relay)

@@ -4,45 +4,35 @@ Threads read the next window and search this one for collisions and bursts. No o
 the report does not depend on their timing.
 """
 
+from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from heapq import merge
 from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
+from msgspec import msgpack
 
-from lanterncast.model.mesh import Link
 from lanterncast.tools.audit.backhaul import BackhaulCheck
 from lanterncast.tools.audit.bursts import BurstCheck
+from lanterncast.tools.audit.chapters import Chapter, Outline, Watched, packed
 from lanterncast.tools.audit.collisions import CollisionCheck
 from lanterncast.tools.audit.decoding import Chains, Decoding
 from lanterncast.tools.audit.evidence import Evidence
 from lanterncast.tools.audit.hearing import Hearing
 from lanterncast.tools.audit.report import Findings
 from lanterncast.tools.audit.schedule import ScheduleCheck, Suspects
-from lanterncast.tools.audit.shelf import Running
-from lanterncast.tools.audit.spans import Span, covers
+from lanterncast.tools.audit.spans import FOREVER, Span, union
 from lanterncast.tools.audit.tables import Rows, windows
-from lanterncast.tools.audit.viewing import Viewed, Viewing
+from lanterncast.tools.audit.viewing import Viewing
 from lanterncast.tools.audit.window import ON_AIR, Losses, Sent, in_order, with_backhaul, with_losses
+
+WARM_UP_S = 30
+"""It is more than a packet is followed for, a keyframe and the longest delay together."""
 
 Progress = Callable[[float], None]
 """Told the share of the air's record that has been checked."""
-
-
-class Aired(NamedTuple):
-    """All that a `Replay` has found."""
-
-    findings: Findings
-    transmissions: int
-    running: Running
-    chains: list[Chains | Viewed]
-    delay_frames: int | None
-    """Encoder to relay, for the slowest picture served in the counted span."""
-    blocks: dict[Link, list[Span]]
-    suspects: Suspects
 
 
 class _Window(NamedTuple):
@@ -56,34 +46,115 @@ class _Window(NamedTuple):
 
 
 class Replay:
+    """It goes on from the evidence's chapters, whose end it plays again to learn what relays held."""
+
     def __init__(self, evidence: Evidence) -> None:
         self._evidence, self._mesh = evidence, evidence.mesh
         self._findings, self._transmissions = Findings(self._mesh), 0
         self._schedule = ScheduleCheck(evidence, self._findings)
         self._collisions = CollisionCheck(evidence.events.growth.mesh_in(0), self._findings)
         self._bursts, self._backhaul = BurstCheck(self._mesh), BackhaulCheck(self._mesh)
+        self._chapter_start = evidence.chapters.end
+        self.position = max(self._chapter_start - self._mesh.radio.frames(WARM_UP_S), 0)
+        """The air has been played up to this frame."""
+        for step in (
+            step for chapter in evidence.chapters for step in chapter.running if step[0] < self.position
+        ):
+            self._schedule.running.append(step)
+        self._pass: tuple[int, Hearing, Decoding | Viewing] | None = None
+        """The first frame of the span of the air that it is in, and what follows that."""
+        self._watched: list[Watched] = []
+        self.spans: list[Span] = []
+        """Those that it has played for the next chapter."""
+        self.decoded: list[tuple[Span, Chains, int | None]] = []
+        """In a record with no delay, which has no chapters: each span, its chains and its slowest picture."""
 
-    def play(self, progress: Progress) -> Aired:
-        evidence, extent, chains, delays = self._evidence, self._evidence.extent, list[Chains | Viewed](), []
-        counted, first = evidence.counted(evidence.first_frame()), extent.trimmed_before
+    @property
+    def unknown_epochs(self) -> set[int]:
+        return self._schedule.unknown_epochs
+
+    def take(self, evidence: Evidence) -> None:
+        """Goes on with that of a longer record, which must say the same of the frames so far."""
+        unrecorded, self._evidence = self._evidence.unrecorded, evidence
+        evidence.unrecorded.keys, evidence.unrecorded.last_had = unrecorded.keys, unrecorded.last_had
+        self._schedule.take(evidence)
+        if self._pass and isinstance(viewing := self._pass[2], Viewing):
+            self._pass[1].take(evidence)
+            viewing.take(evidence)
+
+    def play(self, progress: Progress = lambda _: None, until: int = FOREVER) -> None:
+        """It stops at the end of the last window that is over by `until`."""
+        extent, first = self._evidence.extent, self.position
         for start, end in extent.air:
-            hearing = Hearing(evidence, start)
-            decoding = (
-                Viewing(evidence.footage, hearing, evidence.claims, evidence.playout, counted, start)
-                if evidence.playout
-                else Decoding(evidence.footage, hearing, evidence.claims, counted, start)
-            )
-            for frame in self._play(list(windows(extent.packets, start, end)), hearing, decoding):
+            if self._pass and start > self.position:
+                self._end_pass()
+            if end <= self.position or start >= until:
+                continue
+            if not self._pass:
+                self._begin_pass(max(start, self.position))
+            assert self._pass
+            spans = list(windows(extent.packets, self.position, end))
+            for frame in self._play(
+                spans if end <= until else [s for s in spans[:-1] if s[1] <= until], *self._pass[1:]
+            ):
+                self._move_to(frame)
                 progress((frame - first) / (extent.sent_end - first))
-            chains.append(decoding.finish(end))
-            delays += [] if decoding.delay_frames is None else [decoding.delay_frames]
-        unseen = (step for step in evidence.commits.planned() if not covers(extent.air, step[0]))
-        running, newest = Running(2), None
-        for frame, epoch in merge(unseen, self._schedule.running):
-            if newest is None or epoch > newest:
-                running.append((frame, newest := epoch))
-        found = running, chains, max(delays, default=None), self._bursts.blocks(), self._schedule.suspects
-        return Aired(self._findings, self._transmissions, *found)
+            if end <= until:
+                self._move_to(end)
+                self._end_pass()
+
+    def chapter(self, *, with_plans: bool = False) -> Chapter:
+        """Hands over all that it has found since the last."""
+        evidence, start, end = self._evidence, self._chapter_start, max(self.position, self._chapter_start)
+        if self._pass and isinstance(viewing := self._pass[2], Viewing):
+            self._watched.append(viewing.watched(self.position))
+        epochs, running = evidence.commits.between(start, end) if with_plans else [], self._schedule.running
+        first_frames = evidence.events.growth.first_frames(end)
+        suspects, self._schedule.suspects = self._schedule.suspects, Suspects.none()
+        chapter = Chapter(
+            Outline(start, end, self.spans, first_frames, (epochs[0], epochs[-1] + 1) if epochs else (0, 0)),
+            self._findings.found(),
+            self._transmissions,
+            [running[at] for at in range(bisect_left(running, (start,)), len(running))],
+            self._watched,
+            self._bursts.take_blocks(),
+            packed(suspects.lags),
+            packed(suspects.rises),
+            packed(suspects.drained),
+            {frame: packed(had) for frame, had in evidence.unrecorded.last_had.items()},
+            {epoch: msgpack.encode(plan) for epoch in epochs if (plan := evidence.commits.plan(epoch))},
+        )
+        self._findings.clear()
+        self._chapter_start, self._transmissions, self._watched, self.spans = end, 0, [], []
+        return chapter
+
+    def _begin_pass(self, start: int) -> None:
+        evidence = self._evidence
+        if self.position < self._chapter_start <= start:
+            self.chapter()
+        hearing, self.position = Hearing(evidence, start, self._findings), start
+        if evidence.playout:
+            self._pass = start, hearing, Viewing(evidence, hearing, start)
+        else:
+            counted = evidence.counted(evidence.first_frame())
+            self._pass = start, hearing, Decoding(evidence.footage, hearing, evidence.claims, counted, start)
+
+    def _move_to(self, frame: int) -> None:
+        before, self.position = self.position, frame
+        if before < self._chapter_start == frame:
+            self.chapter()  # The last has all this already.
+        elif frame > self._chapter_start:
+            self.spans = union([*self.spans, (max(before, self._chapter_start), frame)])
+
+    def _end_pass(self) -> None:
+        assert self._pass
+        (start, _, decoding), self._pass = self._pass, None
+        if isinstance(decoding, Decoding):
+            self.decoded.append(
+                ((start, self.position), decoding.finish(self.position), decoding.delay_frames)
+            )
+        elif self.position > self._chapter_start:
+            self._watched.append(decoding.watched(self.position))
 
     def _play(self, spans: list[Span], hearing: Hearing, decoding: Decoding | Viewing) -> Iterator[int]:
         """Gives the end of each window. One also ends wherever relays are killed, or the mesh changes."""
@@ -93,7 +164,12 @@ class Replay:
         for relay, frames in enumerate(evidence.claims.kills) if evidence.playout else ():
             for frame in frames:
                 kills[frame].append(relay)
-        changes = (*kills, *(stage.frame for stage in events.growth.stages), *events.rerated_frames())
+        changes = (
+            self._chapter_start,
+            *kills,
+            *(stage.frame for stage in events.growth.stages),
+            *events.rerated_frames(),
+        )
         edges = sorted(
             {*(f for f in changes if spans[0][0] < f < spans[-1][1]), *(f for span in spans for f in span)}
         )
@@ -110,14 +186,14 @@ class Replay:
                 window = reading.result()
                 reading = read(at + 1) if end < edges[-1] else reading
                 self._transmissions += window.rows
-                self._findings.take(window.findings)
+                self._findings.take(window.findings.found())
                 if len((sent := window.sent).frame):
                     self._collisions.take_mesh(events.growth.mesh_in(start))
                     colliding = threads.submit(self._check_receptions, window, hearing)
                     decoding.advance(sent.frame[0])
                     self._schedule.check(sent)
                     carried = self._backhaul.check(sent, hearing, evidence, self._findings)
-                    hearing.check(sent, window.losses, carried, self._findings)
+                    hearing.check(sent, window.losses, carried)
                     decoding.advance(end)
                     colliding.result()
                 yield end

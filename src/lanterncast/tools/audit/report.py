@@ -1,6 +1,7 @@
 """What an audit finds: breaches, and the figures of report.json."""
 
 import math
+import sys
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from enum import Enum
@@ -95,11 +96,27 @@ class NotJudged(Struct, frozen=True):
         )
 
 
+class Found(Struct):
+    """Breaches and doubts, as a file keeps them."""
+
+    counts: dict[str, int] = {}
+    examples: list[Breach] = []
+    doubts: dict[int, str] = {}
+
+    def then(self, later: "Found") -> "Found":
+        examples, described = [], Counter[str]()
+        for breach in (*self.examples, *later.examples):
+            described[breach.clause] += 1
+            examples += [breach] * (described[breach.clause] <= EXAMPLES_PER_CLAUSE)
+        return Found(dict(Counter(self.counts) + Counter(later.counts)), examples, later.doubts | self.doubts)
+
+
 class Findings:
     """Counts every breach, and keeps the first few of each clause."""
 
-    def __init__(self, mesh: Mesh) -> None:
-        self._mesh = mesh
+    def __init__(self, mesh: Mesh, frames: tuple[float, float] = (-math.inf, math.inf)) -> None:
+        """It passes over a breach that is added outside these `frames`, since another has judged that."""
+        self._mesh, self.frames = mesh, frames
         self._examples: dict[Clause, list[Breach]] = {clause: [] for clause in Clause}
         self.counts: Counter[Clause] = Counter()
         self._doubts: dict[int, str] = {}
@@ -128,6 +145,8 @@ class Findings:
         return "; ".join(dict.fromkeys(why for _, why in sorted(self._doubts.items()))) or None
 
     def add(self, clause: Clause, frame: int | None, relay: int | None, what: str) -> None:
+        if not self.frames[0] <= (sys.maxsize if frame is None else frame) < self.frames[1]:
+            return
         self.counts[clause] += 1
         if self.room(clause):
             name = None if relay is None else self._mesh.relays[relay].id
@@ -136,12 +155,21 @@ class Findings:
                 Breach(promise, label, frame if frame is None else int(frame), name, what)
             )
 
-    def take(self, later: "Findings") -> None:
+    def found(self) -> Found:
+        counts = {clause.value[1]: self.counts[clause] for clause in Clause if self.counts[clause]}
+        examples = [breach for examples in self._examples.values() for breach in examples]
+        return Found(counts, examples, dict(sorted(self._doubts.items())))
+
+    def take(self, later: Found) -> None:
         """Adds the breaches and doubts of a check that was made apart."""
-        self.counts.update(later.counts)
-        for clause, examples in later._examples.items():
+        for clause in (clause for clause in Clause if clause.value[1] in later.counts):
+            self.counts[clause] += later.counts[clause.value[1]]
+            examples = [breach for breach in later.examples if breach.clause == clause.value[1]]
             self._examples[clause] += examples[: self.room(clause)]
-        self._doubts = later._doubts | self._doubts
+        self._doubts = later.doubts | self._doubts
+
+    def clear(self) -> None:
+        self._examples, self.counts, self._doubts = {clause: [] for clause in Clause}, Counter(), {}
 
     def room(self, clause: Clause) -> int:
         """How many more breaches of this clause are worth describing."""
@@ -157,8 +185,7 @@ class Findings:
 
     def breaches(self) -> list[Breach]:
         """Earliest first, since the first is often the cause of the rest."""
-        found = [breach for examples in self._examples.values() for breach in examples]
-        return sorted(found, key=lambda breach: breach.frame or 0)
+        return sorted(self.found().examples, key=lambda breach: breach.frame or 0)
 
 
 class Excuse(Struct, frozen=True):
@@ -302,7 +329,7 @@ class Report(Struct, kw_only=True):
     failing_s: float = 0
     """Of the counted span. The rule on layer changes binds only in the rest."""
     whole: bool
-    """False if the record lacks the run's start or end, or some of `sent`. `ok` is about what is left."""
+    """False if the run's start or end, or some of `sent`, could not be checked. `ok` is about the rest."""
     first_frame: int | None
     last_frame: int
     cold_start_s: float | None
@@ -353,7 +380,7 @@ class Report(Struct, kw_only=True):
     longest_stall_s: float | None
     transmissions: int
     air_checked_from_frame: int
-    """0 unless a size cap removed the oldest part of `sent` and `lost`."""
+    """0 unless a size cap removed the oldest part of the air's tables before it was checked."""
     air_gaps: list[tuple[int, int]]
     repairs: list[Repair]
     head_end_failures: list[Repair]

@@ -12,20 +12,25 @@ import numpy as np
 
 from lanterncast.model.errors import UNJUDGEABLE, UserError
 from lanterncast.model.mesh import AccessPoint
+from lanterncast.model.mesh_file import load_mesh
 from lanterncast.model.plan import MAX_CYCLE_FRAMES
 from lanterncast.record.breach_mark import breach_seen_in
 from lanterncast.record.shows import Shows
+from lanterncast.record.tables import trimmed_before
 from lanterncast.system.durable import write_durably
 from lanterncast.tools.audit import quality, timing
+from lanterncast.tools.audit.aired import Aired
 from lanterncast.tools.audit.audience import Crowd
 from lanterncast.tools.audit.beyond_the_air import Lines, Servers
 from lanterncast.tools.audit.bursts import that_matter
+from lanterncast.tools.audit.chapters import Chapter, Chapters
 from lanterncast.tools.audit.darkness import Darkness
 from lanterncast.tools.audit.decoding import Chains
 from lanterncast.tools.audit.evidence import Evidence
 from lanterncast.tools.audit.guarantees import Guarantees
 from lanterncast.tools.audit.head_end_waits import HeadEndWaits
 from lanterncast.tools.audit.history import SETTLE_S, History, clear_of
+from lanterncast.tools.audit.kept_report import keep_report, kept_report
 from lanterncast.tools.audit.ladders import worth_over_time
 from lanterncast.tools.audit.lags import check_lags
 from lanterncast.tools.audit.maintenance import Maintenance
@@ -33,8 +38,9 @@ from lanterncast.tools.audit.outages import MAX_OUTAGE_S, check_outages, find_ou
 from lanterncast.tools.audit.paths import Paths
 from lanterncast.tools.audit.pictures import LATE_S
 from lanterncast.tools.audit.repairs import Repairs, blame_of, near_failures
-from lanterncast.tools.audit.replay import Progress, Replay
+from lanterncast.tools.audit.replay import WARM_UP_S, Progress, Replay
 from lanterncast.tools.audit.report import Clause, Excuse, Repair, Report
+from lanterncast.tools.audit.schedule import rows_of
 from lanterncast.tools.audit.service import Leeway, verified_service
 from lanterncast.tools.audit.shortfalls import Shortfalls
 from lanterncast.tools.audit.snapshot import may_be_growing, snapshot
@@ -45,6 +51,9 @@ from lanterncast.tools.audit.steadiness import Steadiness
 from lanterncast.tools.audit.video import Video
 from lanterncast.tools.audit.viewing import Viewed
 from lanterncast.tools.audit.weak_links import check_weak_links
+
+WORTH_KEEPING = 1_000_000
+"""Transmissions. Fewer are checked again in about a second."""
 
 _SEEN = {
     "collision": Clause.COLLISION,
@@ -63,13 +72,52 @@ def run_audit(directory: Path | str, progress: Progress | None = None) -> Report
 
 
 def examine(directory: Path | str, progress: Progress | None = None) -> "Audit":
-    """Changes nothing on disk. A record too damaged or too empty to judge is a `UserError`."""
-    if not (Path(directory) / "mesh.json").is_file():
+    """Changes nothing on disk. A record too damaged or too empty to judge is a `UserError`.
+
+    It checks all the air that is on record. For what a size cap has removed, it takes the record's chapters.
+    """
+    if not ((directory := Path(directory)) / "mesh.json").is_file():
         raise UserError(f"{directory} is not a record: it has no mesh.json")
-    audit = Audit(Path(directory), progress or (lambda _: None))
-    aired = audit.report.transmissions or audit.report.air_checked_from_frame
-    if audit.report.ok and not (aired and audit.counted[0] < audit.counted[1]):
-        raise UserError(f"{directory} {UNJUDGEABLE}: it holds no transmissions from a counted run")
+    with ExitStack() as kept:
+        still = kept.enter_context(snapshot(directory)) if may_be_growing(directory) else directory
+        evidence = Evidence(still, chapters_needed(still))
+        audit = finish(evidence, Replay(evidence), progress, directory)
+        weakref.finalize(audit, kept.pop_all().close)  # It reads plans as they are asked for.
+        return audit
+
+
+def recall(directory: Path) -> "Audit | None":
+    """Returns the last audit of a record that has not changed since, if that was kept. Nothing is checked."""
+    if report := kept_report(directory):
+        evidence = Evidence(directory, Chapters(directory, FOREVER), checks_plans=False)
+        if evidence.chapters.end >= evidence.extent.sent_end:
+            return Audit(evidence, Aired(evidence, evidence.chapters), report)
+    return None
+
+
+def chapters_needed(directory: Path, *, spare: bool = False) -> Chapters:
+    """Returns those that the air's tables can no longer stand for. `spare` allows for a cap that moves on."""
+    if not (trimmed := trimmed_before(directory)):
+        return Chapters(directory, 0)
+    until = trimmed + load_mesh(directory / "mesh.json", recorded=True).radio.frames(WARM_UP_S)
+    chapters = Chapters(directory, until)
+    return Chapters(directory, chapters.end + 1) if spare else chapters
+
+
+def finish(
+    evidence: Evidence, replay: Replay, progress: Progress | None = None, name: Path | None = None
+) -> "Audit":
+    """Plays the rest of the air, and judges the whole."""
+    replay.play(progress or (lambda _: None))
+    last = replay.chapter(with_plans=bool(evidence.chapters.outlines))
+    audit = Audit(evidence, Aired(evidence, chain(evidence.chapters, [last]), replay.decoded))
+    audit.last_chapter, report = last, audit.report
+    if report.ok and not (
+        (report.transmissions or report.air_checked_from_frame) and audit.counted[0] < audit.counted[1]
+    ):
+        raise UserError(
+            f"{name or evidence.extent.directory} {UNJUDGEABLE}: it holds no transmissions from a counted run"
+        )
     return audit
 
 
@@ -80,18 +128,15 @@ def save_report(directory: Path, report: Report) -> None:
 class Audit:
     """The report, and the timelines from which it was worked out."""
 
-    def __init__(self, directory: Path, progress: Progress) -> None:
-        if may_be_growing(directory):
-            kept = ExitStack()  # For as long as this object, which reads plans as they are asked for.
-            weakref.finalize(self, kept.close)
-            directory = kept.enter_context(snapshot(directory))
-        evidence = Evidence(directory)
+    def __init__(self, evidence: Evidence, aired: Aired, report: Report | None = None) -> None:
+        """Given its `report`, it only works the timelines out again."""
+        self._evidence, self._spans = evidence, aired.spans
+        self.last_chapter: Chapter | None = None
         self.mesh = mesh = evidence.mesh
         self.commits, self.playout = evidence.commits, evidence.playout
         self._extent, self._findings = extent, findings = evidence.extent, evidence.findings
         self._footage, self._unrecorded, self._claims = evidence.footage, evidence.unrecorded, evidence.claims
-        aired = Replay(evidence).play(progress)
-        findings.take(aired.findings)
+        findings.take(aired.found)
         self._transmissions, self._delay_frames, chains = (
             aired.transmissions,
             aired.delay_frames,
@@ -99,7 +144,7 @@ class Audit:
         )
         self.running = aired.running
         """The newest epoch on the air, from each frame on."""
-        if extent.trimmed_before and not self._transmissions:
+        if extent.unchecked_before and not self._transmissions:
             findings.doubt([1, 2, 3], "a size cap left no transmission in the frames that are judged")
 
         self.history = history = History(evidence.events, that_matter(aired.blocks, evidence.events.weather))
@@ -109,7 +154,7 @@ class Audit:
         troubled = history.unsettled(by_weather=False) + extent.lacking("events.jsonl", "lost")
         check_lags(aired.suspects, history, self._clear_of(troubled), findings)
         self._maintenance = Maintenance(extent, history, self.commits, findings)
-        self._maintenance.check_silence(aired.suspects.drained, extent.lacking("events.jsonl"))
+        self._maintenance.check_silence(rows_of(aired.suspects.drained, 3), extent.lacking("events.jsonl"))
         self._received, servers = self._verify_service(chains), Servers(extent, mesh)
         self.service = servers.pass_on(self._received)
         """For each relay, the layers that its viewers could have from each frame on."""
@@ -153,11 +198,27 @@ class Audit:
         self._guarantees = list(guarantees.figures())
         self._pacing = timing.Pacing(extent, mesh.radio, self.counted, findings)
         self.clock = self._pacing.clock
-        seen = breach_seen_in(directory) or ""
+        seen = breach_seen_in(extent.directory) or ""
+        if evidence.findings.frames == evidence.seals.unsealed:
+            findings.take(evidence.seals.found)
         for word, clause in _SEEN.items():
             if word in seen.split() and not findings.counts[clause]:
                 findings.add(clause, None, None, f"the run saw {seen}, which the rest of its record lacks")
-        self.report = self._report()
+        self.report = report or self._report()
+
+    def keep(self) -> None:
+        """Leaves enough in a large or capped record to `recall` this audit."""
+        chapters, last, directory = self._evidence.chapters, self.last_chapter, self._extent.directory
+        is_worth_it = (
+            kept_report(directory) != self.report
+            if chapters.outlines
+            else self._transmissions >= WORTH_KEEPING
+        )
+        if last and is_worth_it and self._extent.finished and self.playout:
+            chapters.drop_the_rest()
+            if last.outline.start < last.outline.end:
+                chapters.add(last)
+            keep_report(directory, self.report)
 
     def stretches_of(self, point: int) -> list[quality.Stretch]:
         """While an access point is not in the mesh, it is unreachable and has no viewers."""
@@ -205,7 +266,7 @@ class Audit:
         if history.maintenance:
             paths = Paths(history, self.commits, self.running)
             maintenance.check_harm(self._outages, paths, self._aired, self._quiet(servers), self.counted)
-            judged = max(extent.start, extent.trimmed_before), extent.end
+            judged = max(extent.start, extent.unchecked_before), extent.end
             maintenance.check_applied(extent.info.access_points, self.running, judged)
 
     def _quiet(self, servers: Servers) -> list[Span]:
@@ -247,7 +308,7 @@ class Audit:
     def _checkable(self, short_s: float = LATE_S) -> list[Span]:
         """Claims can be checked from the first keyframe whose packets were kept, until near the end."""
         extent, footage, checkable = self._extent, self._footage, []
-        for start, end in extent.air:
+        for start, end in self._spans:
             first = footage.first_keyframe(start + 1, end) + footage.late_frames if start else 0
             checkable.append((first, end - 1 - self.mesh.radio.frames(short_s)))
         return subtract(union(checkable), extent.lacking("pictures"))
@@ -315,7 +376,8 @@ class Audit:
             excused=self._excused,
             not_judged=self._findings.not_judged(),
             failing_s=round(sum(end - start for start, end in self._failing) * frame_s, 3),
-            whole=extent.finished and not (extent.gaps or extent.trimmed_before or extent.cut_at),
+            whole=extent.finished
+            and not (extent.gaps or extent.unchecked_before or extent.start or extent.cut_at),
             first_frame=None if self._first_frame is None else max(self._first_frame, extent.start),
             last_frame=self.counted[1] - 1,
             cold_start_s=None
@@ -365,7 +427,7 @@ class Audit:
             real_time_factor=self._pacing.real_time_factor,
             longest_stall_s=self._pacing.longest_stall_s,
             transmissions=self._transmissions,
-            air_checked_from_frame=extent.trimmed_before,
+            air_checked_from_frame=extent.unchecked_before,
             air_gaps=extent.gaps,
             repairs=self._judged(repairs.of_relays_and_links),
             head_end_failures=self._judged(repairs.of_the_head_end),

@@ -4,6 +4,8 @@ Whether a relay was late to switch, or to stop for a drain, depends on who was r
 once all the air has been read, so such rows are set aside as `Suspects`.
 """
 
+from array import array
+from collections.abc import Iterator
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -18,19 +20,29 @@ from lanterncast.tools.audit.evidence import Evidence
 from lanterncast.tools.audit.history import clear_of
 from lanterncast.tools.audit.paths import SwitchPaths
 from lanterncast.tools.audit.report import Clause, Findings
-from lanterncast.tools.audit.shelf import RowShelf, Running
+from lanterncast.tools.audit.shelf import Running
 from lanterncast.tools.audit.spans import FOREVER, Span, covers, intersect, subtract
 from lanterncast.tools.audit.tables import Ints
 from lanterncast.tools.audit.window import ON_AIR, Sent
 
 
 class Suspects(NamedTuple):
-    lags: RowShelf[tuple[int, int, int, int]]
+    """Each is a table whose rows follow one another."""
+
+    lags: "array[int]"
     """The frame, relay and epoch of each packet that lagged on a sound path, and the newest epoch."""
-    rises: RowShelf[tuple[int, int, int, int, int]]
+    rises: "array[int]"
     """In those frames: each relay that ran more layers than its parent, that parent, and both counts."""
-    drained: RowShelf[tuple[int, int, int]]
+    drained: "array[int]"
     """The frame, relay and epoch of each video packet from a drained relay."""
+
+    @staticmethod
+    def none() -> "Suspects":
+        return Suspects(array("q"), array("q"), array("q"))
+
+
+def rows_of(table: "array[int]", width: int) -> Iterator[tuple[int, ...]]:
+    return zip(*[iter(table)] * width, strict=True)
 
 
 class _Grants(NamedTuple):
@@ -53,7 +65,9 @@ class ScheduleCheck:
         self._grants = lru_cache(4)(self._tabulate)
         self._last_frame = np.full(len(self._mesh.relays), -1)
         self._last_epoch = np.full(len(self._mesh.relays), -1)
-        self.running, self.suspects = Running(2), Suspects(RowShelf(4), RowShelf(5), RowShelf(3))
+        self.running, self.suspects = Running(2), Suspects.none()
+        self.unknown_epochs: set[int] = set()
+        """Those that were sent, and had no commit or no plan."""
         self.take(evidence)
 
     def take(self, evidence: Evidence) -> None:
@@ -91,17 +105,17 @@ class ScheduleCheck:
         def what(row: int) -> str:
             return f"sent {sent.where(row, self._mesh)}, though its site configuration was for another mesh"
 
-        def rows_of(relays: list[int], span: Span) -> Ints:
+        def sent_by(relays: list[int], span: Span) -> Ints:
             first, end = np.searchsorted(sent.frame, span)
             return np.asarray(first + np.flatnonzero(np.isin(sent.relay[first:end], relays)))
 
         for start, end, relays in self._misconfigured:
             for span in subtract(intersect([(start, end)], [window]), self._without_events):
-                sent.report(self._findings, Clause.MISCONFIGURED, rows_of(list(relays), span), what)
+                sent.report(self._findings, Clause.MISCONFIGURED, sent_by(list(relays), span), what)
         for relay, spans in self._drained.items():
-            for rows in (rows_of([relay], span) for span in intersect(spans, [window])):
+            for rows in (sent_by([relay], span) for span in intersect(spans, [window])):
                 for row in rows[sent.seq[rows] >= 0]:
-                    self.suspects.drained.append((sent.frame[row], relay, sent.epoch[row]))
+                    self.suspects.drained.extend((sent.frame[row], relay, sent.epoch[row]))
 
     def _check_epoch(self, sent: Sent, epoch: int) -> None:
         committed = self._commits.frame(epoch)
@@ -118,6 +132,7 @@ class ScheduleCheck:
                 [1], f"a size cap removed the plan of epoch {epoch}, which a relay still sent"
             )
         if committed == FOREVER or (grants := self._grants(epoch)) is None:
+            self.unknown_epochs.add(epoch)
             return
 
         def what(row: int) -> str:
@@ -166,7 +181,7 @@ class ScheduleCheck:
         """Takes the relay and the epoch of each."""
         for relay, epoch in packets:
             if epoch < newest:
-                self.suspects.lags.append((frame, relay, epoch, newest))
+                self.suspects.lags.extend((frame, relay, epoch, newest))
         plans = {relay: self._commits.plan(epoch) for relay, epoch in dict(packets).items()}
         running: dict[int, Plan] = {relay: plan for relay, plan in plans.items() if plan}
         for relay, plan in running.items():
@@ -174,7 +189,7 @@ class ScheduleCheck:
             if row.parent is not None and row.parent in running:
                 above = layers_passed(self._mesh, running[row.parent], row.parent, relay)
                 if row.most_layers > above:
-                    self.suspects.rises.append((frame, relay, row.parent, row.most_layers, above))
+                    self.suspects.rises.extend((frame, relay, row.parent, row.most_layers, above))
 
     def _tabulate(self, epoch: int) -> _Grants | None:
         plan = self._commits.plan(epoch)

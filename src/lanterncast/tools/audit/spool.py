@@ -8,6 +8,9 @@ from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from typing import IO, Any, Generic, TypeVar
 
+import numpy as np
+from numpy.typing import NDArray
+
 HELD_NUMBERS = 2_000_000
 _LINK = struct.Struct("qq")
 """Each piece on disk begins with where its key's piece before it is, and how long that is."""
@@ -34,6 +37,14 @@ class Spool(Generic[Row]):
             self._added = 0
             with suppress(OSError):
                 self._spill()
+
+    def add_table(self, table: NDArray[np.int64]) -> None:
+        """Each line is a key and then a row."""
+        table = table[np.argsort(table[:, 0], kind="stable")]
+        if len(table) and not 0 <= table[0, 0] <= table[-1, 0] < len(self._held):
+            raise ValueError("a key is out of range")
+        for part in np.split(table, np.flatnonzero(np.diff(table[:, 0])) + 1) if len(table) else ():
+            self.add(int(part[0, 0]), [array("i", part[:, 1:].astype(np.intc).tobytes())])
 
     def __getitem__(self, key: int) -> list[Row]:
         """In the order in which they were added."""

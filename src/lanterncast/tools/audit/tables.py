@@ -69,48 +69,76 @@ def files_to_read(folder: Path) -> list[Path]:
     return [path for path in paths if path not in outgrown]
 
 
+class _Source(NamedTuple):
+    path: Path
+    content: bytes | None = None
+    """Of a file that is still being written anew, under another name each time."""
+
+
 class _Group(NamedTuple):
     """One row group of one file."""
 
-    path: Path
+    source: _Source
     number: int
     first_frame: int
     last_frame: int
+    rows: int
     is_sorted: bool
     counts: Ints | None
     """The rows of each of its frames, if it is dense."""
 
     @staticmethod
-    def of(path: Path, number: int, frames: Ints) -> "_Group":
+    def of(source: _Source, number: int, frames: Ints) -> "_Group":
         first, last = int(frames.min()), int(frames.max())
         is_sorted, counts = not np.any(frames[1:] < frames[:-1]), None
         if len(frames) >= DENSE_ROWS * (last + 1 - first):
             counts = np.diff(
                 np.searchsorted(frames if is_sorted else np.sort(frames), range(first, last + 2))
             )
-        return _Group(path, number, first, last, is_sorted, counts)
+        return _Group(source, number, first, last, len(frames), is_sorted, counts)
 
 
 class TableReader:
-    def __init__(self, directory: Path, table: Table, cut_short: bool = False) -> None:
+    def __init__(
+        self, directory: Path, table: Table, cut_short: bool = False, earlier: "TableReader | None" = None
+    ) -> None:
+        """An `earlier` reader of a growing table spares this one the files that have not changed."""
         self.damaged_from = FOREVER
         """In a record that was cut short, the first frame of any file that cannot be read."""
         self._names = list(SCHEMAS[table])
         self._last = DELAY_COLUMNS[table][0] if table in DELAY_COLUMNS else None
         self._groups: list[_Group] = []
         self._cache: dict[int, Rows] = {}
-        for path in files_to_read(directory / table):
+        self._files: dict[tuple[Path, int, int], list[_Group]] = {}
+        paths = files_to_read(directory / table)
+        names = sorted((name, path) for path in paths if cut_short and (name := Name.of(path)))
+        newest = set({name.part: path for name, path in names}.values())
+        for path in paths:
             try:
-                with _opened(path) as file:
-                    for number in range(file.num_row_groups):
-                        if len(frames := _frames(file, number)):
-                            self._groups.append(_Group.of(path, number, frames))
+                self._groups += self._index(path, path in newest, earlier._files if earlier else {})
             except UserError:
                 if not cut_short or (name := Name.of(path)) is None:
                     raise
                 self.damaged_from = min(self.damaged_from, name.first_frame)
         self._ranges = np.array([group[2:4] for group in self._groups], np.int64).reshape(-1, 2)
         self.end = int(self._ranges.max(initial=-1)) + 1
+
+    def _index(
+        self, path: Path, may_grow: bool, known: dict[tuple[Path, int, int], list[_Group]]
+    ) -> list[_Group]:
+        with _named_in_errors(path):
+            status = path.stat()
+            source, key = (
+                _Source(path, path.read_bytes() if may_grow else None),
+                (path, status.st_ino, status.st_size),
+            )
+        if (groups := known.get(key)) is None or may_grow:
+            with _opened(source) as file:
+                frames = ((number, _frames(file, number)) for number in range(file.num_row_groups))
+                groups = [_Group.of(source, number, own) for number, own in frames if len(own)]
+        if not may_grow:
+            self._files[key] = groups
+        return groups
 
     def twin(self) -> "TableReader":
         """Returns a reader with a cache of its own, for another thread or another place in the table."""
@@ -121,6 +149,14 @@ class TableReader:
     def frames(self, start: int = 0, end: int = FOREVER) -> Iterator[tuple[Ints, Ints]]:
         """Those of these frames that have a row, and their numbers of rows, a block at a time."""
         return _counted([self], start, end)
+
+    def count(self, end: int) -> int:
+        """Returns the number of rows before this frame."""
+        whole = sum(group.rows for group in self._groups if group.last_frame < end)
+        divided = (
+            self._groups[at] for at in self._touching(end, FOREVER) if self._groups[at].first_frame < end
+        )
+        return whole + sum(int((self._load(group)["frame"] < end).sum()) for group in divided)
 
     def windows(self, first_frame: int, end_frame: int) -> Iterator[Span]:
         return windows([self], first_frame, end_frame)
@@ -148,7 +184,7 @@ class TableReader:
         return list(map(int, np.flatnonzero((start <= last) & (first.clip(start) < end))))
 
     def _load(self, group: _Group) -> Rows:
-        with _opened(group.path) as file:
+        with _opened(group.source) as file:
             more = [name for name in file.schema_arrow.names if name == self._last]
             rows = _read(file, group.number, self._names + more)
         return rows if more else rows | self._null(len(rows["frame"]))
@@ -159,7 +195,10 @@ class TableReader:
 
 
 def windows(tables: Sequence[TableReader], first_frame: int, end_frame: int) -> Iterator[Span]:
-    """Consecutive spans, each with a modest number of rows, that cover all rows of these frames."""
+    """Consecutive spans, each with a modest number of rows, that cover all rows of these frames.
+
+    From the start of any of them, it gives the same again.
+    """
     begun = False
     for frames, counts in _counted(tables, first_frame, end_frame):
         totals, at = np.cumsum(counts), 0
@@ -176,10 +215,10 @@ def windows(tables: Sequence[TableReader], first_frame: int, end_frame: int) -> 
 def _counted(tables: Sequence[TableReader], start: int, end: int) -> Iterator[tuple[Ints, Ints]]:
     while groups := [table._groups[at] for table in tables for at in table._touching(start, end)]:
         start = max(start, min(group.first_frame for group in groups))
-        counts = np.zeros(min(end - start, BLOCK_FRAMES), np.int64)
+        counts = np.zeros(min(end - start, BLOCK_FRAMES - start % BLOCK_FRAMES), np.int64)
         for group in (group for group in groups if group.first_frame < start + len(counts)):
             if group.counts is None:
-                with _opened(group.path) as file:
+                with _opened(group.source) as file:
                     at, each = np.unique(_frames(file, group.number) - start, return_counts=True)
             else:
                 at, each = np.arange(group.first_frame, group.last_frame + 1) - start, group.counts
@@ -198,10 +237,19 @@ def _frames(file: pq.ParquetFile, group: int) -> Ints:
 
 
 @contextmanager
-def _opened(path: Path) -> Iterator[pq.ParquetFile]:
+def _opened(source: _Source) -> Iterator[pq.ParquetFile]:
+    path, content = source
+    with (
+        _named_in_errors(path),
+        pq.ParquetFile(path if content is None else pa.BufferReader(content)) as file,
+    ):
+        yield file
+
+
+@contextmanager
+def _named_in_errors(path: Path) -> Iterator[None]:
     try:
-        with pq.ParquetFile(path) as file:
-            yield file
+        yield
     except (pa.ArrowException, OSError, ValueError, TypeError) as error:
         raise UserError(f"{path}: damaged table: {' '.join(str(error).split())}") from error
 

@@ -7,7 +7,7 @@ directly follow a head-end's last picture, and only where it was lost from outsi
 """
 
 from collections.abc import Iterator
-from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -24,56 +24,60 @@ NOTICE_S = 6.0
 """A head-end that has been silent for so long is on record as lost."""
 
 
-@dataclass
-class _Tail:
+class Tail(NamedTuple):
     picture_frame: int
     """Of the last picture on record."""
     lost_frame: int
-    newest_keys: Ints
-    last_had: Ints
-    """For each relay, when it last heard a base packet that followed. A gateway has all that aired."""
-    keys: Ints = field(default_factory=lambda: np.empty(0, np.int64))
-    """Of those packets."""
+    newest_keys: tuple[int, ...]
 
 
 class Unrecorded:
-    def __init__(self, extent: Extent, events: Events, footage: Footage, findings: Findings) -> None:
-        self._footage, self._findings, self._late = footage, findings, footage.late_frames
+    def __init__(self, extent: Extent, events: Events, footage: Footage) -> None:
+        self._footage, self._late = footage, footage.late_frames
         self._slots = np.array(events.mesh.whole_ladder)
-        self._gateways, relays = list(events.mesh.gateways), len(events.mesh.relays)
+        self._gateways, self._relays = list(events.mesh.gateways), len(events.mesh.relays)
         notice, end = events.mesh.radio.frames(NOTICE_S), extent.sent_end
         losses = [(frame - notice, frame) for frame in events.head_ends_lost()]
         losses += [(start - notice, end) for start, _ in extent.lacking("events.jsonl")]
         if extent.info.mode == "run":
             touched = (frame + 1 for frame, action in events.faults if action.head_ends)
             losses.append((max([end - notice, *touched]), end))
-        self._tails = [
-            _Tail(frame, lost, footage.newest_keys(frame + 1), np.full(relays, frame))
+        self.tails = [
+            Tail(frame, lost, tuple(footage.newest_keys(frame + 1).tolist()))
             for since, lost in losses
             for frame in self._last_pictures(since, lost + self._late)
         ]
+        self.last_had: dict[int, Ints] = {}
+        """By the `picture_frame` of each tail whose packets aired: when each relay last heard a base packet
+        of it. A gateway has all that aired."""
+        self.keys: dict[int, Ints] = {}
+        """Of those packets."""
 
-    def may_hold(self, key: Ints, frame: Ints) -> NDArray[np.bool_]:
+    def may_hold(self, key: Ints, frame: Ints, findings: Findings) -> NDArray[np.bool_]:
         """Whether each packet, sent in that frame, can be of such a picture. Any that can casts doubt."""
         found, layer = np.zeros(len(key), np.bool_), (key >> SEQ_BITS) - 1
-        for tail in self._tails if len(key) else ():
-            ahead, frames = key - tail.newest_keys[layer], frame - tail.picture_frame + self._late
-            fits = (frames > 0) & (frame <= tail.lost_frame + 2 * self._late)  # Queued, then sent again.
+        for last, lost_frame, newest_keys in self.tails if len(key) else ():
+            ahead, frames = key - np.array(newest_keys)[layer], frame - last + self._late
+            fits = (frames > 0) & (frame <= lost_frame + 2 * self._late)  # Queued, then sent again.
             fits &= (ahead > 0) & (ahead <= frames * self._slots[layer])
             fits[fits] = ~self._footage.existed(key[fits], np.full(fits.sum(), FOREVER))
             if fits.any():
-                tail.keys = np.union1d(tail.keys, key[fits])
-                tail.last_had[self._gateways] = tail.last_had[self._gateways].clip(frame[fits].max())
-                why = f"a lost head-end's pictures after frame {tail.picture_frame} are not on record"
-                self._findings.doubt([3, 4], why)
+                self.keys[last] = np.union1d(self.keys.get(last, key[:0]), key[fits])
+                had = self.last_had.setdefault(last, np.full(self._relays, last))
+                had[self._gateways] = had[self._gateways].clip(frame[fits].max())
+                findings.doubt([3, 4], f"a lost head-end's pictures after frame {last} are not on record")
             found |= fits
         return found
 
     def note_hearers(self, keys: Ints, heard: Frames) -> None:
         """`heard` has, for each of `keys` and each relay, when it was first heard."""
-        for tail in (tail for tail in self._tails if len(tail.keys)):
-            own = heard[np.isin(keys, tail.keys) & (keys >> SEQ_BITS == 1)]
-            tail.last_had = np.maximum(tail.last_had, own.max(axis=0, where=own < FOREVER, initial=0))
+        for last, its_keys in self.keys.items():
+            own = heard[np.isin(keys, its_keys) & (keys >> SEQ_BITS == 1)]
+            self.note_had(last, own.max(axis=0, where=own < FOREVER, initial=0))
+
+    def note_had(self, picture_frame: int, frames: Ints) -> None:
+        had = self.last_had.setdefault(picture_frame, np.full(self._relays, picture_frame))
+        had[: len(frames)] = np.maximum(had[: len(frames)], frames)
 
     def may_support(self, relay: int, unsupported: list[Span], layers: int, notice_frames: int) -> list[Span]:
         """Of a relay's claims that the record does not support, those that begin where its rows end.
@@ -82,16 +86,15 @@ class Unrecorded:
         """
         lead = self._late * (layers > 1)
         return union(
-            (start, min(end, int(tail.last_had[relay]) + notice_frames))
-            for tail in self._tails
-            if len(tail.keys)
+            (start, min(end, int(had[relay]) + notice_frames))
+            for last, had in self.last_had.items()
             for start, end in unsupported
-            if -lead <= start - tail.picture_frame <= notice_frames
+            if -lead <= start - last <= notice_frames
         )
 
     def may_feed(self, relay: int) -> list[Span]:
         """When a relay heard base packets of such pictures."""
-        return [(tail.picture_frame, int(tail.last_had[relay])) for tail in self._tails if len(tail.keys)]
+        return [(last, int(had[relay])) for last, had in self.last_had.items()]
 
     def _last_pictures(self, start: int, end: int) -> Iterator[int]:
         """The frames of those in this span that the next does not directly follow."""

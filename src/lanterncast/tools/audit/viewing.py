@@ -5,6 +5,7 @@ lasts until the next is due, so a relay that waits to fill its buffer plays noth
 played once at most. All that a relay has heard goes when it is killed.
 """
 
+import copy
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -12,13 +13,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lanterncast.system.native import native, native_borrowing
-from lanterncast.tools.audit.claims import Claims
+from lanterncast.tools.audit.chapters import Watched, packed, unpacked
 from lanterncast.tools.audit.decoding import BATCH_PICTURES, Support, arrivals_of
 from lanterncast.tools.audit.delivery import Frames
+from lanterncast.tools.audit.evidence import Evidence
 from lanterncast.tools.audit.hearing import Hearing
-from lanterncast.tools.audit.pictures import Footage, Pictures
-from lanterncast.tools.audit.playout import LEFT, PICTURE, ROUNDING_FRAMES, START, UNTIL, Playout, due_frame
-from lanterncast.tools.audit.spans import FOREVER, Span
+from lanterncast.tools.audit.pictures import Pictures
+from lanterncast.tools.audit.playout import LEFT, PICTURE, ROUNDING_FRAMES, START, UNTIL, due_frame
+from lanterncast.tools.audit.spans import FOREVER
 from lanterncast.tools.audit.spool import Spool
 from lanterncast.tools.audit.tables import Ints
 
@@ -38,22 +40,31 @@ class Meal(NamedTuple):
 
 
 class Viewed(NamedTuple):
-    """All that a `Viewing` has found."""
+    """All that a `Viewing` has found, from all its chapters."""
 
     layers: int
     played: Spool[tuple[int, int]]
     meals: Spool[tuple[int, int, int, int, int]]
+
+    @staticmethod
+    def empty(relays: int, layers: int) -> "Viewed":
+        return Viewed(layers, Spool(relays * layers, 2), Spool(relays, len(Meal._fields)))
+
+    def add(self, played: bytes, meals: bytes) -> None:
+        self.played.add_table(unpacked(played, 3))
+        self.meals.add_table(unpacked(meals, 1 + len(Meal._fields)))
 
     def of(self, relay: int, layers: int) -> list[Support]:
         return [Support(start, end, end) for start, end in self.played[relay * self.layers + layers - 1]]
 
 
 class Viewing:
-    def __init__(
-        self, footage: Footage, hearing: Hearing, claims: Claims, playout: Playout, counted: Span, start: int
-    ) -> None:
-        self._footage, self._hearing, self._claims, self._playout = footage, hearing, claims, playout
-        self._counted, self._late, self._judged_until = counted, footage.late_frames, start
+    def __init__(self, evidence: Evidence, hearing: Hearing, start: int) -> None:
+        assert evidence.playout
+        footage, playout = evidence.footage, evidence.playout
+        self._footage, self._claims, self._playout = footage, evidence.claims, playout
+        self._hearing, self._counted = hearing, evidence.counted(evidence.first_frame())
+        self._late, self._start, self._judged_until = footage.late_frames, start, start
         layers, relays = footage.none.keyframe.shape[1], len(hearing.gateway)
         self._everyone = np.arange(relays)
         self._arrived: Frames = np.full((layers, relays), FOREVER, np.int32)
@@ -63,9 +74,20 @@ class Viewing:
         self._cursors = np.array([(*playout.life(relay, start), 0) for relay in range(relays)])
         self._meals = np.full((relays, _DONE + 1), -1)
         """The one that each relay is having, and when it completed the latest picture of it."""
-        self._viewed = Viewed(layers, Spool(relays * layers, 2), Spool(relays, len(Meal._fields)))
+        self._played, self._eaten = bytearray(), bytearray()
+        """The rows of `Watched` since the last were taken."""
         self.delay_frames: int | None = None
         """Encoder to relay, for the slowest picture served in the counted span."""
+
+    def take(self, evidence: Evidence) -> None:
+        """It must say the same as the last of the frames so far."""
+        assert evidence.playout
+        moved = evidence.playout.first_courses() - self._playout.first_courses()
+        self._footage, self._claims, self._playout = evidence.footage, evidence.claims, evidence.playout
+        self._counted = evidence.counted(evidence.first_frame())
+        self._cursors[:, _COURSE] += moved
+        opens = np.flatnonzero(np.append(self._playout.courses[:, LEFT], -FOREVER) == -FOREVER)
+        self._cursors[:, _COURSES_END] = opens[np.searchsorted(opens, self._cursors[:, _COURSE], "right")]
 
     def advance(self, frame: int) -> None:
         """Judges the pictures whose time ran out before `frame`, up to which the hearing is complete."""
@@ -81,10 +103,15 @@ class Viewing:
         self._arrived[:, relays] = FOREVER
         self._cursors[relays, :_LAST_DUE] = [self._playout.life(relay, frame) for relay in relays.tolist()]
 
-    def finish(self, end_frame: int) -> Viewed:
-        self.advance(end_frame)
-        self._close(self._everyone, end_frame)
-        return self._viewed
+    def watched(self, frame: int) -> Watched:
+        """Hands over what it has found since it was last asked. The hearing is complete up to that frame."""
+        self.advance(frame)
+        ended, self._played, self._eaten = (bytes(self._played), bytes(self._eaten)), bytearray(), bytearray()
+        last = copy.copy(self)
+        for name in ("_arrived", "_since", "_cursors", "_meals", "_played", "_eaten"):
+            setattr(last, name, getattr(self, name).copy())
+        last._close(self._everyone, frame)
+        return Watched(self._start, frame, *ended, bytes(last._played), bytes(last._eaten), last.delay_frames)
 
     def _batches(self, start: int, end: int) -> Iterator[Pictures]:
         for part in self._footage.parts(start, end):
@@ -97,7 +124,7 @@ class Viewing:
             self._judge(batch, relays, heard)
         following = next(self._footage.parts(frame, frame + self._footage.gap_frames + 1), self._footage.none)
         ending = (following.frame[:1], following.unbroken[:1]) if len(following.frame) else ([frame], [False])
-        nothing = np.full((1, self._viewed.layers, len(relays)), FOREVER, np.int32)
+        nothing = np.full((1, len(self._arrived), len(relays)), FOREVER, np.int32)
         self._play((np.array(ending[0]), np.zeros(1, np.int64), np.array(ending[1])), nothing, relays)
 
     def _judge(self, pictures: Pictures, relays: Ints, heard: Frames) -> None:
@@ -117,7 +144,7 @@ class Viewing:
             self.delay_frames = int(delays.max())
 
     def _play(self, pictures: tuple[Ints, Ints, NDArray[np.bool_]], arrivals: Frames, relays: Ints) -> Ints:
-        footage, viewed = self._footage, self._viewed
+        footage = self._footage
         due, played = _play(
             pictures,
             arrivals,
@@ -128,11 +155,10 @@ class Viewing:
             self._late,
             footage.interval_frames,
         )
-        for key, *span in played.tolist():
-            viewed.played.add(key, [span])
-        meals = _eat(pictures[0], pictures[2], arrivals, relays, self._meals, footage.gap_frames)
-        for relay, *meal in meals.tolist():
-            viewed.meals.add(relay, [meal])
+        self._played += packed(played)
+        self._eaten += packed(
+            _eat(pictures[0], pictures[2], arrivals, relays, self._meals, footage.gap_frames)
+        )
         return due
 
 

@@ -1,0 +1,183 @@
+"""Runs the audit beside a run, in a process of its own that reads only the record's files.
+
+Nothing waits for it until the run has ended. If it is killed, another takes its place. If it has no report
+by the end, or gets no CPU then, the command audits the record itself.
+
+A small process waits until the record is large enough to be worth following, and only then forks the audit.
+"""
+
+import os
+import select
+import signal
+import subprocess
+import sys
+import time
+from contextlib import suppress
+from pathlib import Path
+from typing import Self
+
+import psutil
+
+from lanterncast.protocol.net.processes import die_with_parent, name_process
+
+LEAST_BYTES = 2_000_000
+"""Of transmissions. A smaller record takes less time to audit than a follower takes to start."""
+ROUND_S = 0.5
+READING_SHARE = 0.2
+"""At most so much of the time goes into reading the logs again, which takes longer as a show goes on."""
+PATIENCE_S, LEAST_CPU_SHARE = 3.0, 0.1
+MOST_PAUSE_S = 60
+"""Between followers that end at once."""
+
+
+class Follower:
+    def __init__(self, cap_bytes: int | None) -> None:
+        """Make it before any process that takes its siblings for orphans of its own."""
+        self._process: subprocess.Popen[bytes] | None = None
+        with suppress(OSError):
+            self._process = subprocess.Popen(
+                [sys.executable, "-P", "-m", __name__, str(os.getpid()), str(cap_bytes or 0)],
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+                stderr=subprocess.DEVNULL,
+                bufsize=0,
+                process_group=0,
+            )
+
+    def follow(self, directory: Path) -> None:
+        """It need not be a record yet. It takes the place of any earlier one."""
+        self._tell(bytes(directory.absolute()))
+
+    def report(self) -> bytes | None:
+        """Call when the record's writers have ended. Returns the report as JSON, if there is one."""
+        used_s, answer, output = self._cpu_s(), b"", self._process and self._process.stdout
+        self._tell(b"")
+        while output and used_s:
+            if select.select([output], [], [], PATIENCE_S)[0]:
+                if not (more := output.read(1 << 20)):
+                    break
+                answer += more
+                continue
+            before_s, used_s = used_s, self._cpu_s()
+            if used_s - before_s < LEAST_CPU_SHARE * PATIENCE_S:
+                break
+        self.close()
+        return answer if answer.endswith(b"\n") else None
+
+    def close(self) -> None:
+        process, self._process = self._process, None
+        if process and process.stdin and process.stdout:
+            with suppress(OSError, subprocess.TimeoutExpired), process.stdin, process.stdout:
+                os.killpg(process.pid, signal.SIGKILL)
+                process.wait(1)  # It may be stuck in a disk.
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _tell(self, line: bytes) -> None:
+        if self._process and self._process.stdin:
+            with suppress(OSError):
+                self._process.stdin.write(line.hex().encode() + b"\n")
+
+    def _cpu_s(self) -> float:
+        with suppress(psutil.Error):
+            if self._process:
+                return sum(
+                    sum(child.cpu_times()[:2]) for child in psutil.Process(self._process.pid).children()
+                )
+        return 0
+
+
+class _Watch:
+    """The small process."""
+
+    def __init__(self, cap_bytes: int) -> None:
+        self._cap_bytes, self._directory = cap_bytes, Path(os.devnull)
+        self._audit, self._ending = 0, -1
+        """Its process, and a pipe whose closing tells it that the record has ended."""
+        self._pause_s, self._next_s = ROUND_S, 0.0
+
+    def run(self) -> None:
+        with open(0, "rb", buffering=0) as orders:
+            while True:
+                if not select.select([orders], [], [], ROUND_S)[0]:
+                    self._look()
+                elif line := orders.readline().strip():
+                    self._stop()
+                    self._directory = Path(os.fsdecode(bytes.fromhex(line.decode())))
+                else:
+                    break
+        if self._audit:
+            os.close(self._ending)
+            os.waitpid(self._audit, 0)
+
+    def _look(self) -> None:
+        if self._audit and os.waitid(os.P_PID, self._audit, os.WEXITED | os.WNOHANG | os.WNOWAIT):
+            self._stop()
+            self._pause_s = min(2 * self._pause_s, MOST_PAUSE_S)
+            self._next_s = time.monotonic() + self._pause_s
+        with suppress(OSError):
+            if not self._audit and time.monotonic() >= self._next_s and self._is_worth_following():
+                self._start()
+
+    def _is_worth_following(self) -> bool:
+        files = (
+            path for table in ("sent", "backhaul") for path in self._directory.glob(f"{table}/*.parquet")
+        )
+        return sum(path.stat().st_size for path in files) >= min(
+            LEAST_BYTES, self._cap_bytes // 20 or LEAST_BYTES
+        )
+
+    def _start(self) -> None:
+        ended, self._ending = os.pipe()
+        if not (child := os.fork()):
+            try:
+                die_with_parent()
+                os.close(self._ending)
+                folder = os.open(self._directory, os.O_PATH)  # The name may come to mean the next record.
+                _audit(Path(f"/proc/self/fd/{folder}"), bool(self._cap_bytes), ended)
+            finally:
+                os._exit(0)
+        self._audit = child
+        os.close(ended)
+
+    def _stop(self) -> None:
+        if self._audit:
+            os.kill(self._audit, signal.SIGKILL)
+            os.waitpid(self._audit, 0)
+            os.close(self._ending)
+            self._audit = 0
+
+
+def _audit(directory: Path, is_capped: bool, ended: int) -> None:
+    from msgspec import json
+
+    from lanterncast.system.garbage import collect_rarely
+    from lanterncast.tools.audit.following import Following
+
+    collect_rarely()
+    following, pause_s = Following(directory, is_capped=is_capped), 0.0
+    while not select.select([ended], [], [], pause_s)[0]:
+        began_s = time.process_time()
+        following.read()
+        pause_s = max(ROUND_S, (time.process_time() - began_s) / READING_SHARE)
+        following.play()
+    audit = following.finish()
+    with suppress(OSError):
+        audit.keep()
+    if "/proc/self/fd/" not in (audit.report.not_shown or ""):  # That would name a file by the wrong path.
+        with open(1, "wb") as output:
+            output.write(json.encode(audit.report) + b"\n")
+
+
+if __name__ == "__main__":
+    die_with_parent()
+    if os.getppid() == int(sys.argv[1]):
+        name_process("lc audit")
+        os.nice(19)
+        with suppress(OSError):
+            os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+        _Watch(int(sys.argv[2])).run()

@@ -1,0 +1,56 @@
+"""The process that follows a record. Whatever befalls it, the command ends with the same report."""
+
+import json
+import time
+from contextlib import suppress
+
+import psutil
+import pytest
+from msgspec import json as typed_json
+
+from lanterncast.cli.audit_command import audit_and_print
+from lanterncast.tools import follower as following
+from lanterncast.tools.audit import examine
+from lanterncast.tools.follower import Follower
+from tests.audit.test_following import SPOILT, spoilt
+
+
+@pytest.fixture
+def record(tmp_path):
+    return spoilt(tmp_path / "record", 3000).write()
+
+
+@pytest.fixture
+def follower(record, monkeypatch):
+    monkeypatch.setattr(following, "LEAST_CPU_SHARE", -1)  # A busy machine may give it none for a while.
+    with Follower(cap_bytes=20_000) as follower:
+        follower.follow(record)
+        yield follower
+
+
+def audit_process(follower, other_than=None):
+    while True:
+        for child in psutil.Process(follower._process.pid).children():
+            with suppress(psutil.NoSuchProcess):
+                if child != other_than and sum(child.cpu_times()[:2]):
+                    return child
+        time.sleep(0.05)
+
+
+def test_one_that_is_killed_is_replaced_and_reports_what_audit_does(follower, record):
+    (first := audit_process(follower)).kill()
+    audit_process(follower, other_than=first)
+    assert follower.report() == typed_json.encode(examine(record).report) + b"\n"
+
+
+@pytest.mark.parametrize("fate", ["stopped", "all killed"])
+def test_without_it_the_command_audits_the_record_itself(follower, record, monkeypatch, capsys, fate):
+    monkeypatch.setattr(following, "LEAST_CPU_SHARE", 0.1)
+    monkeypatch.setattr(following, "PATIENCE_S", 0.1)
+    process = audit_process(follower)
+    process.suspend() if fate == "stopped" else process.parent().kill()
+    assert audit_and_print(record, as_json=True, follower=follower) == 1
+    assert json.loads(capsys.readouterr().out)["breach_counts"] == SPOILT
+    with suppress(psutil.NoSuchProcess):
+        while process.status() != psutil.STATUS_ZOMBIE:
+            time.sleep(0.05)

@@ -23,8 +23,8 @@ from lanterncast.emulator.air.backhaul import CARRIED
 from lanterncast.emulator.air.channel import (
     CHANGING,
     CUT,
-    FRAMES_KEPT,
     UNBUILT,
+    ChangedEdges,
     backhaul_places,
     carry_back,
     carry_over,
@@ -86,7 +86,7 @@ class Air:
         self._clocks.plug_in(self._growth.timed(mesh))
         numbers = districts or districts_with(mesh, [r for r in owned if r < len(mesh.relays)]) or [_NOWHERE]
         self._districts = {number: self._blank(number) for number in numbers}
-        self._order_frame = self._edges_frame = 0
+        self._order_frame, self._changed = 0, ChangedEdges()
         self._lives: dict[int, int] = {}
         for way, rate in mesh.way_loss.items():
             self.set_loss(rate, ways=[way])
@@ -130,15 +130,14 @@ class Air:
         self.played = [each for each in played if each.district != _NOWHERE]
         self.collisions += sum(each.collisions for each in self.played)
         channel.live[1:] = channel.live[:-1]
-        if self.frame < self._edges_frame + FRAMES_KEPT:
-            for older in range(FRAMES_KEPT - 1, 0, -1):
-                channel.edges.view(np.uint8)[older] = channel.edges.view(np.uint8)[older - 1]
+        self._changed.age(channel.edges)
         self._clocks.advance()
         self.frame += 1
 
     def skip(self, frames: int) -> None:
         """So many frames pass in which no radio sends."""
-        self.frame = self._edges_frame = self.frame + frames
+        self.frame += frames
+        self._changed.note()
         self.played = []
         self._clocks.skip(frames)
         for district in self._districts.values():
@@ -236,7 +235,8 @@ class Air:
             self._renew(district, {name: getattr(self._radios, name) for name in _VIDEO})
 
     def set_cut(self, links: Iterable[Link], cut: bool) -> None:
-        links, self._edges_frame = list(links), self.frame
+        links = list(links)
+        self._changed.note(self._edges(links))
         for bits, edges in (
             (self._channel.edges["cut"][0], self._edges(links)),
             (self._channel.backhaul["cut"], self._backhaul_edges(links)),
@@ -298,7 +298,7 @@ class Air:
         backhaul_ways: Sequence[Way] = (),
     ) -> None:
         """With ways of either kind, only in those directions. With nothing named, on all of the air."""
-        links, self._edges_frame = None if links is None else list(links), self.frame
+        links = None if links is None else list(links)
         on_air: list[int] | slice = [self._edge(*way) for way in ways]
         across = [self._backhaul_places[way] for way in backhaul_ways]
         if not (ways or backhaul_ways):
@@ -306,8 +306,10 @@ class Air:
                 slice(None) if links is None else self._edges(links),
                 self._backhaul_edges(links or ()),
             )
+        self._changed.note(on_air)
         for edges, chosen in ((self._channel.edges[0], on_air), (self._channel.backhaul, across)):
-            edges["loss"][chosen], edges["burst_ns"][chosen] = rate, round(burst_ms * 1e6)
+            if chosen:
+                edges["loss"][chosen], edges["burst_ns"][chosen] = rate, round(burst_ms * 1e6)
 
     def snapshot(self, districts: Iterable[int]) -> bytes:
         """Between two steps: all that another replica needs to play these districts on from here."""
@@ -336,7 +338,8 @@ class Air:
         self._clocks.plug_in(growth.timed(self._mesh))
         self._clocks.restore(arrays)
         self._lives = dict(arrays["lives"].tolist())
-        self.frame = self._edges_frame = int(arrays["frame"])
+        self.frame = int(arrays["frame"])
+        self._changed.note()
         for number in self._districts:
             self._renew(number, arrays)
             prefix = f"{number} "
@@ -381,6 +384,7 @@ class Air:
         self._clocks.take_mesh(mesh, self._growth.timed(mesh))
         self._channel = channel = new_channel(mesh, old.seed, self._clocks)
         carry_back(old, channel)
+        self._changed.note()
         channel.boots[channel.boots > 0] += 1
         for number in self._districts:
             self._renew(number, video)
@@ -395,7 +399,8 @@ class Air:
         self._clocks.take_mesh(mesh, growth.timed(mesh))
         self._channel = new_channel(mesh, old.seed, self._clocks)
         edges, bits = carry_over(old, self._channel), self._channel.edges["cut"]
-        across, self._edges_frame = self._channel.backhaul["cut"], self.frame
+        across = self._channel.backhaul["cut"]
+        self._changed.note()
         for revision in growth.revisions[len(before.revisions) :]:
             bits[:, self._edges(starmap(link, revision.links))] = UNBUILT
             across[self._backhaul_edges(each.name for each in revision.backhaul)] = UNBUILT

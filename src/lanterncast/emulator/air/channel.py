@@ -3,6 +3,8 @@
 It follows from the commands and the batches alone, and costs little beside playing the radios.
 """
 
+from collections import deque
+from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
@@ -62,6 +64,29 @@ class Channel(NamedTuple):
     noise_ns: NDArray[np.int16]
     envelopes: NDArray[np.int64]
     """Scratch."""
+
+
+class ChangedEdges:
+    """Ages only the edges that have changed. Copying all of a large city's would empty the caches."""
+
+    def __init__(self) -> None:
+        self._places = deque[list[int]]([[]], maxlen=FRAMES_KEPT)
+        self._frames_of_all = 0
+
+    def note(self, places: list[int] | slice = slice(None)) -> None:
+        """These may have changed since the last frame. A slice stands for all."""
+        if isinstance(places, slice):
+            self._places, self._frames_of_all = deque([[]], maxlen=FRAMES_KEPT), FRAMES_KEPT
+        else:
+            self._places[-1] += places
+
+    def age(self, edges: NDArray[np.void]) -> None:
+        """Call at the end of each frame."""
+        if places := slice(None) if self._frames_of_all else list(chain.from_iterable(self._places)):
+            whole = edges.view(f"V{EDGE.itemsize}")
+            whole[1:, places] = whole[:-1, places]
+        self._frames_of_all = max(self._frames_of_all - 1, 0)
+        self._places.append([])
 
 
 def new_channel(mesh: Mesh, seed: int, clocks: Clocks) -> Channel:

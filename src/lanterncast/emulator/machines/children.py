@@ -10,9 +10,10 @@ import os
 import signal
 import socket
 from collections.abc import Callable, Collection, Iterable
-from contextlib import ExitStack, suppress
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import islice
 
 import msgspec
 
@@ -35,6 +36,7 @@ from lanterncast.protocol.net.transport import framed, packed
 
 REMAINS_S = 3
 """For which a keeper waits for a node that is stuck in a disk, before it ends or swaps that disk."""
+FORKS_AT_A_TIME = 8
 
 _LOOK_S = 0.05
 _decode_note = msgspec.msgpack.Decoder(Note).decode
@@ -99,35 +101,42 @@ class ChildProcesses:
         self._start_in_turn()
 
     def _start_in_turn(self) -> None:
-        """One in each turn of the loop, so that no order or note waits behind hundreds of forks."""
+        """A few in each turn of the loop, so that no order or note waits behind hundreds of forks."""
         if self._next_birth:
             self._next_birth.cancel()
         self._remains = {node: group for node, group in self._remains.items() if not is_gone(group)}
         loop = asyncio.get_running_loop()
         ready = (node for node in self._unborn if node not in self._remains and node not in self._held)
-        if (node := next(ready, None)) is not None:
-            self._start(node)
+        if nodes := list(islice(ready, FORKS_AT_A_TIME)):
+            self._start(nodes)
             self._next_birth = loop.call_soon(self._start_in_turn)
         elif self._remains:
             self._next_birth = loop.call_later(_LOOK_S, self._start_in_turn)
 
-    def _start(self, node: int) -> None:
-        life = self._unborn.pop(node)
-        if not (main := self._main_of(node, life)):
-            return
-        try:
-            ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
-            with theirs, ExitStack() as on_failure:
-                on_failure.enter_context(ours)
-                pid = fork(self._title(node), partial(main, theirs), theirs)
-                on_failure.pop_all()
-        except OSError as error:
-            self.give_up({node: life}, error)
-            return
-        ours.setblocking(False)
-        child = self.children[node] = _Child(pid, life, ours, Outbox(ours))
-        asyncio.get_running_loop().add_reader(ours, self._forward_notes, child)
-        self.pass_on(node, self._passed(node))
+    def _start(self, nodes: Iterable[int]) -> None:
+        """Nothing else is done between the forks, since the pages that it changed would be shared no more."""
+        lives = {node: self._unborn.pop(node) for node in list(nodes)}
+        births, pids = {}, {}
+        for node, life in lives.items():
+            try:
+                if main := self._main_of(node, life):
+                    ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+                    births[node] = self._title(node), partial(main, theirs), ours, theirs
+            except OSError as error:
+                self.give_up({node: life}, error)
+        for node, (title, run, ours, theirs) in births.items():
+            try:
+                pids[node] = fork(title, run, theirs)
+            except OSError as error:
+                ours.close()
+                self.give_up({node: lives[node]}, error)
+        for node, (_, _, ours, theirs) in births.items():
+            theirs.close()
+            if node in pids:
+                ours.setblocking(False)
+                child = self.children[node] = _Child(pids[node], lives[node], ours, Outbox(ours))
+                asyncio.get_running_loop().add_reader(ours, self._forward_notes, child)
+                self.pass_on(node, self._passed(node))
 
     def give_up(self, lives: dict[int, int], error: Exception) -> None:
         for node, life in lives.items():
@@ -160,7 +169,7 @@ class ChildProcesses:
     def pause(self, nodes: Collection[int]) -> None:
         self._held |= self._unborn.keys() & self._remains.keys() & set(nodes)
         for node in (self._unborn.keys() & nodes) - self._held:
-            self._start(node)
+            self._start([node])
         children = [self.children[node] for node in nodes if node in self.children]
         stop_groups([child.pid for child in children if child.state is State.LIVE])
         for child in children:

@@ -27,7 +27,7 @@ from lanterncast.nodes.relay.compiled import shell_class
 from lanterncast.nodes.relay.config import RelayConfig
 from lanterncast.protocol.messages.site import SiteConfig
 from lanterncast.protocol.net.config import Address, Cluster
-from lanterncast.protocol.net.connections import claim, listens_at
+from lanterncast.protocol.net.connections import claim, listens_at, prepare_near
 from lanterncast.protocol.net.ledger import Works
 from lanterncast.protocol.net.processes import first_of, run_loop
 from lanterncast.protocol.net.reporting import Housed
@@ -120,6 +120,8 @@ class _RelayKeeper(Keeper):
         shell_class(len(self.mesh.relays))
         if self._welcome:
             RelayConfig.of(self.mesh, SiteConfig.unpack(self._welcome.sites[self._nodes[0]]))
+        for address in (self._place.shard, *(self._viewers_at[r] for r in wanted if r in self._viewers_at)):
+            prepare_near(address, self.cluster.secret)
         return sorted(wanted, key=lambda relay: self._hops.get(relay, math.inf))
 
     def main(self, node: int, life: int, welcome: Welcome, line: socket.socket) -> None:

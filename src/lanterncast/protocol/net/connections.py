@@ -212,6 +212,11 @@ async def serve_near(
                     await asyncio.sleep(REDIAL_S)
 
 
+def prepare_near(address: Address, secret: str) -> None:
+    """Call before forking a process that will connect there. Hashing the name would cost it 0.4 MB."""
+    _near_name((address.host, address.port), secret)
+
+
 def connect_near(address: Address, secret: str) -> socket.socket | None:
     """Does not wait."""
     if connection := _connect_near((address.host, address.port), secret):
@@ -361,6 +366,7 @@ def _warn_once(words: str) -> None:
     log.warning("%s", words)
 
 
+@functools.cache
 def _near_name(place: Any, secret: str) -> str:
     return "\0lanterncast-" + hmac.digest(secret.encode(), f"near {place[:2]}".encode(), "sha256")[:16].hex()
 

@@ -17,7 +17,7 @@ from concurrent import futures
 from contextlib import suppress
 from typing import Any, NamedTuple
 
-from lanterncast.protocol.net.config import Address
+from lanterncast.protocol.net.config import LOOPBACK, Address
 
 PROMPT_S = 0.1
 """A name with a known address waits no longer for a new one. A later answer serves the next caller."""
@@ -55,6 +55,8 @@ async def keep_learning(hosts: Iterable[str]) -> None:
 
 def places_blocking(address: Address) -> list[Place]:
     """Raises `OSError` or `UnicodeError` for a name that has never been found."""
+    if address.host == LOOPBACK:  # Asking would cost each relay 0.3 MB.
+        return [(socket.AF_INET, (LOOPBACK, address.port))]
     question = _ask(address.host)
     futures.wait([question.answer], _patience_s(address.host, question))
     return _places(address, question)

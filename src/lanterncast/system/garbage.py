@@ -1,8 +1,17 @@
-"""The settings of Python's garbage collector."""
+"""The settings of Python's garbage collector, and what the C library does with freed memory."""
 
+import ctypes
 import gc
 
 YOUNG_OBJECTS = 200_000
+
+_malloc_trim = getattr(ctypes.CDLL(None), "malloc_trim", None)
+
+
+def release_free_memory() -> None:
+    """Gives the system back the heap's free pages. A process otherwise keeps the most that it ever used."""
+    if _malloc_trim:
+        _malloc_trim(0)
 
 
 def collect_rarely() -> None:

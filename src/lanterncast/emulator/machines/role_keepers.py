@@ -33,6 +33,7 @@ from lanterncast.protocol.net.processes import first_of, run_loop
 from lanterncast.protocol.net.reporting import Housed
 from lanterncast.protocol.net.ticks import LastTick
 from lanterncast.protocol.net.watermark import Watermark, handed_on
+from lanterncast.system.garbage import release_free_memory
 from lanterncast.system.hosts import EVERY_HOST
 
 
@@ -122,6 +123,7 @@ class _RelayKeeper(Keeper):
             RelayConfig.of(self.mesh, SiteConfig.unpack(self._welcome.sites[self._nodes[0]]))
         for address in (self._place.shard, *(self._viewers_at[r] for r in wanted if r in self._viewers_at)):
             prepare_near(address, self.cluster.secret)
+        release_free_memory()
         return sorted(wanted, key=lambda relay: self._hops.get(relay, math.inf))
 
     def main(self, node: int, life: int, welcome: Welcome, line: socket.socket) -> None:

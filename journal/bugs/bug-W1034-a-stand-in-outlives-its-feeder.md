@@ -1,9 +1,7 @@
-# W1034: a roof that only a dish feeds stays lit when its feeder dies
+# W1034: a roof that only a dish feeds stayed lit when its feeder died
 
-**Open.** Video does not cross backhaul, so a run makes such a roof a gateway. Killing the hub that really feeds it then darkens the hub alone.
+**Cause.** Video did not cross backhaul, so `import` made such a roof a gateway. Killing the hub that really feeds it then darkened the hub alone.
 
-**So far.** The roof is marked as a stand-in. Whatever starts a run says what that leaves out, and `plan`, `explain` and `advise` judge the network as it is built.
+**Fix.** Video crosses backhaul (../backhaul.md), and the stand-ins are gone. A file that has them opens with ordinary relays in their place.
 
-**What ends it.** Carrying video over backhaul, as ../backhaul.md sets out. `model/stand_ins.py` then loses all but `as_built`.
-
-**Test.** `test_a_roof_that_only_a_dish_feeds_goes_dark_with_its_feeder` is expected to fail.
+**Test.** `test_w1034_a_roof_that_only_a_dish_feeds_goes_dark_with_its_feeder`.

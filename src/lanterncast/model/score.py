@@ -236,6 +236,11 @@ def is_across(mesh: Mesh, plan: Plan, parent: int, child: int) -> bool:
     return parent not in mesh.neighbours[child] or row.layers_to(child) > len(row.slots)
 
 
+def feeding_link(mesh: Mesh, plan: Plan, parent: int, child: int) -> Link:
+    """Returns the name of the link, of either kind, by which a child is fed."""
+    return (backhaul_link if mesh.backhaul and is_across(mesh, plan, parent, child) else link)(parent, child)
+
+
 def received_layers(mesh: Mesh, plan: Plan, down_links: Container[Link] = ()) -> list[int]:
     """For each relay, the layers that reach it down the tree. A link that is down ends its branch."""
     received = [len(mesh.layers) if site.gateway else 0 for site in mesh.relays]

@@ -33,10 +33,12 @@ def hindsight_mbps(worlds: Iterable[World], *, whole_layers: bool = False) -> fl
 
 def _lowest_mbps(world: World, whole_layers: bool) -> float:
     mesh, dead = world.mesh.with_way_loss(world.way_loss), frozenset(world.down_relays())
+    across = {name: world.loss.get(name, 0) for name in (each.name for each in mesh.backhaul)}
     now = structs.replace(
         Conditions.of(mesh),
         asks=tuple(map(world.asks, range(len(mesh.access_points)))),
         down_links=mesh.links_at(dead) | world.cut | mesh.retired_links,
+        losses=tuple(sorted((*mesh.link_loss, *across.items()))),
         dead_relays=dead,
         drained=frozenset(world.drained),
         least_mbps=tuple(sorted(world.least_mbps.items())),

@@ -7,7 +7,7 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from lanterncast.model.plan import Conditions
-from lanterncast.model.score import unusable_links
+from lanterncast.model.score import all_unusable
 from lanterncast.model.world import Why, World
 from lanterncast.tools.web.operator.moves import Moves
 
@@ -118,7 +118,7 @@ def _reasons(world: World) -> dict[int, Why]:
     reasons, mesh = world.why_unreachable(), world.mesh
     behind = {relay for relay, why in reasons.items() if why is Why.MAINTENANCE}
     if behind := behind - (off := world.down_relays() & (world.drained | world.unstarted)):
-        never_usable = mesh.retired_links | unusable_links(Conditions.of(mesh))
+        never_usable = mesh.retired_links | all_unusable(mesh, Conditions.of(mesh))
         with_a_way_round = mesh.hops(never_usable, off | mesh.retired, drained=world.drained)
         reasons |= dict.fromkeys(behind.intersection(with_a_way_round), Why.CUT_OFF)
     return reasons

@@ -1,10 +1,11 @@
 """What is out of order in a live run, and the words for it."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
-from lanterncast.model.mesh import Site
+from lanterncast.model.backhaul import is_backhaul
+from lanterncast.model.mesh import Link, Site
 from lanterncast.model.world import Action, State
 from lanterncast.protocol.net.releases import REFUSED
 from lanterncast.record.lines import LINE_WORDS
@@ -17,6 +18,7 @@ _DONE = {"kill": "down", "pause": "paused", "isolate": "isolated", "cut": "cut"}
 _REMEDIES = {"cut": "mended", "isolated": "rejoined", "too lossy": "usable", "broken": "mended"}
 _REMEDIES |= {
     "not being saved": "being saved again",
+    "too thin": "usable",
     "full": "no longer full",
     "waiting": "no longer waiting",
 }
@@ -33,7 +35,7 @@ SOURCE_WORDS = {
 
 class Fault(NamedTuple):
     kind: str
-    """source, head-end, gateway, relay, link, controller or role, or that of an `Ailment`."""
+    """source, head-end, gateway, relay, link, backhaul link, controller or role, or that of an `Ailment`."""
     name: str
     state: str
 
@@ -66,8 +68,11 @@ def faults_of(monitor: Monitor) -> Iterator[Fault]:
     for controller, state in enumerate(world.controllers):
         if state is not State.LIVE or controller in world.isolated:
             yield Fault("controller", str(controller), _WORDS.get(state, "isolated"))
-    for a, b in sorted(world.unusable_links() - world.removed_links()):
-        yield _link_fault(sites[a], sites[b], "cut" if (a, b) in world.cut else "too lossy")
+    thin = set(world.thin_backhaul())
+    for ends in sorted(world.unusable_links() - world.removed_links()):
+        yield _link_fault(
+            sites, ends, "cut" if ends in world.cut else "too thin" if ends in thin else "too lossy"
+        )
 
 
 def faults_in(action: Action, monitor: Monitor) -> Iterator[Fault]:
@@ -81,8 +86,8 @@ def faults_in(action: Action, monitor: Monitor) -> Iterator[Fault]:
     yield from (_relay_fault(sites[relay], state) for relay in action.relays if relay not in idle)
     for controller in action.controllers:
         yield Fault("controller", str(controller), state)
-    for a, b in (ends for ends in action.links or () if ends not in monitor.mesh.retired_links):
-        yield _link_fault(sites[a], sites[b], state)
+    for ends in (ends for ends in action.links or () if ends not in monitor.mesh.retired_links):
+        yield _link_fault(sites, ends, state)
 
 
 def _in_maintenance(monitor: Monitor) -> set[int]:
@@ -95,8 +100,9 @@ def _relay_fault(site: Site, state: str) -> Fault:
     return Fault("gateway" if site.gateway else "relay", site.id, state)
 
 
-def _link_fault(a: Site, b: Site, state: str) -> Fault:
-    return Fault("link", f"{a.id} to {b.id}", state)
+def _link_fault(sites: Sequence[Site], ends: Link, state: str) -> Fault:
+    name = " to ".join(sites[end].id for end in sorted(ends))
+    return Fault("backhaul link" if is_backhaul(ends) else "link", name, state)
 
 
 def ailments_of(monitor: Monitor) -> dict[Fault, tuple[float, str]]:

@@ -13,9 +13,9 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from lanterncast.model.mesh import USABLE_LOSS, Mesh
-from lanterncast.model.plan import Ladder, Plan, ladder_of, whole_layers
-from lanterncast.model.score import rate_table
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.plan import Conditions, Ladder, Plan, ladder_of, whole_layers
+from lanterncast.model.score import all_unusable, layers_passed, rate_table
 from lanterncast.model.world import State, Why, asks_of
 from lanterncast.tools.audit.outages import LAUNCH_S, MAX_OUTAGE_S
 from lanterncast.tools.audit.quality import WORST_WINDOW_S
@@ -374,8 +374,13 @@ class Monitor:
         for plan in unseen:
             if self._newest and plan.epoch <= self._newest.epoch:
                 self._went_back = f"epoch {plan.epoch} came after {self._newest.epoch}"
-            for site, row in zip(self.mesh.relays, plan.rows, strict=True):
-                if row.parent is not None and len(row.slots) > len(plan.rows[row.parent].slots):
+            for relay, (site, row) in enumerate(zip(self.mesh.relays, plan.rows, strict=True)):
+                sent = row.most_layers
+                if (
+                    sent
+                    and row.parent is not None
+                    and sent > layers_passed(self.mesh, plan, row.parent, relay)
+                ):
                     self._layers_rose = f"at {site.id} in epoch {plan.epoch}"
             reason = dict(self.run.reasons).get(plan.epoch, ())
             self.plan_costs.follow(self.mesh, plan, reason, self.homes, self.asks)
@@ -431,7 +436,7 @@ class Monitor:
 
 
 def _without_path(mesh: Mesh) -> NDArray[np.bool_]:
-    unusable = mesh.retired_links.union(ends for ends, loss in mesh.link_loss if loss > USABLE_LOSS)
+    unusable = mesh.retired_links | all_unusable(mesh, Conditions.of(mesh))
     pathless = np.ones(len(mesh.relays), dtype=bool)
     pathless[list(mesh.hops(unusable, mesh.retired))] = False
     return pathless

@@ -5,6 +5,7 @@ from collections.abc import Collection
 from msgspec import Struct
 
 from lanterncast.model.plan import Plan
+from lanterncast.model.score import heard_layers
 from lanterncast.model.stranding import Hindrances
 from lanterncast.model.world import World
 from lanterncast.tools.web.operator.monitor import Monitor
@@ -44,12 +45,10 @@ def left_out(monitor: Monitor) -> list[str]:
     mesh = world.mesh
     if not (plans and (world.drained or mesh.retired_links or mesh.uncabled)):
         return []
-    fed = mesh.hops(
-        mesh.retired_links,
-        drained={r for r, row in enumerate(plans[-1].rows) if not row.slots},
-        cabled=world.gateways,
+    heard = heard_layers(
+        mesh.with_gateways(world.gateways.union(mesh.gateways)), plans[-1], mesh.retired_links, most=1
     )
-    dark = world.reachable().difference(fed)
+    dark = {relay for relay in world.reachable() if not heard[relay]}
     return [point.id for point in mesh.access_points if point.relay in dark] if dark else []
 
 

@@ -5,10 +5,12 @@ from itertools import islice, pairwise, starmap
 
 from msgspec import Struct
 
+from lanterncast.model.backhaul import is_backhaul
 from lanterncast.model.mesh import Link, Mesh, link
 from lanterncast.model.plan import Ladder, Plan, ladder_of
-from lanterncast.model.score import heard_layers
+from lanterncast.model.score import feeding_link, heard_layers
 from lanterncast.model.world import State, Why
+from lanterncast.planner.backhaul.capacity import video_mbps
 from lanterncast.tools.web import causes
 from lanterncast.tools.web.operator import lossy_links
 from lanterncast.tools.web.operator.darkness import NO_SERVER, STARTING, WHYS
@@ -144,6 +146,11 @@ def _reason(
     down_relays, unusable = monitor.down_relays, world.unusable_links()
     down_links = unusable | mesh.links_at(down_relays)
     if (heard := heard_layers(mesh, plan, down_links, unfed=world.unfed_gateways())[relay]) > gets:
+        names = (feeding_link(mesh, plan, above, below) for below, above in pairwise(path))
+        if throttled := next((name for name in names if name in world.throttled), None):
+            ends = " to ".join(mesh.relays[end].id for end in sorted(throttled))
+            real_mbps = world.throttled[throttled]
+            return f"The backhaul link from {ends}, on its path, carries only {real_mbps:g} Mbps.", None
         if _lossy_on_path(monitor, relay):
             return f"The plan brings it {_layers(heard)}, but loss has broken layer {gets + 1} of late.", None
         return f"The plan brings it {_layers(heard)}. It is waiting for the stream, or for a keyframe.", None
@@ -156,14 +163,27 @@ def _reason(
                 f"Relay {mesh.relays[above].id}, on its path, is {monitor.life(above)}. {needs}",
                 above,
             )
-        if link(below, above) in unusable:
-            ends = f"{mesh.relays[above].id} to {mesh.relays[below].id}"
-            return f"The link from {ends}, on its path, has failed. {needs}", below
+        if (feed := feeding_link(mesh, plan, above, below)) in unusable:
+            ends, kind = (
+                f"{mesh.relays[above].id} to {mesh.relays[below].id}",
+                "backhaul " * is_backhaul(feed),
+            )
+            return f"The {kind}link from {ends}, on its path, has failed. {needs}", below
     if not mesh.relays[path[-1]].gateway:
         return f"The running plan has no path to {name}. {needs}", None
     if is_owed:
         return f"The plan brings it {_layers(heard)}.", None
-    return _airtime_reason(monitor, plan, path[1:], layer=gets + 1)
+    hops = [(above, below) for below, above in pairwise(path)]
+    across = [hop for hop in hops if is_backhaul(feeding_link(mesh, plan, *hop))]
+    senders = [above for above, below in hops if (above, below) not in across]
+    needed_mbps = mesh.rates_mbps(ladder_of(mesh, plan))[gets + 1]
+    for a, b in reversed(across):
+        if video_mbps(mesh, mesh.backhaul_at[a][b]) < needed_mbps:
+            ends = f"{mesh.relays[a].id} to {mesh.relays[b].id}"
+            return f"The backhaul link from {ends}, on its path, has no room for layer {gets + 1}.", None
+    if all(len(plan.rows[sender].slots) > gets for sender in senders):
+        return f"The plan brings it {_layers(heard)}.", None
+    return _airtime_reason(monitor, plan, senders, layer=gets + 1)
 
 
 def _airtime_reason(monitor: Monitor, plan: Plan, senders: list[int], layer: int) -> tuple[str, int | None]:

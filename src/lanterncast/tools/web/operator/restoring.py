@@ -7,6 +7,8 @@ maintenance, and stays off. A node whose machine is away is left out, or its who
 from collections import defaultdict
 from collections.abc import Iterator
 
+from msgspec.structs import replace
+
 from lanterncast.model.mesh import Way, link
 from lanterncast.model.scenario import Event, Verb
 from lanterncast.model.world import Action, State, World
@@ -14,7 +16,8 @@ from lanterncast.tools.web.operator.run import RunState
 
 
 def has_faults(run: RunState) -> bool:
-    return run.is_emulated and (any(stops(run)) or any(_for_nodes(run)) or any(_changed_ways(run.world)))
+    kinds = stops(run), _for_nodes(run), _changed_ways(run.world), _for_backhaul(run.world)
+    return run.is_emulated and any(map(any, kinds))
 
 
 def stops(run: RunState) -> Iterator[Event]:
@@ -27,7 +30,7 @@ def stops(run: RunState) -> Iterator[Event]:
 
 def remedies(run: RunState) -> list[Event]:
     """They may be carried out in any order."""
-    return [*_for_nodes(run), *_for_losses(run.world)]
+    return [*_for_nodes(run), *_for_losses(run.world), *_for_backhaul(run.world)]
 
 
 def _away(run: RunState) -> Action:
@@ -51,9 +54,21 @@ def _for_nodes(run: RunState) -> Iterator[Event]:
         if relays or controllers or head_end_indices:
             yield Event(0, verb, relays=relays, controllers=controllers, head_ends=head_end_indices)
     if (cut := sorted(world.cut - world.removed_links())) or world.cut_cables:
-        yield Event(0, "mend", links=tuple((sites[a].id, sites[b].id) for a, b in cut), cables=("all",))
+        yield replace(Action("mend", links=tuple(cut)).named(world.mesh), cables=("all",))
     if world.isolated or world.isolated_head_ends:
         yield Event(0, "rejoin", controllers=("all",), head_end=True)
+
+
+def _for_backhaul(world: World) -> Iterator[Event]:
+    if world.throttled:
+        yield Event(0, "throttle", backhaul=("all",))
+    sites, groups = world.mesh.relays, defaultdict[float, list[tuple[str, str]]](list)
+    for each in world.mesh.standing_backhaul:
+        for a, b in (each.ends, each.ends[::-1]):
+            if (a, b) in world.backhaul_bursts or world.backhaul_loss.get((a, b), 0) != each.loss_from(a):
+                groups[each.loss_from(a)].append((sites[a].id, sites[b].id))
+    for rate, ways in sorted(groups.items()):
+        yield Event(0, "loss", rate=rate, backhaul=tuple(ways), one_way=True)
 
 
 def _changed_ways(world: World) -> Iterator[Way]:

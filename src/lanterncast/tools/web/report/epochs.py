@@ -9,7 +9,6 @@ from collections import defaultdict
 from collections.abc import Hashable, Iterator
 from functools import lru_cache
 
-from lanterncast.model.mesh import link
 from lanterncast.model.reason import Change
 from lanterncast.model.score import received_layers
 from lanterncast.model.world import Action
@@ -91,7 +90,7 @@ class Epochs:
             return PLANNER if change.kind in ("demand", "search") else NOBODY
         mesh, history, index = self._mesh, self._audit.history, self._mesh.relay_index
         relays = [index[name] for name in change.relays if name in index]
-        links = [link(index[a], index[b]) for a, b in change.links if a in index and b in index]
+        links = [(index[a], index[b]) for a, b in change.links if a in index and b in index]
         links += sorted(mesh.links_at(relays))
         if change.kind == "failure":
             stopped = history.situation_at(frame).down

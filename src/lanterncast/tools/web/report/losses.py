@@ -17,6 +17,7 @@ import numpy as np
 
 from lanterncast.model.mesh import link
 from lanterncast.model.plan import ladder_of
+from lanterncast.model.score import is_across
 from lanterncast.record.blame import LEAD_S, NOBODY
 from lanterncast.tools.audit import Audit
 from lanterncast.tools.audit.ladders import Worth
@@ -144,7 +145,12 @@ def lossy_links(audit: Audit) -> list[LossyLink]:
         for relay in reversed(tree_order(mesh, plan)):
             if plan and (parent := plan.rows[relay].parent) is not None:
                 sums[parent] += sums[relay]
-                if (rate := history.weather.loss_of(link(parent, relay), frame)) and sums[relay, 0]:
+                is_on_air = not is_across(mesh, plan, parent, relay)
+                if (
+                    is_on_air
+                    and (rate := history.weather.loss_of(link(parent, relay), frame))
+                    and sums[relay, 0]
+                ):
                     own = zip(plan.rows[parent].slots, ladder_of(mesh, plan), strict=False)
                     spare = sum(len(slots) - needed for slots, needed in own)
                     seen[parent, relay].append((rate, spare, *sums[relay, :2], *everyone - sums[relay, 2:]))

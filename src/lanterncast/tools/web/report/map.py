@@ -105,7 +105,9 @@ def _draw(
             stroke="#1d263f",
             stroke_width=0.8,
         ),
-        *_backhaul(points, [each.pair for each in mesh.backhaul], stroke="#2b3657", stroke_width=0.8),
+        *_backhaul(
+            points, [each.pair for each in mesh.standing_backhaul], stroke="#2b3657", stroke_width=0.8
+        ),
     ]
     if plan is not None:
         branches: dict[tuple[int, bool], list[Link]] = {}

@@ -5,7 +5,7 @@
 - K7: in bursts, the silence behind a cut calls no rescue within 30 frames.
 - K8: two links that return with 2% loss delay a later failure by 0.4 s.
 - K13: two seconds after a mass failure, a relay that kept its path holds only the base layer.
-- K14: loss at a dark relay is planned for up to 3 s later, unless it is overdue, and a rise from 8 to 15% is followed at once only if its listener is short of layers.
+- K14: loss at a dark relay is planned for up to 3 s later, unless it is overdue, and a rise from 8 to 15% is followed at once only if its sender is strained.
 - Z104: an unhurried repair changes more than a median of 10 rows, or 60 at most.
 
 They are in `tests/controller/test_earlier_limits.py`, `tests/simulation/test_rescue_on_the_air.py` and `tests/planner/test_thinned_repairs.py`.

@@ -6,6 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Mesh, Radio, Site
+from lanterncast.model.plan import Plan
+from lanterncast.model.row import Row
 from lanterncast.nodes.controller.beliefs import Beliefs
 from lanterncast.nodes.controller.losses import DRIFT_S, STANDING_S
 from lanterncast.nodes.relay.neighbours import PATIENCE_S
@@ -222,9 +224,15 @@ def test_a_rate_that_only_wavers_settles_and_one_that_moves_is_followed():
     assert dict(beliefs.conditions().losses) == {(1, 4): 0.28}
 
 
-def test_a_rise_is_followed_at_once_if_its_listener_is_short_of_layers():
+def strained_sender(beliefs, frame):
+    """Has relay 1 feed relay 4, and gives its word that it is strained."""
+    beliefs.links.losses.rely_on(Plan(1, 8, tuple(Row(1 if relay == 4 else None) for relay in range(7))))
+    return replace(page(CITY, 1, frame), strained=True)
+
+
+def test_a_rise_is_followed_at_once_if_its_sender_is_strained():
     beliefs = surveyed(dataclasses.replace(CITY, link_loss=(((1, 4), 0.08),)))
-    down_after(beliefs, 200, replace(loses(4, 1, 200, 0.16), short=True))
+    down_after(beliefs, 200, loses(4, 1, 200, 0.16), strained_sender(beliefs, 200))
     assert dict(beliefs.conditions().losses) == {(1, 4): 0.16}
 
 

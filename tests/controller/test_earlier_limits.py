@@ -3,11 +3,10 @@
 import random
 
 import pytest
-from msgspec.structs import replace
 
 from lanterncast.nodes.controller.beliefs import Beliefs
 from lanterncast.protocol.messages.cable import Light, LinksFact, LinkState
-from tests.controller.test_beliefs import CITY, down_after, loses, losses_after, lost
+from tests.controller.test_beliefs import CITY, down_after, loses, losses_after, lost, strained_sender
 from tests.controller.test_controller import GRID, settled
 from tests.controller.test_rescue import cut_in_bursts
 
@@ -54,5 +53,6 @@ def test_k14_a_rate_that_wavers_round_8_percent_is_followed_at_once_to_15():
     wavering = [losses_after(beliefs, at, loses(4, 1, at, chance.uniform(0.07, 0.09))) for at in range(50)]
     assert len({losses[1, 4] for losses in wavering}) <= 2
     if losses_after(beliefs, 60, loses(4, 1, 60, 0.15)) != {(1, 4): 0.15}:
-        assert losses_after(beliefs, 260, replace(loses(4, 1, 260, 0.15), short=True)) == {(1, 4): 0.15}
-        pytest.fail("it is followed only once its listener is short of layers")
+        facts = loses(4, 1, 500, 0.15), strained_sender(beliefs, 500)
+        assert losses_after(beliefs, 500, *facts) == {(1, 4): 0.15}
+        pytest.fail("it is followed only once its sender is strained")

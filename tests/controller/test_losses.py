@@ -37,11 +37,11 @@ def clear_city(mesh=MESH):
     return losses
 
 
-def test_a_links_loss_is_believed_once_it_has_stood_and_so_is_its_end():
+def test_a_links_loss_is_believed_once_it_has_stood_and_its_end_at_once():
     losses = clear_city()
     assert lose(losses, [LINK], 0.15, 1000) == after(losses, 1000 + STANDING - 25) == {}
-    assert after(losses, 1000 + STANDING) == lose(losses, [LINK], 0, 2000) == {LINK: 0.15}
-    assert after(losses, 2000 + STANDING) == {}
+    assert after(losses, 1000 + STANDING) == {LINK: 0.15}
+    assert lose(losses, [LINK], 0, 2000) == {}
 
 
 def test_a_loss_is_believed_within_the_five_seconds_after_which_it_is_no_failure():
@@ -159,58 +159,79 @@ def test_a_loss_does_not_stand_once_its_link_is_down_or_hardly_measured(state):
     assert after(losses, 3000) == {}
 
 
-def squalled(*short):
-    """A link from the gateway, which the plan relies on, has tripled its loss."""
+def squalled(*strained, loss=0.36):
+    """A link from the gateway to a listener, which the plan relies on, has grown worse than its 8%."""
     way = MESH.gateways[0], MESH.neighbours[MESH.gateways[0]][0]
-    losses = clear_city(replace(MESH, link_loss=((tuple(sorted(way)), 0.12),)))
+    losses = clear_city(replace(MESH, link_loss=((tuple(sorted(way)), 0.08),)))
     losses.rely_on(Plan(1, 8, tuple(Row(way[0] if r == way[1] else None, (), ()) for r in range(60))))
-    for end in short:
-        losses.hardship.note(way[end], True)
-    lose(losses, [way], 0.36, 1000)
+    for end in strained:
+        losses.strains.note(way[end], 1000)
+    lose(losses, [way], loss, 1000)
     return losses, way
 
 
-@pytest.mark.parametrize("short", [(), (0, 1)], ids=["nobody is short", "the trouble is further up"])
-def test_a_rise_on_the_tree_is_borne_for_as_long_as_it_harms_nobody(short):
-    losses, _ = squalled(*short)
-    assert [*after(losses, 1000 + 4 * DRIFT).values()] == [0.12]
+def test_a_rise_on_the_tree_is_borne_for_as_long_as_it_strains_nobody():
+    losses, _ = squalled()
+    assert [*after(losses, 1000 + 4 * DRIFT).values()] == [0.08]
 
 
-def test_a_rise_that_harms_its_listener_counts_at_once_and_is_forgotten_when_it_has_passed():
+@pytest.mark.parametrize(
+    ("end", "loss", "believed"),
+    [(1, 0.36, 0.36), (0, 0.15, 0.15), (1, 0.15, 0.08)],
+    ids=["its listener lacks", "its sender queues", "a usable link is not why its listener is strained"],
+)
+def test_a_rise_that_strains_a_relay_counts_at_once(end, loss, believed):
+    assert [*dict(squalled(end, loss=loss)[0].rates).values()] == [believed]
+
+
+def test_1221_word_of_a_strain_lapses_by_itself_and_a_late_copy_does_not_revive_it():
+    losses, way = squalled(1, loss=0.08)
+    after(losses, 1000 + 2 * ANSWER)
+    losses.strains.note(way[1], 1000)
+    assert [*lose(losses, [way], 0.36, 1025 + 2 * ANSWER).values()] == [0.08]
+
+
+def test_1223_a_learnt_loss_is_taken_back_as_soon_as_it_has_eased_and_so_is_the_way_back_from_a_listener():
     losses, way = squalled(1)
-    assert [*dict(losses.rates).values()] == [0.36]
-    losses.hardship.note(way[1], False)
-    lose(losses, [way], 0.12, 2000)
-    assert [*after(losses, 2000 + DRIFT).values()] == [0.12]
+    assert [*lose(losses, [way[::-1]], 0.5, 1025, hurried=True).values()] == [0.5]
+    assert [*lose(losses, [way], 0.1, 1500).values()] == [0.08]
 
 
-def test_further_harm_is_answered_only_when_the_last_answer_has_had_time_to_show():
+def test_a_learnt_loss_that_only_wavers_is_not_taken_back_at_once():
+    losses, way = squalled(1, loss=0.28)
+    assert [*lose(losses, [way], 0.2, 1500).values()] == [0.28]
+
+
+def test_strains_that_follow_an_answer_share_the_next():
     losses, way = squalled(1)
-    other = next(near for near in MESH.neighbours[way[1]] if near != way[0]), way[1]
-    assert link(*other) not in lose(losses, [other], 0.1, 1000 + ANSWER - 30)
-    assert after(losses, 1000 + ANSWER)[link(*other)] == 0.1
+    lose(losses, [way], 0.08, 1300)
+    losses.strains.note(way[0], 1325)
+    assert [*lose(losses, [way], 0.15, 1325).values()] == [0.15]
+    assert [*lose(losses, [way], 0.36, 1325 + ANSWER - 30).values()] == [0.15]
+    assert [*after(losses, 1325 + ANSWER).values()] == [0.36]
 
 
-def behind_bursts(others_lose, short=True):
+def behind_bursts(others_lose, strained=True):
     """A listener's link was surveyed at 15%, and now reads as the most that bursts ever do."""
     way = MESH.gateways[0], MESH.neighbours[MESH.gateways[0]][0]
     surveyed = dict.fromkeys(MESH.links_at({way[1]}), others_lose) | {link(*way): 0.15}
     links = Links(replace(MESH, link_loss=tuple(sorted(surveyed.items()))))
     links.losses.rely_on(Plan(1, 8, tuple(Row(way[0] if r == way[1] else None) for r in range(60))))
-    links.losses.hardship.note(way[1], short)
     links.losses.measure(way, LinkState(0.18, 1000), 0)
     for frame in range(ANSWER + 1):
         assert not links.down
+        if strained and frame in (0, ANSWER):
+            links.losses.strains.note(way[1], frame)
         links.judge(frame, set())
     return links, way
 
 
-@pytest.mark.parametrize(("others_lose", "short"), [(0.15, True), (0.02, False)])
-def test_a_bursty_link_stays_in_use_if_it_does_no_harm_or_its_listener_has_none_better(others_lose, short):
-    assert not behind_bursts(others_lose, short)[0].down
+@pytest.mark.parametrize(("others_lose", "strained"), [(0.15, True), (0.02, False)])
+def test_a_bursty_link_stays_in_use_if_it_does_no_harm_or_its_listener_has_none_better(others_lose, strained):
+    assert not behind_bursts(others_lose, strained)[0].down
 
 
-def test_a_listener_that_bursts_keep_short_is_planned_round_them_until_they_ease():
+def test_a_listener_that_bursts_keep_strained_is_planned_round_them_until_they_ease():
     links, way = behind_bursts(0.02)
     assert links.down == {link(*way)} and not links.losses.unusable and not links.broken
     links.losses.measure(way, LinkState(0.08, 1000), 1000)
@@ -218,25 +239,16 @@ def test_a_listener_that_bursts_keep_short_is_planned_round_them_until_they_ease
     assert not links.down
 
 
-def margins(weather, short, frames):
-    losses = LinkLosses(MESH)
-    lose(losses, WAYS, weather, 0)
-    for relay in range(short):
-        losses.hardship.note(relay, True)
-    for frame in frames:
-        after(losses, frame)
-        yield losses.hardship.margin
-
-
-@pytest.mark.parametrize(("weather", "short", "margin"), [(0.16, 20, 0.12), (0.16, 8, 0), (0, 60, 0)])
-def test_only_a_city_that_stays_short_in_bad_weather_is_given_a_margin(weather, short, margin):
-    assert [*margins(weather, short, (50, 100))] == [0, margin]
-
-
-def test_a_margin_is_tried_without_ever_more_rarely():
-    frames = range(100, 24_000, 25)
-    without = (at for at, margin in zip(frames, margins(0.16, 20, frames), strict=True) if not margin)
-    assert {at // 1000 for at in without} == {3, 9, 21}
+@pytest.mark.parametrize(("at_the_gateway", "weather"), [(0, 0), (0.4, 0.4)])
+def test_1224_one_districts_loss_is_no_weather_though_the_spotless_links_are_hardly_measured(
+    at_the_gateway, weather
+):
+    losses, gateway = LinkLosses(MESH), MESH.gateways[0]
+    lose(losses, WAYS, 0, 0, packets=1)
+    district = [way for way in WAYS if min(way) >= 50 and gateway not in way]
+    lose(losses, [(gateway, near) for near in MESH.neighbours[gateway]], at_the_gateway, 1000, packets=1)
+    lose(losses, district, 0.4, 1025)
+    assert len(district) >= 5 and losses.weather == weather
 
 
 def test_a_loss_that_was_learnt_just_before_the_weather_is_not_counted_twice():

@@ -81,8 +81,17 @@ def test_the_relay_is_told_what_waits_and_how_old_the_newest_whole_picture_is():
     tree = unaided(layers=2)
     tree.stream([0, 1, 3, 4], layer=2)
     tree.wait(5)
-    assert tree.play()[1].flows[1] == (4, 10, 5, 9, 1)
-    assert tree.play(tree.packet(2, 2, age=8))[1].flows[1] == (5, 11, 5, 8, 3)
+    assert tree.play()[1].flows[1] == (4, 10, 5, 9, 1, 0)
+    assert tree.play(tree.packet(2, 2, age=8))[1].flows[1] == (5, 11, 5, 8, 3, 0)
+
+
+def test_the_relay_is_told_how_many_frames_of_the_stream_its_holes_add_up_to():
+    tree = unaided()
+    tree.stream([0], layer=2)
+    for seq in range(1, 40, 2):
+        tree.stream([seq], missed_by=[1], layer=2)
+        tree.stream([seq + 1], layer=2)
+    assert tree.play()[1].flows[1][-1] == 20
 
 
 @pytest.mark.parametrize("seed", range(10))

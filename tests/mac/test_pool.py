@@ -127,3 +127,18 @@ def test_a_listeners_repair_is_sent_again_unasked_once_it_has_few_turns_left(age
         tree.stream([seq], missed_by=[1] * (seq == 1), layer=2, age=age)
     tree.wait(30, missed_by=[1])
     assert tree.copies(0, 1, layer=2) == copies
+
+
+@pytest.mark.parametrize(("copies", "layers"), [(3, [2, 3]), (1, [3, 2])], ids=["lossy links", "clean links"])
+def test_1222_of_late_video_the_lower_layer_goes_first_among_lossy_links(copies, layers):
+    air, packets = line(2), (video(5, layer=3, born=-200), video(5, layer=2, born=-130))
+    play(air, {0: order(air, [0, 2], *packets, flood_copies=copies)})
+    assert air.sent()["layer"].tolist() == layers
+
+
+@pytest.mark.parametrize(("queued", "is_first"), [(2, True), (12, False)])
+def test_a_lone_repair_lets_video_of_its_age_pass_while_slots_are_short(queued, is_first):
+    tree = owing(PASSED_ON)
+    tree.play(*(tree.packet(seq, 2) for seq in range(3, 3 + queued)))
+    tree.wait(15)
+    assert (tree.sent[0].index([(2, 1)]) == 0) == is_first

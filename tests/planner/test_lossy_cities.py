@@ -223,17 +223,3 @@ def test_a_second_repair_lifts_nobody_whom_the_first_left_behind(seed):
         now = down(mesh, links=[pair for pair in mesh.links if dice.random() < 0.15])
         plan = repaired(mesh, plan, now)
         assert repair(mesh, plan, now) is plan
-
-
-def test_a_margin_is_paid_for_in_slots_and_makes_no_link_unusable():
-    mesh = lossy(
-        drawn(STREET, dict.fromkeys(range(7), 2), slots=31, layers=(1, 4)), dict.fromkeys(STREET, 0.18)
-    )
-    plan, now = find_plan(mesh, steps=10), replace(Conditions.of(mesh), margin=0.135)
-    after = repair(mesh, plan, now)
-    assert len(reachable(mesh, now)) == 7 and min(received_layers(mesh, after)) >= 1
-    assert score(mesh, after, now).floor_mbps < score(mesh, plan, now).floor_mbps
-    for parent, _ in tree_links(mesh, after):
-        assert held(after, parent) >= price(
-            sum(ladder_of(mesh, after)[: len(after.rows[parent].slots)]), 0.315
-        )

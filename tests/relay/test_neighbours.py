@@ -11,7 +11,7 @@ from lanterncast.nodes.relay.collector import Collector
 from lanterncast.nodes.relay.link_loss import SILENT_BEATS
 from lanterncast.nodes.relay.neighbours import Neighbours
 from lanterncast.nodes.relay.reports import Reports
-from lanterncast.protocol.mac.radio import ALERT, FACT, FACT_HEAD, FOREMOST, HEARD, NOBODY
+from lanterncast.protocol.mac.radio import ALERT, FACT, FACT_HEAD, FOREMOST, HEARD, NOBODY, SHUNNED
 from lanterncast.protocol.messages.cable import AskFact, Light
 from lanterncast.protocol.messages.facts import head, link_byte, read_fact
 from lanterncast.protocol.messages.notes import LINKS
@@ -175,11 +175,11 @@ def test_what_a_relay_missed_while_it_was_stopped_is_not_its_links_loss():
 
 
 @pytest.mark.parametrize("light", Light)
-@pytest.mark.parametrize("short", [False, True])
-def test_a_fact_says_whether_its_relay_is_short_whatever_its_light_and_repeat(light, short):
+@pytest.mark.parametrize("strained", [False, True])
+def test_a_fact_says_whether_its_relay_is_strained_whatever_its_light_and_repeat(light, strained):
     for repeat in range(9):
-        fact = read_fact(LINKS, head(3, 100, 1, light, repeat, short) + bytes(1), 100, 5)
-        assert (fact.light, fact.short, fact.first) == (light, short, 6)
+        fact = read_fact(LINKS, head(3, 100, 1, light, repeat, strained) + bytes(1), 100, 5)
+        assert (fact.light, fact.strained, fact.first) == (light, strained, 6)
 
 
 def test_f61_a_link_that_has_been_silent_for_a_second_is_not_reported_as_heard():
@@ -248,3 +248,22 @@ def test_l112_a_burst_is_counted_whole_though_the_count_wraps(frames):
 
 def test_l112_a_silent_sender_has_not_wrapped_its_count():
     assert loss_after_a_gap(22, 1) < 0.001
+
+
+def test_1220_a_shunned_link_is_judged_if_it_is_a_failing_feeder():
+    neighbours = Neighbours(Radio(), [5])
+    listen(neighbours, range(200), lambda _: 8, loss=0.4)
+    neighbours.hear(HEARD.pack(5, 8, 0, 200, 15, 1, 0, SHUNNED), 201)
+    assert neighbours.states(0, 1) == [None]
+    assert neighbours.states(0, 1, failing=5)[0].loss == pytest.approx(0.4, abs=0.05)
+
+
+def test_a_strained_relay_says_so_at_once_on_its_feeders_page_and_then_afresh_every_second():
+    reports, said = Reports(Radio(), 0, Neighbours(Radio(), range(1, 10)), (), 5), {}
+    for frame in range(1500):
+        is_strained = 1000 <= frame < 1250
+        reports.note_strain(frame, is_strained, 8 if is_strained else NOBODY)
+        for route, kind, body in reports.take(frame):
+            if (fact := read_fact(kind, body, frame, 5)).strained and fact.first:
+                said.setdefault(fact.frame, route)
+    assert said == {1000: ALERT, 1100: ALERT, 1200: FACT}

@@ -26,11 +26,11 @@ def spells(sent):
     return [(layers, len([*frames])) for layers, frames in groupby(sent)]
 
 
-def test_a_long_queue_of_old_video_stops_the_top_layer_for_three_seconds():
+def test_a_long_queue_of_old_video_stops_the_top_layer_for_two_seconds():
     shedding = Shedding(Radio(), 2.5)
     assert spells(bear(shedding, [0], *SWAMPED) + bear(shedding, range(1, 400), *CLEAR)) == [
-        (3, 300),
-        (4, 100),
+        (3, 200),
+        (4, 200),
     ]
 
 
@@ -43,24 +43,29 @@ def test_what_counts_as_old_follows_the_delay():
     assert {*bear(Shedding(Radio(), 10), range(500), *SWAMPED)} == {4}
 
 
-def test_another_layer_stops_only_after_a_second_and_only_if_the_rest_grows_still_older():
-    for age, layers in ((145, 3), (200, 2)):
-        shedding = Shedding(Radio(), 2.5)
-        bear(shedding, [0], *SWAMPED)
-        sent = bear(shedding, range(1, 200), [1, 200, 200, 0], [1, age, age, 0])
-        assert (sent[98], sent[99], sent[-1]) == (3, layers, layers)
+def test_1222_no_second_layer_stops_however_old_the_rest_grows():
+    shedding = Shedding(Radio(), 2.5)
+    bear(shedding, [0], *SWAMPED)
+    assert {*bear(shedding, range(1, 200), [1, 200, 200, 0], [1, 200, 200, 0])} == {3}
+
+
+def test_a_sender_is_strained_from_before_it_sheds_until_it_sends_every_layer_again():
+    shedding, said = Shedding(Radio(), 2.5), []
+    for frame, age in ((0, 90), (10, 110), (20, 140), (30, 0), (220, 0)):
+        said.append((*bear(shedding, [frame], SWAMPED[0], [age] * LAYERS), shedding.is_strained))
+    assert said == [(4, False), (4, True), (3, True), (3, True), (4, False)]
 
 
 def test_a_stop_that_recurs_lasts_longer_up_to_a_limit_and_a_calm_spell_forgives_it():
     shedding, frame, holds = Shedding(Radio(), 2.5), 5000, []
-    for calm_frames in (100, 100, 100, 100, 2000, 100):
+    for calm_frames in (100, 100, 100, 100, 100, 2000, 100):
         bear(shedding, [frame], *SWAMPED)
         holds.append(0)
         while shedding.most < LAYERS:
             holds[-1] += 1
             bear(shedding, [frame + holds[-1]], *CLEAR)
         frame += holds[-1] + calm_frames
-    assert holds == [300, 600, 1200, 2400, 2400, 300]
+    assert holds == [200, 400, 800, 1600, 3200, 3200, 200]
 
 
 figures = st.lists(st.integers(0, 999), min_size=LAYERS, max_size=LAYERS)
@@ -72,7 +77,7 @@ def test_the_base_layer_never_stops_and_all_return_when_the_queue_has_gone(steps
     for frames, waiting, ages in steps:
         frame += frames
         assert bear(shedding, [frame], waiting, ages) >= [1]
-    assert bear(shedding, [frame + 2400], *CLEAR) == [LAYERS]
+    assert bear(shedding, [frame + 3200], *CLEAR) == [LAYERS]
 
 
 def test_a_sender_that_is_given_more_slots_sends_every_layer_again():

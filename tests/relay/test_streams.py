@@ -112,11 +112,31 @@ def test_a_hole_that_is_never_mended_costs_only_the_pictures_up_to_the_next_keyf
     assert (levels[-2:], dark) == ([0, 2], [])
 
 
-@pytest.mark.parametrize(("asks", "sent_nearby", "short"), [(4, 5, True), (3, 5, False), (5, 3, False)])
-def test_a_relay_is_short_once_a_layer_that_it_needs_and_should_get_has_stayed_late(asks, sent_nearby, short):
-    streams, said = Streams(CONFIG, [], (asks,)), []
-    streams.choose_feeders({PARENT: (sent_nearby, 0.1)}, (PARENT, NOBODY))
-    for frame in range(10, 110, 10):
-        streams.tend(frame, [Flow(0, 0, frame, 20, frame)] * 3 + [Flow(0, 0, 1, 200, 1)] * 2)
-        said.append(streams.is_short(frame))
-    assert said == [False] * 5 + [short] * 5
+@pytest.mark.parametrize(
+    ("loss", "lacking", "asks", "feeder"),
+    [(0.4, 30, 4, PARENT), (0.4, 10, 4, NOBODY), (0.15, 90, 4, NOBODY), (0.4, 30, 3, NOBODY)],
+    ids=["a bad feeder", "it is being mended", "the holes come from above", "nobody wants the layer"],
+)
+def test_1220_a_relay_is_strained_at_once_if_a_bad_link_leaves_holes_in_a_layer_that_it_needs(
+    loss, lacking, asks, feeder
+):
+    streams, whole = Streams(CONFIG, [], (asks,)), Flow(0, 0, 9, 20, 9, 0)
+    streams.choose_feeders({PARENT: (5, loss)}, (PARENT, NOBODY))
+    streams.tend(10, [whole] * 3 + [Flow(0, 0, 9, 90, 1, lacking)] * 2)
+    assert (streams.failing_feeder, streams.is_strained) == (feeder, feeder != NOBODY)
+    streams.tend(20, [whole] * 5)
+    assert not streams.is_strained
+
+
+def test_a_trunk_is_owed_its_upper_layers_whatever_its_link_loses():
+    assert choices({PARENT: (3, 0.55)}, sent=3) == [(PARENT, PASSED_ON)] * 3
+
+
+@pytest.mark.parametrize(("shown_frames", "layers"), [(1000, 5), (100, 1)])
+def test_1222_late_layers_are_held_back_only_after_one_has_fallen_soon_after_it_rose(shown_frames, layers):
+    streams = Streams(CONFIG, [], (5,))
+    for frame, shown in ((0, 1), (100, 5), (100 + shown_frames, 1), (1200, 1)):
+        streams.pictures.layers = shown
+        streams.steadiness.quota(frame, shown)
+    streams.tend(1200, [Flow(0, 0, 9, 20, 9, 0)] + [Flow(0, 0, 9, 200, 1, 0)] * 4)
+    assert streams.pictures.timely == layers

@@ -54,8 +54,6 @@ class Conditions(Struct, frozen=True):
     """Relays that are to send no video. Their own access points still count."""
     least_mbps: tuple[tuple[int, float], ...] = ()
     """Each access point that has a guarantee, with it."""
-    margin: float = 0
-    """Slots are priced as if every usable link lost so much more."""
 
     @staticmethod
     def of(mesh: Mesh) -> "Conditions":

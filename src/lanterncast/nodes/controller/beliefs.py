@@ -192,12 +192,7 @@ class Beliefs:
             asks = tuple(lowered)
         losses = self.links.losses
         return Conditions(
-            asks,
-            tuple(self._viewers),
-            self.links.down,
-            losses.rates,
-            lesser_losses=losses.lesser_rates,
-            margin=losses.hardship.margin,
+            asks, tuple(self._viewers), self.links.down, losses.rates, lesser_losses=losses.lesser_rates
         )
 
     def _heard_at(self, frame: int) -> dict[int, int]:
@@ -234,7 +229,8 @@ class Beliefs:
         if before < 0 or (fact.light == Light.BLANK and fact.frame > before):
             self.newcomer_at = frame
         self.word_at[relay] = fact.frame
-        self.links.losses.hardship.note(relay, fact.short)
+        if fact.strained:
+            self.links.losses.strains.note(relay, fact.frame)
         if fact.light == Light.OVERDUE and self._is_served(relay):
             self._overdue_at = max(self._overdue_at, fact.frame)
         if fact.light:

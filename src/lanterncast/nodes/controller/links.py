@@ -107,7 +107,7 @@ class Links:
 
     def is_wary(self, frame: int) -> bool:
         """Whether bursts are about, so that a link is down only once it has stayed so."""
-        return frame < self._wary_until or self.losses.hardship.margin > 0
+        return frame < self._wary_until
 
     def burst_frames(self, frame: int) -> int:
         """For how long bursts may hold a stamp up, while they are heavy and everywhere."""

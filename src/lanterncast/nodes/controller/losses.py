@@ -1,13 +1,13 @@
 """The loss that plans allow for on each way of a link: its *standing* loss, plus the city's *weather*.
 
 Loss drifts, and squalls pass. Relays absorb both, and a plan that chased them would thin the ladder for
-everyone. So a link's standing loss begins as the mesh file's. It rises at once where a relay suffers from it,
-and otherwise changes only when measurements have stayed far from it. The weather is what most well-measured
-links lose beyond their standing loss, and counts at once. Roofs that are cut off have no say in it, and a
-link that stays far below it is *sheltered*.
+everyone. So a link's standing loss begins as the mesh file's. It rises at once at a relay that is strained
+(`strains`), and falls back as soon as it has surely eased. Otherwise it changes only when measurements have
+stayed far from it. The weather is what most well-measured links lose beyond their standing loss, and counts
+at once. Roofs that are cut off have no say in it, and a link that stays far below it is *sheltered*.
 
 Bursts are reported as no more than the usable loss, however bad they are, so no price may cure them. A link
-that reads so, and keeps a listener short, is *shunned* if that listener has a much better one.
+that reads so, and keeps a listener strained, is *shunned* if that listener has a much better one.
 
 Invariant: a link counts as unusable only when rounding cannot explain its loss, since the promises cover the
 others.
@@ -22,7 +22,7 @@ from lanterncast.model.mesh import USABLE_LOSS, WEAK_LOSS, Link, Losses, Mesh, W
 from lanterncast.model.plan import Plan
 from lanterncast.model.row import Row
 from lanterncast.nodes.controller.downpour import Downpour
-from lanterncast.nodes.controller.hardship import Hardship
+from lanterncast.nodes.controller.strains import Strains
 from lanterncast.nodes.relay.link_loss import LEAST_PACKETS
 from lanterncast.protocol.messages.cable import PROMISE_S, LinkState
 from lanterncast.protocol.messages.facts import LOSS_STEP
@@ -31,9 +31,12 @@ REVIEW_S = 0.25
 FAR_FACTOR, FAR_LOSS, SIGMAS = 2.5, 0.02, 3
 """A measurement is far from a belief if it differs by all of these, or has crossed the usable loss."""
 STANDING_S = 4.0
-"""For so long it must stay so, unless a relay suffers. No two such changes come closer."""
-ANSWER_S = 2.0
-"""A plan's answer to harm takes so long to show, and no other is given meanwhile."""
+"""For so long it must stay so, unless a relay is strained. No two such changes come closer."""
+ANSWER_S = 1.0
+"""A squall strains many relays, and a plan for each would keep the mesh busy with tables. So those that come
+within this long of an answer share the next. Losses that have eased are gathered for twice as long."""
+EASED_FACTOR = LOSS_STEP**2
+"""A learnt loss has eased once it is so many times the measured one."""
 DRIFT_FACTOR, DRIFT_S = 6, 15
 """A change by no more than this factor must outlast a squall."""
 WELL_MEASURED_PACKETS, WITNESSES = 128, 5
@@ -65,15 +68,13 @@ def _surely_differs(state: LinkState, believed: float) -> bool:
 
 class LinkLosses:
     def __init__(self, mesh: Mesh) -> None:
-        self.weather, self.hardship, self.downpour = 0.0, Hardship(mesh), Downpour(mesh)
+        self.weather, self.strains, self.downpour = 0.0, Strains(mesh.radio), Downpour(mesh)
         self.rates: Losses = mesh.link_loss
         """Each link's worse direction. The same object for as long as they stay the same."""
         self.lesser_rates = mesh.lesser_loss
         self.unusable = self.avoided = frozenset(pair for pair, rate in mesh.link_loss if rate > USABLE_LOSS)
         """The second has the shunned links too. Each is the same object until it changes."""
         self.shunned: set[Way] = set()
-        self._hurt: set[Way] = set()
-        """Those that will be, if their listeners are still short at the next answer."""
         self._rows: tuple[Row, ...] = ()
         self._mesh, self._standing = mesh, dict(mesh.way_loss)
         self._measured: dict[Way, LinkState] = {}
@@ -97,7 +98,9 @@ class LinkLosses:
         """Those of them whose measurement and belief lie either side of the usable loss."""
         self._risen: set[Way] = set()
         """Those that surely lose more than is believed, by however little."""
-        self._review_at = self._changed_at = self._answer_at = 0
+        self._eased: set[Way] = set()
+        """Those that surely lose much less than was learnt."""
+        self._review_at = self._changed_at = self._answer_at = self._unlearnt_at = 0
         self._published: dict[Link, tuple[Rating | None, Rating | None]] = {}
         self._sorted: list[list[Rating]] = []
         """The same, as `rates` and `lesser_rates` list them."""
@@ -111,8 +114,8 @@ class LinkLosses:
         if state is None or not (0 <= state.loss < 1 and state.packets >= LEAST_PACKETS):
             for by_way in (self._measured, self._rises, self._far_since):
                 by_way.pop(way, None)
-            self._crossed.discard(way)
-            self._risen.discard(way)
+            for ways in (self._crossed, self._risen, self._eased):
+                ways.discard(way)
             return
         self._measured[way] = state
         if state.loss <= USABLE_LOSS:
@@ -132,7 +135,6 @@ class LinkLosses:
             self._absent, self._forget_at = absent, {r: self._forget_at.get(r, due) for r in sorted(absent)}
         for relay in [relay for relay, at in self._forget_at.items() if at <= frame]:
             self._forget_at[relay] = math.inf
-            self.hardship.note(relay, False)
             for way in self._measured.keys() & {(near, relay) for near in self._mesh.neighbours[relay]}:
                 self.measure(way, None, frame)
 
@@ -175,14 +177,13 @@ class LinkLosses:
         """
         self.downpour.review(frame)
         urgent = self._crossed_at(dark)
-        if frame < self._review_at and not urgent:
+        if frame < self._review_at and not (urgent or (self.strains.has_news and frame >= self._answer_at)):
             return False
         frames = self._mesh.radio.frames
         self._review_at = frame + frames(REVIEW_S)
         turned = self._follow_weather(frame)
         resheltered = self._review_shelter(frame)
-        self.hardship.review(frame, self.weather)
-        shunned, stood = self.shunned, self._answer_harm(frame) if frame >= self._answer_at else []
+        shunned, stood = self.shunned, self._answer_strains(frame) if frame >= self._answer_at else []
         if frame >= self._changed_at + frames(STANDING_S):
             stood += [way for way in self._far_by(frame - frames(STANDING_S)) if not self._may_be_drift(way)]
         if stood or frame >= self._changed_at + frames(DRIFT_S):
@@ -195,8 +196,10 @@ class LinkLosses:
             self.measure(way, self._measured[way], frame)
             self._crossed.discard(way)
             self._changed_at = frame
-        if has_changed := bool(turned or resheltered or stood):
-            self._publish(None if turned else resheltered.union(stood))
+        may_unlearn = stood or frame >= self._unlearnt_at + frames(2 * ANSWER_S)
+        changed = resheltered.union(stood, self._unlearn(frame) if may_unlearn else ())
+        if has_changed := bool(turned or changed):
+            self._publish(None if turned else changed)
         if shunned != self.shunned:
             self._gather_avoided()
         return has_changed or shunned != self.shunned
@@ -214,7 +217,7 @@ class LinkLosses:
 
     def _follow_weather(self, frame: int) -> bool:
         weather = statistics.median_low(self._rises.values()) if len(self._rises) >= WITNESSES else 0
-        weather *= weather >= LEAST_WEATHER / 2
+        weather *= weather >= LEAST_WEATHER / 2 and not self._is_local()
         band = max(LEAST_WEATHER, self.weather * (RISE_SHARE if weather > self.weather else FALL_SHARE))
         if turned := abs(weather - self.weather) >= band - 1e-9:
             rise, surveyed = max(0, round(weather, 2) - self.weather), self._mesh.way_loss
@@ -222,11 +225,22 @@ class LinkLosses:
                 self._standing[way] = max(round(loss - rise, 4), min(loss, surveyed.get(way, 0)))
             kept = [*self._rises, *(way for way in self._crossed if self._believed(way) > USABLE_LOSS)]
             self.weather, self._far_since, self._crossed, self._risen = round(weather, 2), {}, set(), set()
+            self._eased.clear()
             self._turned_at = frame if rise else self._turned_at
             self._measured = {way: self._measured[way] for way in kept}  # The rest are slow to follow.
             for way in self._measured:
                 self._compare(way, frame)
         return turned
+
+    def _is_local(self) -> bool:
+        """Whether the losses may be one district's. Spotless links say nothing, and so outvote nobody.
+
+        Word from beside a gateway is never late, so the city's weather would have shown there.
+        """
+        mesh = self._mesh
+        first_hops = [(gateway, near) for gateway in mesh.gateways for near in mesh.neighbours[gateway]]
+        is_clear = 2 * len(self._spotless.intersection(first_hops)) > len(first_hops)
+        return is_clear and 3 * len({listener for _, listener in self._rises}) < len(mesh.relays)
 
     def _review_shelter(self, frame: int) -> set[Way]:
         """Gives the ways that changed. An idle way is slow to be measured, so it goes with the other.
@@ -266,18 +280,58 @@ class LinkLosses:
     def _far_by(self, frame: int) -> list[Way]:
         return [way for way, since in self._far_since.items() if since <= frame]
 
-    def _answer_harm(self, frame: int) -> list[Way]:
-        """Gives those that have changed, on the way from a relay that has its layers to one that is short."""
-        short, rows = self.hardship.short, self._rows
-        ways = self._risen | self._crossed if short else ()
-        changed = sorted((a, b) for a, b in ways if b in short and a not in short)
-        last_hops = ((rows[b].parent, b) for b in short if b < len(rows) and not rows[b].slots)
-        hurt = {(a, b) for a, b in last_hops if a is not None and a not in short and self._is_poor((a, b))}
-        self.shunned = {*filter(self._is_poor, self.shunned), *(hurt & self._hurt)}
-        self._hurt = hurt - self.shunned
-        if changed or self._hurt:
-            self._answer_at = frame + self._mesh.radio.frames(ANSWER_S)
-        return changed
+    def _answer_strains(self, frame: int) -> list[Way]:
+        """Gives the ways at strained relays whose risen loss is to be believed, and shuns the bursty ones.
+
+        It does nothing unless the tree uses one of them.
+        """
+        strained, rows, risen = self.strains.at(frame), self._rows, list[Way]()
+        self.shunned = set(filter(self._is_poor, self.shunned))
+        for relay, has_lasted in strained.items():
+            if relay >= len(rows):
+                continue
+            parent, near = rows[relay].parent, self._mesh.neighbours[relay]
+            to_children = [(relay, each) for each in near if each < len(rows) and rows[each].parent == relay]
+            risen += [way for way in to_children if way in self._risen or self._has_crossed_up(way)]
+            risen += filter(self._has_crossed_up, ((other, relay) for other in near))
+            if has_lasted and parent is not None and (way := (parent, relay)) not in self._crossed:
+                if not rows[relay].slots and self._is_poor(way):
+                    self.shunned.add(way)
+                elif way in self._risen and self._measured[way].loss * LOSS_STEP > USABLE_LOSS:
+                    risen.append(way)
+        if not any(map(self._is_in_tree, risen)):
+            return []
+        self._answer_at = frame + self._mesh.radio.frames(ANSWER_S)
+        return sorted(set(risen))
+
+    def _has_crossed_up(self, way: Way) -> bool:
+        return way in self._crossed and self._measured[way].loss > self._believed(way)
+
+    def _unlearn(self, frame: int) -> set[Way]:
+        """Takes back the learnt losses that have eased, and gives their ways.
+
+        The way back from a listener takes too long to measure, so it is taken to have eased too.
+        """
+        eased, surveyed = set(self._eased), self._mesh.way_loss
+        for way in sorted(eased):
+            state, usual, back = self._measured.get(way), surveyed.get(way, 0), way[::-1]
+            if state is None:  # It has just been unlearnt with its other way.
+                continue
+            loss = max(0, round(_credited(state) - self.weather, 2))
+            is_over = loss <= EASED_FACTOR * usual + FAR_LOSS and usual <= USABLE_LOSS
+            self._standing[way] = usual if is_over else loss
+            self.measure(way, state, frame)
+            is_idle = back[0] < len(self._rows) and not self._rows[back[0]].slots
+            if is_over and is_idle and self._is_learnt(back):
+                self._standing[back] = surveyed.get(back, 0)
+                self.measure(back, None, frame)
+                eased.add(back)
+        self._eased.clear()
+        self._unlearnt_at = frame if eased else self._unlearnt_at
+        return eased
+
+    def _is_learnt(self, way: Way) -> bool:
+        return self._standing.get(way, 0) > self._mesh.way_loss.get(way, 0)
 
     def _is_poor(self, way: Way) -> bool:
         """Whether it reads as the worst that is usable, though its listener has a link twice as good."""
@@ -315,7 +369,9 @@ class LinkLosses:
         (self._crossed.add if crossed else self._crossed.discard)(way)
         differs = high > LOSS_STEP * low + FAR_LOSS and _surely_differs(state, believed)
         (self._risen.add if differs and believed < min(state.loss, USABLE_LOSS) else self._risen.discard)(way)
-        unlearnt = state.loss < believed and self._standing.get(way, 0) > self._mesh.way_loss.get(way, 0)
+        unlearnt = state.loss < believed and self._is_learnt(way)
+        has_eased = unlearnt and (crossed or differs) and EASED_FACTOR * state.loss < believed
+        (self._eased.add if has_eased else self._eased.discard)(way)
         is_lost = believed == WEAK_LOSS and _is_hopeless(state)
         if crossed or is_lost or (differs and (unlearnt or high > FAR_FACTOR * low + FAR_LOSS)):
             self._far_since.setdefault(way, frame)

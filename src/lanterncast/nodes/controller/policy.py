@@ -53,7 +53,6 @@ class _Links(NamedTuple):
     losses: Losses
     orders: StandingOrders = StandingOrders()
     least_mbps: tuple[tuple[int, float], ...] = ()
-    margin: float = 0
     unheard: frozenset[int] = frozenset()
 
 
@@ -321,7 +320,6 @@ class Policy:
             links.losses.rates,
             self.obeying.orders,
             self.obeying.least_mbps,
-            links.losses.hardship.margin,
             self.watch.darkness.unheard,
         )
 
@@ -357,9 +355,7 @@ class Policy:
 
     def _conditions(self) -> Conditions:
         believed = self.obeying.conditions(self._beliefs.conditions(self._reach.returned()))
-        return structs.replace(
-            believed, down_links=self._links.down, losses=self._links.losses, margin=self._links.margin
-        )
+        return structs.replace(believed, down_links=self._links.down, losses=self._links.losses)
 
     def _is_current(self, job: PlanJob, running: Commit | None) -> bool:
         if job.plan is None or running is None:
@@ -382,7 +378,7 @@ class Policy:
 
     def _settle(self, epoch: int, job: PlanJob) -> None:
         now = job.conditions
-        links = _Links(now.down_links, now.losses, job.orders, now.least_mbps, now.margin, job.unheard)
+        links = _Links(now.down_links, now.losses, job.orders, now.least_mbps, job.unheard)
         self._settled = epoch, links
 
     def _start(self, kind: JobKind, newest: Commit | None, frame: int) -> PlanJob | None:

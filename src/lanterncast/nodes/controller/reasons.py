@@ -145,8 +145,8 @@ def _of_links(mesh: Mesh, kind: Kind, links: Set[Link], down: Set[Link]) -> Iter
 
 
 def _losses(mesh: Mesh, before: Conditions, now: Conditions) -> Iterator[Change]:
-    """The links whose loss has moved most come first. A margin is priced on every link, and names none."""
-    if before.losses is now.losses and before.margin == now.margin:
+    """The links whose loss has moved most come first."""
+    if before.losses is now.losses:
         return
     old, new = dict(before.losses), dict(now.losses)
     moved = {ends: new.get(ends, 0) - old.get(ends, 0) for ends, _ in old.items() ^ new.items()}
@@ -156,8 +156,6 @@ def _losses(mesh: Mesh, before: Conditions, now: Conditions) -> Iterator[Change]
         if most := [ends for _, ends in nlargest(MOST_NAMED, steps)]:
             loss = round(new.get(most[0], 0), 3)
             yield Change(kind, links=_ends(mesh, most), more=len(steps) - len(most), loss=loss)
-        elif sign * (now.margin - before.margin) > 0:
-            yield Change(kind)
 
 
 def _unmet(mesh: Mesh, done: PlanDone) -> Iterator[tuple[str, float]]:

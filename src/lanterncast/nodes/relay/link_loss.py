@@ -85,11 +85,6 @@ class LinkLoss:
         self._clear, self._due_runs = 0.0, 0.0
         """The packets since the last loss, and the runs for each packet until then."""
 
-    @property
-    def is_unusable(self) -> bool:
-        """Surely, so not just by the chance of a few bursts."""
-        return self.loss - _doubt(self.loss, self._recent.run, self._recent.packets) > USABLE_LOSS
-
     def unwrapped(self, missed: int, runs: int, run_frames: int) -> int:
         """With the wraps of the count that the longest run hid, at the sender's recent pace.
 

@@ -117,12 +117,17 @@ class Neighbours:
     def is_lossy(self) -> bool:
         return any(link.up and (link.loss or link.latest.missed) for link in self._links)
 
-    def states(self, first: int, end: int) -> list[LinkState | None]:
-        """One that is not down, but long silent or shunned, is unjudged. Its other end may know better."""
+    def states(self, first: int, end: int, failing: int = NOBODY) -> list[LinkState | None]:
+        """One that is not down, but long silent or shunned, is unjudged. Its other end may know better.
+
+        A `failing` feeder is often shunned for the very loss that has to be reported.
+        """
         since = self._judged_frame - self._word_frames
         return [
-            None if link.up and (link.shunned or link.heard_frame < since) else link.state
-            for link in self._links[first:end]
+            None
+            if link.up and ((link.shunned and relay != failing) or link.heard_frame < since)
+            else link.state
+            for relay, link in zip(self.relays[first:end], self._links[first:end], strict=True)
         ]
 
     def heard(self) -> list[int]:
@@ -132,9 +137,6 @@ class Neighbours:
 
     def loss_of(self, relay: int) -> float:
         return self._links[self._places[relay]].loss
-
-    def unusable(self) -> list[int]:
-        return [relay for relay, link in zip(self.relays, self._links, strict=True) if link.is_unusable]
 
     def hear(self, records: bytes, now: int) -> None:
         links, best, best_place = self._links, 0.0, 0

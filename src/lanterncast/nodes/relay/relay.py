@@ -145,8 +145,8 @@ class Relay:
         backlogs = mac.BACKLOG.unpack_from(inbox, INBOX.size + READING.size)
         at, flows = INBOX.size + READING.size + mac.BACKLOG.size, []
         for _ in range(self._layer_count):
-            waiting, waiting_age, newest, whole_age, whole = mac.FLOW.unpack_from(inbox, at)
-            flows.append(Flow(waiting, waiting_age, newest, whole_age, whole))
+            waiting, waiting_age, newest, whole_age, whole, lacking = mac.FLOW.unpack_from(inbox, at)
+            flows.append(Flow(waiting, waiting_age, newest, whole_age, whole, lacking))
             at += mac.FLOW.size
         heard = inbox[at : at + heard_count * HEARD.size]
         if self.is_gateway != (self.config.gateway != bool(events & mac.RECABLED)):
@@ -453,12 +453,9 @@ class Relay:
     def _report(self, soon: bool) -> None:
         frame, timetable, held = self.frame, self._timetable, self._table.whole_epoch
         blank = held < timetable.epoch - 1 if timetable.rescuing else self._rebooted and not held
+        self._reports.note_strain(frame, self._streams.is_strained, self._streams.failing_feeder)
         self._reports.look(
-            frame,
-            dark=self._streams.is_dark(frame),
-            serving=not self.pictures.is_seeking,
-            blank=blank,
-            short=self._streams.is_short(frame),
+            frame, dark=self._streams.is_dark(frame), serving=not self.pictures.is_seeking, blank=blank
         )
         self.pictures.playout.is_lossy = self.pictures.is_seeking and self._neighbours.is_lossy
         self.pictures.is_hurried = self.pictures.is_seeking and (
@@ -503,7 +500,7 @@ class Relay:
         senders = {other: (timetable.layers_of(other), neighbours.loss_of(other)) for other in heard}
         self._streams.steadiness.guaranteed_layers = self._table.guaranteed_layers
         upstream = timetable.parent + ACROSS, timetable.parent, neighbours.next_hop
-        self._streams.choose_feeders(senders, upstream, neighbours.unusable())
+        self._streams.choose_feeders(senders, upstream)
         if fed:
             self.pictures.expected = len(self.config.layers)
 

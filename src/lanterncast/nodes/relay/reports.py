@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from lanterncast.model.mesh import Radio
 from lanterncast.model.world import asks_of
 from lanterncast.nodes.relay.neighbours import Neighbours
-from lanterncast.protocol.mac.radio import ALERT, FACT
+from lanterncast.protocol.mac.radio import ALERT, FACT, NOBODY
 from lanterncast.protocol.messages.cable import (
     DARK_S,
     OVERDUE_S,
@@ -22,6 +22,8 @@ from lanterncast.protocol.messages.notes import ASKS, LINKS
 FIRST_REPEAT_FRAMES, REPEAT_GROWTH = 12, 4
 """Only urgent news is repeated so soon."""
 REFRESH_S = 10
+STRAIN_EVERY_S, STRAIN_ALERTS = 1.0, 2
+"""A strained relay says so afresh this often, and so many times as an alert."""
 
 
 @dataclass(slots=True)
@@ -51,7 +53,8 @@ class Reports:
         """Each page of links, then the asks."""
         self._dark_frames, self._overdue_frames = radio.frames(DARK_S), radio.frames(OVERDUE_S)
         self._light = self._said_light = Light.LIT
-        self._short = False
+        self._strained, self._feeder = False, NOBODY
+        self._strain_frames, self._strain_due, self._strain_words = radio.frames(STRAIN_EVERY_S), 0, 0
         self._unserved_from = 0
         """The earliest that its viewers can have been waiting, while it was in touch."""
         self.due_frame = 0
@@ -89,11 +92,17 @@ class Reports:
         for subject in range(len(self._subjects)):
             self._mark(subject, 0, alerts=subject == 0)
 
-    def look(self, frame: int, *, dark: bool, serving: bool, blank: bool, short: bool = False) -> None:
+    def note_strain(self, frame: int, strained: bool, feeder: int) -> None:
+        """Call while in touch. If a `feeder` is the cause, news of its link is urgent."""
+        self._strained, self._feeder = strained, feeder
+        if strained and frame >= self._strain_due:
+            words = self._strain_words * (frame < self._strain_due + self._strain_frames)
+            self._strain_due, self._strain_words = frame + self._strain_frames, words + 1
+            place = self._neighbours.relays.index(feeder) if feeder in self._neighbours.relays else 0
+            self._mark(place // PAGE_LINKS, frame, alerts=words < STRAIN_ALERTS)
+
+    def look(self, frame: int, *, dark: bool, serving: bool, blank: bool) -> None:
         """Call while in touch. `serving`: it has pictures to play."""
-        if short != self._short:
-            self._short = short
-            self._mark(0, frame, alerts=short)
         if serving and not dark:
             self._unserved_from = frame - self._dark_frames
         if dark and frame - self._unserved_from >= self._overdue_frames:
@@ -110,7 +119,8 @@ class Reports:
         while self._neighbours.changes:
             place, urgent = self._neighbours.changes.popitem()
             self._subjects[place // PAGE_LINKS].turned |= urgent
-            self._mark(place // PAGE_LINKS, frame + 2 * FIRST_REPEAT_FRAMES * (not urgent), alerts=2 * urgent)
+            alerts = 2 if urgent else int(self._neighbours.relays[place] == self._feeder)
+            self._mark(place // PAGE_LINKS, frame + 2 * FIRST_REPEAT_FRAMES * (not alerts), alerts=alerts)
         if frame < self.due_frame:
             return []
         due = [
@@ -138,8 +148,8 @@ class Reports:
         # The spread keeps relays that booted together from repeating together.
         subject.due_frame = frame + subject.gap_frames - self._relay * 37 % (subject.gap_frames // 2 + 1)
         light, turned, subject.turned = self._said_light, subject.turned, False
-        opening = head(self._relay, subject.frame, page, light, subject.repeats, self._short, turned)
+        opening = head(self._relay, subject.frame, page, light, subject.repeats, self._strained, turned)
         if page == self._pages:
             return route, ASKS, opening + ask_summary(self.asks, sum(self._viewers), self._layer_count)
-        states = self._neighbours.states(page * PAGE_LINKS, (page + 1) * PAGE_LINKS)
+        states = self._neighbours.states(page * PAGE_LINKS, (page + 1) * PAGE_LINKS, self._feeder)
         return route, LINKS, opening + bytes(map(link_byte, states or [None]))

@@ -1,6 +1,9 @@
 """A sender whose own queue makes video old stops its top layer for a while, and its slots mend the rest.
 
-Invariant: it never stops the base layer, and never for a delay that arose further up.
+Late video already goes lowest layer first (`pool`). But the top layer would then stay at the edge of the
+delay, where it takes every spare slot and reaches nobody in time. Stopping it drops its queue.
+
+Invariant: it stops only one layer, never the base, and never for a delay that arose further up.
 """
 
 from collections.abc import Sequence
@@ -10,26 +13,27 @@ from lanterncast.video.stream.picture import DELAY_S
 
 OLD_SHARE, QUEUED_SHARE = 0.52, 0.12
 """Of the delay: how old the video that waits must be, and how long it would take to send."""
+STRAINED_SHARE = 0.4
+"""Such a queue is reported from this age on, so that a plan may come before any layer has to stop."""
 LATEST_SHARE = 0.85
 """A delay under the usual keeps the usual's limits, up to this share of it, or every catch-up would count."""
 CLEAN_LOSS = 0.05
-STOP_S, LONGEST_STOP_S, RECURS_S = 3.0, 24.0, 9.0
-"""A stop is twice as long as the last if it comes so soon after that has ended."""
-AGAIN_S = 1.0
-"""After so long it stops another layer, if the rest are still growing older."""
+STOP_S, LONGEST_STOP_S, RECURS_S = 2.0, 32.0, 9.0
+"""A stop is twice as long as the last if it comes so soon after that has ended. A shorter one would leave a
+gap that the children ask to have mended."""
 
 
 class Shedding:
     def __init__(self, radio: Radio, delay_s: float) -> None:
-        self.most = MAX_LAYERS
-        """The layers that may be sent."""
+        self.most, self.is_strained = MAX_LAYERS, False
+        """The layers that may be sent, and whether its queue calls for a new plan."""
         self._latest_frames = radio.frames(LATEST_SHARE * delay_s)
         self._old_frames = min(radio.frames(OLD_SHARE * max(delay_s, DELAY_S)), self._latest_frames)
+        self._strained_frames = round(self._old_frames * STRAINED_SHARE / OLD_SHARE)
         self._queued_frames = radio.frames(QUEUED_SHARE * max(delay_s, DELAY_S))
-        self._stop_frames, self._again_frames = radio.frames(STOP_S), radio.frames(AGAIN_S)
-        self._longest_frames, self._recurs_frames = radio.frames(LONGEST_STOP_S), radio.frames(RECURS_S)
-        self._frame, self._age = -self._stop_frames - self._recurs_frames, 0
-        self._hold_frames, self._slots = self._stop_frames, 0
+        self._stop_frames, self._longest_frames = radio.frames(STOP_S), radio.frames(LONGEST_STOP_S)
+        self._recurs_frames = radio.frames(RECURS_S)
+        self._until, self._hold_frames, self._slots = -self._recurs_frames, self._stop_frames, 0
 
     def bear(
         self, frame: int, waiting: Sequence[int], ages: Sequence[int], slots: int, lossy: bool = True
@@ -39,18 +43,14 @@ class Shedding:
         With no `lossy` link, a queue is probably what a break has left, and drains by itself.
         """
         if slots > self._slots:  # The plan has answered.
-            self._frame = frame - self._hold_frames - self._recurs_frames
-        self._slots = slots
-        since, age = frame - self._frame, max(ages)
-        if since >= self._hold_frames:
-            self.most, self._age = MAX_LAYERS, 0
-        recurs = since < self._hold_frames + self._recurs_frames
-        old_frames = self._old_frames if lossy or recurs else self._latest_frames
-        late = age > max(old_frames, self._age) and sum(waiting) > self._queued_frames * slots
-        if late and since >= self._again_frames:
-            if since >= self._hold_frames:
-                self._hold_frames = (
-                    min(2 * self._hold_frames, self._longest_frames) if recurs else self._stop_frames
-                )
-            top = max(layer for layer, count in enumerate(waiting, 1) if count)
-            self.most, self._frame, self._age = max(1, top - 1), frame, max(ages[: max(1, top - 1)])
+            self._until = frame - self._recurs_frames
+        self._slots, recurs = slots, frame < self._until + self._recurs_frames
+        age = max(ages) if sum(waiting) > self._queued_frames * slots > 0 else 0
+        if frame >= self._until:
+            self.most = MAX_LAYERS
+        if frame >= self._until and age > (self._old_frames if lossy or recurs else self._latest_frames):
+            doubled = min(2 * self._hold_frames, self._longest_frames)
+            self._hold_frames = doubled if recurs else self._stop_frames
+            self._until = frame + self._hold_frames
+            self.most = max(1, max(layer for layer, count in enumerate(waiting) if count))
+        self.is_strained = frame < self._until or age > self._strained_frames

@@ -29,6 +29,7 @@ class Steadiness:
         self._repair_frames = radio.frames(PROMISE_S)
         self._step_frames = radio.frames(delay_s + PROMISE_S)
         self._shown, self._shown_changes = 0, deque([-self._span_frames] * 3, maxlen=3)
+        self._rise_frame, self._flickers_until = -self._span_frames, 0
 
     def note_break(self, frame: int) -> None:
         """Its best sender has fallen silent. The stamps tell of that late, or never if it is soon over."""
@@ -41,10 +42,18 @@ class Steadiness:
         """Call at every wake. As `most`, but a rationed rise must also leave room for the next fall."""
         if shown != self._shown and not self._is_troubled(frame):
             self._shown_changes.append(frame)
+        if shown > self._shown > 0:
+            self._rise_frame = frame
+        elif shown < self._shown and frame < self._rise_frame + self._step_frames:
+            self._flickers_until = frame + self._span_frames
         self._shown = shown
         if self.notice.is_rationed and frame < self._shown_changes[0] + self._span_frames:
             return min(self.most, max(1, shown, self.guaranteed_layers))
         return self.most
+
+    def is_flickering(self, frame: int) -> bool:
+        """Whether a layer has lately fallen again soon after it rose."""
+        return frame < self._flickers_until
 
     def least_rise(self, frame: int) -> int:
         """Just after a guarantee is met, the delay may hold pictures with only some of its layers."""

@@ -29,9 +29,10 @@ from lanterncast.video.stream.packets import PREFIX_BYTES
 from lanterncast.video.stream.reassembly import Reassembler
 
 KEYFRAME_WAIT_S = 1.0
-SHORT_S = 0.5
+BAD_LOSS, LACKING_S = 1.1 * USABLE_LOSS, 0.2
+"""A relay is strained if a feeder's link loses over the first, and a layer's holes add up to the second."""
 TIMELY_SHARE = 0.7
-"""A layer rises only while it lacks nothing that is older than this share of the delay."""
+"""While layers flicker, one rises only if it lacks nothing that is older than this share of the delay."""
 OWED_LOSS = 1.5 * USABLE_LOSS
 """A listener that loses more from its feeder gets upper layers only from slots that would be idle."""
 HOPELESS_LOSS = 1.15 * WEAK_LOSS
@@ -41,9 +42,11 @@ HOPELESS_LOSS = 1.15 * WEAK_LOSS
 class Flow:
     """A layer's `FLOW` in an inbox."""
 
-    def __init__(self, waiting: int, waiting_age: int, newest: int, whole_age: int, whole: int) -> None:
+    def __init__(
+        self, waiting: int, waiting_age: int, newest: int, whole_age: int, whole: int, lacking: int
+    ) -> None:
         self.waiting, self.waiting_age, self.newest = waiting, waiting_age, newest
-        self.whole_age, self.whole = whole_age, whole
+        self.whole_age, self.whole, self.lacking = whole_age, whole, lacking
 
 
 class _Sender:
@@ -70,9 +73,13 @@ class Streams:
         self._outbox, self._asks, self._payload_bytes = outbox, asks, radio.payload_bytes
         self._dark_frames, self._keyframe_frames = radio.frames(DARK_S), radio.frames(KEYFRAME_WAIT_S)
         self._timely_frames = radio.frames(TIMELY_SHARE * config.delay_s)
-        self._short_frames = radio.frames(SHORT_S)
-        self._layers = self._due_layers = self._slots = self._newest = self._whole = 0
-        self._flowing_frame = self._whole_frame = self._served_frame = self._content_frame = 0
+        self._lacking_frames = radio.frames(LACKING_S)
+        self._bad_feeders: list[tuple[int, int]] = []
+        """The layers that are asked for or passed on and come over a bad link, each with its feeder."""
+        self.failing_feeder = NOBODY
+        """One of those, while it leaves many holes."""
+        self._layers = self._slots = self._newest = self._whole = 0
+        self._flowing_frame = self._whole_frame = self._served_frame = 0
         self._tips, self._grown_frames = [0] * self._layer_count, [0] * self._layer_count
         self._has_flowed = self._is_replanned = False
 
@@ -81,39 +88,39 @@ class Streams:
         """How many layers the relay passes on."""
         return min(self._layers, self._shedding.most)
 
+    @property
+    def is_strained(self) -> bool:
+        """Whether video piles up at this relay's own hop, as holes or in its queue."""
+        return self.failing_feeder != NOBODY or self._shedding.is_strained
+
     def use(self, slots: Sequence[Sequence[int]], kept: int) -> None:
         """The relay's own `slots`, by layer."""
         self._layers, self._slots, self.kept = len(slots), sum(map(len, slots)), kept
         self._is_replanned = self._has_flowed
 
-    def choose_feeders(
-        self, senders: dict[int, tuple[int, float]], upstream: Sequence[int], unusable: Sequence[int] = ()
-    ) -> None:
-        """`senders` has the layers and the loss of each that is heard. `upstream` is nearer a gateway.
-
-        From the `unusable`, only the base layer is owed, however many wait for the others.
-        """
+    def choose_feeders(self, senders: dict[int, tuple[int, float]], upstream: Sequence[int]) -> None:
+        """`senders` has the layers and the loss of each that is heard. `upstream` is nearer a gateway."""
         by_loss = [_Sender(other, layers, loss) for other, (layers, loss) in senders.items() if layers]
         by_loss.sort(key=lambda sender: sender.loss)
         above = [sender for other in upstream for sender in by_loss if sender.relay == other] + by_loss
         feeders, asked, self.needs = [NOBODY] * MAX_LAYERS, max([1, *self._asks]), 0
-        offered, self.pictures.expected = self.pictures.expected, 0
+        offered, self.pictures.expected, self._bad_feeders = self.pictures.expected, 0, []
         for layer in range(1, self._layer_count + 1):
             passed_on = layer <= max(self._layers, self.across)
             best = next((each for each in (above if passed_on else by_loss) if each.layers >= layer), None)
             if best is not None:
                 own = WATCHED if best.loss <= OWED_LOSS else STRAINED if best.loss <= HOPELESS_LOSS else SPARE
-                theirs = SPARE if layer > 1 and own != WATCHED and best.relay in unusable else PASSED_ON
                 # One that asks only in its turns needs a listener's retries, whoever waits beyond it.
-                asks_often = self._layers > 0 or best.relay >= ACROSS
-                need = theirs if passed_on and asks_often else own if passed_on or layer <= asked else SPARE
+                asks_often, is_due = self._layers > 0 or best.relay >= ACROSS, passed_on or layer <= asked
+                need = PASSED_ON if passed_on and asks_often else own if is_due else SPARE
+                if is_due and best.loss > BAD_LOSS:
+                    self._bad_feeders.append((layer, best.relay))
                 feeders[layer - 1], self.pictures.expected = best.relay, layer
                 self.needs |= need << NEED_BITS * (layer - 1)
         former = FEEDERS.unpack(self.feeders)[offered - 1] if self.pictures.expected < offered else NOBODY
         if former != NOBODY and former not in senders:
             self.steadiness.note_break(self._flowing_frame)
         self.feeders = FEEDERS.pack(*feeders)
-        self._due_layers = min(self.pictures.expected, max(asked, self._layers, self.across))
         if (
             self._is_replanned
             and 0 < self.pictures.expected < offered
@@ -132,7 +139,7 @@ class Streams:
     def tend(self, frame: int, flows: list[Flow], lossy: bool = True) -> None:
         """Call at every wake."""
         pictures, base = self.pictures, flows[0]
-        pictures.timely = 1
+        pictures.timely = 1 if self.steadiness.is_flickering(frame) else len(flows)
         while pictures.timely < len(flows) and flows[pictures.timely].whole_age < self._timely_frames:
             pictures.timely += 1
         pictures.timely = min(pictures.timely, self.steadiness.quota(frame, pictures.layers))
@@ -148,9 +155,11 @@ class Streams:
             self._whole, self._whole_frame = base.whole, frame
         if not self.pictures.is_seeking:
             self._served_frame = frame
-        if pictures.timely >= self._due_layers or frame - self._flowing_frame > self._dark_frames:
-            self._content_frame = frame
-        if self._layers:
+        self.failing_feeder = NOBODY
+        for layer, feeder in self._bad_feeders:
+            if flows[layer - 1].lacking > self._lacking_frames:
+                self.failing_feeder = feeder
+        if self._layers or self._shedding.is_strained:
             self._shedding.bear(
                 frame,
                 [flow.waiting for flow in flows],
@@ -181,10 +190,6 @@ class Streams:
         """Call while out of touch. One that has had no video yet is dark only once it has waited for it."""
         if not self._has_flowed:
             self._flowing_frame = self._whole_frame = self._served_frame = frame
-
-    def is_short(self, frame: int) -> bool:
-        """The base layer flows, but another that is asked for or passed on has come too late for a while."""
-        return frame - self._content_frame > self._short_frames
 
     def is_dark(self, frame: int) -> bool:
         """The base layer has stopped or is held up, or has brought no picture though a keyframe was due.

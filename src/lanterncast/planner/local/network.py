@@ -76,9 +76,7 @@ class Network(NamedTuple):
 def network_of(mesh: Mesh, conditions: Conditions, parent: Ints) -> Network:
     """Among weak links of one price it prefers those to a `parent`, so that noise moves nobody."""
     nobody = np.zeros(len(parent), bool)
-    worse, *priced = _loss_by_edge(mesh, conditions.losses, conditions.lesser_losses)
-    loss, back = (each + conditions.margin * (worse <= USABLE_LOSS) for each in priced)
-    worse = worse.copy()
+    worse, loss, back = map(np.copy, _loss_by_edge(mesh, conditions.losses, conditions.lesser_losses))
     every = Network(links_of(mesh), loss, back, nobody, nobody)
     worse[_edges(mesh, list(conditions.down_links))] = 1
     near, used = every.near, worse <= USABLE_LOSS

@@ -43,7 +43,7 @@ READING = _record(
     "sender boot packets bound rate rate_bound frame nominal_ns arrival_ns apart_ns spread lean",
 )
 BACKLOG = _record(radio.BACKLOG, "first second")
-FLOW = _record(radio.FLOW, "waiting waiting_age newest whole_age whole")
+FLOW = _record(radio.FLOW, "waiting waiting_age newest whole_age whole lacking")
 PREFIX = _record(packets.PREFIX, "born offset")
 HEARD = _record(radio.HEARD, "sender packets missed frame promised firsts runs run_frames")
 RUN = _record(radio.RUN, "route kind target size")

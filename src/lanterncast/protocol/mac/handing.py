@@ -15,6 +15,7 @@ from lanterncast.protocol.mac.buffer import (
     born_of,
     first_hole,
     first_unsent,
+    has_place,
     holds,
     next_held,
     oldest_seq,
@@ -64,7 +65,10 @@ def describe(radios: Radios, relay: int, layer: int, frame: int, flow: np.void) 
     if track["waiting"]:
         flow["waiting_age"] = _age(frame, born_of(radios, layer, first_unsent(radios, relay, layer)))
     flow["newest"], flow["whole_age"] = track["top"], _age(frame, whole_born)
-    flow["whole"] = whole_born
+    flow["whole"], flow["lacking"] = whole_born, 0
+    if hole < track["top"]:
+        span = _age(wide(track["top_born"]), max(whole_born, frame - radios.delay_frames))
+        flow["lacking"] = _count_holes(radios, relay, layer, hole) * span // (track["top"] - hole)
 
 
 @native_borrowing
@@ -103,6 +107,14 @@ def hand_over(radios: Radios, inbox: np.void, layer: int, frame: int, out: Octet
         run_at = run_at if size == radios.payload_bytes else -1
     inbox["next_seq"][layer] = seq
     return at
+
+
+@native_borrowing
+def _count_holes(radios: Radios, relay: int, layer: int, first: int) -> int:
+    count = 0
+    for seq in range(first, radios.tracks[relay, layer]["top"]):
+        count += not has_place(radios, relay, place_of(radios, layer, seq))
+    return count
 
 
 @native_borrowing

@@ -1,11 +1,14 @@
 """Which video a stream slot carries. A radio pools its slots, so each may carry any layer that it sends.
 
 The oldest packet goes first, whether it is still to be passed on or is owed to a neighbour (`lacks`). The
-base always does, and lower layers count as older, so when slots are too few the top layer falls behind. A
-repair that only a neighbour's own viewers wait for counts as younger, and one that nobody waits for takes
-only an idle slot, the lowest layer first.
+base always does, and lower layers count as older. A repair that only a neighbour's own viewers wait for
+counts as younger, and one that nobody waits for takes only an idle slot, the lowest layer first.
+
+Among lossy links, age stops counting once a packet is *late*, and the lower layer then goes first. So when
+slots are too few, here or anywhere above, the top layer takes the backlog and alone misses the delay.
 
 A repair is the XOR of up to `MOST_COVERED` packets that different neighbours lack, so it serves them all.
+While slots are short, one that has nothing to share its slot with waits a little for that.
 
 A neighbour that has lost the last packets before a stall sees no hole. So among lossy links a stalled layer's
 newest packet is sent again and again, as a *probe*.
@@ -15,15 +18,28 @@ Invariant: those who lack the oldest packet in an XOR hold all the others, and s
 
 import numpy as np
 
-from lanterncast.protocol.mac.buffer import born_of, give_up_late, holds, mark_sent, place_of
+from lanterncast.protocol.mac.buffer import (
+    LOSSY_COPIES,
+    born_of,
+    give_up_late,
+    holds,
+    mark_sent,
+    place_of,
+    waiting_packets,
+)
 from lanterncast.protocol.mac.fields import lowest_bit, wide
-from lanterncast.protocol.mac.layout import XOR_BYTES
+from lanterncast.protocol.mac.layout import MOST_COVERED, XOR_BYTES
 from lanterncast.protocol.mac.radio import MAX_ORDER_FRAMES, PASSED_ON, SPARE, STRAINED, WATCHED
 from lanterncast.protocol.mac.state import MOST_CHILDREN, MOST_REPAIRS, WORD, Radios, slot_number
 from lanterncast.system.native import native_borrowing
 
-BASE_LEAD, LAYER_LEAD, WATCHED_LAG, SPARE_LAG = 1.0, 0.04, 0.2, 1.0
+BASE_LEAD, LAYER_LEAD, WATCHED_LAG, SPARE_LAG = 1.0, 0.06, 0.2, 1.0
 """Shares of the delay by which packets count as older or younger."""
+LATE_AGE, LATE_WEIGHT = 0.45, 0.05
+"""A packet is late at this share of the delay, since the hops below need time too. Further age counts only so
+much: enough to order a layer, but not to pass one."""
+BACKLOG_FRAMES = 2
+"""Slots are short while more video waits than so many frames can carry."""
 MOST_RETRIES, RETRY_AGE = 3, 0.35
 """A listener's repairs go so many more times unasked, once its oldest hole is this share of the delay old."""
 PROBE_FRAMES = 5
@@ -40,8 +56,9 @@ def choose(radios: Radios, packet: np.void, most_covered: int) -> int:
         place, need = give_up_late(radios, relay, layer, frame), PASSED_ON
         if place < 0 and radio["order"]["flood_copies"] > 1:
             place, need = _probe(radios, relay, layer, frame), WATCHED
-        if place >= 0 and _rank(radios, place, need, 0) < least:
-            best, least = place, _rank(radios, place, need, 0)
+        rank = _rank(radios, radio, place, need, 0, frame) if place >= 0 else least
+        if rank < least:
+            best, least = place, rank
     if radio["listed_frame"] != frame:
         _list_repairs(radios, relay, frame)
     repairs = radios.repairs[relay, : radio["repair_count"]]
@@ -50,8 +67,8 @@ def choose(radios: Radios, packet: np.void, most_covered: int) -> int:
     packet["cover_count"], packet["repair_count"] = 0, 0
     if radio["next_repair"] < len(repairs) and repairs[radio["next_repair"]]["rank"] < least:
         _combine(radios, packet, repairs, wide(radio["next_repair"]), most_covered)
-    elif best >= 0:
-        packet["covers"][0], packet["cover_count"] = best, 1
+    if best >= 0 and (not packet["cover_count"] or _waits_to_share(radios, packet, least)):
+        packet["covers"][0], packet["cover_count"], packet["repair_count"] = best, 1, 0
     size = 0
     for place in packet["covers"][: packet["cover_count"]]:
         size = max(size, radios.video[place]["size"])
@@ -84,6 +101,18 @@ def commit(radios: Radios, packet: np.void) -> None:
 
 
 @native_borrowing
+def _waits_to_share(radios: Radios, packet: np.void, rival_rank: int) -> bool:
+    """Whether the packet's lone repair gives way to new video. It then counts as one of the layer above."""
+    relay = wide(packet["relay"])
+    if packet["cover_count"] > 1 or radios.video[packet["covers"][0]]["layer"] == 1:
+        return False
+    if waiting_packets(radios, relay) <= BACKLOG_FRAMES * radios.each[relay]["order"]["slot_count"]:
+        return False
+    rank = radios.repairs[relay, packet["repairs"][0]]["rank"]
+    return bool(rank + LAYER_LEAD * radios.delay_frames >= rival_rank)
+
+
+@native_borrowing
 def _probe(radios: Radios, relay: int, layer: int, frame: int) -> int:
     """The place of a stalled layer's newest packet, or -1."""
     track = radios.tracks[relay, layer]
@@ -92,7 +121,7 @@ def _probe(radios: Radios, relay: int, layer: int, frame: int) -> int:
 
 
 @native_borrowing
-def _rank(radios: Radios, place: int, need: int, retries: int) -> int:
+def _rank(radios: Radios, radio: np.void, place: int, need: int, retries: int, frame: int) -> int:
     """The least goes first."""
     packet = radios.video[place]
     lag = WATCHED_LAG * (need != PASSED_ON)
@@ -101,6 +130,9 @@ def _rank(radios: Radios, place: int, need: int, retries: int) -> int:
     elif packet["layer"] == 1:
         lag -= BASE_LEAD * (not retries)
     else:
+        if radio["order"]["flood_copies"] >= LOSSY_COPIES:
+            age = (frame - packet["born"]) / radios.delay_frames - lag
+            lag += (1 - LATE_WEIGHT) * max(0.0, age - LATE_AGE)
         lag += LAYER_LEAD * (packet["layer"] - 2) + WATCHED_LAG * retries
     return wide(packet["born"] + round(lag * radios.delay_frames))
 
@@ -125,16 +157,17 @@ def _list_repairs(radios: Radios, relay: int, frame: int) -> None:
 @native_borrowing
 def _list_owed(radios: Radios, relay: int, link: int, layer: int, number: int, frame: int) -> bool:
     child, owed, found = radios.children[link, layer], radios.owed[link], 0
-    seq, order = max(child["first"], radios.tracks[relay, layer]["skipped"]), radios.each[relay]["order"]
+    radio, seq = radios.each[relay], max(child["first"], radios.tracks[relay, layer]["skipped"])
+    order = radio["order"]
     is_heard = layer == 1 or frame - child["frame"] <= SILENT_CYCLES * max(order["cycle"], MAX_ORDER_FRAMES)
-    while is_heard and seq < child["end"] and found < order["slot_count"]:
+    while is_heard and seq < child["end"] and found < MOST_COVERED * order["slot_count"]:
         place = place_of(radios, layer, seq)
         bits = owed[place // WORD] >> place % WORD
         if not bits & 1:
             seq += lowest_bit(bits) if bits else WORD - place % WORD
             continue
         if holds(radios, relay, layer, seq) and frame - radios.video[place]["born"] < radios.delay_frames:
-            rank = _rank(radios, place, wide(child["need"]), wide(child["retries"]))
+            rank = _rank(radios, radio, place, wide(child["need"]), wide(child["retries"]), frame)
             _insert(radios, relay, place, rank, 1 << number)
             found += 1
         else:

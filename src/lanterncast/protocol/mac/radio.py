@@ -177,10 +177,10 @@ mean arrival time. The mean of this oscillator less the sender's. The sums of sq
 nominal time, and of nominal time by that difference."""
 BACKLOG = Struct("<HH")
 """The notes that wait on FLOOD or TABLE, and on OFFER."""
-FLOW = Struct("<HHHHH")
+FLOW = Struct("<HHHHHH")
 """How many of a layer's packets wait to be passed on, and the age of the oldest. The low bits of the seq
 after the newest. The age, and the low bits of the frame, of the newest picture up to which nothing is
-lacking."""
+lacking. How many frames of the stream its holes add up to."""
 HEARD = Struct("<HHHHBBHH")
 """A neighbour's number, its packets heard and missed, the low bits of the last one's frame, for how many
 frames from there it promised packets, and how often it was the first to bring a greater stamp. Then in

@@ -123,8 +123,8 @@ class LinksFact(Struct, frozen=True, tag=True, array_like=True, gc=False):
     links: tuple[LinkState | None, ...]
     """None for one that it has not judged yet."""
     light: Light
-    short: bool = False
-    """A layer that it needs, and that a neighbour's row sends, has not come in time for a while."""
+    strained: bool = False
+    """Video is piling up at its own hop: it sheds, or its feeder's link loses more than is being mended."""
 
 
 class AskFact(Struct, frozen=True, tag=True, array_like=True, gc=False):

@@ -10,7 +10,7 @@ from lanterncast.protocol.mac.radio import FACT_HEAD, FOREMOST, MAX_FACT_BYTES, 
 from lanterncast.protocol.messages.cable import AskFact, Fact, Light, LinksFact, LinkState
 from lanterncast.protocol.messages.notes import ASKS, LINKS
 
-SHORT = 2 * FOREMOST
+STRAIN = 2 * FOREMOST
 """A fact's tag is its page, above the `Light`, this bit and those that radios read."""
 PAGE_LINKS = 6
 
@@ -21,9 +21,15 @@ VIEWER_STEPS_PER_DOUBLING = 8
 
 
 def head(
-    origin: int, frame: int, page: int, light: Light, repeat: int, short: bool = False, foremost: bool = False
+    origin: int,
+    frame: int,
+    page: int,
+    light: Light,
+    repeat: int,
+    strained: bool = False,
+    foremost: bool = False,
 ) -> bytes:
-    tag = page << SUBJECT_SHIFT | (2 * light + short) * SHORT | foremost * FOREMOST | repeat % PASSES
+    tag = page << SUBJECT_SHIFT | (2 * light + strained) * STRAIN | foremost * FOREMOST | repeat % PASSES
     return FACT_HEAD.pack(origin, frame & 0xFFFF, tag)
 
 
@@ -48,8 +54,8 @@ def read_fact(kind: int, body: bytes, now: int, layer_count: int) -> Fact | None
     origin, low_bits, tag = FACT_HEAD.unpack_from(body)
     frame, rest = nearest(low_bits, now), body[FACT_HEAD.size :]
     if kind == LINKS:
-        links, light = tuple(map(_link_state, rest)), Light(tag // (2 * SHORT) % len(Light))
-        return LinksFact(origin, frame, (tag >> SUBJECT_SHIFT) * PAGE_LINKS, links, light, bool(tag & SHORT))
+        links, light = tuple(map(_link_state, rest)), Light(tag // (2 * STRAIN) % len(Light))
+        return LinksFact(origin, frame, (tag >> SUBJECT_SHIFT) * PAGE_LINKS, links, light, bool(tag & STRAIN))
     if kind == ASKS:
         counts, bits = int.from_bytes(rest[1:], "little"), _count_bits(layer_count)
         asks = tuple((counts >> bits * layer) % 2**bits for layer in range(layer_count))

@@ -34,3 +34,15 @@ def test_f1036_the_links_of_one_district_make_no_downpour_however_many_they_are(
 def test_f810_links_that_fall_silent_all_over_the_city_make_one_before_any_is_measured():
     downpour = Downpour(mesh := generate_city(900, 1))
     assert downpour.is_wide(Random(1).sample(mesh.links, len(mesh.links) // 50))
+
+
+def test_1225_reports_that_trail_a_downpours_rescue_call_for_no_other():
+    downpour = Downpour(mesh := generate_city(900, 1))
+    first, trailing, later = (mesh.links[start::20] for start in range(3))
+    for frame, links, is_wide in ((0, first, True), (150, trailing, False), (250, later, True)):
+        downpour.review(frame)
+        for pair in links:
+            downpour.note_unusable(pair, 0.6)
+        assert downpour.is_wide() == is_wide
+        if not frame:
+            downpour.note_rescue(100)

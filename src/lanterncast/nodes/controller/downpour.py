@@ -10,6 +10,7 @@ Invariant: a link counts once each time that it turns unusable, so loss that las
 from collections.abc import Collection
 
 from lanterncast.model.mesh import Mesh, Way
+from lanterncast.nodes.relay.neighbours import NEWS_S
 
 LEAST_LINKS, LEAST_SHARE = 3, 0.03
 WIDE_SHARE = 1 / 3
@@ -47,7 +48,8 @@ class Downpour:
         self._recent = {pair: at for pair, at in self._recent.items() if frame < at + self._together_frames}
 
     def note_rescue(self, frame: int) -> None:
-        self._rescued_at = frame
+        """The reports on what it has measured of a downpour take a while longer."""
+        self._rescued_at = frame + self.mesh.radio.frames(NEWS_S) * self.is_on
 
     @property
     def is_on(self) -> bool:

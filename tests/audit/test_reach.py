@@ -9,6 +9,7 @@ from lanterncast.model.scenario import parse_event
 from lanterncast.model.world import Why, World
 from lanterncast.record.record import RecordWriter
 from lanterncast.tools.audit import forest
+from lanterncast.tools.audit.chapters import Chapters
 from lanterncast.tools.audit.evidence import Evidence
 from lanterncast.tools.audit.history import History
 from lanterncast.tools.audit.spans import covers
@@ -26,7 +27,7 @@ def history_of(directory, mesh, events):
             world.apply(action := resolve(world, parse_event({"at": 0, **fields}, mesh, 3, "test")))
             record.event(frame, action)
             worlds[frame] = world.copy()
-    return History(Evidence(directory).events, {}), worlds
+    return History(Evidence(directory, Chapters(directory, 0)).events, {}), worlds
 
 
 def random_events(draw):

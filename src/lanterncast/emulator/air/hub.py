@@ -35,7 +35,7 @@ from lanterncast.emulator.air.feeds import Feed
 from lanterncast.emulator.air.followers import STALL_S, Followers
 from lanterncast.emulator.air.metronome import MAX_DEBT_S, Metronome
 from lanterncast.emulator.air.record_line import RecordLine
-from lanterncast.emulator.air.shard_line import ShardLine
+from lanterncast.emulator.air.shard_line import CROWDED_DISTRICTS, ShardLine
 from lanterncast.emulator.air.takeover import Handout, Takeover
 from lanterncast.emulator.air.waits import STEP_S, Waits
 from lanterncast.emulator.machines.stuck import is_busy
@@ -373,7 +373,9 @@ class Hub:
         await self._has_conductor.wait()
         far, districts = is_far(self._cluster, number), shards_districts(self._cluster, self._mesh, number)
         channel = FecChannel[air.FromShard](air.FromShard, lambda told: self._hear_shard(number, shard, told))
-        shard = ShardLine(number, Feed(channel, districts), far)
+        shard = ShardLine(
+            number, Feed(channel, districts), far, district_count(self._mesh) >= CROWDED_DISTRICTS
+        )
         await channel.open(connection)
         missed = await self._takeover.missed_by(shard.feed)
         if not channel.is_open:  # It may have dialled again since.

@@ -9,6 +9,7 @@ from lanterncast.emulator.machines.heartbeat import Heartbeat
 
 LEAD_SETTLES_FRAMES = 50
 LEAD_SPARE_FRAMES = 200
+CROWDED_DISTRICTS = 8
 
 
 @dataclass
@@ -16,6 +17,8 @@ class ShardLine:
     number: int
     feed: Feed
     far: bool
+    is_crowded: bool = False
+    """It is one of so many that their relays wait for cores whenever an epoch wakes them all."""
     answered: float = math.inf
     """The newest frame for which it has given a batch. Nobody waits for one that has yet to join."""
     past: air.AskSnapshot = field(default_factory=air.AskSnapshot)
@@ -32,11 +35,11 @@ class ShardLine:
     """The last frame in which its word on a district was the one that counted."""
 
     def adjust_lead(self, frame: int, *, behind: bool) -> None:
-        """A far shard that keeps the air behind the clock is given another frame for the round trip."""
+        """A far or crowded shard that keeps the air behind the clock is given another frame to answer."""
         if self.answered <= frame:
             self.needed_lead = frame
         lead_frames, settled = self.lead_frames, frame - self.lead_since > LEAD_SETTLES_FRAMES
-        if self.far and behind and settled and self.answered < frame:
+        if (self.far or self.is_crowded) and behind and settled and self.answered < frame:
             lead_frames = min(lead_frames + 1, air.MAX_LEAD_FRAMES)
         elif frame - max(self.needed_lead, self.lead_since) > LEAD_SPARE_FRAMES:
             lead_frames = max(lead_frames - 1, 0)

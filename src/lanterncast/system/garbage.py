@@ -22,9 +22,10 @@ def collect_rarely() -> None:
     gc.set_threshold(YOUNG_OBJECTS)
 
 
-def collect_in_short_pauses() -> None:
+def collect_in_short_pauses(*, handles_plans: bool = False) -> None:
     """For a process that others wait for. Walking a crowd's connections, or a city's links, takes 0.1 s.
 
-    So that is done only after a million more objects have come than gone.
+    So that is done only after a million more objects have come than gone. A large city's plans come and go
+    whole, and would otherwise be walked several times while they are decoded.
     """
-    gc.set_threshold(2000, 10, 50)
+    gc.set_threshold(*((50_000, 2, 10) if handles_plans else (2000, 10, 50)))

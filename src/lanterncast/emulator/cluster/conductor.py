@@ -280,7 +280,7 @@ class Conductor:
         log.info("%s %d relays; the operator's page is at %s", doing, len(live.served), self._url)
         # Walking numba's and pyarrow's objects would hold up this loop for 0.1 to 0.3 s at a time.
         gc.freeze()
-        collect_in_short_pauses()
+        collect_in_short_pauses(handles_plans=True)
         await (self._join_air() if self._job.term else self._start_air())
         state = "the show is on record again" if self._job.term else await self._warm_up()
         if self.interrupted:

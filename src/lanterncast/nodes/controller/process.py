@@ -72,7 +72,7 @@ async def run_controller(
     turnover: Turnover | None = None,
 ) -> None:
     """Until killed, or a `UserError` says that no plan fits the mesh or that the store cannot be used."""
-    collect_in_short_pauses()
+    collect_in_short_pauses(handles_plans=True)
     sys.setswitchinterval(SWITCH_S)
     store = Store(cluster, index, state_dir, watermark, find_etcd())
     await _Shell(cluster, mesh, index, store, own, turnover).run()

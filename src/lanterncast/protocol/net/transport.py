@@ -79,7 +79,8 @@ class Deframer:
             end = start + LENGTH.size + length
             if end > len(rest):
                 break
-            payloads.append(bytes(rest[start + LENGTH.size : end]))
+            with memoryview(rest) as view:  # A slice of `rest` itself would be one more copy.
+                payloads.append(bytes(view[start + LENGTH.size : end]))
             start = end
         del rest[:start]
         return payloads

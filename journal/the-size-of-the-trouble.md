@@ -12,7 +12,7 @@ I took out every trigger but a reboot of most relays and loss everywhere, and pa
 | Runs | Broke promise 4 | Longest break, s | |
 |---|---|---|---|
 | Rough nights 1 to 9 and 12, and lantern-bay-real's festival with seeds 5 and 6 | 0 of 12 | 2.16 | Nights 1, 4 and 7 fell from 5 to 7% of base-only time to under 0.3%. |
-| `mass` from 7300000 | 0 of 12 | 2.91 | |
+| `mass` from 7300000 | 1 of 12 | 8.53 | That one darkened 800 of 900 relays. |
 | `loss` from 7300000 | 1 of 12 | 3.30 | |
 | `downpour` from 7300000 | 10 of 12 | 8.66 | |
 

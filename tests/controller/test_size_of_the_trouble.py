@@ -52,8 +52,19 @@ def test_under_a_tenth_of_the_city_is_patched_ever_harder_and_never_rescued():
     strike(watch, 3)
     insist(watch, houses_of(3), 0.2, Light.DARK)
     assert watch.darkness.to_patch == set(houses_of(3)) and not watch.darkness.is_urgent
-    insist(watch, houses_of(3), 5)
+    insist(watch, houses_of(3), 2.6)
     assert watch.darkness.is_urgent and watch.starts == []
+
+
+def test_f1200_a_patch_that_has_not_helped_is_lifted_until_the_relay_has_had_video():
+    watch, house = town(), houses_of(1)[:1]
+    insist(watch, house, 0.2)
+    assert watch.darkness.begin_patch(watch.frame, LEASE) == set(house)
+    insist(watch, house, 4)
+    assert not watch.darkness.to_patch and watch.starts == []
+    insist(watch, house, 0.2, Light.LIT)
+    insist(watch, house, 0.2)
+    assert watch.darkness.to_patch == set(house)
 
 
 @pytest.mark.parametrize("cured", [False, True])

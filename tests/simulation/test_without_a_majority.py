@@ -6,6 +6,7 @@ import pytest
 from msgspec import structs
 
 from lanterncast.model.mesh import Radio
+from lanterncast.nodes.controller.links import Links
 from lanterncast.nodes.head_end.fallback_rescue import FallbackRescue
 from tests.simulation.stories import parent_of, running, sketch
 from tests.simulation.test_growth import add
@@ -198,3 +199,13 @@ def test_f22_a_follower_that_missed_the_end_of_one_rescue_calls_the_next(tmp_pat
         city.do("kill", relays=["a"])
         city.wait(3)
         assert dark(city) == []
+
+
+def test_f1201_a_leader_that_learns_only_from_its_patch_that_it_has_no_majority(tmp_path, monkeypatch):
+    """No report explains the darkness, so nothing is proposed until the relay is overdue."""
+    monkeypatch.setattr(Links, "hear", lambda links, fact: None)
+    streets = ("g" + chr(0x100 + street) + chr(0x200 + street) for street in range(15))
+    with running(sketch("gad", "gbd", *streets), tmp_path, reserve=False, clean=False) as city:
+        city.do("kill", controllers=["follower", "follower"], relays=[parent_of(city, "d")])
+        city.wait(5)
+    assert 1 < longest_break_s(city.report) < 2.6

@@ -1,10 +1,10 @@
 """Which relays say that they are dark, as far as that is to be believed, and since when.
 
-Invariant: a relay that a rescue has not helped is not heeded again until it has had video, so a faulty one
-cannot keep the city on the base layer.
+Invariant: a relay that a rescue or a patch has not helped is not heeded again until it has had video, so a
+faulty one cannot keep others on the base layer.
 """
 
-from collections.abc import Mapping, Set
+from collections.abc import Iterable, Mapping, Set
 
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Plan
@@ -21,7 +21,7 @@ class Complaints:
         """When each relay that says that it is dark last had video, or its last chance of it."""
         self.rescued_until = -self._frames(PROMISE_S)
         self._hopeless: Set[int] = frozenset()
-        """Those that the last rescue did not light."""
+        """Those that the last rescue did not light, or a patch since."""
         self._suspect: Set[int] = frozenset()
         """One that was alone in calling for it, until a link fails or returns."""
         self._broken_then = beliefs.links.broken
@@ -36,6 +36,9 @@ class Complaints:
         self._hopeless = unlit.intersection(self._reach.usable)
         self._suspect = callers if len(callers) == 1 else frozenset()
         self.rescued_until, self._broken_then = frame, self._beliefs.links.broken
+
+    def give_up(self, relays: Iterable[int]) -> None:
+        self._hopeless = self._hopeless | set(relays)
 
     def dark(
         self, frame: int, plan: Plan, lease_frames: int, cut_off_at: Mapping[int, int], many: float

@@ -72,8 +72,8 @@ class Controller:
         self._proof: Committed | None = None
         self._resend_at = self._head_end_at = self._gateways_epoch = 0
         self._order_waits_since = 0
-        self._repair_at: int | None = None
-        """When the repair that is being planned was asked for."""
+        self._asked_at: dict[type, int] = {}
+        """When it asked for the repair and the swap that are under way."""
         self._resend_frames = max(1, mesh.radio.frames(RESEND_S))
 
     @property
@@ -139,11 +139,13 @@ class Controller:
                 self._decider.hear(event)
             case PlanDone() | PlanFailed():
                 mesh = self._installation.mesh
-                self._repair_at = None if event.job.kind == "repair" else self._repair_at
+                if event.job.kind == "repair":
+                    self._asked_at.pop(PlanJob, None)
                 then = event.job.orders.mesh_in(mesh)
                 if then is mesh or (event.job.kind == "search" and descends_from(mesh, then)):
                     self._policy.finish(frame, event)
             case StoreRead() | StoreSwapped() | StoreFailed():
+                self._asked_at.pop(SwapStore, None)
                 effects += self._hear_store(frame, event)
         effects += self._watch(frame, ticked=event is None)
         if self._leadership.can_swap and self._may_lead(frame):
@@ -153,8 +155,9 @@ class Controller:
             effects += filter(None, [self._job(frame, self.commit)])
         for effect in effects:
             if isinstance(effect, PlanJob) and effect.kind == "repair" and not effect.is_trial:
-                self._repair_at = frame
+                self._asked_at[PlanJob] = frame
             elif isinstance(effect, SwapStore):
+                self._asked_at[SwapStore] = frame
                 self._swapping = effect.commit
                 self._nonce_before_swap = self._head_end.nonce if self._head_end else 0
         return effects
@@ -197,9 +200,9 @@ class Controller:
         return [alarm] if ticked and (alarm := watch.take_alarm(frame)) else []
 
     def _can_repair(self, frame: int) -> bool:
-        """A planner that fails, or is slow to answer, leaves the dark as badly off as no leader does."""
+        """A planner or store that fails, or is slow to answer, is as bad for the dark as no leader."""
         due = frame - self._installation.mesh.radio.frames(CURE_S)
-        return self.leading and self._policy.can_repair and (self._repair_at is None or self._repair_at > due)
+        return self.leading and self._policy.can_repair and all(at > due for at in self._asked_at.values())
 
     def _order_waits(self, frame: int, status: HeadEndStatus) -> bool:
         """Whether a rescue that has had its chance holds up an order that is due, or an undrain."""

@@ -110,14 +110,10 @@ class Darkness:
         missed = reach.beyond_rescue if led else reach.beyond_rescue - reach.stranded
         if len(missed) > len((struck | dark) - reach.beyond_rescue):
             return False
-        return (
-            self._is_drenched(failed)
-            or self._is_too_large(frame, plan, lease_frames, struck, overdue)
-            or (
-                (not led or reach.lossy_everywhere)
-                and self._is_called(frame, lease_frames, late, overdue, led=led)
-            )
-        )
+        if self._is_drenched(failed) or self._is_too_large(frame, plan, lease_frames, struck, overdue):
+            return True
+        can_patch = led and not reach.lossy_everywhere
+        return not can_patch and self._is_called(frame, lease_frames, late, overdue, led=led)
 
     def begin_patch(self, frame: int, lease_frames: int) -> frozenset[int]:
         """Whom the next repair is to patch. They stay so until what the patch uncovers has been heard."""
@@ -145,7 +141,10 @@ class Darkness:
         self._complaints.rescued_until = max(self._complaints.rescued_until, frame)
 
     def _choose_patch(self, frame: int, struck: Set[int], overdue: Set[int]) -> None:
-        """A patch turns urgent for a relay that is overdue, unless an earlier one is yet to reach it."""
+        """A patch turns urgent for a relay that is overdue, unless an earlier one is yet to reach it.
+
+        It holds up the leader's improvements, so it is not kept for a relay that it has failed to light.
+        """
         dark, reach, patched_at, frames = self._dark, self._reach, self._patched_at, self._frames
         self._uncured = struck | dark if struck or len(dark) >= self.many else overdue
         said_at = self._beliefs.word_at
@@ -157,6 +156,9 @@ class Darkness:
         self._returning = self.unheard if self._has_grown(frame) else frozenset()
         if reach.is_crowded:  # There is room only for the few who need one most.
             self._uncured = overdue if len(dark) < self.many else frozenset()
+        self._complaints.give_up(
+            r for r in overdue if said_at[r] >= patched_at.get(r, frame) + frames(PROMISE_S)
+        )
         if dark.isdisjoint(patched_at):
             self._patched_at = {r: at for r, at in patched_at.items() if at + frames(NEWS_S) > frame}
         self._dark_meanwhile = self._dark_meanwhile.union(self._uncured) if self._patched_at else set()

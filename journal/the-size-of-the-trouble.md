@@ -64,3 +64,5 @@ A leader whose repair has not come back from the planner in 0.6 s counts as no l
 - **Crowded frames** now patch a few overdue relays and call no rescue for them. On 28 crowded disasters of 300 relays from seed 8300000 that changed no break. Two of them break promise 4 either way, and `plan` warns of both.
 - **Loss everywhere.** I tried the rule of a tenth there too. In swarm 5100014 a relay whose only link was wrongly believed unusable then stayed dark for 9 s, so any overdue relay still calls.
 - **The backlog after a rescue.** I expected to have to drop it. In five of six rough cities of 250, a forced rescue of 0.8 s cost viewers next to nothing, because the upper layers were caught up within the delay. In the sixth the masts took that for a squall, and shed.
+- **A thin line to the gateway** darkens the whole city for a second with no failure to explain it. Calling the rescue as soon as such relays were overdue gave viewers a fifth change of layers in a minute (`test_f684_...`). Letting any early patch go first cured that, and starved the town with deaf controllers for 3.55 s. A queue on every line now counts as a cause.
+- **The price of a sender's slots for loss.** A patch takes them almost free, which I blamed for the base-only time of cities of masts. Pricing them by the relays that depend on the sender left nights 3, 6, 9 and 12 at 2.08%, against 2.09%, and was not kept.

@@ -199,7 +199,9 @@ class Darkness:
         if (share := len(district) / relays * len(dark) / heard) < SMALL_SHARE:
             return False
         last_frame = since + frames(LAST_RESCUE_S) - lease_frames
-        is_unknown = failures >= MASS_FAILURES or (not failures and self._patched_at and overdue)
+        # A queue on every gateway's line explains any darkness, and would hold up a rescue too.
+        is_fed = any(self._beliefs.lines.is_proven(frame, gateway) for gateway in self._mesh.gateways)
+        is_unknown = failures >= MASS_FAILURES or (self._patched_at and overdue and is_fed and not failures)
         if (is_unknown and share >= LARGE_SHARE) or (failures != 1 and self._reach.is_crowded):
             return True
         if failures != 1:  # Only one failure's repair is sure enough to be waited for to the last.

@@ -180,13 +180,13 @@ def test_a_whole_file_that_lands_in_antarctica_is_swapped_back(imported):
     assert noted(notes, "swapped throughout") == []
 
 
-def test_a_part_fed_by_cable_gets_one_gateway_and_an_island_is_the_users_choice(imported):
+def test_a_part_fed_by_cable_gets_no_gateway_and_an_island_is_the_users_choice(imported):
     sites = SITES + "hub,52.52,13.4,\nflat,52.521,13.4,\nfarm,52.55,13.4,\nisland,52.53,13.45,\n"
     more = "hub,flat,wifi\nbakery,hub,Fiber\nmill,flat,VPN\nflat,farm,60 GHz\n"
     files = sites, LINKS.replace("target", "target,type") + more
     mesh, notes = imported(*files)
     assert links(mesh) == {"mill-school", "school-bakery", "hub-flat"}
-    assert gateways(mesh) == {"mill", "hub", "farm"}
+    assert gateways(mesh) == {"mill"} and len(mesh.backhaul) == 3
     assert noted(notes, "no path to a gateway") == ["island"]
     assert "island" not in imported(*files, islands="drop")[0].relay_index
     assert "island" in gateways(imported(*files, islands="feed")[0])

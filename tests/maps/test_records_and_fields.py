@@ -32,7 +32,7 @@ def table(heading, *cells, names=PLACES):
     ("name", "joined", "fed"),
     [
         ("dead-link.json", {"oak-elm"}, {"oak"}),
-        ("cable.json", {"elm-ash"}, {"oak", "elm"}),
+        ("cable.json", {"elm-ash"}, {"oak"}),
         ("nested-links.json", {"oak-ash"}, {"oak"}),
         ("site-type.csv", {"oak-elm", "elm-ash"}, {"oak"}),
     ],

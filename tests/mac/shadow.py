@@ -105,9 +105,9 @@ class Shadow:
 
     def _cross_backhaul(self, air, frame):
         radio, rows = self._mesh.radio, air.backhaul()
-        for far, data in self._on_backhaul.pop(frame, ()):
+        for far, data, arrival_ns in self._on_backhaul.pop(frame, ()):
             if far in self._radios:
-                self._radios[far].hear_across(data, frame * radio.frame_ns)
+                self._radios[far].hear_across(data, arrival_ns)
         sent = [
             (relay, *each) for relay in sorted(self._radios) for each in self._radios[relay].send_across()
         ]
@@ -119,8 +119,10 @@ class Shadow:
             ours = relay, far, packet.frame, packet.epoch, len(data), packet.video and packet.video.covers
             assert ours == (row["relay"], row["to"], frame, row["epoch"], row["bytes"], video)
             if not row["lost"]:
-                delay_frames = self._mesh.backhaul_at[relay][far].delay_frames(radio.frame_ms)
-                self._on_backhaul[frame + 1 + delay_frames].append((far, data))
+                delay_frames = (link := self._mesh.backhaul_at[relay][far]).delay_frames(radio.frame_ms)
+                self._on_backhaul[frame + 1 + delay_frames].append(
+                    (far, data, frame * radio.frame_ns + round(link.delay_ms * 1e6))
+                )
 
     def _check(self, data, row):
         radio, frame, epoch = self._mesh.radio, int(row["frame"]), int(row["epoch"])

@@ -1,5 +1,6 @@
 """`lanterncast trial`."""
 
+import dataclasses
 import json
 import signal
 import subprocess
@@ -13,6 +14,7 @@ from msgspec.structs import replace
 
 from lanterncast.emulator.trial.builtin_mesh import RADIO, village
 from lanterncast.emulator.trial.capture import read_capture
+from lanterncast.model.backhaul import Backhaul
 from lanterncast.model.mesh_file import mesh_json
 
 pytestmark = [pytest.mark.real_time, pytest.mark.usefixtures("namespaces")]
@@ -79,3 +81,21 @@ def test_without_the_right_to_make_namespaces_it_says_so_in_one_line():
     done = subprocess.run(["setpriv", "--bounding-set=-sys_admin", *TRIAL], capture_output=True, text=True)
     assert done.stderr == "lanterncast: a trial needs the right to make network namespaces; run it as root\n"
     assert done.returncode == 2
+
+
+def test_relays_with_no_rights_carry_video_over_udp_and_on_to_the_air(tmp_path):
+    """A ring of backhaul leads to a roof with links of both kinds, and the player is beyond that."""
+    mesh = village(replace(RADIO, slots=20, guard_us=1500), 2)
+    ring = tuple(Backhaul(ends, 5, 0.05, 0.05) for ends in ((1, 0), (1, 2), (0, 3), (2, 3)))
+    kept = {"relays": mesh.relays[:5], "access_points": mesh.access_points[:5]}
+    mesh = dataclasses.replace(mesh, **kept, links=((3, 4),), link_loss=(), backhaul=ring)
+    (path := tmp_path / "mesh.json").write_bytes(mesh_json(mesh))
+    command = [*TRIAL, str(path), "--seconds=4", f"--out={(out := tmp_path / 'trial')}", "--json"]
+    outcome = json.loads(subprocess.run(command, stdout=subprocess.PIPE).stdout)
+    print_last_words(out)
+    assert "error" not in outcome and not outcome["trouble"] and outcome["longest_pause_s"] <= 3
+    assert not [log.name for log in out.glob("logs/*") if "Traceback" in log.read_text()]
+    assert outcome["drained"] and outcome["killed"] in {"r0", "r2"} - set(outcome["path_after"])
+    assert outcome["path_after"][-2:] == ["r3", "r4"] and outcome["pictures"] > 30
+    assert outcome["capture"]["senders"] == 2 and not outcome["capture"]["overlaps"]
+    assert not outcome["over_rate_packets"]

@@ -64,6 +64,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="MBPS",
         help=f"of a fibre, dish or tunnel whose file gives no capacity (default: {USUAL_MBPS:g})",
     )
+    add("--over-ip", action="store_true", help="make every link backhaul, so that the mesh runs on plain IP")
     add("--capacity-unit", type=str.lower, choices=tuple(MBPS_IN), help="where a file does not say")
     add(
         "--column",
@@ -182,6 +183,7 @@ def run(args: argparse.Namespace) -> int:
         ip_version=args.ip,
         capacity_unit=args.capacity_unit or "",
         backhaul_mbps=args.backhaul_mbps,
+        over_ip=args.over_ip,
     )
     collect_rarely()
     mesh, notes = import_mesh(files, options)

@@ -42,7 +42,7 @@ COMMANDS = {
     "export": "write a plan as GeoJSON or as an EMANE TDMA schedule",
     "setup": "write a cluster file and its credentials, to run on several machines",
     "node": "start one role of a cluster file on this machine",
-    "relay": "run one relay with no emulator, on a real network interface",
+    "relay": "run one relay with no emulator, on a real network interface or on UDP",
     "trial": "run a small network with no emulator, in network namespaces, and check a packet capture",
     "page": "serve the operator's page from what a cluster's own nodes know",
 }

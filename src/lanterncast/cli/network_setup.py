@@ -1,4 +1,4 @@
-"""`lanterncast setup --interface`: the folder of a network whose relays have real radios."""
+"""`lanterncast setup --interface` or `--addresses`: the folder of a network that runs with no emulator."""
 
 import argparse
 import json
@@ -18,6 +18,7 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.mesh_file import load_mesh
 from lanterncast.nodes.hosting.roles import cabled_roles
+from lanterncast.nodes.standalone.addresses import read_addresses
 from lanterncast.nodes.standalone.network import Network
 from lanterncast.nodes.standalone.setup import (
     SITES_FOLDER,
@@ -35,6 +36,15 @@ from lanterncast.video.stream.sizes import check_layers
 def set_up(args: argparse.Namespace, mesh: Mesh, settings: Settings, earlier: Network | None) -> int:
     folder: Path = args.out.resolve()
     check_layers(mesh.layers)
+    if mesh.links and not args.interface:
+        raise UserError(
+            f"{args.mesh} has links on the air, so give --interface; "
+            "if they are IP links, import the map with --over-ip"
+        )
+    if mesh.backhaul and not args.addresses:
+        raise UserError(
+            f"{args.mesh} has backhaul links, so give their ends' addresses with --addresses FILE"
+        )
     before = load_mesh(folder / MESH_FILE) if (folder / MESH_FILE).exists() else mesh
     issued = [*issued_sites(folder, earlier)] if earlier else []
     if {before.radio.frame_ms, *(site.config.radio.frame_ms for site in issued)} != {mesh.radio.frame_ms}:
@@ -73,9 +83,15 @@ def set_up(args: argparse.Namespace, mesh: Mesh, settings: Settings, earlier: Ne
         commands.setdefault(role.host(cables), ["node", str(folder)]).append(str(role))
     program = [sys.executable, "-m", "lanterncast"]
     units = {unit_name(host): unit_text(host, program + words) for host, words in commands.items()}
-    for site in mesh.relays:
-        words = ["relay", str(site_path(folder, site.id)), f"--interface={args.interface}"]
-        units[unit_name(f"relay-{site_name(site.id)}")] = unit_text(site.id, program + words, RADIO_RIGHTS)
+    for relay, site in enumerate(mesh.relays):
+        has_radio = args.interface and (mesh.neighbours[relay] or relay not in mesh.backhaul_at)
+        words = [
+            "relay",
+            str(site_path(folder, site.id)),
+            *[f"--interface={args.interface}"] * bool(has_radio),
+        ]
+        name = unit_name(f"relay-{site_name(site.id)}")
+        units[name] = unit_text(site.id, program + words, RADIO_RIGHTS if has_radio else "")
     write_folder(folder, network, mesh, keys, {folder / UNITS_FOLDER / n: text for n, text in units.items()})
 
     lines = {host: shlex.join(["lanterncast", *words]) for host, words in commands.items()}
@@ -88,11 +104,16 @@ def set_up(args: argparse.Namespace, mesh: Mesh, settings: Settings, earlier: Ne
     for host, line in lines.items():
         print(f"  on {host}: {line}")
     print(f"Give each roof only its own file from {args.out / SITES_FOLDER}, and there:")
-    print(f"  lanterncast relay SITE_FILE --interface {shlex.quote(args.interface)}")
+    print(
+        "  lanterncast relay SITE_FILE",
+        *["--interface", shlex.quote(args.interface)] if args.interface else [],
+    )
+    if args.interface and mesh.backhaul:
+        print("A roof with only backhaul needs no --interface. One with links of both kinds needs GPS time.")
     print(f"To start them at boot, enable each machine's unit from {args.out / UNITS_FOLDER} instead.")
     for frame in keys.radio:
         if (at_s := keys.began_s + frame * mesh.radio.frame_ms / 1000) > time.time():
-            print(f"The radios change to the new key at {datetime.fromtimestamp(at_s, UTC):%F %T} UTC.")
+            print(f"The relays change to the new key at {datetime.fromtimestamp(at_s, UTC):%F %T} UTC.")
     print(f"These files serve until {until}.")
     return 0
 
@@ -108,5 +129,9 @@ def _placed(args: argparse.Namespace, mesh: Mesh, settings: Settings, earlier: N
     controllers = tuple(ControllerPlace(host, next(ports), next(ports)) for host in hosts)
     if next(ports) > 1 << 16:
         raise UserError("there are too few ports above --first-port")
+    addresses = read_addresses(args.addresses, mesh, first) if args.addresses else {}
     viewers = {site.id: old.viewers.get(site.id, Address("0.0.0.0", first)) for site in mesh.relays}
-    return Network(head_ends, controllers, settings, viewers)
+    for name, address in addresses.items():
+        if address != old.addresses.get(name):  # Relays that share a machine differ only in their ports.
+            viewers[name] = replace(viewers[name], port=address.port)
+    return Network(head_ends, controllers, settings, viewers, addresses=addresses)

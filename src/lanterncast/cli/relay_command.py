@@ -1,4 +1,4 @@
-"""`lanterncast relay`: one relay, on a real network interface."""
+"""`lanterncast relay`: one relay, on a real network interface or on UDP."""
 
 import argparse
 import json
@@ -10,8 +10,10 @@ from lanterncast.nodes.standalone.rooftop import run_rooftop
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("site", type=Path, metavar="SITE_FILE", help="as `setup --interface` wrote it")
-    parser.add_argument("--interface", metavar="IF", required=True, help="on which it broadcasts")
+    parser.add_argument("site", type=Path, metavar="SITE_FILE", help="as `setup` wrote it")
+    parser.add_argument(
+        "--interface", metavar="IF", help="on which it broadcasts, unless it has only backhaul"
+    )
     parser.add_argument(
         "--state",
         type=Path,

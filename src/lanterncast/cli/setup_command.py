@@ -47,10 +47,16 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="in place of --air and --relays: each relay is a machine, and broadcasts on this interface",
     )
     parser.add_argument(
+        "--addresses",
+        type=Path,
+        metavar="FILE",
+        help="the same, for relays that have backhaul: each line has a relay's id, and its HOST or HOST:PORT",
+    )
+    parser.add_argument(
         "--new-key-at",
         type=moment,
         metavar="TIME",
-        help="with --interface: the radios change to a new key then, such as 2027-03-01T04:00Z",
+        help="with either: the relays change to a new key then, such as 2027-03-01T04:00Z",
     )
     parser.add_argument(
         "--head-end",
@@ -83,10 +89,15 @@ def moment(text: str) -> float:
 
 
 def run(args: argparse.Namespace) -> int:
-    if args.interface and (args.air or args.relays or args.no_clock_discipline or not args.head_end):
-        raise UserError("--interface needs --head-end, and takes no --air, --relays or --no-clock-discipline")
-    if not args.interface and (args.new_key_at or not (args.air and args.relays)):
-        raise UserError("give --air and --relays, or else --interface, which --new-key-at needs")
+    standalone = "--interface" if args.interface else args.addresses and "--addresses"
+    if standalone and (args.air or args.relays or args.no_clock_discipline or not args.head_end):
+        raise UserError(
+            f"{standalone} needs --head-end, and takes no --air, --relays or --no-clock-discipline"
+        )
+    if not standalone and (args.new_key_at or not (args.air and args.relays)):
+        raise UserError(
+            "give --air and --relays, or else --interface or --addresses, which --new-key-at needs"
+        )
     mesh = load_mesh(args.mesh)
     if len(args.controllers) > MAX_CONTROLLERS or len(args.relays or ()) > MAX_GROUPS:
         raise UserError(
@@ -95,7 +106,7 @@ def run(args: argparse.Namespace) -> int:
     head_ends = args.head_end or [args.air]
     if len(head_ends) > MAX_HEAD_ENDS:
         raise UserError(f"a cluster has at most {MAX_HEAD_ENDS} head-ends")
-    if args.interface:
+    if standalone:
         network = network_in(args.out)
         return set_up(args, mesh, _settings(args, mesh, network), network)
     earlier = cluster_in(args.out)

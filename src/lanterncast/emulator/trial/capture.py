@@ -16,8 +16,9 @@ from msgspec import Struct as Result
 
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
+from lanterncast.nodes.standalone.arrivals import take_stamped
 from lanterncast.nodes.standalone.gate import ETHER_TYPE
-from lanterncast.nodes.standalone.interface import stamping_socket, take_stamped
+from lanterncast.nodes.standalone.interface import stamping_socket
 
 KEPT_BYTES = 64
 _FILE_HEAD = pack("<IHHiIII", 0xA1B23C4D, 2, 4, 0, 0, KEPT_BYTES, 1)

@@ -65,6 +65,8 @@ class Outcome(Struct):
     drained: str | None = None
     drained_s: float = 0
     """From the start of `lanterncast drain` until it said that the relay was safe to switch off."""
+    over_rate_packets: int = 0
+    """Those that backhaul links dropped because a relay sent more than their `mbps`."""
 
 
 class _GaveUp(Exception):
@@ -87,7 +89,8 @@ class Course:
         self.nodes, self.player = Nodes(mesh, self._out, wishes.settings, wishes.head_ends), Player()
         self.status: dict[str, Any] = {}
         self._capture = Capture([AIR], self._out / CAPTURE_FILE)
-        ports = [*map(Wiring.of_relay, range(len(mesh.relays)))]
+        self._radios = {relay for relay in range(len(mesh.relays)) if Wiring.has_radio(mesh, relay)}
+        ports = [*map(Wiring.of_relay, self._radios)]
         self._sent = Capture(ports, self._out / SENT_FILE, before_gates=True)
         self._cluster, hops = CabledNodes(self.nodes.folder, mesh).cluster, mesh.hops()
         self._far = max(mesh.access_points, key=lambda point: hops.get(point.relay, -1))
@@ -121,6 +124,7 @@ class Course:
             trouble=trouble,
             drained=self._drained[0],
             drained_s=self._drained[1],
+            over_rate_packets=Wiring.over_rate_packets(),
         )
 
     async def tell_story(self) -> None:
@@ -129,8 +133,9 @@ class Course:
             lambda: self.player.pictures and self.status.get("ready"), f"no video reached {far.id}", LAUNCH_S
         )
         log.info("ffplay is playing at %s", far.id)
+        joined = self._radios.intersection(mesh.hops())
         try:  # Video can find its way round relays that are still loading.
-            await self.until(lambda: mesh.hops().keys() <= self._capture.senders, "not every relay has sent")
+            await self.until(lambda: joined <= self._capture.senders, "not every relay has sent")
         except _GaveUp as error:  # Its links may lose everything.
             log.warning("%s", error)
         await self.play_for(self._wishes.seconds / 2)
@@ -194,7 +199,7 @@ class Course:
         """The relays that the page shows as dead, or with every link cut."""
         believed, mesh = self.status["believed"], self.mesh
         cuts = Counter(chain.from_iterable(believed["cut"]))
-        names = ((site.id, near) for site, near in zip(mesh.relays, mesh.neighbours, strict=True))
+        names = ((site.id, near) for site, near in zip(mesh.relays, mesh.links_from, strict=True))
         return [name for name, near in names if name in believed["dead"] or cuts[name] == len(near)]
 
     def _path(self) -> list[int]:

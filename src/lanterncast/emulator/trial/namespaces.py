@@ -14,7 +14,13 @@ from lanterncast.model.errors import UserError
 
 _UNSHARE = ("unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc")
 _OWN_NAMES = 'mkdir -p /run/netns && mount -t tmpfs none /run/netns && exec "$@"'
-_PACKAGES = {"unshare": "util-linux", "ip": "iproute2", "nft": "nftables", "ffplay": "ffmpeg"}
+_PACKAGES = {
+    "unshare": "util-linux",
+    "setpriv": "util-linux",
+    "ip": "iproute2",
+    "nft": "nftables",
+    "ffplay": "ffmpeg",
+}
 
 
 def check_machine() -> None:

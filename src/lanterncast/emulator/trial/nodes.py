@@ -7,7 +7,7 @@ import sys
 from collections.abc import Sequence
 from pathlib import Path
 
-from lanterncast.emulator.trial.wiring import INTERFACE, Wiring
+from lanterncast.emulator.trial.wiring import INTERFACE, Wiring, backhaul_address
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.protocol.net.config import MESH_FILE
@@ -15,6 +15,7 @@ from lanterncast.protocol.net.config import MESH_FILE
 CONTROLLERS = 3
 PAGE, PAGE_PORT = "page", 8801
 MOST_OFFSET_S, MOST_DRIFT_PPM = 86_400, 100
+WITHOUT_RIGHTS = "setpriv", "--bounding-set=-all", "--inh-caps=-all"
 PROGRAM = sys.executable, "-m", "lanterncast"
 
 
@@ -32,8 +33,11 @@ class Nodes:
             wiring.add_machine(name := role.replace(":", ""))
             hosts.append(wiring.add_cable(name))
             self.commands[name] = [*self.inside(name), *PROGRAM, "node", str(self.folder), role]
+        lines = (f"{mesh.relays[relay].id} {backhaul_address(relay)}\n" for relay in mesh.backhaul_at)
+        (addresses := out / "addresses.txt").write_text("".join(lines), "utf-8")
         places = (
-            f"--interface={INTERFACE}",
+            *[f"--interface={INTERFACE}"] * bool(mesh.links or not mesh.backhaul),
+            *[f"--addresses={addresses}"] * bool(mesh.backhaul),
             "--head-end",
             *hosts[:head_ends],
             "--controllers",
@@ -50,10 +54,11 @@ class Nodes:
         )
         site_files = self.set_up()
         for relay, site in enumerate(mesh.relays):
-            name = wiring.of_relay(relay)
+            name, has_radio = wiring.of_relay(relay), wiring.has_radio(mesh, relay)
             self.commands[name] = [
                 *(*self.inside(name), "unshare", "--time", f"--boottime={random.randrange(MOST_OFFSET_S)}"),
-                *(*PROGRAM, "relay", site_files[site.id], f"--interface={INTERFACE}"),
+                *(() if has_radio else WITHOUT_RIGHTS),
+                *(*PROGRAM, "relay", site_files[site.id], *[f"--interface={INTERFACE}"] * has_radio),
                 f"--drift-ppm={random.uniform(-MOST_DRIFT_PPM, MOST_DRIFT_PPM):.3f}",
             ]
         self._logs.mkdir()

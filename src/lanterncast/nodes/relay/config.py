@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass, field
 
+from lanterncast.model.backhaul import ACROSS
 from lanterncast.model.lineage import installed_gateways, installed_neighbours
 from lanterncast.model.mesh import Layer, Mesh, Radio
 from lanterncast.protocol.messages.site import SiteConfig
@@ -34,6 +35,16 @@ class RelayConfig:
     @property
     def index(self) -> int:
         return self.site.relay
+
+    @property
+    def has_radio(self) -> bool:
+        """Whether it was installed with any link on the air."""
+        return any(neighbour < ACROSS for neighbour in self.neighbours)
+
+    @property
+    def has_true_time(self) -> bool:
+        """A gateway has, and so has a relay that was installed with links of both kinds."""
+        return self.gateway or (self.has_radio and any(far >= ACROSS for far in self.neighbours))
 
     @staticmethod
     def of(

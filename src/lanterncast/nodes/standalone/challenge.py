@@ -28,7 +28,7 @@ EAGER_TRIES, LATER_CYCLES = 16, 8
 
 class Challenges:
     def __init__(self, config: RelayConfig, keys: Mapping[int, bytes], clock: Clock, nonce: bytes) -> None:
-        self.is_sure = config.gateway
+        self.is_sure = config.has_true_time
         self._radio, self._cycle_frames = config.radio, config.site.cycle_frames
         self._keyring, self._clock, self._nonce = Keyring(keys), clock, nonce
         self._tries = self._next_frame = 0

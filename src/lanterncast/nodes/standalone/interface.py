@@ -13,14 +13,14 @@ import socket
 import time
 from collections.abc import Iterator
 from contextlib import suppress
-from itertools import islice
 from struct import Struct
 
 import psutil
 
 from lanterncast.model.errors import UserError
+from lanterncast.nodes.standalone.arrivals import MOST_BYTES, Arrivals, with_timestamps
 from lanterncast.nodes.standalone.gate import ETHER_TYPE, HEAD, open_gate, unwrapped, wrapped
-from lanterncast.protocol.net.own_time import STEP_NS, steady_ns, wall_lead_ns
+from lanterncast.protocol.net.own_time import steady_ns
 
 SPIN_NS = 220_000
 """The transmitter wakes so early, and then watches the clock."""
@@ -28,11 +28,7 @@ WAY_NS = 20_000
 """What the kernel may need from the gate to the air. Measured in journal/bugs/bug-Z860-between-gates.md."""
 TRANSMITTER_PRIORITY, RELAY_PRIORITY = 50, 10
 
-_SO_TIMESTAMPNS_NEW = 64
-_TIMESTAMP, _START = Struct("qq"), Struct("q")
-_MOST_BYTES = 1 << 14
-_MOST_AT_ONCE = 4096
-"""More than the socket holds, but an end to a flood."""
+_START = Struct("q")
 _EVERYONE = b"\xff" * 6
 
 log = logging.getLogger(__name__)
@@ -42,7 +38,7 @@ class Interface:
     """Made before the fork. All its times are by `steady_ns`."""
 
     def __init__(self, name: str, slot_bytes: int, lateness_ns: int) -> None:
-        self._name, self._lateness_ns, self._lead_ns = name, lateness_ns, wall_lead_ns()
+        self._name, self._lateness_ns = name, lateness_ns
         if not (found := psutil.net_if_stats().get(name)):
             raise UserError(f"this machine has no interface {name!r}")
         if found.mtu < HEAD.size + slot_bytes:
@@ -53,6 +49,7 @@ class Interface:
         except OSError as error:
             needs = "Linux 6.6, and root or CAP_NET_RAW, CAP_NET_ADMIN and CAP_BPF"
             raise UserError(f"cannot send on {name}: {error.strerror}; a relay needs {needs}") from error
+        self._arrivals = Arrivals(self.socket)
         self._claim = socket.socket(socket.AF_UNIX)
         try:
             self._claim.bind(f"\0lanterncast-relay-on-{name}")
@@ -84,7 +81,7 @@ class Interface:
         open_gate(self._name, margin_ns=min(WAY_NS, self._lateness_ns // 4))
         gc.disable()
         run_in_real_time(TRANSMITTER_PRIORITY)
-        while job := self.queue[1].recv(_MOST_BYTES):
+        while job := self.queue[1].recv(MOST_BYTES):
             (start_ns,), data = _START.unpack_from(job), ethernet + job[_START.size :]
             if (wait_ns := start_ns - SPIN_NS - steady_ns()) > 0:
                 time.sleep(wait_ns / 1e9)
@@ -98,14 +95,9 @@ class Interface:
                 self._sent[0] += 1
 
     def arrivals(self) -> Iterator[tuple[bytes, int]]:
-        """The packets that wait, each with when it was due to leave, give or take half the lateness.
-
-        Timestamps are by the wall clock, so those that may be from before a step of it are dropped.
-        """
-        waiting = list(islice(take_stamped(self.socket), _MOST_AT_ONCE))
-        before_ns, self._lead_ns = self._lead_ns, wall_lead_ns()
-        for data, at_ns in waiting if abs(self._lead_ns - before_ns) <= STEP_NS else ():
-            yield unwrapped(data), at_ns - self._lead_ns - self._lateness_ns // 2
+        """The packets that wait, each with when it was due to leave, give or take half the lateness."""
+        for data, at_ns in self._arrivals.take():
+            yield unwrapped(data), at_ns - self._lateness_ns // 2
 
 
 def run_in_real_time(priority: int) -> None:
@@ -117,16 +109,6 @@ def run_in_real_time(priority: int) -> None:
 
 
 def stamping_socket(interface: str, kind: socket.SocketKind) -> socket.socket:
-    made = socket.socket(socket.AF_PACKET, kind | socket.SOCK_NONBLOCK)
-    made.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMPNS_NEW, 1)
+    made = with_timestamps(socket.socket(socket.AF_PACKET, kind))
     made.bind((interface, ETHER_TYPE))
     return made
-
-
-def take_stamped(stamping: socket.socket) -> Iterator[tuple[bytes, int]]:
-    """All that waits, each with its arrival by the wall clock."""
-    with suppress(OSError):
-        while True:
-            data, [(_, _, stamp)], _, _ = stamping.recvmsg(_MOST_BYTES, socket.CMSG_SPACE(_TIMESTAMP.size))
-            seconds, nanoseconds = _TIMESTAMP.unpack(stamp)
-            yield data, seconds * 10**9 + nanoseconds

@@ -7,6 +7,7 @@ from typing import Annotated, TypeVar
 import msgspec
 from msgspec import Meta, Struct
 
+from lanterncast.model.backhaul import Backhaul
 from lanterncast.model.errors import UserError
 from lanterncast.model.files import decode_json, read_text
 from lanterncast.model.mesh import Mesh
@@ -59,6 +60,8 @@ class Network(Struct, frozen=True, forbid_unknown_fields=True):
     """How often its `run_id` has changed, which may have been back to an earlier one."""
     spares_masts: bool = False
     """As `Cluster.spares_masts`."""
+    addresses: dict[str, Address] = {}
+    """Of each relay that has backhaul, where its far ends send to."""
 
     def cables(self, mesh: Mesh, keys: Keys) -> Cluster:
         """Nodes that were set up for another mesh have another `run_id`, and are refused."""
@@ -89,6 +92,14 @@ class Network(Struct, frozen=True, forbid_unknown_fields=True):
         )
 
 
+class FarEnd(Struct, frozen=True, forbid_unknown_fields=True):
+    """The other end of one of a relay's backhaul links."""
+
+    relay: int
+    address: Address
+    link: Backhaul
+
+
 class SiteFile(Struct, frozen=True, forbid_unknown_fields=True):
     """All that one roof is given."""
 
@@ -104,11 +115,14 @@ class SiteFile(Struct, frozen=True, forbid_unknown_fields=True):
     """A relay with a turn or a slot that is not its own would collide."""
     peers: dict[int, int] = {}
     """For a gateway, the hops to each other one that links lead to."""
+    far_ends: tuple[FarEnd, ...] = ()
+    backhaul_port: int = 0
 
     def summed(self) -> "SiteFile":
         """What files from before 0.4.0 lack counts only where it is set, so that their checksums hold."""
         config = {name: value for name, value in vars(self.config).items() if value or name not in _NEWER}
-        parts = self.access_points, config, self.began_s, self.keys, *filter(None, [self.peers])
+        links = [(far.relay, far.link) for far in self.far_ends]
+        parts = self.access_points, config, self.began_s, self.keys, *filter(None, [self.peers, links])
         fixed = msgspec.json.encode(parts)
         return msgspec.structs.replace(self, checksum=hashlib.sha256(fixed).hexdigest()[:16])
 

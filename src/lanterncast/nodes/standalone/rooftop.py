@@ -1,6 +1,7 @@
-"""A relay on a roof: `Relay` and `OneRadio`, on this machine's clock and a real interface.
+"""A relay on a roof: `Relay` and `OneRadio`, on this machine's clock, a real interface and UDP.
 
 It works a little ahead of the air, so that each packet waits in the transmitter when its slot comes.
+A relay with only backhaul has no slots. It runs at ordinary priority, and makes up the frames that it misses.
 """
 
 import asyncio
@@ -8,19 +9,23 @@ import logging
 import math
 import secrets
 import time
+from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
 from msgspec import structs
 
+from lanterncast.model.errors import UserError
 from lanterncast.nodes.hosting.machine import claim_file_descriptors
 from lanterncast.nodes.relay.relay import Relay
 from lanterncast.nodes.relay.shell import Shell
 from lanterncast.nodes.relay.uplink import Uplink
 from lanterncast.nodes.relay.viewers.line import Poller
 from lanterncast.nodes.relay.viewers.socket_store import SocketStore
+from lanterncast.nodes.standalone.backhaul_socket import OVERHEAD_BYTES, BackhaulSocket
 from lanterncast.nodes.standalone.challenge import Challenges
+from lanterncast.nodes.standalone.handshake import Handshake
 from lanterncast.nodes.standalone.interface import RELAY_PRIORITY, Interface, run_in_real_time
 from lanterncast.nodes.standalone.keeping import keep, run_watched
 from lanterncast.nodes.standalone.network import NOWHERE, SiteFile
@@ -35,7 +40,7 @@ from lanterncast.protocol.messages.cable import GATEWAY, PROMISE_S, Feed, Messag
 from lanterncast.protocol.messages.stamps import pulse_of
 from lanterncast.protocol.net.config import Cluster, new_secret
 from lanterncast.protocol.net.connections import connect_near
-from lanterncast.protocol.net.own_time import DOUBT_S, STEP_NS, OwnTime, StartAfresh, steady_ns
+from lanterncast.protocol.net.own_time import DOUBT_S, STEP_NS, TOLERANCE_S, OwnTime, StartAfresh, steady_ns
 from lanterncast.protocol.net.processes import first_of
 
 LEAD_SHARE = 4
@@ -46,10 +51,16 @@ VIEWERS = "lc viewers"
 log = logging.getLogger(__name__)
 
 
-def run_rooftop(site: SiteFile, interface_name: str, state: Path, drift_ppm: float = 0) -> None:
+def run_rooftop(site: SiteFile, interface_name: str | None, state: Path, drift_ppm: float = 0) -> None:
     """Until SIGINT or SIGTERM."""
     config = site.config
-    interface = Interface(interface_name, config.radio.slot_bytes, config.lateness_ns)
+    if config.has_radio and not interface_name:
+        raise UserError(f"relay {site.id!r} has links on the air, so give --interface")
+    interface, udp = None, None
+    if interface_name and (config.has_radio or not site.far_ends):
+        interface = Interface(interface_name, config.radio.slot_bytes, config.lateness_ns)
+    if site.far_ends:
+        udp = BackhaulSocket(site.backhaul_port, {far.relay: far.address for far in site.far_ends})
     cluster = site.cables or Cluster(NOWHERE, NOWHERE, NOWHERE, NOWHERE, (), (), secret=new_secret())
     socket_store, mark = SocketStore(), ReplayMark(state, site)
     claim_file_descriptors(1)
@@ -59,8 +70,9 @@ def run_rooftop(site: SiteFile, interface_name: str, state: Path, drift_ppm: flo
     async def relay() -> None:
         waited_s = loading_s * (steady_ns() - loaded_ns < PROMISE_S * 1e9)
         late = structs.replace(site, config=replace(config, waited_s=waited_s))
-        rooftop = _Rooftop(late, cluster, interface, mark, drift_ppm / 1e6)
-        run_in_real_time(RELAY_PRIORITY)
+        rooftop = _Rooftop(late, cluster, interface, mark, drift_ppm / 1e6, udp)
+        if interface:
+            run_in_real_time(RELAY_PRIORITY)
         await rooftop.run()
 
     def viewers() -> None:
@@ -75,10 +87,15 @@ def run_rooftop(site: SiteFile, interface_name: str, state: Path, drift_ppm: flo
             each.close()
         mark.keep_writing()
 
-    sockets = [interface.socket, *interface.queue, *socket_store.ends]
-    mains = {"lc transmitter": interface.transmit, f"relay {site.id}": lambda: run_watched(relay())}
-    mains["lc state"] = note_state
-    log.info("relay %s listens on %s", site.id, interface_name)
+    sockets, mains = [*socket_store.ends], dict[str, Callable[[], object]]()
+    if interface:
+        sockets += [interface.socket, *interface.queue]
+        mains["lc transmitter"] = interface.transmit
+        log.info("relay %s listens on %s", site.id, interface_name)
+    if udp:
+        sockets.append(udp.socket)
+        log.info("relay %s has its backhaul on UDP port %d", site.id, site.backhaul_port)
+    mains |= {f"relay {site.id}": lambda: run_watched(relay()), "lc state": note_state}
     if not config.plan_key:
         log.warning("this site file is too old to check plans by; run `setup` again, and copy the new one")
     if site.access_points:
@@ -131,7 +148,13 @@ class _WaryUplink(Uplink):
 
 class _Rooftop:
     def __init__(
-        self, site: SiteFile, cluster: Cluster, interface: Interface, mark: ReplayMark, drift: float
+        self,
+        site: SiteFile,
+        cluster: Cluster,
+        interface: Interface | None,
+        mark: ReplayMark,
+        drift: float,
+        udp: BackhaulSocket | None = None,
     ) -> None:
         loop, config = asyncio.get_running_loop(), site.config
         poller = Poller(lambda line: loop.add_reader(line, self._shell.viewers.read), loop.remove_reader)
@@ -142,6 +165,14 @@ class _Rooftop:
         self._left, self._keys = mark.newest, site.keys
         """The frame that its last process left, and the last time that either was sure of."""
         self._time = _gateways_time(site, self._left) if config.gateway else None
+        if config.has_true_time and not config.gateway:
+            self._time = OwnTime(config.radio, site.began_s)
+        self._udp, self._backhaul = udp, [far.link for far in site.far_ends]
+        nonce = None if config.has_true_time else secrets.token_bytes(8)
+        far_ends = {far.relay for far in site.far_ends}
+        self._handshake = udp and Handshake(
+            config.index, far_ends, config.radio, site.keys, self._left, nonce, udp.send
+        )
         self._shift_ns, self._drift = (self._time.at(0), 0.0) if self._time else (0, drift)
         self._timeliness = Timeliness(config, self._relay.clock)
         self._challenges = Challenges(config, site.keys, self._relay.clock, secrets.token_bytes(8))
@@ -150,8 +181,11 @@ class _Rooftop:
         left, boot_ns = self._left, self._local(steady_ns())
         self._precedence = Precedence(config, site.peers, boot_ns, left.frame, left.lap)
         self._radio = self._new_radio(left.frame, left.lap)
-        self._uplink = self._time and _WaryUplink(cluster, self._relay, self._time, self._precedence)
-        self._lead_ns = config.radio.frame_ns // LEAD_SHARE
+        self._uplink = None
+        if self._time and config.gateway:
+            self._uplink = _WaryUplink(cluster, self._relay, self._time, self._precedence)
+        self._lead_ns = config.radio.frame_ns // LEAD_SHARE if interface else 0
+        self._behind_at_most_ns = config.radio.frame_ns if interface else round(TOLERANCE_S * 1e9)
         self._lost_frames = config.radio.frames(lost_s(config))
         if config.gateway:
             self._precedence.is_in_step = self._left.vouches(steady_ns(), -self._shift_ns, STEP_NS)
@@ -160,21 +194,29 @@ class _Rooftop:
         """By another clock than this, its last process may have gone on for so long after that mark."""
 
     async def run(self) -> None:
-        list(self._interface.arrivals())  # These are from before its boot.
-        asyncio.get_running_loop().add_reader(self._interface.socket, self._listen)
         chores = [self._play(), self._tally(), self._mark.keep(self._mark_now)]
+        if self._interface:
+            list(self._interface.arrivals())  # These are from before its boot.
+            asyncio.get_running_loop().add_reader(self._interface.socket, self._listen)
+        if self._udp:
+            self._udp.arrivals.take()
+            chores.append(self._udp.follow_names())
         await first_of(*chores, *([self._uplink.cables.run()] if self._uplink else []))
 
     async def _play(self) -> None:
         frame_ns = self._config.radio.frame_ns
         start_ns, order = self._local(steady_ns()), b""
         while True:
-            earliest_ns = max(start_ns + frame_ns // 2, self._local(steady_ns()) - frame_ns)
-            start_ns = earliest_ns + (self._timeliness.ahead_ns - earliest_ns) % frame_ns
+            earliest_ns = max(start_ns + frame_ns // 2, self._local(steady_ns()) - self._behind_at_most_ns)
+            ahead_ns = self._timeliness.ahead_ns if self._interface else self._radio.ahead_ns
+            start_ns = earliest_ns + (ahead_ns - earliest_ns) % frame_ns
             await self._until_before(start_ns)
             self._listen()
             radio = self._radio
             inbox, order = radio.begin_frame(start_ns, order), b""
+            self._listen_across()
+            if self._local(steady_ns()) < start_ns + frame_ns:  # Or else it would pass its links' rates.
+                self._send_across(start_ns)
             if inbox:
                 radio.expect(order := self._shell.step(inbox))
                 if self._challenges.is_sure:
@@ -182,6 +224,8 @@ class _Rooftop:
                 if self._uplink:
                     self._uplink.report()
             await self._check(inbox)
+            if not (self._interface and self._may_use_the_air()):
+                continue
             for slot in radio.slots():
                 if abs(slot.start_ns - start_ns) < 2 * frame_ns:
                     await self._until_before(slot.start_ns)
@@ -189,14 +233,30 @@ class _Rooftop:
                         self._interface.send_at(at_ns, packet)
                         self._offered += 1
 
+    def _may_use_the_air(self) -> bool:
+        """Backhaul can give an epoch to a relay whose clock is wrong. A gateway's uplink sees to its own."""
+        has_own_time = self._time and not self._uplink
+        return not has_own_time or self._precedence.is_unopposed(self._local(steady_ns()))
+
+    def _send_across(self, start_ns: int) -> None:
+        if self._udp:
+            if self._relay.epoch:
+                self._wanted_lap(self._relay.clock.frame_at(start_ns))
+            for far_end, packet in self._radio.send_across(OVERHEAD_BYTES):
+                self._udp.send(far_end, packet)
+
+    def _wanted_lap(self, frame: int) -> Lap:
+        """Returns the first lap in which that frame is new. A relay that has the true time enters it."""
+        wanted, own = self._left.lap_for(frame - self._unmarked_frames), self._radio.authenticator
+        if self._time and frame >= wanted.key_frame and wanted > own.lap:
+            log.warning("the clocks may have been set back, so the radios change to a fresh key")
+            own.enter(wanted)
+        return wanted
+
     def _fill(self, slot: Slot) -> bytes:
         radio, challenges = self._radio, self._challenges
         frame_ns = slot.start_ns - slot.slot * self._config.radio.frame_ns // self._config.radio.slots
-        frame = self._relay.clock.frame_at(frame_ns)
-        wanted = self._left.lap_for(frame - self._unmarked_frames)
-        if self._time and frame >= wanted.key_frame and wanted > radio.authenticator.lap:
-            log.warning("the clocks may have been set back, so the radios change to a fresh key")
-            radio.authenticator.enter(wanted)
+        wanted = self._wanted_lap(frame := self._relay.clock.frame_at(frame_ns))
         if radio.is_sure_of(slot) and not radio.is_spent:
             packet = challenges.packet_for(frame, slot.slot, radio.authenticator.lap, wanted)
             if packet:
@@ -204,7 +264,7 @@ class _Rooftop:
         return radio.send(slot) if challenges.is_sure else b""
 
     def _new_radio(self, not_before_frame: int, lap: Lap) -> OneRadio:
-        return OneRadio(self._config, self._keys, secrets.randbits(8), not_before_frame, lap)
+        return OneRadio(self._config, self._keys, secrets.randbits(8), not_before_frame, lap, self._backhaul)
 
     def _mark_now(self) -> Mark:
         left, own, precedence = self._left, self._radio.authenticator, self._precedence
@@ -231,17 +291,21 @@ class _Rooftop:
             raise StartAfresh("the air has changed to another time or a new key")
         if self._uplink:
             self._uplink.check_time()
+        elif self._time:
+            if self._time.is_off:
+                raise StartAfresh("this machine's clock has been set")
         elif inbox and self._relay.frame - pulse_of(INBOX.unpack_from(inbox)[3]) > self._lost_frames:
             raise StartAfresh("it has no word from any gateway")
 
     async def _tally(self) -> None:
         interface = self._interface
         while True:
-            before, self._offered = interface.sent, 0
+            before, self._offered = interface.sent if interface else 0, 0
             chunks = self._relay.refused_chunks
             self._radio.dropped.clear()
             await asyncio.sleep(TALLY_S)
-            interface.check()
+            if interface:
+                interface.check()
             if self._offered and not self._challenges.is_sure:
                 log.warning("no neighbour answers this relay, so what it hears may be a recording")
             own = self._radio.authenticator
@@ -255,7 +319,7 @@ class _Rooftop:
             dropped = self._radio.dropped
             if forged := self._relay.refused_chunks - chunks:
                 log.warning("%d pieces of plans were forged: the network's key may be stolen", forged)
-            late = max(0, self._offered - (interface.sent - before))
+            late = max(0, self._offered - (interface.sent - before)) if interface else 0
             level = (
                 logging.WARNING if 10 * max(late, dropped.total()) > self._offered + 100 else logging.DEBUG
             )
@@ -263,12 +327,21 @@ class _Rooftop:
             log.log(level, words, TALLY_S, late, self._offered, dict(dropped) or "none")
 
     def _listen(self) -> None:
-        for packet, at_ns in self._interface.arrivals():
+        for packet, at_ns in self._interface.arrivals() if self._interface else ():
             arrival_ns, own = self._local(at_ns), self._radio.authenticator
             if not self._challenges.takes(packet, arrival_ns, own):
                 witness = self._weigh if self._time else self._doubt_mark
                 self._radio.hear(packet, arrival_ns, self._believes, witness)
             own.is_live = self._challenges.is_sure
+
+    def _listen_across(self) -> None:
+        if self._udp and (handshake := self._handshake):
+            handshake.begin_frame()
+            own, is_carrying = self._radio.authenticator, self._relay.epoch > 0
+            for packet, at_ns in self._udp.arrivals.take():
+                if not handshake.takes(packet, own, is_carrying=is_carrying):
+                    self._radio.hear_across(packet, self._local(at_ns))
+            own.is_live = self._challenges.is_sure = handshake.is_sure
 
     def _weigh(self, nominal_ns: int, arrival_ns: int, lap: Lap) -> None:
         """A recording of an earlier lap can be on time, or even ahead."""

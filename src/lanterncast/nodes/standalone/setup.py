@@ -24,9 +24,11 @@ from lanterncast.model.mesh import Mesh, Radio
 from lanterncast.model.mesh_file import mesh_json
 from lanterncast.nodes.controller.installation import install
 from lanterncast.nodes.relay.config import RelayConfig
+from lanterncast.nodes.standalone.backhaul_socket import MOST_PACKET_BYTES, PATH_BYTES
 from lanterncast.nodes.standalone.network import (
     KEYS_FILE,
     NETWORK_FILE,
+    FarEnd,
     Keys,
     Network,
     SiteFile,
@@ -82,7 +84,9 @@ def keys_for(folder: Path, radio: Radio, new_key_s: float | None) -> Keys:
 
 def lateness_ns(mesh: Mesh) -> int:
     """Each hop may add half of it to a clock's error. This lets time cross twice the mesh's depth."""
-    shares = 2 * max(mesh.hops().values()) + 4
+    if not mesh.links:
+        return 0
+    shares = 2 * max(_on_the_air(mesh).hops(cabled=mesh.backhaul_at).values()) + 4
     if (allowed_ns := int(mesh.radio.guard_us * 1000 / shares)) < LEAST_LATENESS_NS:
         raise UserError(
             f"software cannot keep to a guard of {mesh.radio.guard_us:g} microseconds; this mesh needs "
@@ -109,8 +113,11 @@ def issued_sites(folder: Path, network: Network) -> Iterator[SiteFile]:
 
 
 def site_files(network: Network, mesh: Mesh, keys: Keys) -> Iterator[SiteFile]:
-    if mesh.backhaul:
-        raise UserError(f"standalone nodes cannot use backhaul links yet, and mesh {mesh.name!r} has some")
+    if mesh.backhaul and mesh.radio.slot_bytes > MOST_PACKET_BYTES:
+        raise UserError(
+            f"packets on backhaul must fit a path of {PATH_BYTES:,} bytes, so this mesh needs a slot_bytes "
+            f"of at most {MOST_PACKET_BYTES}"
+        )
     late_ns, installation = lateness_ns(mesh), install(mesh, spares_masts=network.spares_masts)
     plan_key = public_key(signing_key(keys.plans, mesh))
     for relay, site in enumerate(mesh.relays):
@@ -124,12 +131,22 @@ def site_files(network: Network, mesh: Mesh, keys: Keys) -> Iterator[SiteFile]:
             keys=keys.radio,
             cables=network.cables(mesh, keys) if site.gateway else None,
             peers=_hops_to_peers(mesh, relay) if site.gateway else {},
+            far_ends=tuple(
+                FarEnd(far, network.addresses[mesh.relays[far].id], link)
+                for far, link in mesh.backhaul_at.get(relay, {}).items()
+            ),
+            backhaul_port=network.addresses[site.id].port if relay in mesh.backhaul_at else 0,
         ).summed()
+
+
+def _on_the_air(mesh: Mesh) -> Mesh:
+    """Only the air passes on time that is good enough for a slot."""
+    return replace(mesh, backhaul=()) if mesh.backhaul else mesh
 
 
 def _hops_to_peers(mesh: Mesh, gateway: int) -> dict[int, int]:
     alone = (msgspec.structs.replace(site, gateway=at == gateway) for at, site in enumerate(mesh.relays))
-    hops = replace(mesh, relays=tuple(alone)).hops()
+    hops = replace(_on_the_air(mesh), relays=tuple(alone)).hops()
     return {peer: hops[peer] for peer in mesh.gateways if hops.get(peer)}
 
 

@@ -23,7 +23,7 @@ class Timeliness:
 
     def believes(self, sender: int, nominal_ns: int, arrival_ns: int) -> bool:
         ahead_ns, clock = arrival_ns - nominal_ns, self._clock
-        if self._config.gateway:
+        if self._config.has_true_time:
             return abs(ahead_ns) <= self._config.radio.guard_us * 500
         last, self._last[sender] = self._last.get(sender), (nominal_ns, ahead_ns)
         rate = min(abs(clock.rate) + clock.rate_bound, FASTEST_DRIFT)

@@ -17,6 +17,9 @@ from lanterncast.protocol.mac.codec import BadPacketError, Packet
 from lanterncast.protocol.mac.keyring import Keyring, Lap
 from lanterncast.protocol.mac.radio import FASTEST_DRIFT
 
+SKEW_S = 3
+"""A radio that has the true time takes no packet from backhaul whose frame is further than this from it."""
+
 Timely = Callable[[int, int, int], bool]
 """Given a true packet's sender, nominal time and arrival: whether the clock was read promptly enough."""
 Witness = Callable[[int, int, Lap], None]
@@ -60,6 +63,10 @@ class Authenticator:
             self.is_spent |= self._has_begun and not (self.is_live and lap.key_frame == self.lap.key_frame)
             self.lap, self.not_before_frame, self._first_frame = lap, lap.key_frame, lap.key_frame
 
+    def pass_over(self, frame: int) -> None:
+        """Makes it take and send nothing from before that frame of its lap."""
+        self._first_frame = max(self._first_frame, frame)
+
     def admit(
         self,
         packet: Packet,
@@ -97,14 +104,17 @@ class Authenticator:
         if late_ns <= drift_ns and not self._exact:
             self._newest = nominal_ns, arrival_ns
 
-    def admit_across(self, packet: Packet, data: bytes, tag: bytes, to: int) -> None:
-        """The same for a packet from backhaul, whose time of arrival proves nothing."""
+    def admit_across(self, packet: Packet, data: bytes, tag: bytes, to: int, arrival_ns: int) -> None:
+        """The same for a packet from backhaul, whose time of arrival proves little."""
         if not (lap := self._keyring.lap_of(packet.frame, tagged_words(packet, data, to), tag)):
             raise BadPacketError("wrong tag")
         self.enter(lap)
         sender, slot = packet.sender + ACROSS, (packet.frame, packet.slot)
-        if lap < self.lap or slot <= self._last_slots.get(sender, (self._first_frame, -1)):
+        late_s = (arrival_ns - packet.frame * self._radio.frame_ns) / 1e9 * self._exact
+        if lap < self.lap or late_s > SKEW_S or slot <= self._last_slots.get(sender, (self._first_frame, -1)):
             raise BadPacketError("replayed")
+        if -late_s > SKEW_S:
+            raise BadPacketError("early")
         self._reach(packet.frame)
         if self.is_spent:
             raise BadPacketError("early")

@@ -4,6 +4,7 @@ Invariant: whatever the bytes, `decode` either raises `BadPacketError` or gives 
 compiled code, which checks no bounds, can safely hear.
 """
 
+from functools import lru_cache
 from typing import NamedTuple
 
 from lanterncast.model.mesh import Radio
@@ -152,6 +153,7 @@ class _Reader:
         return self.take(len(self._data) - self._at)
 
 
+@lru_cache(maxsize=1)  # A frame's packets mostly have the same.
 def _encode_stamp(stamped: Stamped, epoch: int, frame: int) -> bytes:
     stamp, rest, long = stamped.stamp, stamped.rest, b""
     pulse, terms = divmod(rest, 1 << PULSE_SHIFT)

@@ -8,6 +8,7 @@ Invariant: a tag is right in one lap only. It also says which, so a radio that w
 
 import hmac
 from collections.abc import Mapping
+from functools import lru_cache
 from typing import NamedTuple
 
 from cryptography.hazmat.primitives.ciphers.algorithms import AES256
@@ -30,8 +31,13 @@ class Lap(NamedTuple):
 FIRST_LAP = Lap(0)
 
 
+@lru_cache(maxsize=8)
+def _keyed(key: bytes) -> CMAC:
+    return CMAC(AES256(key))
+
+
 def mac_of(key: bytes, words: bytes) -> bytes:
-    cmac = CMAC(AES256(key))
+    cmac = _keyed(key).copy()
     cmac.update(words)
     return cmac.finalize()[:TAG_BYTES]
 
@@ -44,10 +50,10 @@ def key_frame(keys: Mapping[int, bytes], frame: int) -> int:
 class Keyring:
     def __init__(self, keys: Mapping[int, bytes], known: Lap = FIRST_LAP) -> None:
         """`keys` are by their first frames."""
-        self._keys, self._known = keys, {known}
+        self._keys, self._known, self._newest = keys, {known}, Lap(max(keys))
 
     def first_lap(self, frame: int) -> Lap:
-        return Lap(key_frame(self._keys, frame))
+        return self._newest if frame >= self._newest.key_frame else Lap(key_frame(self._keys, frame))
 
     def tag(self, lap: Lap, words: bytes) -> bytes:
         """Its last byte differs from that of the first lap's tag by the lap's number."""

@@ -8,6 +8,8 @@ one they are taken to be near those of the last packet that was read. The tag co
 QUIC, so a wrong guess loses the packet and misleads nobody.
 """
 
+from itertools import accumulate
+
 from lanterncast.model.mesh import MAX_LAYERS, MAX_RELAYS
 
 
@@ -17,20 +19,23 @@ class Bits:
     def __init__(self, **widths: int) -> None:
         self.widths = widths
         self.size = -(-sum(widths.values()) // 8)
+        shifts = accumulate(widths.values(), initial=0)
+        self._fields = [
+            (name, at, (1 << width) - 1) for (name, width), at in zip(widths.items(), shifts, strict=False)
+        ]
 
     def pack(self, **values: int) -> bytes:
         number = 0
-        for name, width in reversed(self.widths.items()):
-            if values[name] >> width:
-                raise ValueError(f"{name} {values[name]} does not fit in {width} bits")
-            number = number << width | values[name]
+        for name, at, most in self._fields:
+            if value := values[name]:
+                if not 0 < value <= most:
+                    raise ValueError(f"{name} {value} does not fit in {self.widths[name]} bits")
+                number |= value << at
         return number.to_bytes(self.size, "little")
 
     def unpack(self, data: bytes) -> dict[str, int]:
-        number, values = int.from_bytes(data, "little"), {}
-        for name, width in self.widths.items():
-            number, values[name] = number >> width, number & (1 << width) - 1
-        return values
+        number = int.from_bytes(data, "little")
+        return {name: number >> at & most for name, at, most in self._fields}
 
 
 TAG_BYTES = 8

@@ -33,7 +33,7 @@ from lanterncast.protocol.mac.keyring import FIRST_LAP, Lap
 from lanterncast.protocol.mac.layout import HEADER, SEQ_BITS, TAG_BYTES
 from lanterncast.protocol.mac.orders import make_batch, take_batch
 from lanterncast.protocol.mac.outlets import date_by_arrival, fill_outlet
-from lanterncast.protocol.mac.radio import ENVELOPE, ITEM, ORDER, SLOT, VIDEO, Order, nearest
+from lanterncast.protocol.mac.radio import ENVELOPE, FASTEST_DRIFT, ITEM, ORDER, SLOT, VIDEO, Order, nearest
 from lanterncast.protocol.mac.records import packet_of, record_of
 from lanterncast.protocol.mac.sending import fill_packet
 from lanterncast.protocol.mac.xors import take_video
@@ -91,11 +91,15 @@ class OneRadio:
         self._outlets = {
             far - ACROSS: row for row, far in enumerate(self._radios.each["far"].tolist()) if far
         }
-        self._is_gateway = config.gateway
+        self._backhaul = {
+            row: each for each in backhaul for far, row in self._outlets.items() if far in each.ends
+        }
+        self._is_timed_across = not (self._links or config.gateway)
+        self._timed_ns: int | None = None if self._is_timed_across else 0
+        """When backhaul last gave it the time, if that is where it takes it from."""
         self._inboxes = new_inboxes(self._radios, radio.frame_ns, np.array([0]))
         self._addresses = np.zeros(radio.frames(state.KEPT_S), np.int64)
         self._frame = self._ahead_ns = 0
-        """The local clock is about so far ahead of true time."""
         state.power_on(self._radios, 0)
         self._radios.each["live"], self._radios.each["boot"] = True, boot % state.BOOTS
         start_listening(self._inboxes, 0, booted=True)
@@ -110,6 +114,11 @@ class OneRadio:
     def not_before_frame(self) -> int:
         """For its next boot. All that it has heard or sent is older."""
         return self.authenticator.not_before_frame
+
+    @property
+    def ahead_ns(self) -> int:
+        """The local clock is about so far ahead of true time."""
+        return self._ahead_ns
 
     def begin_frame(self, local_ns: int, order: bytes = b"") -> bytes | None:
         """Puts in force the relay's answer to the last inbox. Returns the next, if the relay is to wake."""
@@ -174,19 +183,27 @@ class OneRadio:
             take_video(radios, packet.video, packet.frame)
         hear(radios, self._inboxes, record, np.array([(0, link, arrival_ns)], RECEPTION))
 
-    def send_across(self) -> Iterator[tuple[int, bytes]]:
-        """Gives this frame's packets for the backhaul links, each after its far end. Call once in a frame."""
+    def send_across(self, overhead_bytes: int = 0) -> Iterator[tuple[int, bytes]]:
+        """Gives this frame's packets for the backhaul links, each after its far end. Call once in a frame.
+
+        Each takes `overhead_bytes` more of its link than its own size.
+        """
         radios, record = self._radios, np.zeros(1, state.PACKET)[0]
+        credit_bytes = radios.each["credit_bytes"]
         for far, row in self._outlets.items():
             for nth in count():
                 if not fill_outlet(radios, row, self._frame, nth, record):
                     break
+                credit_bytes[row] -= overhead_bytes
                 packet = packet_of(radios, record, self._number)
                 if data := self.authenticator.tagged(packet, encode(packet), far):
                     yield far, data
 
     def hear_across(self, data: bytes, arrival_ns: int) -> None:
-        """Takes a packet from any backhaul link."""
+        """Takes a packet from any backhaul link. It counts as heard as this frame began, if it is older.
+
+        So a link may be slower than the mesh file says, or uneven, and yet not seem silent.
+        """
         radios, data, tag = self._radios, data[:-TAG_BYTES], data[-TAG_BYTES:]
         row = self._outlets.get(HEADER.unpack(data[: HEADER.size])["sender"], 0)
         near = int(radios.each["heard_frame"][row]), int(radios.each["heard_epoch"][row])
@@ -194,17 +211,33 @@ class OneRadio:
             packet = decode(data, self._radio, radios.layer_count, *near)
             if not row:
                 raise BadPacketError("no neighbour")
-            self.authenticator.admit_across(packet, data, tag, self._number)
+            self.authenticator.admit_across(packet, data, tag, self._number, arrival_ns)
         except BadPacketError as error:
             self.dropped[str(error)] += 1
             return
         record = record_of(radios, packet, self._radio)
-        date_by_arrival(record, int(radios.each["delay_frames"][row]))
-        if not (self._links or self._is_gateway) and (packet.stamped or (0, 0))[:2] > self._stamp():
-            self._ahead_ns = arrival_ns - int(record["frame"]) * self._radio.frame_ns
+        link = self._backhaul[row]
+        sent_ns, stated = arrival_ns - round(link.delay_ms * 1e6), link.delay_frames(self._radio.frame_ms)
+        late_frames = stated if self._timed_ns is None else max(0, self._frame - packet.frame - 1)
+        date_by_arrival(record, late_frames)
+        # The far end's clock lags by any delay that is not stated, so its packets are late by a round trip's.
+        radios.each["delay_frames"][row] = max(
+            stated, min(late_frames + stated + 1, radios.delay_frames) // 2
+        )
+        arrival_ns = sent_ns + (int(record["frame"]) - packet.frame) * self._radio.frame_ns
+        if self._is_timed_across and packet.stamped and packet.stamped[:2] > self._stamp():
+            self._frame = self._frame if self._timed_ns is not None else int(record["frame"])
+            self._take_time(packet.frame, sent_ns)
         if packet.video:
             take_video(radios, packet.video, int(record["frame"]), row)
         hear(radios, self._inboxes, record, np.array([(row, radios.first_link[row], arrival_ns)], RECEPTION))
+
+    def _take_time(self, frame: int, sent_ns: int) -> None:
+        """A packet can only be late, so the earliest counts, for as long as no drift could explain more."""
+        ahead_ns = sent_ns - frame * self._radio.frame_ns
+        if self._timed_ns is not None:
+            ahead_ns = min(ahead_ns, self._ahead_ns + round(abs(sent_ns - self._timed_ns) * FASTEST_DRIFT))
+        self._ahead_ns, self._timed_ns = ahead_ns, sent_ns
 
     def _stamp(self) -> tuple[int, int]:
         return int(self._radios.each["stamp"][0]), int(self._radios.each["stamp_rest"][0])

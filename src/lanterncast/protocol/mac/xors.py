@@ -19,13 +19,15 @@ _WRAP = 1 << SEQ_BITS
 
 
 def video_at(radios: Radios, place: int) -> Video:
-    packet, at = radios.video[place], place * radios.payload_bytes
-    name, size = (int(packet["layer"]), int(packet["true_seq"]) % _WRAP), int(packet["size"])
-    return Video((name,), size, radios.payloads[at : at + size].tobytes())
+    _, true_seq, _, size, layer, _ = radios.video.item(place)
+    at = place * radios.payload_bytes
+    return Video(((layer, true_seq % _WRAP),), size, radios.payloads[at : at + size].tobytes())
 
 
 def mix(parts: list[Video]) -> Video:
     """Their XOR. A packet that two of them cover drops out."""
+    if len(parts) == 1:
+        return parts[0]
     names = [name for part in parts for name in part.covers]
     payload = reduce(xor, (int.from_bytes(part.payload, "little") for part in parts))
     return Video(
@@ -40,8 +42,10 @@ def take_video(radios: Radios, video: Video, frame: int, row: int = 0) -> None:
 
     A new head-end's low bits may be anything, so a packet's date says on which side of the top it is.
     """
-    places = (_held_place(radios, *name) for name in video.covers if video.covers[1:])
-    covers, size, payload = mix([video, *(video_at(radios, place) for place in places if place >= 0)])
+    if len(video.covers) > 1:
+        places = (_held_place(radios, *name) for name in video.covers)
+        video = mix([video, *(video_at(radios, place) for place in places if place >= 0)])
+    covers, size, payload = video
     if len(covers) != 1 or not PREFIX.size <= size <= len(payload):
         return
     layer, seq = covers[0][0], _whole_seq(radios, *covers[0])

@@ -13,6 +13,8 @@ from lanterncast.tools.maps.importing.units import MBPS_IN, Amount, amount
 
 USUAL_MBPS = 100.0
 """Of a link whose file gives no capacity: Fast Ethernet's."""
+IP_RADIO = Radio(frame_ms=25, slot_bytes=1290)
+"""A slot's packet nearly fills a datagram, and still makes 0.4 Mbps. So a relay handles 40% as many."""
 _MOST_BARE_MBPS = 40_000
 _LEAST_MBPS, _MOST_MBPS = 1e-6, 1e6
 _CAPACITIES = ("capacity", "capacity_back")
@@ -43,9 +45,9 @@ def backhaul_of(survey: Survey, links: Links, index: Mapping[int, int], told: Ca
         mbps = _mbps(best, unit or 1)
         if len(cables) > 1:
             survey.note("dropped", "Of parallel backhaul links, only the best is kept", label)
-        survey.note(
-            "assumed", "Cable, VPN and other links off the channel are backhaul (--radio TYPE)", label
-        )
+        if any(span.wired for _, span in best.listed):
+            text = "Cable, VPN and other links off the channel are backhaul (--radio TYPE)"
+            survey.note("assumed", text, label)
         if not (mbps or told.usual_mbps):
             text = (
                 f"Backhaul links with no stated capacity carry {USUAL_MBPS:g} Mbps each way (--backhaul-mbps)"

@@ -5,14 +5,14 @@ from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Literal
 
-from msgspec import Struct
+from msgspec import Struct, structs
 from scipy.spatial import KDTree
 
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import DEFAULT_LAYERS, MAX_RELAYS, AccessPoint, Link, Mesh, Radio, Site
 from lanterncast.tools.maps.generate import MAX_ACCESS_POINTS, RANGE_M
 from lanterncast.tools.maps.importing.amid import note_links_too_long, place_among_neighbours
-from lanterncast.tools.maps.importing.backhaul import Capacities, backhaul_of, slow_links
+from lanterncast.tools.maps.importing.backhaul import IP_RADIO, Capacities, backhaul_of, slow_links
 from lanterncast.tools.maps.importing.headings import plain
 from lanterncast.tools.maps.importing.joining import LongIds, settle_ids
 from lanterncast.tools.maps.importing.linking import Links, OneWay
@@ -57,6 +57,8 @@ class ImportOptions(Struct, frozen=True, kw_only=True):
     """Of capacities that name none."""
     backhaul_mbps: float | None = None
     """Of a backhaul link that states no capacity."""
+    over_ip: bool = False
+    """Every link is backhaul."""
 
 
 def import_mesh(paths: Sequence[Path], options: ImportOptions | None = None) -> tuple[Mesh, list[Note]]:
@@ -114,12 +116,16 @@ def import_mesh(paths: Sequence[Path], options: ImportOptions | None = None) -> 
         raise UserError(f"{paths[0]}: {len(kept):,} relays are over the limit of {MAX_RELAYS:,}")
     index = {site: relay for relay, site in enumerate(kept)}
     links = [(a, b) for a, b in sorted(radio) if a in index]
+    if options.over_ip:
+        survey.note("assumed", "Every link carries IP, and none takes a slot on the air (--over-ip)")
+        found.take_off_the_air(links)
+        links = []
     ways = (way for pair in links for way in (pair, pair[::-1]) if way in found.losses)
     capacities = Capacities(options.capacity_unit, options.backhaul_mbps)
     slow = slow_links(survey, found, links, capacities)
     mesh = Mesh(
         name=options.name or paths[0].name.lstrip(".").partition(".")[0],
-        radio=Radio(interference_m=interference_m),
+        radio=structs.replace(IP_RADIO if options.over_ip else Radio(), interference_m=interference_m),
         layers=DEFAULT_LAYERS,
         relays=tuple(Site(roofs[site].id, *places[site], roofs[site].gateway) for site in kept),
         links=tuple((index[a], index[b]) for a, b in links),

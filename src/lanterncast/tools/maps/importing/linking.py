@@ -58,6 +58,7 @@ class Links:
         self.rated: dict[Link, list[Span]] = {}
         """The records of each radio link that states a capacity."""
         self.weak: set[Link] = set()
+        self._as_cables: dict[Link, Cable] = {}
         self._survey, self._min_quality = survey, min_quality
         self._too_weak = f"Links with a quality below {min_quality:g} (--min-quality)"
         self._dropped: list[tuple[Link, str, str]] = []
@@ -82,6 +83,11 @@ class Links:
                 )
             else:
                 self._survey.note("dropped", why, label)
+
+    def take_off_the_air(self, pairs: Iterable[Link]) -> None:
+        """Makes a cable of each of these radio links."""
+        for pair in pairs:
+            self.cables.setdefault(pair, []).append(self._as_cables.get(pair, Cable([], {})))
 
     def _radios(self, pair: Link, entries: list[_Entry]) -> list[_Entry]:
         """Sets the others aside."""
@@ -124,6 +130,7 @@ class Links:
             self.weak.add(pair)
             self._dropped.append((pair, why, label))
             return
+        self._as_cables[pair] = Cable([(a, span) for a, _, span in radios], qualities)
         if is_one_way:
             survey.note("assumed", _MIRRORED, *[label] * self._some_have_both)
         elif len(senders) == 1 and self._are_listed_twice and all(map(_has_no_reading, radios)):

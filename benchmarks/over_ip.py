@@ -1,0 +1,201 @@
+"""Standalone relays with only backhaul, in network namespaces, with a real viewer at each. It needs root.
+
+Links carry 2 to 100 Mbps and lose 5%. It prints the layers that viewers get, what a relay costs, and the
+longest freeze after each failure. `--chain` puts the relays in a line of 20 Mbps links, with no failures.
+`--srt` sends 6 Mbps down that line through `srt-live-transmit` instead.
+"""
+
+import argparse
+import asyncio
+import random
+import socket
+import statistics
+import subprocess
+import sys
+import time
+from collections import Counter, defaultdict
+from contextlib import suppress
+from itertools import accumulate
+from pathlib import Path
+
+import numpy as np
+import psutil
+from scipy.spatial import KDTree
+
+from benchmarks.viewer_crowd import Tally, watch
+from lanterncast.emulator.trial.course import Course, Wishes, conduct, log, run_trial
+from lanterncast.emulator.trial.namespaces import end_with_outside, run_enclosed
+from lanterncast.emulator.trial.nodes import Nodes
+from lanterncast.emulator.trial.wiring import Wiring, backhaul_address
+from lanterncast.model.backhaul import Backhaul
+from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Mesh, Site
+from lanterncast.model.mesh_file import mesh_json
+from lanterncast.model.plan import relays_below
+from lanterncast.nodes.standalone.backhaul_socket import OVERHEAD_BYTES
+from lanterncast.system.scratch import scratch_folder
+from lanterncast.tools.maps.importing.backhaul import IP_RADIO
+
+LOSS, CHAIN_MBPS, CALM_S, FAILURES, FAILURE_S = 0.05, 20, 20, 6, 8
+SRT_BYTES, SRT_MBPS, SRT_LATENCY_MS = 1316, 6, 400
+
+
+def city(relays: int, seed: int, *, chain: bool) -> Mesh:
+    """Each roof is linked to the two nearest that were built before it."""
+    dice = random.Random(seed)
+    places = np.array(
+        [(0, 0), *((dice.uniform(-3e3, 3e3), dice.uniform(-3e3, 3e3)) for _ in range(relays - 1))]
+    )
+    links = []
+    for relay in range(1, relays):
+        nearest = KDTree(places[:relay]).query(places[relay], [1, 2][:relay])[1].tolist()
+        for other in [relay - 1] if chain else nearest:
+            mbps = CHAIN_MBPS if chain else 100 if relay < 3 else round(2 * 50 ** dice.random(), 1)
+            links.append(Backhaul((other, relay), mbps, LOSS, LOSS))
+    sites = tuple(Site(f"r{n}", x, y, n == 0) for n, (x, y) in enumerate(places.tolist()))
+    points = tuple(AccessPoint(f"ap{n}", n, len(DEFAULT_LAYERS)) for n in range(relays))
+    return Mesh("over-ip", IP_RADIO, DEFAULT_LAYERS, sites, (), points, backhaul=tuple(links))
+
+
+def layers_allowed(mesh: Mesh) -> Counter[int]:
+    """By relay, the whole layers whose packets and repairs fit the thinnest link of its widest path."""
+    packet_mbps = (mesh.radio.slot_bytes + OVERHEAD_BYTES) * 8 / mesh.radio.frame_ms / 1000 / (1 - LOSS)
+    allowed = Counter[int]()
+    for slots in accumulate(mesh.whole_ladder):
+        thin = {link.name for link in mesh.backhaul if link.mbps < slots * packet_mbps}
+        allowed.update(mesh.hops(thin).keys())
+    return allowed
+
+
+def cpu_s(processes: list[psutil.Process]) -> float:
+    return sum(sum(process.cpu_times()[:2]) for process in processes)
+
+
+class Show(Course):
+    async def tell_story(self) -> None:
+        mesh, tally = self.mesh, Tally()
+        subprocess.run(["ip", "address", "add", "10.1.0.254/24", "dev", "backhaul"], check=True)
+        await self.until(lambda: self.player.pictures and self.status.get("ready"), "no video came", 300)
+        urls = (f"http://{backhaul_address(n)}:8800/watch/ap{n}?layers=5" for n in range(len(mesh.relays)))
+        self._watching = [
+            asyncio.create_task(watch(tally, [url], 5, 0, time.monotonic() + 3600, True)) for url in urls
+        ]
+        await self.play_for(15)
+        await self._calm(tally)
+        dead, cut = set[int](), set[tuple[int, int]]()
+        for failure in range(FAILURES * (len(mesh.backhaul) >= len(mesh.relays))):
+            assert self._plan
+            below, began_s = relays_below(self._plan), time.time()
+            spare = (
+                n
+                for n in range(1, len(mesh.relays))
+                if n not in dead and self._plan.rows[n].parent is not None
+            )
+            spare = (n for n in spare if self._far.relay in mesh.hops(cut, dead | {n}))
+            relay = max(spare, key=lambda n: below[n])
+            if failure % 2:
+                link = mesh.backhaul_at[relay][self._plan.rows[relay].parent]
+                cut.add(link.name)
+                for a, b in (link.ends, link.ends[::-1]):
+                    subprocess.run(["nft", f"insert rule bridge links across{a}_{b} drop"], check=True)
+            else:
+                dead.add(relay)
+                self.nodes.kill(Wiring.of_relay(relay))
+            await self.play_for(FAILURE_S)
+            owed = {f"ap{n}" for n in mesh.hops(cut, dead)}
+            freezes = [s for place, at_s, s in tally.freezes if place in owed and at_s >= began_s]
+            freezes += (time.time() - (each.shown_s or 0) for each in tally.viewers if each.place in owed)
+            what = "the link to" if failure % 2 else "relay"
+            words = (
+                "%s r%d, with %d below it, failed: the longest freeze of %d viewers with a path was %.2f s"
+            )
+            log.info(words, what, relay, below[relay], len(owed), max(freezes))
+        tally.add_up()
+        log.info(
+            "faults in viewers' bytes: %s; epochs: %s", dict(tally.faults) or "none", self.status["epoch"]
+        )
+
+    async def _calm(self, tally: Tally) -> None:
+        keepers = [psutil.Process(self.nodes.running[f"relay{n}"].pid) for n in range(len(self.mesh.relays))]
+        families = [[keeper, *keeper.children(recursive=True)] for keeper in keepers]
+        radios = [[each for each in family if each.name() != "lc viewers"] for family in families]
+        before = {each.place: (each._layers, each._pictures) for each in tally.viewers}
+        spent_s, began_s = [*map(cpu_s, radios)], time.monotonic()
+        await self.play_for(CALM_S)
+        took_s, allowed, short = time.monotonic() - began_s, layers_allowed(self.mesh), []
+        for viewer in tally.viewers:
+            layers, pictures = before[viewer.place]
+            got = (viewer._layers - layers) / max(1, viewer._pictures - pictures)
+            if got < (owed := allowed[int(viewer.place[2:])]) - 0.05:
+                short.append(f"{viewer.place} {got:.2f} of {owed}")
+        log.info(
+            "viewers by the layers that their paths allow: %s", sorted(Counter(allowed.values()).items())
+        )
+        log.info("%d of %d got fewer: %s", len(short), len(tally.viewers), ", ".join(short[:12]))
+        assert self._plan
+        costs = defaultdict(list)
+        for relay, row in enumerate(self._plan.rows):
+            if allowed[relay] == len(DEFAULT_LAYERS) and relay:
+                fed = sum(layers == len(DEFAULT_LAYERS) for _, layers in row.backhaul)
+                costs[fed].append(((cpu_s(radios[relay]) - spent_s[relay]) / took_s, relay))
+        for fed, each in sorted(costs.items()):
+            memory = [process.memory_full_info() for process in families[each[0][1]]]
+            words = "%d relays send every layer to %d: %.3f cores less its viewers, and %.0f MB PSS"
+            log.info(
+                words, len(each), fed, statistics.median(c for c, _ in each), sum(m.pss for m in memory) / 1e6
+            )
+
+
+def through_srt(relays: int) -> None:
+    """Runs inside the namespaces. Numbered datagrams go in at one end, and are counted at the other."""
+    end_with_outside()
+    Wiring(city(relays, 0, chain=True))
+    subprocess.run(["ip", "address", "add", "10.1.0.254/24", "dev", "backhaul"], check=True)
+    hops, latency = [], f"latency={SRT_LATENCY_MS}"
+    for relay in range(relays):
+        source = f"srt://:9000?{latency}" if relay else "udp://:9000"
+        onward = f"srt://{backhaul_address(relay + 1)}:9000?{latency}"
+        command = [
+            "srt-live-transmit",
+            "-q",
+            source,
+            onward if relay < relays - 1 else "udp://10.1.0.254:9000",
+        ]
+        hops.append(psutil.Popen([*Nodes.inside(Wiring.of_relay(relay)), *command]))
+    with socket.socket(type=socket.SOCK_DGRAM) as ends:
+        ends.bind(("10.1.0.254", 9000))
+        ends.setblocking(False)
+        each_s, began_s, came = SRT_BYTES * 8 / SRT_MBPS / 1e6, time.monotonic(), set()
+        first, last, spent_s = round(10 / each_s), round((10 + CALM_S) / each_s), []
+        for number in range(last + round(5 / each_s)):
+            time.sleep(max(0, began_s + number * each_s - time.monotonic()))
+            ends.sendto(number.to_bytes(4).ljust(SRT_BYTES), (backhaul_address(0), 9000))
+            spent_s += [cpu_s(hops[1:-1])] if number in (first, last) else []
+            with suppress(BlockingIOError):
+                while True:
+                    came.add(int.from_bytes(ends.recv(SRT_BYTES)[:4]))
+    cores, pss = (spent_s[1] - spent_s[0]) / CALM_S / (relays - 2), hops[1].memory_full_info().pss / 1e6
+    print(f"{len(came.intersection(range(first, last)))} of {last - first} datagrams came;", end=" ")
+    print(f"a relay that sends to 1 took {cores:.3f} cores and {pss:.0f} MB PSS")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--relays", type=int, default=200)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--chain", action="store_true")
+    parser.add_argument("--srt", action="store_true")
+    parser.add_argument("--out", type=Path, help="a new folder, to keep the logs")
+    args = parser.parse_args()
+    if args.srt:
+        code = f"from benchmarks.over_ip import through_srt; through_srt({args.relays})"
+        print(run_enclosed([sys.executable, "-c", code]).decode(), end="")
+        return
+    with scratch_folder() as scratch:
+        (out := args.out or scratch).mkdir(exist_ok=True)
+        (out / "mesh.json").write_bytes(mesh_json(city(args.relays, args.seed, chain=args.chain)))
+        outcome = run_trial(Wishes(str(out.resolve()), 0, ["--whole-layers"]), "benchmarks.over_ip")
+    print(outcome.trouble or f"{outcome.over_rate_packets} packets passed a link's rate")
+
+
+if __name__ == "__main__":
+    conduct(Show) if sys.argv[1:2] and sys.argv[1].startswith("{") else main()

@@ -1,0 +1,52 @@
+"""The file of `setup --addresses`, which says where each relay that has backhaul can be reached."""
+
+import re
+from contextlib import suppress
+from ipaddress import ip_address
+from pathlib import Path
+
+from lanterncast.model.errors import UserError
+from lanterncast.model.files import read_text
+from lanterncast.model.mesh import Mesh
+from lanterncast.protocol.net.config import Address
+
+_LINE = re.compile(r'"?(?P<relay>.+?)"?[\s,;]+"?(?P<address>[^\s,;"]+)"?')
+_HOST_AND_PORT = re.compile(r"(?:\[(?P<bracketed>.+)\]|(?P<host>[\w.-]+))(?::(?P<port>\d{1,5}))?", re.ASCII)
+_FORM = "a relay's id, and then HOST or HOST:PORT"
+
+
+def read_addresses(path: Path, mesh: Mesh, usual_port: int) -> dict[str, Address]:
+    """A title and headings above the first relay are passed over, as are blank lines and comments."""
+    found: dict[str, Address] = {}
+    for number, line in enumerate(read_text(path).splitlines(), 1):
+        if not (line := line.strip(" \t,;")) or line.startswith("#"):
+            continue
+        parts, where = _LINE.fullmatch(line), f"{path}, line {number}"
+        if not parts or parts["relay"] not in mesh.relay_index:
+            if found:
+                raise UserError(f"{where}: {line[:60]!r} names no relay of the mesh; write {_FORM}")
+        elif not (address := _address(parts["address"], usual_port)):
+            raise UserError(f"{where}: {parts['address'][:60]!r} is no address; write {_FORM}")
+        elif found.setdefault(parts["relay"], address) != address:
+            raise UserError(f"{where}: relay {parts['relay']!r} already has another address")
+    owners: dict[Address, str] = {}
+    for name in (mesh.relays[relay].id for relay in sorted(mesh.backhaul_at)):
+        if name not in found:
+            raise UserError(f"{path} has no address for relay {name!r}; each line is {_FORM}")
+        if (first := owners.setdefault(found[name], name)) != name:
+            raise UserError(f"{path} gives {found[name]} to {first!r} and {name!r}; give one another port")
+    return {name: address for address, name in owners.items()}
+
+
+def _address(text: str, usual_port: int) -> Address | None:
+    with suppress(ValueError):
+        return Address(str(ip_address(text)), usual_port)
+    if not (parts := _HOST_AND_PORT.fullmatch(text)):
+        return None
+    host, port = (parts["host"] or parts["bracketed"]).lower(), int(parts["port"] or usual_port)
+    try:
+        if parts["bracketed"] or not host.strip("0123456789."):
+            host = str(ip_address(host))
+    except ValueError:
+        return None
+    return Address(host, port) if 0 < port < 1 << 16 else None

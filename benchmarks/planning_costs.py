@@ -1,6 +1,7 @@
 """Checks the simulator's cost model: the wall time of each planning job against what it is charged.
 
 python benchmarks/planning_costs.py [MESH SCENARIO]     (with no files: 40 of the swarm's cities)
+python benchmarks/planning_costs.py --backhaul          (the same cities, with backhaul)
 
 Jobs run in planner processes, as a controller's do. The simulator's own would add its garbage collection.
 Run it while the machine is busy. It exits 1 if a job took longer than it was charged.
@@ -16,6 +17,7 @@ import tempfile
 import time
 
 from lanterncast.emulator.simulation import costs, simulation
+from lanterncast.emulator.simulation.backhaul import with_backhaul
 from lanterncast.emulator.simulation.random_runs import draw_run
 from lanterncast.emulator.simulation.swarm import MOST_RELAYS
 from lanterncast.model.mesh_file import load_mesh
@@ -63,6 +65,8 @@ def main():
         runs = [(mesh, load_scenario(sys.argv[2], mesh), jobs.PlannerOptions())]
     else:
         runs = [draw_run(seed, MOST_RELAYS, lossy=seed % 2 == 1) for seed in range(40)]
+        if "--backhaul" in sys.argv:
+            runs = [(*with_backhaul(mesh, scenario, lossy=True), planner) for mesh, scenario, planner in runs]
     collect_rarely()
     jobs.warm_up()
     for run in runs:

@@ -5,11 +5,16 @@ from dataclasses import replace
 
 import pyarrow.parquet as pq
 import pytest
+from msgspec import structs
 
 from lanterncast.emulator.simulation.swarm import run_seed
 from lanterncast.model import districts
 from lanterncast.model.backhaul import Backhaul
 from lanterncast.model.mesh_file import mesh_json
+from lanterncast.model.plan import Conditions
+from lanterncast.model.rules import broken_rules
+from lanterncast.planner.backhaul.planning import refitted
+from lanterncast.planner.best_plan import best_plan
 from tests.simulation.stories import parent_of, running, sketch
 
 
@@ -145,3 +150,10 @@ def test_backhaul_between_districts_gives_the_same_record_on_any_number_of_cores
 )
 def test_the_swarm_keeps_the_promises(seed, also):
     assert run_seed(seed, 30, backhaul=True, **{also: True}).problems == ()
+
+
+def test_1263_a_relay_whose_drain_has_ended_stays_silent_in_a_plan_that_still_marks_it():
+    mesh = wired(*"gab", ga=100, ab=100, gb=100)
+    drained = best_plan(mesh, structs.replace(Conditions.of(mesh), drained=frozenset({1})), steps=1)
+    assert drained.drained == {1}
+    assert not broken_rules(mesh, refitted(mesh, drained, Conditions.of(mesh), whole_layers=False))

@@ -7,9 +7,10 @@ from contextvars import ContextVar
 from typing import Literal
 
 Kind = Literal[
-    "drafts", "trees", "floods", "slot searches", "windows", "rounds", "annealed", "moves", "evictions"
-]
-"""`annealed` counts relays, once for each round."""
+    "drafts", "trees", "floods", "slot searches", "windows", "rounds", "annealed", "moves", "evictions",
+    "redrawings",
+]  # fmt: skip
+"""`annealed` counts relays, once for each round. A plan is redrawn for backhaul's ports, and back."""
 
 Show = Callable[[Kind, int], None]
 

@@ -51,6 +51,7 @@ WORK_S: dict[Kind, tuple[float, float, float]] = {
     "annealed": (0, 0, 6.4e-6),
     "moves": (1.6e-6, 0, 0),
     "evictions": (0, 0, 7.7e-7),
+    "redrawings": (3e-3, 0.015, 0),
 }
 """For each that a job counts: once, for each thousand links, and for each hundred interferers of a relay."""
 
@@ -72,8 +73,9 @@ def planning_s(mesh: Mesh, done: PlanDone | PlanFailed) -> float:
     once_s, rows_s = JOB_S[job.kind]
     plan, work = (done.patched or done.plan, done.work) if isinstance(done, PlanDone) else (job.plan, {})
     rows = sum(new != old for new, old in zip(plan.rows, job.plan.rows, strict=True))
-    size_s = (RELAYS_S * len(mesh.relays) + LOSSES_S * len(job.conditions.losses) + rows_s * rows) / 1000
-    scales = 1, len(mesh.links) / 1000, mesh.interference.nnz / len(mesh.relays) / 100
+    relays, links = _planned_size(mesh, job.orders.mesh_in(mesh))
+    size_s = (RELAYS_S * relays + LOSSES_S * len(job.conditions.losses) + rows_s * rows) / 1000
+    scales = 1, links / 1000, mesh.interference.nnz / len(mesh.relays) / 100
     work_s = sum(
         count * s * scale
         for kind, count in work.items()
@@ -81,7 +83,13 @@ def planning_s(mesh: Mesh, done: PlanDone | PlanFailed) -> float:
     )
     if job.kind == "renew":
         relays_s, links_s, growth = RENEWAL_S
-        thousands = len(mesh.relays) / 1000
-        work_s = max(work_s, relays_s * max(thousands, thousands**growth) + links_s * len(mesh.links) / 1000)
-    patch_s = bool(job.dark) * (once_s + RELAYS_S * len(mesh.relays) / 1000)
+        thousands = relays / 1000
+        work_s = max(work_s, relays_s * max(thousands, thousands**growth) + links_s * links / 1000)
+    patch_s = bool(job.dark) * (once_s + RELAYS_S * relays / 1000)
     return float(once_s + size_s + work_s + patch_s)
+
+
+def _planned_size(mesh: Mesh, revised: Mesh) -> tuple[int, int]:
+    """Returns the most relays and links that the searches see, with every port, throttle and tap."""
+    added = len(revised.backhaul_at) + len(revised.backhaul)
+    return len(mesh.relays) + added, len(mesh.links) + 2 * added

@@ -24,6 +24,7 @@ from lanterncast.model.score import (
     is_usable,
     received_layers,
 )
+from lanterncast.planner import work
 from lanterncast.planner.backhaul.capacity import layers_within, video_mbps
 from lanterncast.planner.backhaul.ports import ported
 from lanterncast.planner.drains import as_leaves
@@ -100,6 +101,7 @@ class View:
 
     def ported_plan(self, plan: Plan) -> Plan:
         """Each port sends all that its relay receives. A throttle outside the tree sends the base layer."""
+        work.count("redrawings")
         real, mesh, port = self.real, self.mesh, self.mesh.port
         received, turns = received_layers(real, plan), mesh.turns(Turns.of(plan)).of_relay
         ends = [0, *accumulate(ladder_of(real, plan))]
@@ -139,8 +141,10 @@ class View:
 
         So a failure that backhaul can bridge, even of a cable, needs no new plan for the base layer.
         """
+        work.count("redrawings")
         real, rates = self.real, self.real.rates_mbps(ladder_of(self.real, found))
-        tree, rows = self._widest_tree(found, rates, most or len(real.layers)), []
+        silent = self.now.drained | found.drained  # A plan may still mark a relay whose drain has ended.
+        tree, rows = self._widest_tree(found, rates, most or len(real.layers), silent), []
         for relay, row in enumerate(found.rows[: len(real.relays)]):
             parent, layers, _ = tree.get(relay, (None, 0, False))
             sent = []
@@ -148,7 +152,7 @@ class View:
                 above, gets, across = tree.get(far, (None, 0, False))
                 if above == relay and across:
                     sent.append((far, gets))
-                elif layers and gets and relay not in self.now.drained:
+                elif layers and gets and relay not in silent:
                     stands = backhaul_link(relay, far) not in real.retired_links and far not in real.retired
                     sent += [(far, 1)] * (stands and self._video_mbps[link(relay, far)] >= rates[1])
             slots, turns = (row.slots[:layers], row.turns) if self.mesh.on_air[relay] else ((), ())
@@ -156,7 +160,7 @@ class View:
         return replace(found, rows=tuple(rows))
 
     def _widest_tree(
-        self, found: Plan, rates: list[float], top: int
+        self, found: Plan, rates: list[float], top: int, silent: frozenset[int]
     ) -> dict[int, tuple[int | None, int, bool]]:
         """For each relay that anything reaches: its parent, its layers, and whether they come by backhaul."""
         tree: dict[int, tuple[int | None, int, bool]] = dict.fromkeys(self.real.gateways, (None, top, False))
@@ -167,7 +171,7 @@ class View:
             if parent >= 0 and relay in tree:
                 continue
             tree.setdefault(relay, (parent, -way.layers_negated, way.is_across))
-            for child, step in () if relay in self.now.drained else self._steps(found, rates, relay):
+            for child, step in () if relay in silent else self._steps(found, rates, relay):
                 if step.layers_negated and child not in tree:
                     heapq.heappush(queue, (way.then(step), child, relay))
         return tree

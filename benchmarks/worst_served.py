@@ -11,7 +11,6 @@ import argparse
 from bisect import bisect_right
 from itertools import groupby
 
-from lanterncast.tools.audit.quality import mean_rate_mbps
 from lanterncast.tools.audit.run import examine
 
 
@@ -29,7 +28,7 @@ def main():
     given = parser.parse_args()
     audit = examine(given.record)
     mesh, (start, end), second = audit.mesh, audit.counted, audit.mesh.radio.frames(1)
-    rates = {n: mean_rate_mbps(mesh, audit.stretches_of(n)) for n in range(len(mesh.access_points))}
+    rates = dict(enumerate(tally.mean_mbps for tally in audit.tallies))
     worst = {}
     for point in sorted((point for point, rate in rates.items() if rate is not None), key=rates.get):
         worst.setdefault(mesh.access_points[point].relay, point)

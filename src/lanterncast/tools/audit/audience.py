@@ -1,14 +1,13 @@
 """How many watched: scripted and real viewers together, over the counted span."""
 
 from collections.abc import Iterator
-from itertools import pairwise
 
 import numpy as np
 from numpy.typing import NDArray
 
-from lanterncast.tools.audit.quality import Stretch
 from lanterncast.tools.audit.spans import Span
 from lanterncast.tools.audit.spool import Spool
+from lanterncast.tools.audit.stretches import END, START, VIEWERS
 
 _BLOCK_FRAMES = 1 << 12
 
@@ -22,16 +21,17 @@ class Crowd:
         self._changes = Spool[tuple[int, int]](self._blocks, 2)
         self.viewer_frames = 0
 
-    def add(self, stretches: list[Stretch]) -> None:
-        """Takes one access point's, in order. They need not touch."""
-        steps = {s.end: 0 for s in stretches} | {
-            s.start: sum(s.viewers) for s in stretches if s.start < s.end
-        }
-        for (_, before), (frame, now) in pairwise([(0, 0), *sorted(steps.items())]):
-            if now != before:
-                block, offset = divmod(frame - self._start, _BLOCK_FRAMES)
-                self._changes.add(block, [(offset, now - before)])
-        self.viewer_frames += sum((s.end - s.start) * sum(s.viewers) for s in stretches)
+    def add(self, table: NDArray[np.int64]) -> None:
+        """Takes a table of one access point's stretches, in order. They need not touch."""
+        table = table[table[:, START] < table[:, END]]
+        viewers = table[:, VIEWERS:].sum(axis=1)
+        self.viewer_frames += int((table[:, END] - table[:, START]) @ viewers)
+        frames, levels = table[:, START : END + 1].ravel(), np.stack([viewers, 0 * viewers], axis=1).ravel()
+        lasts = np.append(frames[1:] != frames[:-1], True)[: len(frames)]
+        steps = np.diff(levels[lasts], prepend=0)
+        self._changes.add_table(
+            np.stack([*np.divmod(frames[lasts] - self._start, _BLOCK_FRAMES), steps], axis=1)[steps != 0]
+        )
 
     def peak(self) -> tuple[int, int]:
         """The most at once, and the first frame that had so many."""

@@ -17,7 +17,7 @@ from lanterncast.tools.audit.spans import (
     value_at,
 )
 from lanterncast.tools.audit.spool import Service
-from lanterncast.tools.audit.tables import Ints, TableReader
+from lanterncast.tools.audit.tables import Ints, TableReader, pick
 from lanterncast.tools.audit.window import within
 
 BLOCK_FRAMES = 360_000
@@ -36,10 +36,8 @@ class Claims:
         said = Service(len(mesh.relays), 2)
         for window in table.windows(0, FOREVER):
             rows = within(table.read(*window), limits, "served", findings)
-            order = np.argsort(rows["frame"], kind="stable")
-            columns = (rows[name][order].tolist() for name in ("frame", "relay", "layers"))
-            for frame, relay, layers in zip(*columns, strict=True):
-                said.add(relay, [(frame, layers)])
+            rows = pick(rows, np.argsort(rows["frame"], kind="stable"))
+            said.add_table(np.stack([rows["relay"], rows["frame"], rows["layers"]], axis=1))
         self.stale: list[list[Span]] = [[] for _ in mesh.relays]
         """When a relay had been resumed, but its last row was still from before the pause."""
         self.stops: list[list[int]] = [[] for _ in mesh.relays]

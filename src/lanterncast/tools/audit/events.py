@@ -5,10 +5,10 @@ Nothing here depends on what was sent, so the air can be checked against it. `Hi
 
 import dataclasses
 from collections.abc import Iterable, Iterator, Mapping
-from itertools import zip_longest
 from typing import Any, NamedTuple
 
 import msgspec
+import numpy as np
 
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Link, Mesh
@@ -22,9 +22,9 @@ from lanterncast.tools.audit.refusals import Refusal, take_backs
 from lanterncast.tools.audit.report import Clause
 from lanterncast.tools.audit.spans import FOREVER, Span, held_at, lasting, only_changes, spans_by_member
 from lanterncast.tools.audit.spool import Spool
+from lanterncast.tools.audit.tables import Ints
 from lanterncast.tools.audit.weather import LinkLoss, Weather
 
-Counts = tuple[int, ...]
 Line = tuple[str, dict[str, Any]]
 _EVENT_FIELDS = frozenset(Event.__struct_fields__)
 
@@ -179,10 +179,20 @@ class Events:
             and not any(map(fields.get, ("relays", "controllers", "head_end", "links", "backhaul")))
         }
 
-    def viewers_at(self, point: int) -> list[tuple[int, Counts]]:
-        """An access point's viewers' counts from each frame on."""
-        removals = [(frame, *(0,) * len(self.mesh.layers)) for frame in self.housing.removals[point]]
-        return _together([*self._scripted[point], *removals], self._real[point])
+    def viewers_at(self, point: int) -> Ints:
+        """Returns lines of a frame and an access point's viewers' counts from then on, scripted and real."""
+        removals = np.zeros((len(self.housing.removals[point]), 1 + len(self.mesh.layers)), np.int64)
+        removals[:, 0] = self.housing.removals[point]
+        kinds = np.concatenate([self._scripted.table(point), removals]), self._real.table(point)
+        scripted, real = (rows[np.argsort(rows[:, 0], kind="stable")] for rows in kinds)
+        if not (len(scripted) and len(real)):
+            return scripted if len(scripted) else real
+        frames = np.union1d(scripted[:, 0], real[:, 0])
+        counts = (
+            np.pad(rows, ((1, 0), (0, 0)))[np.searchsorted(rows[:, 0], frames, "right")]
+            for rows in (scripted, real)
+        )
+        return np.column_stack([frames, np.add(*counts)[:, 1:]])
 
     def _read(self, extent: Extent) -> list[tuple[int, Event]]:
         """Notes the viewers, and returns the other events in the order of their frames."""
@@ -283,15 +293,3 @@ def _controllers_needed(events: list[tuple[int, Event]], guess: bool) -> int:
 
 def _note_viewers(log: Spool[tuple[int, ...]], frame: int, action: Action) -> None:
     log.add(action.access_point, [(frame, *action.counts)])
-
-
-def _together(scripted: list[tuple[int, ...]], real: list[tuple[int, ...]]) -> list[tuple[int, Counts]]:
-    if not (scripted and real):
-        return [(row[0], row[1:]) for row in sorted(scripted or real, key=lambda row: row[0])]
-    changes = [(row[0], kind, row[1:]) for kind, rows in enumerate((scripted, real)) for row in rows]
-    latest: list[Counts] = [(), ()]
-    summed = []
-    for frame, kind, counts in sorted(changes, key=lambda change: change[0]):
-        latest[kind] = counts
-        summed.append((frame, tuple(map(sum, zip_longest(*latest, fillvalue=0)))))
-    return summed

@@ -40,11 +40,14 @@ class Evidence:
         """
         self.mesh: Mesh
         self.extent: Extent
+        self.footage: Footage
         self.mesh_text = read_text(directory / "mesh.json")
         earlier = earlier if earlier and earlier.mesh_text == self.mesh_text else None
         self.mesh = mesh = earlier.mesh if earlier else load_mesh(directory / "mesh.json", recorded=True)
         self.chapters, checked = chapters, union([*chapters.spans, *played])
         self.extent = extent = Extent(directory, mesh.radio, checked, earlier.extent if earlier else None)
+        if earlier and (earlier.extent.start, earlier.extent.settings) != (extent.start, extent.settings):
+            earlier = None
         self.seals = Seals(directory, extent.start)
         self.findings = findings = Findings(mesh, sealing or self.seals.unsealed)
         """What is wrong with it by itself."""
@@ -60,7 +63,9 @@ class Evidence:
             extent.notes.remove(extent.plans_note)
         for epoch in (epoch for epoch in events.growth.lacking if epoch in commits):
             findings.doubt((*PROMISES_PROPER, 0), f"the record lacks meshes/{epoch}.json")
-        self.footage = Footage(extent.tables["pictures"], mesh, findings, extent.delay_frames)
+        self.footage = Footage(
+            extent.tables["pictures"], mesh, findings, extent.delay_frames, earlier.footage if earlier else None
+        )
         self.unrecorded = Unrecorded(extent, events, self.footage)
         served = extent.tables["served"]
         self.claims = Claims(served, extent.lacking("served"), events, findings)
@@ -69,8 +74,6 @@ class Evidence:
     def _read_logs(self, earlier: "Evidence | None", checks_plans: bool) -> tuple[Events, Commits]:
         extent, frames, first_frames = self.extent, self.findings.frames, self.chapters.first_frames
         events = commits = None
-        if earlier and (earlier.extent.start, earlier.extent.settings) != (extent.start, extent.settings):
-            earlier = None
         if earlier:
             first_frames |= earlier.events.growth.first_frames(earlier.extent.end)
             with suppress(Outdated):

@@ -16,11 +16,11 @@ from lanterncast.tools.audit.commits import path_up
 from lanterncast.tools.audit.history import History
 from lanterncast.tools.audit.housing import Stay
 from lanterncast.tools.audit.outages import MAX_OUTAGE_S
-from lanterncast.tools.audit.quality import Stretch
 from lanterncast.tools.audit.report import Clause, Guarantee, GuaranteeSpell
 from lanterncast.tools.audit.room import Room
 from lanterncast.tools.audit.shortfalls import NO_ROOM, Shortfalls
 from lanterncast.tools.audit.spans import lasting, union
+from lanterncast.tools.audit.stretches import Stretch
 
 PATIENCE_S = 2 * MAX_OUTAGE_S
 """For the order or the ask to reach the leader, and for its plan to start. The delay comes on top."""

@@ -65,8 +65,10 @@ def check_outages(
 
     def at_launch(relay: int, start: int, end: int) -> bool:
         """A break can be dated just before the count began, so it is launch only if it is over by then."""
+        if start >= first_frame:
+            return False
         has_served = intersect(at_least(service[relay], 1), [(0, start)])
-        return start < first_frame and end <= (min(launch, first_frame) if has_served else launch)
+        return end <= (min(launch, first_frame) if has_served else launch)
 
     def unexcused(relay: int, outage: Span, excuses: list[Span], over: int = limit) -> list[Span]:
         left = subtract([outage], union(excuses + waits.allowed(outage)))

@@ -3,13 +3,15 @@
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterator
 from functools import lru_cache
+from operator import itemgetter
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from lanterncast.model.mesh import Mesh
-from lanterncast.tools.audit.report import Clause, Findings
+from lanterncast.tools.audit.report import Clause, Findings, Found
+from lanterncast.tools.audit.shelf import BlobShelf
 from lanterncast.tools.audit.spans import FOREVER, Span
 from lanterncast.tools.audit.tables import Ints, Rows, TableReader, pick
 from lanterncast.tools.audit.window import within
@@ -89,42 +91,101 @@ class Pictures(NamedTuple):
         return Pictures._make(map(np.concatenate, zip(self, *later, strict=True)))
 
 
-class Footage:
-    """All the pictures of a record. It checks them once, and reads each part again when asked for it."""
+class _Part(NamedTuple):
+    span: Span
+    rows: int
+    """Of the table, up to its end."""
+    place: tuple[int, int]
+    keys: Ints
+    """By layer, the lowest and then the highest of its packets."""
+    last_row: Rows
+    last_seqs: dict[int, int]
+    unbroken: int
+    frames: int
+    """How many of its pictures closely followed another, and their gaps together."""
+    impossible: Found | None
+    repeats: tuple[tuple[int, int, str], ...]
 
-    def __init__(self, table: TableReader, mesh: Mesh, findings: Findings, delay_frames: int = 0) -> None:
+
+class Footage:
+    """All the pictures of a record. It checks them once, and keeps the parts on a shelf."""
+
+    def __init__(
+        self,
+        table: TableReader,
+        mesh: Mesh,
+        findings: Findings,
+        delay_frames: int = 0,
+        earlier: "Footage | None" = None,
+    ) -> None:
+        """What is `earlier`, from when the table was shorter, spares it the parts that are as they were."""
         self.late_frames = delay_frames or mesh.radio.frames(LATE_S)
         """A picture that takes longer from the encoder to a relay is missing."""
         self.gap_frames = mesh.radio.frames(GAP_S)
         self._table, self._mesh = table, mesh
-        self._rows = lru_cache(PARTS_KEPT)(self._read)
-        self._spans = list(table.windows(0, FOREVER))
-        self._before = [self._read((0, 0))]
-        """For each part, the row that precedes it, if any does."""
-        self.none = Pictures.of(self._before[0], mesh, self._before[0])
-        shape = (len(self._spans), len(mesh.layers) + 1)
-        self._lowest, self._highest = np.full(shape, NO_KEY), np.zeros(shape, np.int64)
-        """By part and layer, the range of its packets' keys."""
-        impossible, seqs, unbroken, frames = findings.counts[Clause.IMPOSSIBLE_ROW], _SeqCheck(), 0, 0
-        for part, span in enumerate(self._spans):
-            reported = findings.counts[Clause.IMPOSSIBLE_ROW] > impossible
-            rows, before = self._read(span, None if reported else findings), self._before[part]
-            self._before.append(pick(rows, np.array([-1])) if len(rows["frame"]) else before)
-            np.minimum.at(self._lowest[part], rows["layer"], rows["first_key"])
-            np.maximum.at(self._highest[part], rows["layer"], rows["last_key"])
-            seqs.check(rows)
-            pictures = Pictures.of(rows, mesh, before)
-            unbroken += int(pictures.unbroken.sum())
-            frames += int(pictures.gap[pictures.unbroken].sum())
-        seqs.report(findings)
+        self._rows, self._pictures = lru_cache(PARTS_KEPT)(self._read), lru_cache(PARTS_KEPT)(self._unshelve)
+        self._none = self._read((0, 0))
+        self.none = Pictures.of(self._none, mesh, self._none)
+        self._shelf: BlobShelf = earlier._shelf if earlier else BlobShelf()
+        parts = earlier._parts[:-1] if earlier else []
+        is_same = parts and table.count(parts[-1].span[1]) == parts[-1].rows
+        self._parts: list[_Part] = parts if is_same else []
+        self._shelf.cut_back(self._parts[-1].place[1] if self._parts else 0)
+        for span in table.windows(self._parts[-1].span[1] if self._parts else 0, FOREVER):
+            self._parts.append(self._check(span))
+        self._spans = [part.span for part in self._parts]
+        keys = np.array([part.keys for part in self._parts], np.int64).reshape(-1, 2, len(mesh.layers) + 1)
+        self._lowest, self._highest = keys[:, 0], keys[:, 1]
+        findings.take(next((part.impossible for part in self._parts if part.impossible), Found()))
+        for _, frame, what in sorted(
+            (each for part in self._parts for each in part.repeats), key=itemgetter(0)
+        ):
+            findings.add(Clause.SEQ_REPEATS, frame, None, what)
+        unbroken, frames = (
+            sum(part.unbroken for part in self._parts),
+            sum(part.frames for part in self._parts),
+        )
         self.interval_frames = -(-frames // unbroken) if unbroken else 1
         """How long after one picture the next is due."""
+
+    def _check(self, span: Span) -> _Part:
+        before, last_seqs = (
+            (self._parts[-1].last_row, dict(self._parts[-1].last_seqs)) if self._parts else (self._none, {})
+        )
+        rows = self._keyed(read := self._table.read(*span), findings := Findings(self._mesh))
+        keys = np.zeros((2, len(self._mesh.layers) + 1), np.int64)
+        keys[0] = NO_KEY
+        np.minimum.at(keys[0], rows["layer"], rows["first_key"])
+        np.maximum.at(keys[1], rows["layer"], rows["last_key"])
+        pictures, repeats = Pictures.of(rows, self._mesh, before), tuple(_repeats(rows, last_seqs))
+        last = (
+            {name: rows[name][-1:].copy() for name in ("frame", "picture")} if len(rows["frame"]) else before
+        )
+        return _Part(
+            span,
+            (self._parts[-1].rows if self._parts else 0) + len(read["frame"]),
+            self._shelf.add(np.column_stack(pictures).T.tobytes()),
+            keys,
+            last,
+            last_seqs,
+            int(pictures.unbroken.sum()),
+            int(pictures.gap[pictures.unbroken].sum()),
+            findings.found() if findings.counts else None,
+            repeats,
+        )
+
+    def _unshelve(self, part: int) -> Pictures:
+        widths = [int(np.prod(table.shape[1:])) for table in self.none]
+        lines = np.frombuffer(self._shelf.get(self._parts[part].place), np.int64).reshape(sum(widths), -1)
+        tables = zip(np.split(lines, np.cumsum(widths)[:-1]), self.none, strict=True)
+        return Pictures._make(
+            own.T.reshape(-1, *like.shape[1:]).astype(like.dtype, "C") for own, like in tables
+        )
 
     def parts(self, start: int = 0, end: int = FOREVER) -> Iterator[Pictures]:
         """The pictures that left the encoder in these frames, a modest number at a time."""
         for part in range(self._parts_before(start), bisect_left(self._spans, (end,))):
-            pictures = Pictures.of(self._rows(self._spans[part]), self._mesh, self._before[part])
-            if len((pictures := pictures.during(start, end)).frame):
+            if len((pictures := self._pictures(part).during(start, end)).frame):
                 yield pictures
 
     def existed(self, key: Ints, frame: Ints) -> NDArray[np.bool_]:
@@ -162,36 +223,27 @@ class Footage:
         """How many are over by then."""
         return bisect_right(self._spans, frame, key=lambda span: span[1])
 
-    def _read(self, span: Span, findings: Findings | None = None) -> Rows:
-        """The rows of video, sorted, and with the keys of their packets."""
-        rows, limits = self._table.read(*span), {"layer": len(self._mesh.layers) + 1}
-        rows = within(rows, limits, "pictures", findings or Findings(self._mesh))
+    def _read(self, span: Span) -> Rows:
+        return self._keyed(self._table.read(*span), Findings(self._mesh))
+
+    def _keyed(self, rows: Rows, findings: Findings) -> Rows:
+        """Returns the rows of video, sorted, and with the keys of their packets."""
+        rows = within(rows, {"layer": len(self._mesh.layers) + 1}, "pictures", findings)
         rows = pick(rows, rows["layer"] > 0)
         rows = pick(rows, np.lexsort((rows["layer"], rows["picture"], rows["frame"])))
         keys = {f"{end}_key": packet_keys(rows["layer"], rows[f"{end}_seq"]) for end in ("first", "last")}
         return rows | keys
 
 
-class _SeqCheck:
-    """Neighbouring pictures may share one packet, but a layer's numbers never go back."""
-
-    def __init__(self) -> None:
-        self._last_seq: dict[int, int] = {}
-        self._repeats: list[tuple[int, int, str]] = []
-
-    def check(self, rows: Rows) -> None:
-        for layer in np.unique(rows["layer"]).tolist():
-            own = pick(rows, rows["layer"] == layer)
-            used = np.append(self._last_seq.get(layer, own["first_seq"][0]), own["last_seq"])
-            self._last_seq[layer] = used[-1]
-            for at in np.flatnonzero(own["first_seq"] < used[:-1]):
-                what = (
-                    f"picture {own['picture'][at]} starts layer {layer} at seq {own['first_seq'][at]},"
-                    f" after seq {used[at]} had been used"
-                )
-                self._repeats.append((layer, own["frame"][at], what))
-
-    def report(self, findings: Findings) -> None:
-        """The base layer first."""
-        for _, frame, what in sorted(self._repeats, key=lambda repeat: repeat[0]):
-            findings.add(Clause.SEQ_REPEATS, frame, None, what)
+def _repeats(rows: Rows, last_seqs: dict[int, int]) -> Iterator[tuple[int, int, str]]:
+    """Neighbouring pictures may share one packet, but a layer's numbers never go back from `last_seqs`."""
+    for layer in np.unique(rows["layer"]).tolist():
+        own = pick(rows, rows["layer"] == layer)
+        used = np.append(last_seqs.get(layer, own["first_seq"][0]), own["last_seq"])
+        last_seqs[layer] = int(used[-1])
+        for at in np.flatnonzero(own["first_seq"] < used[:-1]):
+            what = (
+                f"picture {own['picture'][at]} starts layer {layer} at seq {own['first_seq'][at]},"
+                f" after seq {used[at]} had been used"
+            )
+            yield layer, own["frame"][at], what

@@ -1,47 +1,39 @@
-"""What each access point asked for and got over the counted span, and the figures that follow."""
+"""The figures that follow from what each access point asked for and got over the counted span."""
 
-from collections.abc import Iterable, Iterator, Sequence
-from itertools import pairwise
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
-from lanterncast.model.mesh import AccessPoint, Mesh
-from lanterncast.model.world import asks_of
-from lanterncast.tools.audit.events import Counts
+from lanterncast.model.mesh import Mesh
+from lanterncast.system.native import native
 from lanterncast.tools.audit.history import History
-from lanterncast.tools.audit.ladders import Worth
-from lanterncast.tools.audit.spans import Span, at_least, intersect, touches, union
+from lanterncast.tools.audit.spans import Span, at_least, intersect
 from lanterncast.tools.audit.spool import Service
+from lanterncast.tools.audit.stretches import (
+    ABSENT,
+    ASKS,
+    END,
+    REACHABLE,
+    RECEIVES,
+    START,
+    VIEWERS,
+    WORTH,
+    Stretch,
+    Stretches,
+)
+from lanterncast.tools.audit.tables import Ints
 
 MIN_REACHABLE_S = 10.0
 WORST_WINDOW_S = 5.0
 MAX_SWITCHES_PER_MIN = 4
 SHARE_DIGITS = 7
 """Enough to show one frame in a day."""
+NEVER = -1
+"""The wait of a raise that was not granted."""
 
-
-class Stretch(NamedTuple):
-    """Frames in which nothing changed for an access point."""
-
-    start: int
-    end: int
-    asks: int
-    receives: int
-    """The layers that its relay serves."""
-    reachable: bool
-    viewers: Counts
-    worth: Worth
-    is_absent: bool = False
-    """From the mesh, so that it is neither served nor dark."""
-
-    @property
-    def is_dark(self) -> bool:
-        return not (self.receives or self.is_absent)
-
-    @property
-    def gets(self) -> int:
-        return min(self.asks, self.receives)
+Floats = NDArray[np.float64]
 
 
 class Tally(NamedTuple):
@@ -65,30 +57,29 @@ class Tally(NamedTuple):
     Only the times that touch a failure's are kept."""
 
     @staticmethod
-    def of(mesh: Mesh, stretches: list[Stretch], switches: list[int], near_failures: list[Span]) -> "Tally":
-        lacking = [s for s in stretches if s.reachable and s.receives < s.asks]
-        short = (
-            union((s.start, s.end) for s in lacking if s.receives < floor)
-            for floor in range(len(mesh.layers) + 1)
+    def of(
+        mesh: Mesh, stretches: Stretches, table: Ints, switches: list[int], near_failures: Ints
+    ) -> "Tally":
+        """`near_failures` has a line for each span."""
+        lengths, rates, sums, counts, short = _add_up(
+            table, stretches.rates_mbps, stretches.whole_layers, mesh.layers[-1].mbps, near_failures
         )
-        reachable = [s for s in stretches if s.reachable]
-        asking, frames = [s for s in reachable if s.asks > 1], _frames(reachable)
+        frames, dark, asking, base_only, viewer_frames, away = counts
+        by_floor: list[list[Span]] = [[] for _ in range(len(mesh.layers) + 1)]
+        for floor, start, end in short.tolist():
+            by_floor[floor].append((start, end))
         return Tally(
-            mean_rate_mbps(mesh, stretches),
-            worst_window_mbps(mesh, stretches),
-            viewer_totals(stretches),
+            sums[0] / frames if frames >= mesh.radio.frames(MIN_REACHABLE_S) else None,
+            _worst_window_mbps(lengths, rates, mesh.radio.frames(WORST_WINDOW_S)),
+            (sums[1], viewer_frames),
             len(switches),
             busiest_minute(mesh, switches)[0],
-            any(s.start < s.end and not s.reachable for s in stretches),
-            _frames(s for s in reachable if s.is_dark) / frames if frames else None,
-            _frames(asking),
-            _frames(s for s in asking if s.gets <= 1),
-            [[span for span in spans if touches(near_failures, span)] for spans in short],
+            away > 0,
+            dark / frames if frames else None,
+            asking,
+            base_only,
+            by_floor,
         )
-
-
-def _frames(stretches: Iterable[Stretch]) -> int:
-    return sum(stretch.end - stretch.start for stretch in stretches)
 
 
 def base_only_share(tallies: Sequence[Tally]) -> float | None:
@@ -105,70 +96,22 @@ def frozen_share_p99(tallies: Sequence[Tally]) -> float | None:
     return round(float(np.percentile(shares, 99, method="inverted_cdf")), SHARE_DIGITS) if shares else None
 
 
-def stretches_of(
-    point: int,
-    history: History,
-    service: Service,
-    worths: list[tuple[int, Worth]],
-    counted: Span,
-    at: AccessPoint,
-) -> list[Stretch]:
-    """They cover the counted span. The first has no length, and holds what was so before it."""
-    relay, default = at.relay, at.asks
-    changes: list[tuple[int, str, int | Counts]] = [(f, "receives", layers) for f, layers in service[relay]]
-    changes += [(frame, "worth", at) for at, (frame, _) in enumerate(worths)]
-    changes += [(frame, "viewers", counts) for frame, counts in history.events.viewers_at(point)]
-    for start, end in history.unreachable[relay]:
-        changes += [(start, "reachable", False), (end, "reachable", True)]
-    changes.sort(key=lambda change: change[0])
-    start, end = counted
-    asks, receives, reachable, viewers, worth = default, 0, True, Counts(), worths[0][1]
-    stretches: list[Stretch] = []
-    for frame, kind, value in [*changes, (end, "", 0)]:
-        if frame >= start and not stretches:
-            stretches.append(Stretch(start, start, asks, receives, reachable, viewers, worth))
-        if (until := min(frame, end)) > start:
-            stretches.append(Stretch(start, until, asks, receives, reachable, viewers, worth))
-            start = until
-        if isinstance(value, tuple):
-            asks, viewers = asks_of(value, default), value
-        elif kind == "receives":
-            receives = value
-        elif kind == "worth":
-            worth = worths[value][1]
-        elif kind == "reachable":
-            reachable = bool(value)
-    return stretches
-
-
 def rate_mbps(mesh: Mesh, stretch: Stretch) -> float:
     """An access point that gets all that it asks, whole, counts as if it had the top layer."""
     content = stretch.asks <= min(stretch.receives, stretch.worth.whole_layers)
     return mesh.layers[-1].mbps if content else stretch.worth.rates_mbps[stretch.gets]
 
 
-def mean_rate_mbps(mesh: Mesh, stretches: list[Stretch]) -> float | None:
-    """None for an access point that was reachable too briefly to count."""
-    weighed = [(s.end - s.start, rate_mbps(mesh, s)) for s in stretches if s.reachable]
-    frames = sum(length for length, _ in weighed)
-    if frames < mesh.radio.frames(MIN_REACHABLE_S):
-        return None
-    return sum(length * mbps for length, mbps in weighed) / frames
-
-
-def worst_window_mbps(mesh: Mesh, stretches: list[Stretch]) -> float | None:
+def _worst_window_mbps(lengths: Floats, rates: Floats, window: int) -> float | None:
     """The lowest mean rate over any 5 s of the time for which the access point was reachable."""
-    weighed = [(s.end - s.start, rate_mbps(mesh, s)) for s in stretches if s.reachable and s.end > s.start]
-    window = mesh.radio.frames(WORST_WINDOW_S)
-    if sum(length for length, _ in weighed) < window:
+    edges, totals = lengths.cumsum(), (lengths * rates).cumsum()
+    if edges[-1] < window:
         return None
-    if len({mbps for _, mbps in weighed}) == 1:
-        return weighed[0][1]
-    lengths, rates = np.array([(0, 0), *weighed]).T
-    edges, totals = np.cumsum(lengths), np.cumsum(lengths * rates)
+    if rates[1:].min() == rates[1:].max():
+        return float(rates[1])
     starts = np.concatenate([edges, edges - window]).clip(0, edges[-1] - window)
     return (
-        float(np.min(np.interp(starts + window, edges, totals) - np.interp(starts, edges, totals))) / window
+        float((np.interp(starts + window, edges, totals) - np.interp(starts, edges, totals)).min()) / window
     )
 
 
@@ -183,53 +126,88 @@ def base_shares_behind_weak_links(history: History, service: Service, counted: S
     return shares
 
 
-def viewer_totals(stretches: list[Stretch]) -> tuple[float, int]:
-    """The sum of each viewer's real rate in each frame, and the number of terms in it."""
-    total_mbps, viewer_frames = 0.0, 0
-    for stretch in stretches:
-        for usable, count in enumerate(stretch.viewers, start=1):
-            if count:
-                frames = count * (stretch.end - stretch.start)
-                total_mbps += frames * stretch.worth.rates_mbps[min(usable, stretch.receives)]
-                viewer_frames += frames
-    return total_mbps, viewer_frames
-
-
-def raise_waits(stretches: list[Stretch]) -> Iterator[int | None]:
-    """For each raise above what the relay received: its wait in frames, or None if it was never granted."""
-    for at in range(1, len(stretches)):
-        raised = stretches[at]
-        is_new = raised.start == raised.end  # It opens a stay at another relay, and no viewer asked for it.
-        if raised.reachable and not is_new and raised.asks > max(stretches[at - 1].asks, raised.receives):
-            wait = None
-            for later in (stretches[k] for k in range(at + 1, len(stretches))):
-                if later.asks < raised.asks:
-                    break
-                if later.receives >= raised.asks:
-                    wait = later.start - raised.start
-                    break
-            yield wait
-
-
-def unasked_switches(stretches: list[Stretch]) -> list[int]:
-    """The frames in which the layers changed, other than with the ask or toward it for the first time."""
-    frames, best = [], stretches[0].gets
-    for before, after in pairwise(stretches):
-        if after.asks > before.asks:
-            best = before.gets
-        follows_ask = after.gets == min(after.asks, before.receives)
-        if after.reachable and after.gets != before.gets and after.gets <= best and not follows_ask:
-            frames.append(after.start)
-        best = max(best, after.gets)
-    return frames
-
-
 def busiest_minute(mesh: Mesh, frames: Sequence[int]) -> tuple[int, int]:
     """The most of these frames in any 60 s, and the last of them."""
-    most, last, oldest = 0, 0, 0
+    most, last, oldest, minute = 0, 0, 0, mesh.radio.frames(60)
     for newest, frame in enumerate(frames):
-        while frames[oldest] <= frame - mesh.radio.frames(60):
+        while frames[oldest] <= frame - minute:
             oldest += 1
         if newest - oldest >= most:
             most, last = newest - oldest + 1, frame
     return most, last
+
+
+@native
+def raise_waits(table: Ints) -> Ints:
+    """For each raise above what the relay received: its wait in frames, or `NEVER`."""
+    waits, count = np.full(len(table), NEVER), 0
+    for at in range(1, len(table)):
+        start, asks = table[at, START], table[at, ASKS]
+        is_new = start == table[at, END]  # It opens a stay at another relay, and no viewer asked for it.
+        if table[at, REACHABLE] and not is_new and asks > max(table[at - 1, ASKS], table[at, RECEIVES]):
+            for later in range(at + 1, len(table)):
+                if table[later, ASKS] < asks:
+                    break
+                if table[later, RECEIVES] >= asks:
+                    waits[count] = table[later, START] - start
+                    break
+            count += 1
+    return waits[:count]
+
+
+@native
+def unasked_switches(table: Ints) -> Ints:
+    """The frames in which the layers changed, other than with the ask or toward it for the first time."""
+    frames, count = np.empty(len(table), np.int64), 0
+    best = got = min(table[0, ASKS], table[0, RECEIVES])
+    for at in range(1, len(table)):
+        gets = min(table[at, ASKS], table[at, RECEIVES])
+        if table[at, ASKS] > table[at - 1, ASKS]:
+            best = got
+        follows_ask = gets == min(table[at, ASKS], table[at - 1, RECEIVES])
+        if table[at, REACHABLE] and gets != got and gets <= best and not follows_ask:
+            frames[count], count = table[at, START], count + 1
+        best, got = max(best, gets), gets
+    return frames[:count]
+
+
+@native
+def _add_up(
+    table: Ints, rates_mbps: Floats, whole_layers: Ints, top_mbps: float, near: Ints
+) -> tuple[Floats, Floats, tuple[float, float], tuple[int, int, int, int, int, int], Ints]:
+    """Returns the length and rate of each reachable stretch, after a 0, and then the rest of a `Tally`."""
+    floors, count, shorts = rates_mbps.shape[1], 1, 0
+    lengths, rates = np.zeros(len(table) + 1), np.zeros(len(table) + 1)
+    own_mbps = viewers_mbps = 0.0
+    frames = dark = asking = base_only = viewer_frames = away = 0
+    short, newest = np.empty((floors * len(table), 3), np.int64), np.full(floors, -1)
+    for at in range(len(table)):
+        start, end, asks, receives = table[at, START], table[at, END], table[at, ASKS], table[at, RECEIVES]
+        length, gets, worth = end - start, min(asks, receives), table[at, WORTH]
+        for usable in range(1, floors):
+            viewers_mbps += (
+                table[at, VIEWERS + usable - 1] * length * rates_mbps[worth, min(usable, receives)]
+            )
+            viewer_frames += table[at, VIEWERS + usable - 1] * length
+        if not (table[at, REACHABLE] and length):
+            away += length
+            continue
+        is_content = asks <= min(receives, whole_layers[worth])
+        lengths[count], rates[count] = length, top_mbps if is_content else rates_mbps[worth, gets]
+        own_mbps, frames, count = own_mbps + length * rates[count], frames + length, count + 1
+        dark += length * (receives == 0 and not table[at, ABSENT])
+        asking, base_only = asking + length * (asks > 1), base_only + length * (asks > 1 and gets <= 1)
+        for floor in range(receives + 1, floors if receives < asks else 0):
+            if newest[floor] < 0 or short[newest[floor], 2] < start:
+                short[shorts, 0], short[shorts, 1] = floor, start
+                newest[floor], shorts = shorts, shorts + 1
+            short[newest[floor], 2] = end
+    kept = 0
+    for at in range(shorts):
+        before = np.searchsorted(near[:, 0], short[at, 2])
+        if before and short[at, 1] < near[before - 1, 1]:
+            for column in range(3):
+                short[kept, column] = short[at, column]
+            kept += 1
+    sums, counts = (own_mbps, viewers_mbps), (frames, dark, asking, base_only, viewer_frames, away)
+    return lengths[:count], rates[:count], sums, counts, short[:kept]

@@ -11,7 +11,6 @@ import msgspec
 import numpy as np
 
 from lanterncast.model.errors import UNJUDGEABLE, UserError
-from lanterncast.model.mesh import AccessPoint
 from lanterncast.model.mesh_file import load_mesh
 from lanterncast.model.plan import MAX_CYCLE_FRAMES
 from lanterncast.record.breach_mark import breach_seen_in
@@ -48,6 +47,7 @@ from lanterncast.tools.audit.spans import FOREVER, Span, covers, intersect, subt
 from lanterncast.tools.audit.spool import Service
 from lanterncast.tools.audit.starvation import find_starvations, pictures_aired
 from lanterncast.tools.audit.steadiness import Steadiness
+from lanterncast.tools.audit.stretches import Stretch, Stretches
 from lanterncast.tools.audit.video import Video
 from lanterncast.tools.audit.viewing import Viewed
 from lanterncast.tools.audit.weak_links import check_weak_links
@@ -180,15 +180,16 @@ class Audit:
             steady = self._clear_of(unsettled + self._lossy() + extent.lacking("lost"))
         steady = subtract(steady, extent.lacking("served"))
         self.tallies: list[quality.Tally] = []
-        self._waits: Counter[int | None] = Counter()
+        self._waits: Counter[int] = Counter()
         """How many raises waited for each number of frames, or for ever."""
-        near, self.crowd = near_failures(self.history), Crowd(self.counted)
+        self.stretches = Stretches(history, self.service, self.worth, self.playout, self.counted)
+        near, self.crowd = np.array(near_failures(history), np.int64).reshape(-1, 2), Crowd(self.counted)
         steadiness = Steadiness(self.history, self.commits, self.running, steady, self.counted)
-        for point, stretches in enumerate(map(self.stretches_of, range(len(mesh.access_points)))):
-            steadiness.check(point, switches := quality.unasked_switches(stretches), findings)
-            self.tallies.append(quality.Tally.of(mesh, stretches, switches, near))
-            self.crowd.add(stretches)
-            self._waits.update(quality.raise_waits(stretches))
+        for point, table in enumerate(map(self.stretches.table_of, range(len(mesh.access_points)))):
+            steadiness.check(point, switches := quality.unasked_switches(table).tolist(), findings)
+            self.tallies.append(quality.Tally.of(mesh, self.stretches, table, switches, near))
+            self.crowd.add(table)
+            self._waits.update(quality.raise_waits(table).tolist())
         guarantees = Guarantees(self.history, self.stretches_of, orders_last=extent.info.version >= 4)
         quiet = subtract(self._quiet(servers), self._maintenance.no_disks)
         shortfalls = Shortfalls(self.history, self.commits, self.running, quiet, findings)
@@ -220,27 +221,8 @@ class Audit:
                 chapters.add(last)
             keep_report(directory, self.report)
 
-    def stretches_of(self, point: int) -> list[quality.Stretch]:
-        """While an access point is not in the mesh, it is unreachable and has no viewers."""
-        stays, found = self.history.housing.stays[point], []
-        if [stay[:2] for stay in stays] == [(0, FOREVER)]:
-            return self._stretches_at(point, stays[0][2], self.counted)
-        if self.counted[0] == self.counted[1]:
-            return self._stretches_at(point, self.mesh.access_points[point], self.counted)
-        for start, end, at in stays:
-            for span in intersect([(start, end)], [self.counted]):
-                found += self._stretches_at(point, at, span)
-        for span in subtract([self.counted], union(stay[:2] for stay in stays)):
-            absent = self._stretches_at(point, self.mesh.access_points[point], span)
-            found += (stretch._replace(reachable=False, viewers=(), is_absent=True) for stretch in absent)
-        return sorted(found, key=lambda stretch: stretch[:2])
-
-    def _stretches_at(self, point: int, at: AccessPoint, span: Span) -> list[quality.Stretch]:
-        worth = self.worth
-        if self.playout:
-            frames = self.playout.reaches_viewers(at.relay, np.array([frame for frame, _ in worth])).tolist()
-            worth = [(frame, each) for frame, (_, each) in zip(frames, worth, strict=True)]
-        return quality.stretches_of(point, self.history, self.service, worth, span, at)
+    def stretches_of(self, point: int) -> list[Stretch]:
+        return self.stretches.of(point)
 
     def _check_outages(self, clause: Clause, spans: dict[int, list[Span]]) -> int:
         extent, history, running, commits = self._extent, self.history, self.running, self.commits
@@ -347,7 +329,7 @@ class Audit:
         worst = _lowest(rates)
         total_mbps, viewer_frames = np.sum([(0, 0), *(tally.viewer_totals for tally in tallies)], 0)
         raises = self._waits.total()
-        granted = {wait: count for wait, count in self._waits.items() if wait is not None} or {0: 1}
+        granted = {wait: count for wait, count in self._waits.items() if wait != quality.NEVER} or {0: 1}
         p99_frames = np.percentile(list(granted), 99, weights=list(granted.values()), method="inverted_cdf")
         outages = [
             b - a
@@ -421,7 +403,7 @@ class Audit:
             delay_ms_max=None if self._delay_frames is None else self._delay_frames * mesh.radio.frame_ms,
             raises=raises,
             ask_to_service_p99_s=round(float(p99_frames) * frame_s, 3),
-            asks_unmet_share=round(1 - (raises - self._waits[None]) / raises, 4) if raises else 0.0,
+            asks_unmet_share=round(1 - (raises - self._waits[quality.NEVER]) / raises, 4) if raises else 0.0,
             unasked_switches_per_min_max=max((tally.most_switches for tally in tallies), default=0),
             control_share=round(self.commits.control_share, 4),
             real_time_factor=self._pacing.real_time_factor,

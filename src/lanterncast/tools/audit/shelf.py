@@ -1,9 +1,10 @@
-"""A list of rows of numbers that only grows, and is on disk but for its end."""
+"""Lists that grow with a show, and so are kept on disk."""
 
 import os
 import struct
 import tempfile
 import weakref
+import zlib
 from bisect import bisect_left
 from collections.abc import Iterator
 from contextlib import suppress
@@ -57,6 +58,36 @@ class RowShelf(Generic[Row]):
             weakref.finalize(self, self._file.close)
         if os.pwrite(self._file.fileno(), self._held, self._stored * self._row.size) == len(self._held):
             self._stored, self._held = len(self), bytearray()
+
+
+class BlobShelf:
+    """Holds pieces of bytes, compressed and on disk. What a full disk does not take stays in memory."""
+
+    def __init__(self) -> None:
+        self._file: IO[bytes] | None = None
+        self._end, self._held = 0, dict[int, bytes]()
+
+    def add(self, blob: bytes) -> tuple[int, int]:
+        """Returns its place, which is a start and an end."""
+        start, packed = self._end, zlib.compress(blob, 1)
+        self._end, self._held[start] = start + len(packed), packed
+        with suppress(OSError):
+            if self._file is None and start:
+                self._file = tempfile.TemporaryFile(buffering=0)  # noqa: SIM115
+                weakref.finalize(self, self._file.close)
+            if self._file and os.pwrite(self._file.fileno(), packed, start) == len(packed):
+                del self._held[start]
+        return start, self._end
+
+    def get(self, place: tuple[int, int]) -> bytes:
+        start, end = place
+        if start in self._held or not self._file:
+            return zlib.decompress(self._held[start])
+        return zlib.decompress(os.pread(self._file.fileno(), end - start, start))
+
+    def cut_back(self, end: int) -> None:
+        """Forgets the pieces from there on."""
+        self._end, self._held = end, {start: held for start, held in self._held.items() if start < end}
 
 
 Running = RowShelf[tuple[int, int]]

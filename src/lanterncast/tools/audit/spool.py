@@ -6,6 +6,7 @@ import weakref
 from array import array
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
+from itertools import pairwise
 from typing import IO, Any, Generic, TypeVar
 
 import numpy as np
@@ -32,29 +33,42 @@ class Spool(Generic[Row]):
         before = len(held)
         for row in rows:
             held.extend(row)
-        self._added += len(held) - before
+        self._note_added(len(held) - before)
+
+    def add_table(self, table: NDArray[np.int64]) -> None:
+        """Each line is a key and then a row."""
+        keys = np.sort(table[:, 0], kind="stable")
+        if len(keys) and not 0 <= keys[0] <= keys[-1] < len(self._held):
+            raise ValueError("a key is out of range")
+        rows = table[np.argsort(table[:, 0], kind="stable"), 1:].astype(np.intc)
+        edges = [0, *(np.flatnonzero(keys[1:] != keys[:-1]) + 1).tolist(), len(keys)] if len(keys) else []
+        for first, end in pairwise(edges):
+            self._held[keys[first]].frombytes(rows[first:end].tobytes())
+        self._note_added(rows.size)
+
+    def _note_added(self, numbers: int) -> None:
+        self._added += numbers
         if self._added > HELD_NUMBERS:
             self._added = 0
             with suppress(OSError):
                 self._spill()
 
-    def add_table(self, table: NDArray[np.int64]) -> None:
-        """Each line is a key and then a row."""
-        table = table[np.argsort(table[:, 0], kind="stable")]
-        if len(table) and not 0 <= table[0, 0] <= table[-1, 0] < len(self._held):
-            raise ValueError("a key is out of range")
-        for part in np.split(table, np.flatnonzero(np.diff(table[:, 0])) + 1) if len(table) else ():
-            self.add(int(part[0, 0]), [array("i", part[:, 1:].astype(np.intc).tobytes())])
-
     def __getitem__(self, key: int) -> list[Row]:
         """In the order in which they were added."""
+        rows: Iterator[Any] = struct.iter_unpack(f"{self._width}i", self._bytes(key))
+        return list(rows)
+
+    def table(self, key: int) -> NDArray[np.int64]:
+        """Returns the same as an array."""
+        return np.frombuffer(self._bytes(key), np.intc).reshape(-1, self._width).astype(np.int64)
+
+    def _bytes(self, key: int) -> bytes:
         pieces, (offset, size) = [self._held[key].tobytes()], self._newest[key]
         while size and self._file:
             self._file.seek(offset)
             pieces.append((piece := self._file.read(size))[_LINK.size :])
             offset, size = _LINK.unpack_from(piece)
-        rows: Iterator[Any] = struct.iter_unpack(f"{self._width}i", b"".join(reversed(pieces)))
-        return list(rows)
+        return b"".join(reversed(pieces))
 
     def __iter__(self) -> Iterator[list[Row]]:
         return map(self.__getitem__, range(len(self._held)))

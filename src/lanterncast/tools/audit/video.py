@@ -11,9 +11,9 @@ from lanterncast.tools.audit.events import frame_of
 from lanterncast.tools.audit.extent import Extent
 from lanterncast.tools.audit.history import History
 from lanterncast.tools.audit.pictures import Footage
-from lanterncast.tools.audit.quality import Stretch
 from lanterncast.tools.audit.report import SourceOutage
 from lanterncast.tools.audit.spans import Span, intersect, lasting, subtract, union
+from lanterncast.tools.audit.stretches import Stretch
 
 LEAST_S = 1.0
 """A mean needs a keyframe's whole period. Over less it says only which pictures fell in it."""

@@ -21,9 +21,10 @@ from lanterncast.model.score import is_across
 from lanterncast.record.blame import LEAD_S, NOBODY
 from lanterncast.tools.audit import Audit
 from lanterncast.tools.audit.ladders import Worth
-from lanterncast.tools.audit.quality import Stretch, rate_mbps
+from lanterncast.tools.audit.quality import rate_mbps
 from lanterncast.tools.audit.repairs import blame_of
 from lanterncast.tools.audit.spans import intersect, lasting, union, value_at
+from lanterncast.tools.audit.stretches import Stretch
 from lanterncast.tools.web.report.epochs import Epochs
 from lanterncast.tools.web.report.map import tree_order
 from lanterncast.tools.web.report.page import counted

@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 from lanterncast.model.errors import UserError
 from lanterncast.tools.audit import Audit, Report
 from lanterncast.tools.audit.audience import Crowd
-from lanterncast.tools.audit.quality import Stretch
+from lanterncast.tools.audit.stretches import Stretch
 
 STEPS_S = (1, 5, 10, 30, 60, 300, 600, 1800, 3600, 21_600, 86_400)
 MOST_PERIODS = 240
@@ -84,7 +84,7 @@ class Run:
         """By period, for each access point that had a viewer."""
         for point, site in enumerate(audit.mesh.access_points):
             stretches = audit.stretches_of(point)[1:]
-            dark.add([stretch for stretch in stretches if stretch.is_dark])
+            dark.add(audit.stretches.table_of(point)[1:][[stretch.is_dark for stretch in stretches]])
             relay = audit.mesh.relays[audit.history.housing.relay_of(point, audit.counted[1] - 1)].id
             self.places[site.id], hours = _sum_up(relay, stretches, self.top, edges, frame_s)
             if hours.any():

@@ -241,6 +241,16 @@ def test_a_link_that_bursts_block_counts_as_cut(wired, burst_ms, counts):
     assert wired.audit().breach_counts == counts
 
 
+@pytest.mark.parametrize(("mbps", "verdict"), [(2, "broken"), (1.3, "not judged")])
+def test_an_unmet_guarantee_is_a_breach_if_the_link_surely_has_room(tmp_path, mbps, verdict):
+    wired = Wired(tmp_path / "record", mbps)
+    wired.commits = [(0, revised(PLAN, 1, r2={"backhaul": ((3, 1),)}))]
+    wired.across = [row for row in wired.across if row.layer < 2]
+    wired.served = [(frame, relay, 1 if relay == 3 else layers) for frame, relay, layers in wired.served]
+    wired.do(200, "guarantee", ap="ap3", least_mbps=1.2)
+    assert wired.audit().verdicts == dict.fromkeys((1, 2, 3, 4, -1), "kept") | {0: verdict}
+
+
 def test_a_record_that_has_lost_the_table_is_not_judged(wired):
     record = wired.write()
     (record / "whole/air-1.json").write_text(json.dumps({"backhaul/0": {"frame": END - 1}}))

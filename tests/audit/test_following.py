@@ -191,6 +191,14 @@ def test_what_the_cap_took_before_it_was_checked_is_not_claimed(tmp_path, short_
     assert report.collisions == 2 and report.breach_counts["served-unheard-video"] == 1
 
 
+def test_no_chapter_stands_for_air_that_is_all_still_on_record(tmp_path, monkeypatch):
+    monkeypatch.setattr(run, "WORTH_KEEPING", 1)
+    examine(spoilt(tmp_path, 3000, cap_bytes=80_000).write()).keep()
+    assert written.trimmed_before(tmp_path) and any(tmp_path.glob("whole/audit-checked-*"))
+    (tmp_path / "events.jsonl").write_text(json.dumps({"frame": 2600, "do": "kill", "relays": ["r1"]}) + "\n")
+    assert "sent-unheard-video" in examine(tmp_path).report.breach_counts
+
+
 def test_a_damaged_chapter_counts_for_nothing(tmp_path, short_memory):
     show = spoilt(tmp_path, 6000, cap_bytes=160_000)
     show.write(show.follow)

@@ -348,10 +348,11 @@ class Blame:
     def _gravity(self, moment: _Moment) -> int:
         """Gravest is a failure with live relays below it."""
         if moment.weight is None:
-            below = (
-                r for r, failures in self._broken(moment, False).items() if failures[0] >= moment.failure
+            broken, down = self._broken(moment, False), moment.faults.relays
+            has_hit = any(
+                failures[0] >= moment.failure and relay not in down for relay, failures in broken.items()
             )
-            moment.weight = moment.gravity + any(relay not in moment.faults.relays for relay in below)
+            moment.weight = moment.gravity + has_hit
         return moment.weight
 
     def _last_straws(self, moment: _Moment, layer: int) -> dict[int, int]:

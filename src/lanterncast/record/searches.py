@@ -34,10 +34,11 @@ class City:
             for other, ends in links
         ]
         self.sender, self.hearer, self._link, self.is_across = (
-            np.array(edges, np.int32).reshape(-1, 4).T.copy()
+            np.array(edges, np.intp).reshape(-1, 4).T.copy()
         )
         self._starts = np.searchsorted(self.sender, range(size + 1))
-        self._gateways = np.array(mesh.gateways, np.int32)
+        self._gateways = np.array(mesh.gateways, np.intp)
+        self._heads = np.append(self.hearer, self._gateways).astype(np.int32)
         # One more node leads to the gateways, and any edge that is out leads back to it.
         starts = np.append(self._starts, count := len(edges) + len(mesh.gateways)).astype(np.int32)
         self._graph = sparse.csr_array(
@@ -54,11 +55,11 @@ class City:
         """
         size, own = len(self.mesh.relays), np.full(len(self.mesh.relays), UNSET, np.int32)
         own[list(relays)] = list(relays.values())
-        widths = np.minimum(links[self._link], own[self.hearer])
+        widths = np.minimum(links[self._link], own[self.hearer]) if relays else links[self._link]
         feeds = np.minimum([unfed.get(gateway, UNSET) for gateway in self.mesh.gateways], own[self._gateways])
         carries = np.ones(len(widths), np.bool_) if carries is None else carries
         is_sound = np.append(carries & (widths == UNSET), feeds == UNSET)
-        self._graph.indices[:] = np.where(is_sound, np.append(self.hearer, self._gateways), size)
+        self._graph.indices[:] = np.where(is_sound, self._heads, np.int32(size))
         is_hurt = np.ones(size + 1, np.bool_)
         is_hurt[breadth_first_order(self._graph, size, return_predecessors=False)] = False
         leads_in = carries & is_hurt[self.hearer]
@@ -99,32 +100,30 @@ class PlanInCity:
 
     def broken(self, unfed: Failures, relays: Failures, links: Values) -> dict[int, tuple[int, ...]]:
         """For each relay with any on its path down the tree, those failures, the latest first."""
-        order, uplink, children = self._tree
+        order, ends, uplink = self._tree
         feeds = np.append(links, UNSET)[uplink]
         feeds[feeds == UNSET] = NOBODY
         feeds[list(unfed)] = [unfed[relay] if uplink[relay] < 0 else feeds[relay] for relay in unfed]
         is_hit = feeds != NOBODY
         is_hit[list(relays)] = True
-        found, failure_into = dict[int, tuple[int, ...]](), feeds.data
-        for top in order[is_hit[order]].tolist():
-            todo = [] if top in found else [(top, tuple[int, ...]())]
-            for relay, above in todo:
-                if (own := relays.get(relay, NOBODY)) != NOBODY or failure_into[relay] != NOBODY:
-                    above = tuple(sorted({own, failure_into[relay], *above} - {NOBODY}, reverse=True))
-                if above:
-                    found[relay] = above
-                    todo += ((child, above) for child in children[relay])
+        found: dict[int, tuple[int, ...]] = {}
+        for at in np.flatnonzero(is_hit[order]).tolist():
+            relay = int(order[at])
+            if failures := {relays.get(relay, NOBODY), int(feeds[relay]), *found.get(relay, ())} - {NOBODY}:
+                found |= dict.fromkeys(order[at : ends[at]].tolist(), tuple(sorted(failures, reverse=True)))
         return found
 
     @cached_property
-    def _tree(self) -> tuple[NDArray[np.int64], NDArray[np.int64], list[list[int]]]:
-        """The relays that it joins to a gateway, parents first; each one's link; and its children."""
-        mesh, numbers, order = self._city.mesh, self._city.numbers, list(self._city.mesh.gateways)
-        children = [
-            [child for child in own if not mesh.relays[child].gateway] for own in children_of(self._plan)
-        ]
-        for relay in order:
-            order += children[relay]
+    def _tree(self) -> tuple[NDArray[np.int64], list[int], NDArray[np.int64]]:
+        """The relays that it joins to a gateway, depth first; where each branch ends; and the links."""
+        mesh, numbers, children = self._city.mesh, self._city.numbers, children_of(self._plan)
+        order, todo, sizes = list[int](), list(mesh.gateways), [1] * len(mesh.relays)
+        while todo:
+            order.append(relay := todo.pop())
+            children[relay] = [child for child in children[relay] if not mesh.relays[child].gateway]
+            todo += children[relay]
+        for relay in reversed(order):
+            sizes[relay] += sum([sizes[child] for child in children[relay]])
         uplink = np.array([numbers.get(ends, -1) if ends else -1 for ends in uplinks(mesh, self._plan)])
         uplink[list(mesh.gateways)] = -1
-        return np.array(order, np.int64), uplink, children
+        return np.array(order, np.int64), [at + sizes[relay] for at, relay in enumerate(order)], uplink

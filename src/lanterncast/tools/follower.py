@@ -23,7 +23,7 @@ from lanterncast.protocol.net.processes import die_with_parent, name_process
 LEAST_BYTES = 2_000_000
 """Of transmissions. A smaller record takes less time to audit than a follower takes to start."""
 ROUND_S = 0.5
-READING_SHARE = 0.2
+READING_SHARE = 0.1
 """At most so much of the time goes into reading the logs again, which takes longer as a show goes on."""
 PATIENCE_S, LEAST_CPU_SHARE = 3.0, 0.1
 MOST_PAUSE_S = 60

@@ -81,15 +81,15 @@ class BackhaulCheck:
         return np.stack([sent.frame[rows] + 1 + delays[ways], rows], axis=1)[is_open]
 
     def _ratings(self, evidence: Evidence, frame: int) -> tuple[NDArray[np.float64], Ints]:
-        """Returns each way's Mbps and its delay in frames. Where either is in doubt, it gives the better."""
+        """Returns each way's Mbps and its delay in frames. Where events are lost, no throttle counts."""
         events, frame_ms = evidence.events, self._mesh.radio.frame_ms
         is_known = not covers(evidence.extent.lacking("events.jsonl"), frame)
         throttled, mbps, delays = held_at(events.states, frame).throttled if is_known else {}, [], []
         rated = events.growth.ratings_in(frame)
         for a, b in self.ways.ends:
-            ratings = rated[name := backhaul_link(a, b)]
-            mbps.append(min(max(each.mbps for each in ratings), throttled.get(name, np.inf)))
-            delays.append(min(each.delay_frames(frame_ms) for each in ratings))
+            rating = rated[name := backhaul_link(a, b)]
+            mbps.append(min(rating.mbps, throttled.get(name, np.inf)))
+            delays.append(rating.delay_frames(frame_ms))
         return np.array(mbps, np.float64), np.array(delays, np.int64)
 
 

@@ -64,7 +64,11 @@ class Evidence:
         for epoch in (epoch for epoch in events.growth.lacking if epoch in commits):
             findings.doubt((*PROMISES_PROPER, 0), f"the record lacks meshes/{epoch}.json")
         self.footage = Footage(
-            extent.tables["pictures"], mesh, findings, extent.delay_frames, earlier.footage if earlier else None
+            extent.tables["pictures"],
+            mesh,
+            findings,
+            extent.delay_frames,
+            earlier.footage if earlier else None,
         )
         self.unrecorded = Unrecorded(extent, events, self.footage)
         served = extent.tables["served"]

@@ -137,9 +137,9 @@ class Growth:
         later = (each for _, rated in reversed(self._rated) for each in rated)
         return _with(self._mesh.backhaul, (*later, *held_at(self._rated, frame)))
 
-    def ratings_in(self, frame: int) -> dict[Link, list[Backhaul]]:
+    def ratings_in(self, frame: int) -> dict[Link, Backhaul]:
         """A link that an `apply` changes has its new rating from that event's frame on."""
-        return {each.name: [each] for each in self.backhaul_in(frame)}
+        return {each.name: each for each in self.backhaul_in(frame)}
 
     def birth_frame(self, relay: int) -> int:
         return next((stage.frame for stage in self.stages if relay < stage.size.relays), FOREVER)

@@ -102,6 +102,8 @@ class Replay:
             if end <= until:
                 self._move_to(end)
                 self._end_pass()
+        if until == FOREVER:
+            self._catch_up(until)
 
     def chapter(self, *, with_plans: bool = False) -> Chapter:
         """Hands over all that it has found since the last."""
@@ -130,8 +132,7 @@ class Replay:
 
     def _begin_pass(self, start: int) -> None:
         evidence = self._evidence
-        if self.position < self._chapter_start <= start:
-            self.chapter()
+        self._catch_up(start)
         hearing, self.position = Hearing(evidence, start, self._findings), start
         if evidence.playout:
             self._pass = start, hearing, Viewing(evidence, hearing, start)
@@ -140,11 +141,16 @@ class Replay:
             self._pass = start, hearing, Decoding(evidence.footage, hearing, evidence.claims, counted, start)
 
     def _move_to(self, frame: int) -> None:
-        before, self.position = self.position, frame
-        if before < self._chapter_start == frame:
-            self.chapter()  # The last has all this already.
-        elif frame > self._chapter_start:
-            self.spans = union([*self.spans, (max(before, self._chapter_start), frame)])
+        self._catch_up(frame)
+        if frame > self._chapter_start:
+            self.spans = union([*self.spans, (self.position, frame)])
+        self.position = frame
+
+    def _catch_up(self, frame: int) -> None:
+        """If this frame is where the chapters end, or later, it drops what it has found a second time."""
+        if self.position < self._chapter_start <= frame:
+            self.position = self._chapter_start
+            self.chapter()
 
     def _end_pass(self) -> None:
         assert self._pass

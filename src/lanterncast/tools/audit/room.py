@@ -68,7 +68,7 @@ class Room:
             return link(sender, hearer)
         name, history = backhaul_link(sender, hearer), self._history
         loss, most = self._loss_on(name, sender), history.usable_loss if layers > 1 else WEAK_LOSS
-        mbps = min(self._throttled.get(name, math.inf), *(each.mbps for each in self._ratings[name]))
+        mbps = min(self._throttled.get(name, math.inf), self._ratings[name].mbps)
         is_thin = mbps < USABLE_BASES * self._mesh.layers[0].mbps
         if (
             loss > most

@@ -43,7 +43,7 @@ from lanterncast.tools.audit.schedule import rows_of
 from lanterncast.tools.audit.service import Leeway, verified_service
 from lanterncast.tools.audit.shortfalls import Shortfalls
 from lanterncast.tools.audit.snapshot import may_be_growing, snapshot
-from lanterncast.tools.audit.spans import FOREVER, Span, covers, intersect, subtract, union, value_at
+from lanterncast.tools.audit.spans import FOREVER, Span, covers, intersect, subtract, touches, union, value_at
 from lanterncast.tools.audit.spool import Service
 from lanterncast.tools.audit.starvation import find_starvations, pictures_aired
 from lanterncast.tools.audit.steadiness import Steadiness
@@ -101,6 +101,8 @@ def chapters_needed(directory: Path, *, spare: bool = False) -> Chapters:
         return Chapters(directory, 0)
     until = trimmed + load_mesh(directory / "mesh.json", recorded=True).radio.frames(WARM_UP_S)
     chapters = Chapters(directory, until)
+    if not touches(chapters.spans, (0, trimmed)):
+        return Chapters(directory, 0)
     return Chapters(directory, chapters.end + 1) if spare else chapters
 
 

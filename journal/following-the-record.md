@@ -1,0 +1,34 @@
+# An audit that follows the record
+
+**The problem.** The audit began when a run ended. It took 47 s after a minute of 900 lossy relays and 194 s after one of 4,000, and `report` then did it all again. Under a size cap, only the last air was ever checked.
+
+## The options
+
+| Option | Why not, or why |
+|---|---|
+| Make every check a stream | Excuses, blame and figures look minutes ahead and behind. It meant rewriting all of them with the same strictness, for the cheaper part of the work. Not built. |
+| Audit overlapping pieces, and add up the reports | An outage without a majority can span any number of pieces, and the overlap doubles the cost of a one-minute run. Not built. |
+| Pickle the follower's state into the record | A record is somebody else's file, so it may hold only data. The state is also 300 MB at 4,000 relays. Not built. |
+| **Stream the air, and judge the rest at the end** | The air is what grows with the city and what the cap removes. What is left of it is small: when each relay could play each layer. |
+
+## How it works
+
+The check of the air used to need `History`, which needed a first reading of the air for bursts. Now it needs only the logs (`Evidence`). The two clauses that depend on who was reachable, late switches and late drains, set their rows aside to be judged later.
+
+Rows can come late, so any horizon is a guess. I did not try to prove a margin. Each round lists all that the air so far was checked against, and begins anew if the list has changed. The margin then decides only how often that happens. An `apply` that adds roofs always causes it.
+
+A comparison on swarm seeds found the one thing that the list lacked. A simulation writes its delay into `run.json` after the first save, and the events that had been read kept the old one. The verdict was right, and two figures were wrong. All of `run.json` now counts unless it is named as news.
+
+Under a cap, the findings and the plans go into the record in chapters. A new follower, or a later `audit`, plays the last 30 s of the chapters again to learn what relays held, and drops what it finds there. Frames that the cap forgets altogether are judged beforehand, and only their breaches are kept.
+
+The follower is told the folder and the end, and nothing else. A small process waits until there are 2 MB of transmissions, so short runs pay nothing for it.
+
+## Figures
+
+FIGURES
+
+## What is left
+
+- Reachability, blame and the figures are worked out at the end, so the last wait grows with the faults and the access points.
+- Each fault or change of loss stays in memory. So does its line in the report, if it made a link unusable.
+- A follower that falls behind the cap cannot judge what has gone. Holding the cap back would break the cap's promise, and holding the air back would break the viewers'.

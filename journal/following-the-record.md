@@ -19,7 +19,7 @@ Rows can come late, so any horizon is a guess. I did not try to prove a margin. 
 
 A comparison on swarm seeds found the one thing that the list lacked. A simulation writes its delay into `run.json` after the first save, and the events that had been read kept the old one. The verdict was right, and two figures were wrong. All of `run.json` now counts unless it is named as news.
 
-Under a cap, the findings and the plans go into the record in chapters. A new follower, or a later `audit`, plays the last 30 s of the chapters again to learn what relays held, and drops what it finds there. Frames that the cap forgets altogether are judged beforehand, and only their breaches are kept.
+Under a cap, the findings and the plans go into the record in chapters. A new follower plays the last 30 s of the chapters again to learn what relays held, and a later `audit` plays all the air that is left. At first both dropped what they found there, which [was wrong](bugs/bug-1280-chapters-stood-for-air-on-record.md). Frames that the cap forgets altogether are judged beforehand, and only their breaches are kept.
 
 The follower is told the folder and the end, and nothing else. A small process waits until there are 2 MB of transmissions, so short runs pay nothing for it.
 

@@ -191,6 +191,21 @@ def test_what_the_cap_took_before_it_was_checked_is_not_claimed(tmp_path, short_
     assert report.collisions == 2 and report.breach_counts["served-unheard-video"] == 1
 
 
+def test_air_that_a_chapter_covers_is_checked_again_while_it_is_on_record(tmp_path, short_memory):
+    """1280."""
+    show = Show(tmp_path, 6000, cap_bytes=160_000)
+    show.write(show.follow)
+    show.follower.finish().keep()
+    frame = written.trimmed_before(tmp_path) + 410
+    assert examine(tmp_path).report.all_kept and frame > 2000
+    rows = {"sent": (frame, 0, 1, 1 + frame // 500, 1, frame - 9, -1, 540, 0), "lost": (frame + 20, 2, 3, 2)}
+    for name, row in rows.items():
+        table = written.TableWriter(tmp_path, name, "planted")
+        table.add([row])
+        table.close()
+    assert examine(tmp_path).report.breach_counts.keys() == SPOILT.keys()
+
+
 def test_no_chapter_stands_for_air_that_is_all_still_on_record(tmp_path, monkeypatch):
     monkeypatch.setattr(run, "WORTH_KEEPING", 1)
     examine(spoilt(tmp_path, 3000, cap_bytes=80_000).write()).keep()

@@ -12,7 +12,7 @@ from lanterncast.tools.audit.evidence import Evidence
 from lanterncast.tools.audit.report import Found
 from lanterncast.tools.audit.schedule import Suspects
 from lanterncast.tools.audit.shelf import Running
-from lanterncast.tools.audit.spans import FOREVER, Span, covers, intersect, union
+from lanterncast.tools.audit.spans import Span, covers, union
 from lanterncast.tools.audit.viewing import Viewed
 
 
@@ -25,7 +25,7 @@ class Aired:
     ) -> None:
         self._evidence, self.found, self.transmissions = evidence, Found(), 0
         self.suspects, self.blocks = Suspects.none(), defaultdict[Link, list[Span]](list)
-        self._ran, self._passes = Running(2), dict[int, tuple[Viewed, Watched]]()
+        self._ran, self._passes = Running(2), dict[tuple[int, int], tuple[Viewed, Watched]]()
         for chapter in chapters:
             try:
                 self._add(chapter)
@@ -39,10 +39,14 @@ class Aired:
             passes.append(((last.start, last.end), viewed))
             delays.append(last.delay_frames)
         passes += ((span, chains) for span, chains, _ in decoded)
-        self.chains = [chains for _, chains in passes]
-        remembered = [(evidence.extent.start, FOREVER)]
-        self.spans = [part for span, _ in passes for part in intersect([span], remembered)]
-        """In each, the air was followed without a break. They may overlap."""
+        forgotten = evidence.extent.start
+        passes = [
+            ((max(start, forgotten), end), chains)
+            for (start, end), chains in passes
+            if end > max(start, forgotten)
+        ]
+        self.spans, self.chains = [span for span, _ in passes], [chains for _, chains in passes]
+        """In each span the air was followed without a break, which gave its chains. They may overlap."""
         self.delay_frames = max((delay for delay in delays if delay is not None), default=None)
         """Encoder to relay, for the slowest picture served in the counted span."""
         seen = union(self.spans)
@@ -71,7 +75,7 @@ class Aired:
         for frame, had in chapter.unrecorded.items():
             self._evidence.unrecorded.note_had(frame, unpacked(had, 1)[:, 0])
         for watched in chapter.watched:
-            known = self._passes.get(watched.start)
+            known = self._passes.get(key := (watched.start, watched.resumed_at))
             viewed = known[0] if known else Viewed.empty(len(mesh.relays), len(mesh.layers))
             viewed.add(watched.played, watched.meals)
-            self._passes[watched.start] = viewed, watched
+            self._passes[key] = viewed, watched

@@ -44,6 +44,8 @@ class Watched(Struct):
 
     start: int
     end: int
+    resumed_at: int
+    """Where the chapters ended then. It tells two that began in one frame apart."""
     played: bytes = b""
     meals: bytes = b""
     last_played: bytes = b""

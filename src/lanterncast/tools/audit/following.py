@@ -97,7 +97,7 @@ class Following:
         """Returns None if the guess was wrong, so that the record must be read again."""
         if self._replay is None:
             self.beginnings += 1
-            return Replay(evidence)
+            return Replay(evidence, is_capping=not evidence.extent.finished)
         if self._guess == _assumed(evidence, self._replay):
             self._replay.take(evidence)
             return self._replay

@@ -8,6 +8,7 @@ from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
+from functools import partial
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -21,7 +22,7 @@ from lanterncast.tools.audit.collisions import CollisionCheck
 from lanterncast.tools.audit.decoding import Chains, Decoding
 from lanterncast.tools.audit.evidence import Evidence
 from lanterncast.tools.audit.hearing import Hearing
-from lanterncast.tools.audit.report import Findings
+from lanterncast.tools.audit.report import Findings, Found
 from lanterncast.tools.audit.schedule import ScheduleCheck, Suspects
 from lanterncast.tools.audit.spans import FOREVER, Span, union
 from lanterncast.tools.audit.tables import Rows, windows
@@ -46,21 +47,29 @@ class _Window(NamedTuple):
 
 
 class Replay:
-    """It goes on from the evidence's chapters, whose end it plays again to learn what relays held."""
+    """It goes on from the evidence's chapters, whose end it plays again to learn what relays held.
 
-    def __init__(self, evidence: Evidence) -> None:
+    What it finds there counts too, unless the chapters have something of that kind for those frames.
+    """
+
+    def __init__(self, evidence: Evidence, *, is_capping: bool = False) -> None:
+        """It plays all the air that is on record, unless a cap is still removing the oldest."""
         self._evidence, self._mesh = evidence, evidence.mesh
         self._findings, self._transmissions = Findings(self._mesh), 0
         self._schedule = ScheduleCheck(evidence, self._findings)
         self._collisions = CollisionCheck(evidence.events.growth.mesh_in(0), self._findings)
         self._bursts, self._backhaul = BurstCheck(self._mesh), BackhaulCheck(self._mesh)
-        self._chapter_start = evidence.chapters.end
-        self.position = max(self._chapter_start - self._mesh.radio.frames(WARM_UP_S), 0)
+        self._chapter_start = self._resumed_at = evidence.chapters.end
+        start = self._resumed_at - self._mesh.radio.frames(WARM_UP_S) if is_capping else 0
+        self.position = min(max(start, evidence.extent.trimmed_before), self._resumed_at)
         """The air has been played up to this frame."""
-        for step in (
-            step for chapter in evidence.chapters for step in chapter.running if step[0] < self.position
-        ):
-            self._schedule.running.append(step)
+        self._known: set[str] = set()
+        """The clauses, and the kinds of suspects, that the chapters have from there on."""
+        for chapter in evidence.chapters:
+            for step in (step for step in chapter.running if step[0] < self.position):
+                self._schedule.running.append(step)
+            if chapter.outline.end > self.position:
+                self._known.update(chapter.found.counts, filter(partial(getattr, chapter), Suspects._fields))
         self._pass: tuple[int, Hearing, Decoding | Viewing] | None = None
         """The first frame of the span of the air that it is in, and what follows that."""
         self._watched: list[Watched] = []
@@ -109,7 +118,7 @@ class Replay:
         """Hands over all that it has found since the last."""
         evidence, start, end = self._evidence, self._chapter_start, max(self.position, self._chapter_start)
         if self._pass and isinstance(viewing := self._pass[2], Viewing):
-            self._watched.append(viewing.watched(self.position))
+            self._watched.append(viewing.watched(self.position, self._resumed_at))
         epochs, running = evidence.commits.between(start, end) if with_plans else [], self._schedule.running
         first_frames = evidence.events.growth.first_frames(end)
         suspects, self._schedule.suspects = self._schedule.suspects, Suspects.none()
@@ -147,10 +156,16 @@ class Replay:
         self.position = frame
 
     def _catch_up(self, frame: int) -> None:
-        """If this frame is where the chapters end, or later, it drops what it has found a second time."""
+        """If this frame is where the chapters end, or later, it drops what they have already."""
         if self.position < self._chapter_start <= frame:
-            self.position = self._chapter_start
-            self.chapter()
+            self.position, self._transmissions, found = self._chapter_start, 0, self._findings.found()
+            self._findings.clear()
+            self._findings.take(
+                Found({k: n for k, n in found.counts.items() if k not in self._known}, found.examples)
+            )
+            lags, rises, drained = self._schedule.suspects
+            for table in (lags, rises) * ("lags" in self._known) + (drained,) * ("drained" in self._known):
+                del table[:]
 
     def _end_pass(self) -> None:
         assert self._pass
@@ -159,8 +174,8 @@ class Replay:
             self.decoded.append(
                 ((start, self.position), decoding.finish(self.position), decoding.delay_frames)
             )
-        elif self.position > self._chapter_start:
-            self._watched.append(decoding.watched(self.position))
+        else:
+            self._watched.append(decoding.watched(self.position, self._resumed_at))
 
     def _play(self, spans: list[Span], hearing: Hearing, decoding: Decoding | Viewing) -> Iterator[int]:
         """Gives the end of each window. One also ends wherever relays are killed, or the mesh changes."""

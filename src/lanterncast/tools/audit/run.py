@@ -262,7 +262,8 @@ class Audit:
     def _check_starvation(self, viewed: list[Viewed]) -> int | None:
         if not self.playout:
             return None
-        found = find_starvations(self.history, self._footage, self._unrecorded, viewed, self._checkable(0))
+        checkable = union(part for span in self._spans for part in self._checkable(span, 0))
+        found = find_starvations(self.history, self._footage, self._unrecorded, viewed, checkable)
         return self._check_outages(Clause.STARVATION, self._judged_from(0, found))
 
     def _judged_from(self, start: int, breaks: dict[int, list[Span]]) -> dict[int, list[Span]]:
@@ -289,16 +290,17 @@ class Audit:
     def _clear_of(self, troubled: list[Span], delay_frames: int = 0) -> list[Span]:
         return clear_of(self.mesh.radio, troubled, delay_frames)
 
-    def _checkable(self, short_s: float = LATE_S) -> list[Span]:
-        """Claims can be checked from the first keyframe whose packets were kept, until near the end."""
-        extent, footage, checkable = self._extent, self._footage, []
-        for start, end in self._spans:
-            first = footage.first_keyframe(start + 1, end) + footage.late_frames if start else 0
-            checkable.append((first, end - 1 - self.mesh.radio.frames(short_s)))
-        return subtract(union(checkable), extent.lacking("pictures"))
+    def _checkable(self, span: Span, short_s: float = LATE_S) -> list[Span]:
+        """Claims can be checked from the first keyframe whose packets were followed, until near the end."""
+        (start, end), footage = span, self._footage
+        first = footage.first_keyframe(start + 1, end) + footage.late_frames if start else 0
+        return subtract(
+            union([(first, end - 1 - self.mesh.radio.frames(short_s))]), self._extent.lacking("pictures")
+        )
 
     def _verify_service(self, chains: list[Chains | Viewed]) -> Service:
-        extent, footage, checkable = self._extent, self._footage, self._checkable()
+        extent, footage, each = self._extent, self._footage, list(map(self._checkable, self._spans))
+        checkable = union(chain(*each))
         leeway = Leeway.of(self.mesh.radio, footage, min(self.commits.cycle_frames, MAX_CYCLE_FRAMES))
         false_rows = list(self.playout.false_rows) if self.playout else []
         if self.playout and not self._extent.lacking("events.jsonl"):
@@ -316,8 +318,7 @@ class Audit:
             self.mesh,
             extent,
             self._claims,
-            chains,
-            checkable,
+            list(zip(chains, each, strict=True)),
             self._unrecorded,
             leeway,
             skipped,

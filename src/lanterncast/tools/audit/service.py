@@ -42,18 +42,18 @@ def verified_service(
     mesh: Mesh,
     extent: Extent,
     claims: Claims,
-    chains: Sequence[Chains | Viewed],
-    checkable: list[Span],
+    passes: Sequence[tuple[Chains | Viewed, list[Span]]],
     unrecorded: Unrecorded,
     leeway: Leeway,
     skipped: Mapping[int, list[Span]],
     findings: Findings,
 ) -> Service:
+    """Each pass over the air comes with the frames that it can speak for. A claim must satisfy them all."""
     service, overclaims = Service(len(mesh.relays), 2), []
     slack_frames, notice_frames, lasting_frames = leeway
     unsaid, without_losses = extent.lacking("served", "events.jsonl"), extent.lacking("lost")
     if extent.delay_frames:  # Only the rows say when pictures were due. Starvation is still judged.
-        checkable = subtract(checkable, extent.lacking("served"))
+        passes = [(found, subtract(checkable, extent.lacking("served"))) for found, checkable in passes]
     for relay, steps in enumerate(claims.steps):
         # A relay that is stopped before it could notice a break has not lied, though its claim is cut short.
         stopped = [(stop - notice_frames, stop) for stop in claims.stops[relay]]
@@ -62,16 +62,21 @@ def verified_service(
         levels = []
         for layers in range(1, len(mesh.layers) + 1):
             claimed = at_least(steps, layers)
-            own = [chain for found in chains for chain in found.of(relay, layers)]
-            decodable = union((chain.start, chain.end) for chain in own)
-            unsupported = subtract(intersect(claimed, checkable), decodable)
+            unsupported, unallowed = list[Span](), list[Span]()
+            for found, checkable in passes:
+                own = found.of(relay, layers)
+                if lacking := subtract(intersect(claimed, checkable), union((c.start, c.end) for c in own)):
+                    allowed = union((c.start - EARLY_FRAMES, c.end_at_latest + slack_frames) for c in own)
+                    unsupported, unallowed = (
+                        union(unsupported + lacking),
+                        union(unallowed + subtract(lacking, allowed)),
+                    )
             # A loss that is not on record may have made its last picture late.
             late = [(a, a + notice_frames) for a, _ in unsupported if covers(without_losses, a)]
             trusted = union(late + unrecorded.may_support(relay, unsupported, layers, lasting_frames))
             unsupported = subtract(unsupported, trusted)
             levels.append(subtract(claimed, union(unsupported + skipped.get(relay, []))))
-            allowed = union((c.start - EARLY_FRAMES, c.end_at_latest + slack_frames) for c in own)
-            false = subtract(unsupported, allowed)
+            false = subtract(unallowed, trusted)
             overclaims += [(start, end, relay, layers) for start, end in subtract(false, excused)]
             excused = union([*excused, *false])
         service.add(relay, stacked(levels))

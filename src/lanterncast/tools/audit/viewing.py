@@ -103,7 +103,7 @@ class Viewing:
         self._arrived[:, relays] = FOREVER
         self._cursors[relays, :_LAST_DUE] = [self._playout.life(relay, frame) for relay in relays.tolist()]
 
-    def watched(self, frame: int) -> Watched:
+    def watched(self, frame: int, resumed_at: int) -> Watched:
         """Hands over what it has found since it was last asked. The hearing is complete up to that frame."""
         self.advance(frame)
         ended, self._played, self._eaten = (bytes(self._played), bytes(self._eaten)), bytearray(), bytearray()
@@ -111,7 +111,9 @@ class Viewing:
         for name in ("_arrived", "_since", "_cursors", "_meals", "_played", "_eaten"):
             setattr(last, name, getattr(self, name).copy())
         last._close(self._everyone, frame)
-        return Watched(self._start, frame, *ended, bytes(last._played), bytes(last._eaten), last.delay_frames)
+        return Watched(
+            self._start, frame, resumed_at, *ended, bytes(last._played), bytes(last._eaten), last.delay_frames
+        )
 
     def _batches(self, start: int, end: int) -> Iterator[Pictures]:
         for part in self._footage.parts(start, end):

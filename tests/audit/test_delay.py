@@ -4,6 +4,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from lanterncast.tools.audit import examine, tables
+from lanterncast.tools.audit.stretches import Stretches
 from tests.audit.stage import WITH_SPARE_SLOT, Stage
 
 UNHEARD = {"served-unheard-video": 1}
@@ -136,8 +137,9 @@ def test_a_picture_is_rated_at_its_own_slots_when_it_is_played(stage):
     rows_of_r3(delayed(stage), (4, 2, 0)).play()
     audit = examine(stage.write())
     left = audit.worth[0][1]
-    audit.worth.append((500, thinner := left._replace(ladder=(1, 1, 0))))
-    assert [next(s.start for s in audit.stretches_of(p) if s.worth is thinner) for p in (1, 2)] == [750, 554]
+    worths = [*audit.worth, (500, thinner := left._replace(ladder=(1, 1, 0)))]
+    stretches = Stretches(audit.history, audit.service, worths, audit.playout, audit.counted)
+    assert [next(s.start for s in stretches.of(p) if s.worth is thinner) for p in (1, 2)] == [750, 554]
 
 
 class TestStarvation:

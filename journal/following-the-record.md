@@ -23,10 +23,6 @@ Under a cap, the findings and the plans go into the record in chapters. A new fo
 
 The follower is told the folder and the end, and nothing else. A small process waits until there are 2 MB of transmissions, so short runs pay nothing for it.
 
-## Figures
-
-FIGURES
-
 ## What is left
 
 - Reachability, blame and the figures are worked out at the end, so the last wait grows with the faults and the access points.

@@ -44,5 +44,3 @@ A search backward from each relay that lost a layer looked cheaper than blame's 
 **One rule changed.** A block on a link that loses over 60% throughout it no longer counts. It used to count if its run of losses touched a time when the link was weak. Such a link is unusable anyway, so this can only end an excuse sooner. The festival has 10 blocked links, and had 20.
 
 **The check.** 28 records gave the same `report.json` before and after: clean and real links, two rough nights, bursts, weak links, no majority, and 18 swarm seeds with orders and growth.
-
-SPEED

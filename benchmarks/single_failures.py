@@ -136,7 +136,7 @@ def main():
     parser.add_argument("--failures", type=int, default=200)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--settle", type=float, default=3, help="seconds from the warm-up to the failures")
-    parser.add_argument("--workers", type=int, default=os.cpu_count())
+    parser.add_argument("--workers", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--no-reserve", action="store_true", help="no standby senders: the controller alone")
     parser.add_argument("--each", action="store_true", help="also print a line for each failure")
     args = parser.parse_args()

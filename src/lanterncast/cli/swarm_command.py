@@ -39,7 +39,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--maintenance", action="store_true", help="also drain, guarantee and apply")
     parser.add_argument("--growth", action="store_true", help="also add roofs, links and gateways")
     parser.add_argument("--backhaul", action="store_true", help="also draw backhaul links, and their faults")
-    parser.add_argument("--workers", type=int, default=os.cpu_count() or 1, help="default: one for each core")
+    cores = len(os.sched_getaffinity(0))
+    parser.add_argument("--workers", type=int, default=cores, help="default: one for each core")
 
 
 def run(args: argparse.Namespace) -> int:

@@ -1,8 +1,7 @@
 """The audit's cost as it follows a long show: `python -m benchmarks.long_show [--hours H] [--relays N]`.
 
 One simulated minute of changing asks on lossy links is written again and again, far faster than real time and
-with all its transmissions. Each repeat of the launch is an outage, and the second minute has one collision,
-so the counts of breaches show whether the whole show was judged.
+with all its transmissions. The second minute has one collision, which the cap removes long before the end.
 """
 
 import argparse

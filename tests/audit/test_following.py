@@ -191,6 +191,28 @@ def test_what_the_cap_took_before_it_was_checked_is_not_claimed(tmp_path, short_
     assert report.collisions == 2 and report.breach_counts["served-unheard-video"] == 1
 
 
+def test_a_follower_that_the_cap_has_overtaken_gets_ahead_of_it_again(tmp_path, short_memory):
+    """1281. Between its reading and its playing, the cap always takes another file."""
+    show = spoilt(tmp_path, 7000, cap_bytes=10**9)
+
+    def trim():
+        path, name = min(written.written_files(tmp_path, "sent").items())
+        written.raise_mark(tmp_path, written.TRIMMED, name.last_frame + 1)
+        path.unlink()
+
+    def follow(frame):
+        if frame >= 6000:
+            show.follower.read()
+        if frame >= 5800:
+            trim()
+            show.follower.play()
+
+    show.write(follow)
+    assert show.follower.position > 6000
+    report = show.follower.finish().report
+    assert 0 < report.air_checked_from_frame < written.trimmed_before(tmp_path)
+
+
 def test_air_that_a_chapter_covers_is_checked_again_while_it_is_on_record(tmp_path, short_memory):
     """1280."""
     show = Show(tmp_path, 6000, cap_bytes=160_000)

@@ -80,7 +80,7 @@ class Commits:
         checks_rules: bool = True,
     ) -> None:
         self._folder, self._mesh, self.findings = extent.directory / "epochs", mesh, findings
-        self._place, self._chapters, self._checks_rules = Place(), chapters, checks_rules
+        self._place, self._checks_rules = Place(), checks_rules
         self.has_lost_plans = False
         """Whether a size cap has removed any that no chapter has."""
         self.plan = lru_cache(PLANS_KEPT)(self._load)
@@ -101,9 +101,9 @@ class Commits:
         self._turns: list[tuple[Turn, ...]] = []
         self._drains: list[tuple[int, frozenset[int]]] = [(0, frozenset())]
         """From each epoch on. Under a size cap the log says so, since the plans may go."""
-        self.read_on(extent, growth)
+        self.read_on(extent, growth, chapters)
 
-    def read_on(self, extent: Extent, growth: Growth) -> None:
+    def read_on(self, extent: Extent, growth: Growth, chapters: Chapters) -> None:
         """Takes what has been committed since. It is of no more use if it raises."""
         was, now = (
             [s[1:] for s in each.stages if s.epoch <= self.last_epoch] for each in (self._growth, growth)
@@ -116,6 +116,7 @@ class Commits:
             extent.plans_from,
             extent.start,
         )
+        self._chapters = chapters
         if self._unreadable:  # They may have been written since.
             self._unreadable.clear()
             self.plan.cache_clear()

@@ -86,7 +86,7 @@ class Evidence:
         events = events or Events(extent, self.mesh, first_frames)
         if earlier and earlier.findings.frames == frames:
             with suppress(Outdated):
-                earlier.commits.read_on(extent, events.growth)
+                earlier.commits.read_on(extent, events.growth, self.chapters)
                 commits = earlier.commits
         if commits is None:
             findings = Findings(self.mesh, frames)

@@ -21,7 +21,7 @@ from lanterncast.tools.audit.evidence import Evidence
 from lanterncast.tools.audit.replay import Replay
 from lanterncast.tools.audit.report import Clause, Found
 from lanterncast.tools.audit.run import Audit, chapters_needed, finish
-from lanterncast.tools.audit.spans import intersect
+from lanterncast.tools.audit.spans import intersect, subtract, union
 from lanterncast.tools.audit.unrecorded import NOTICE_S
 
 AHEAD_S = 0.5
@@ -62,7 +62,11 @@ class Following:
     def play(self) -> None:
         """Checks the air as far as what has been read allows."""
         evidence = self._evidence
-        if not evidence or evidence.extent.finished or evidence.extent.info.first_frame is None:
+        if (
+            not (evidence and self._chapters)
+            or evidence.extent.finished
+            or evidence.extent.info.first_frame is None
+        ):
             return
         if not evidence.playout or (until := _safe_until(evidence)) <= self.position:
             return
@@ -98,14 +102,16 @@ class Following:
         if self._replay is None:
             self.beginnings += 1
             return Replay(evidence, is_capping=not evidence.extent.finished)
-        if self._guess == _assumed(evidence, self._replay):
+        extent, played = evidence.extent, union([*evidence.chapters.spans, *self._replay.spans])
+        has_skipped = extent.finished and subtract(intersect(extent.air, [(0, self.position)]), played)
+        if not has_skipped and self._guess == _assumed(evidence, self._replay):
             self._replay.take(evidence)
             return self._replay
         self._begin_anew()
         return None
 
     def _begin_anew(self) -> None:
-        self._replay = self._chapters = self._evidence = None
+        self._replay = self._chapters = self._marks = None
 
     def _keep(self, evidence: Evidence, replay: Replay) -> None:
         extent, chapters, radio = evidence.extent, evidence.chapters, evidence.mesh.radio

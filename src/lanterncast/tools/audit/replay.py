@@ -31,6 +31,8 @@ from lanterncast.tools.audit.window import ON_AIR, Losses, Sent, in_order, with_
 
 WARM_UP_S = 30
 """It is more than a packet is followed for, a keyframe and the longest delay together."""
+HEAD_START = 16
+"""It leaves one part in so many of the air to a cap, which would remove that before it was read."""
 
 Progress = Callable[[float], None]
 """Told the share of the air's record that has been checked."""
@@ -60,8 +62,11 @@ class Replay:
         self._collisions = CollisionCheck(evidence.events.growth.mesh_in(0), self._findings)
         self._bursts, self._backhaul = BurstCheck(self._mesh), BackhaulCheck(self._mesh)
         self._chapter_start = self._resumed_at = evidence.chapters.end
-        start = self._resumed_at - self._mesh.radio.frames(WARM_UP_S) if is_capping else 0
-        self.position = min(max(start, evidence.extent.trimmed_before), self._resumed_at)
+        oldest, newest = evidence.extent.trimmed_before, evidence.extent.sent_end
+        self.position = min(oldest, self._resumed_at)
+        if is_capping and oldest:
+            lead = oldest + (newest - oldest) // HEAD_START
+            self.position = max(self._resumed_at - self._mesh.radio.frames(WARM_UP_S), lead)
         """The air has been played up to this frame."""
         self._known: set[str] = set()
         """The clauses, and the kinds of suspects, that the chapters have from there on."""

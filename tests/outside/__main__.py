@@ -11,6 +11,7 @@ from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 
+from .backhaul import with_backhaul
 from .commands import check_commands
 from .crowd import draw_crowd
 from .disasters import DISASTERS, ODDITIES, TAKEOVERS
@@ -87,6 +88,7 @@ def _arguments():
     )
     parser.add_argument("--maintenance", action="store_true", help="also drain and undrain relays")
     parser.add_argument("--growth", action="store_true", help="also add roofs, links and gateways")
+    parser.add_argument("--backhaul", action="store_true", help="also draw backhaul links, and their faults")
     parser.add_argument("--simulate", action="store_true", help="on the virtual clock: no viewers or signals")
     parser.add_argument("--encoding", choices=("live", "replay"), help="passed on to run")
     parser.add_argument("--real-time", action="store_true", help="fail a trial that ran slower than that")
@@ -113,6 +115,8 @@ def _try_city(folder, seed, args):
     mesh, schedule = draw_trial(seed, args.relays, args.seconds, args.episodes, args.controllers)
     if args.one_way:
         mesh, schedule = made_one_way(seed, mesh, schedule)
+    if args.backhaul:
+        mesh, schedule = with_backhaul(seed, mesh, schedule)
     if args.maintenance:
         schedule = with_maintenance(seed, mesh, schedule)
     if args.growth:

@@ -41,7 +41,8 @@ def far_from_lone_failures(record: Record, world: World) -> Iterator[tuple[int, 
         {commit["epoch"]: commit["frame"] for commit in record.commits},
     )
     for event in world.faults:
-        frame, things = event["frame"], [*event.get("relays", ()), *(event.get("links") or ())]
+        frame = event["frame"]
+        things = [thing for key in ("relays", "links", "backhaul") for thing in event.get(key) or ()]
         if event["do"] not in ("kill", "pause", "cut") or len(things) != 1 or event.get("head_end"):
             continue
         around = slice(
@@ -63,21 +64,19 @@ def far_from_lone_failures(record: Record, world: World) -> Iterator[tuple[int, 
             world.majority[around].all()
             and world.head_end_live[around].all()
             and not world.loss[:, around].any()
+            and not world.throttled[:, around].any()
         ):
             yield frame, _far(record, world, frame, [record.plans[epoch] for epoch in epochs])
 
 
 def _far(record, world, frame, plans):
-    tree = np.zeros(len(record.links), bool)
-    for name, row in plans[0]["relays"].items():
-        if row["parent"] is not None:
-            tree[record.link_number[record.index[name], record.index[row["parent"]]]] = True
+    tree = record.tree(plans[0])
     before, after = (
         record.flood(world.live[:, at], tree & world.usable[:, at], cabled=record.is_gateway[:, at])
         for at in (frame - 1, frame)
     )
     hit = (before & ~after) | world.struck[:, frame] & world.live[:, frame - 1]
-    district = hit | (record.link_number[hit] >= 0).any(0)
+    district = hit | ((record.link_number[hit] >= 0) | (record.backhaul_number[hit] >= 0)).any(0)
     for plan in (plan for plan in plans[1:] if record.layers_sent(plan).max() > 1):  # A rescue is no repair.
         district |= _paths(record, plan)[hit].any(0) & (
             record.layers_sent(plan) > record.layers_sent(plans[0])

@@ -1,4 +1,4 @@
-"""What each relay heard, and so what it could send and decode, from the air's tables alone."""
+"""What each relay heard, and so what it could send and decode, from the tables of transmissions alone."""
 
 from collections.abc import Iterator
 from itertools import pairwise
@@ -6,6 +6,7 @@ from itertools import pairwise
 import numpy as np
 
 from .airtime import blame
+from .backhaul import BOOT_S, arrivals
 from .coding import LONGEST_BLOCK, decoded_ticks, undo_xors
 from .losses import LossTally
 from .record import COVERS, NEVER, Breach, Record, World, stretches, widened
@@ -17,7 +18,6 @@ QUEUE_S = 0.4  # the longest that a picture waits at a running head-end
 HEADER_BYTES = 40
 FORWARD_SLOTS = 2  # a whole slot lies between hearing a packet and passing it on
 THINK_FRAMES = 2
-BOOT_S = 3  # at most, by promise 4
 PULLING_S = 0.5  # from the first frame of a mesh until a cable that it drops is out
 
 
@@ -29,7 +29,8 @@ class Hearing:
 
     def __init__(self, record: Record, world: World):
         self._record, self._world = record, world
-        table, sent = record.pictures, record.sent
+        table, sent = record.pictures, record.transmissions()
+        self._sent, slots = sent, record.radio["slots"]
         self.numbers, column = np.unique(table["picture"], return_inverse=True)
         self.made, self.keyframe = np.zeros(len(self.numbers), int), np.zeros(len(self.numbers), bool)
         self.made[column] = table["frame"]
@@ -43,10 +44,14 @@ class Hearing:
         for target, name in zip(parts, ("bytes", "slots", "first_seq", "last_seq"), strict=True):
             target[table["layer"] - 1, column] = table[name]
 
-        self._tick = sent["frame"] * record.radio["slots"] + sent["slot"]
+        # A packet leaves by backhaul as its frame ends, and is heard as the frame of its arrival does.
+        self._tick = sent["frame"] * slots + np.where(sent["to"] < 0, sent["slot"], slots)
+        on_air, arrives = len(record.sent["frame"]), arrivals(record, world)
+        self._heard_tick = np.append(self._tick[:on_air], (arrives + 1) * slots - FORWARD_SLOTS)
+        self._carried = on_air + np.flatnonzero(arrives < NEVER)
         self._mixed, self._misdescribed = self._xors()
         covered = self._covers(np.flatnonzero(self._mixed & ~self._misdescribed))[1]
-        self._seqs = int(max(sent["seq"].max(), self._last.max(), covered.max(initial=0))) + 2
+        self._seqs = int(max(sent["seq"].max(initial=0), self._last.max(), covered.max(initial=0))) + 2
         self._by_cable = np.full((record.top, self._seqs), NEVER)
         for row in np.argsort(-table["frame"]):
             packets = slice(table["first_seq"][row], table["last_seq"][row] + 1)
@@ -66,12 +71,12 @@ class Hearing:
     def breaches(self) -> Iterator[Breach]:
         record, world = self._record, self._world
         unheard = np.concatenate(self._unheard)
-        at_gateway = record.is_gateway[record.sent["relay"][unheard], record.sent["frame"][unheard]]
-        yield from blame(record, "3 sends-what-it-heard", unheard[~at_gateway])
-        yield from blame(record, "3 gateway-sends-recorded-pictures", unheard[at_gateway])
-        yield from blame(record, "model takes-time-to-forward", np.concatenate(self._hasty))
-        yield from blame(record, "model block-size", np.flatnonzero(self._impossible))
-        yield from blame(record, "model xor-is-as-listed", np.flatnonzero(self._misdescribed))
+        at_gateway = record.is_gateway[self._sent["relay"][unheard], self._sent["frame"][unheard]]
+        yield from blame(self._sent, "3 sends-what-it-heard", unheard[~at_gateway])
+        yield from blame(self._sent, "3 gateway-sends-recorded-pictures", unheard[at_gateway])
+        yield from blame(self._sent, "model takes-time-to-forward", np.concatenate(self._hasty))
+        yield from blame(self._sent, "model block-size", np.flatnonzero(self._impossible))
+        yield from blame(self._sent, "model xor-is-as-listed", np.flatnonzero(self._misdescribed))
         yield from self._losses.breaches()
         if np.count_nonzero(self.bytes >= 0) < len(record.pictures["frame"]):
             yield Breach("2 seq-never-repeats", "two pictures have one number")
@@ -114,7 +119,7 @@ class Hearing:
 
     def _left_head_end(self):
         """By [layer - 1, picture], the latest that the cable, which the record does not show, brought it."""
-        record, world, sent = self._record, self._world, self._record.sent
+        record, world, sent = self._record, self._world, self._sent
         latest = self.made + round(QUEUE_S * record.second)
         for paused, resumed in np.concatenate([stretches(world.paused[node]) for node in world.head_ends]):
             latest[(self.made <= paused) & (latest >= paused)] += resumed - paused
@@ -126,15 +131,17 @@ class Hearing:
 
     def _follow(self, relay):
         """A restart empties a relay's memory, so each of its lives is taken alone."""
-        record, sent, slots = self._record, self._record.sent, self._record.radio["slots"]
-        heard, own = self._receptions(relay), self._sent_by[relay]
+        record, sent, slots = self._record, self._sent, self._record.radio["slots"]
+        heard = np.append(self._receptions(relay), self._carried[sent["to"][self._carried] == relay])
+        own = self._sent_by[relay]
         heard, own = (
             rows[(sent["seq"][rows] >= 0) & ~self._impossible[rows] & ~self._misdescribed[rows]]
             for rows in (heard, own)
         )
         for born, gone in pairwise([0, *self._world.frames_of("restart", relay), NEVER]):
             got, gave = (
-                rows[(sent["frame"][rows] >= born) & (sent["frame"][rows] < gone)] for rows in (heard, own)
+                rows[(frames >= born) & (frames < gone)]
+                for rows, frames in ((heard, self._heard_tick[heard] // slots), (own, sent["frame"][own]))
             )
             if record.is_gateway[relay].all():
                 has = self._by_cable
@@ -153,20 +160,20 @@ class Hearing:
                 self._coded[gave], self._latest(may_code, gave), self._latest(may_pass_on, gave)
             )
             self._unheard.append(gave[unheard])
-            self._hasty.append(gave[~unheard & (soonest > self._tick[gave])])
+            self._hasty.append(gave[~unheard & (soonest > self._tick[gave]) & (sent["to"][gave] < 0)])
             np.minimum(self.ready[relay], ready := self._decodable(has), out=self.ready[relay])
             self.lives[relay].append((born, self.ready[relay] if (born, gone) == (0, NEVER) else ready))
         self.just_decoded[relay] = widened(self.just_decoded[relay], 0, record.second)
 
     def _covers(self, rows):
         """The layers and seqs of the packets in these XORs, a line for each. -1 is the layer of none."""
-        columns = [self._record.sent[name][rows] for name in COVERS if len(rows)]
+        columns = [self._sent[name][rows] for name in COVERS if len(rows)]
         layers, seqs = np.divmod(np.array(columns, int).reshape(len(COVERS), -1).T, NEVER)
         return layers, seqs * (layers >= 0)
 
     def _xors(self):
         """Which rows are XORs, and which of them are not 2 to 4 packets, listed under the highest."""
-        sent, false = self._record.sent, np.zeros(len(self._tick), bool)
+        sent, false = self._sent, np.zeros(len(self._tick), bool)
         rows = np.flatnonzero(mixed := sent[COVERS[0]] >= 0 if COVERS[0] in sent else false.copy())
         layers, seqs = self._covers(rows)
         packets = np.sort(layers * NEVER + seqs)
@@ -184,10 +191,12 @@ class Hearing:
 
         What an XOR gives can help to solve a block, and the reverse.
         """
-        sent, got = self._record.sent, got[np.argsort(self._tick[got], kind="stable")]
+        sent, got = self._sent, got[np.argsort(self._heard_tick[got], kind="stable")]
         xors, rest = got[self._mixed[got]], got[~self._mixed[got]]
         layers, seqs = self._covers(xors)
-        every = np.array([self._tick[rest], *(sent[name][rest] for name in ("layer", "seq", "seq_from"))])
+        every = np.array(
+            [self._heard_tick[rest], *(sent[name][rest] for name in ("layer", "seq", "seq_from"))]
+        )
         while True:
             by_air, (tick, layer, seq, _) = np.full_like(self._by_cable, NEVER), every[:, every[3] < 0]
             np.minimum.at(by_air, (layer - 1, seq), tick)
@@ -201,7 +210,7 @@ class Hearing:
 
     def _latest(self, ticks, rows):
         """For each transmission, the latest `ticks[layer - 1, seq]` of the packets that it is made of."""
-        sent = self._record.sent
+        sent = self._sent
         layer, seq = sent["layer"][rows] - 1, sent["seq"][rows]
         latest, coded = ticks[layer, seq], self._coded[rows]
         block = (seq[coded, None] - np.arange(LONGEST_BLOCK)).clip(sent["seq_from"][rows[coded], None])
@@ -223,12 +232,13 @@ class Hearing:
         record, world, lost = self._record, self._world, self._record.lost
         links = record.link_number[relay]
         rows = np.concatenate([np.arange(0), *(self._sent_by[other] for other in np.flatnonzero(links >= 0))])
+        rows = rows[self._sent["to"][rows] < 0]
         frame, link = record.sent["frame"][rows], links[record.sent["relay"][rows]]
         in_reach = world.live[relay, frame] & ~world.cut[link, frame]
         rows, mine = rows[in_reach], self._lost_by[relay]
         lost_tick = lost["frame"][mine] * record.radio["slots"] + lost["slot"][mine]
         missed = np.isin(self._tick[rows], lost_tick)  # two neighbours in one slot would both be lost
-        booting, spoke = np.zeros(record.frames, bool), record.sent["frame"][self._sent_by[relay]]
+        booting, spoke = np.zeros(record.frames, bool), self._sent["frame"][self._sent_by[relay]]
         for restart in self._world.frames_of("restart", relay):
             booting[restart : spoke[spoke > restart].min(initial=restart + BOOT_S * record.second)] = True
         way, frame = record.way(record.sent["relay"][rows], relay), frame[in_reach]

@@ -89,19 +89,16 @@ def _learns_the_plan(record, world, born):
 def _undisturbed(record, world, running, frames):
     """The layers that come to each relay, in all these frames, down one live path that loses nothing."""
     frames = slice(frames.start, frames.stop + round(BACKDATED_S * record.second) + record.delay)
-    plans = [record.plans[e]["relays"] for e in np.unique(running[frames]).tolist() if e in record.plans]
+    plans = [record.plans[e] for e in np.unique(running[frames]).tolist() if e in record.plans]
     live = ~world.struck[:, frames].any(1) & world.head_end_live[frames].all()
     live &= ~changing_head_end(record, world)[frames].any()
-    clean = ~(world.cut[:, frames].any(1) | world.loss[:, frames].any(1))
-    parents, sends = np.arange(len(live)), np.zeros(len(live), int)
-    for relay, name in enumerate(record.names):
-        rows = [plan.get(name, {"parent": None, "slots": []}) for plan in plans]
-        sends[relay] = min(len(row["slots"]) for row in rows)
-        parent = record.index.get(rows[0]["parent"])
-        steady = parent is not None and all(row["parent"] == rows[0]["parent"] for row in rows)
-        if steady and live[relay] and clean[record.link_number[relay, parent]]:
-            parents[relay] = parent
+    clean = ~(world.cut[:, frames] | (world.loss[:, frames] > 0) | world.throttled[:, frames]).any(1)
+    (source, sink), steady = (record.links.T, record.links.T[::-1]), clean & live[record.links].all(1)
+    carried = np.min([record.layers_by_way(plan) for plan in plans], axis=0) * steady
+    for rows in (plan["relays"] for plan in plans):
+        parents = np.array([record.index.get(rows.get(name, {}).get("parent"), -1) for name in record.names])
+        carried *= parents[sink] == source
     layers = np.where(record.is_gateway[:, frames].all(1) & live, record.top, 0)
-    while (more := np.maximum(layers, np.minimum(layers, sends)[parents])).sum() > layers.sum():
-        layers = more
+    while (more := np.minimum(layers[source], carried) > layers[sink]).any():
+        np.maximum.at(layers, sink[more], np.minimum(layers[source], carried)[more])
     return layers

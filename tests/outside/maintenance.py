@@ -18,7 +18,7 @@ HARMLESS_LOSS, USUAL_DELAY_S = 0.06, 2.5  # so much is mended long before a pict
 
 
 def check_drains(record: Record, world: World, service: Service) -> Iterator[Breach]:
-    sent, limit, running = record.sent, OUTAGE_S * record.second, running_epoch(record)
+    sent, limit, running = record.transmissions(), OUTAGE_S * record.second, running_epoch(record)
     unable = ~world.majority | ~world.reachable.any(0)
     for relay in np.flatnonzero(world.drained.any(1)):
         due = np.zeros(record.frames, bool)
@@ -33,7 +33,7 @@ def check_drains(record: Record, world: World, service: Service) -> Iterator[Bre
     reach = limit + record.delay
     ordered = np.isin(np.arange(record.frames), [event["frame"] for event in world.maintenance])
     harmless = HARMLESS_LOSS * (record.delay >= USUAL_DELAY_S * record.second)
-    lossy = (world.loss > harmless) | (world.burst_frames > 0)
+    lossy = (world.loss > harmless) | (world.burst_frames > 0) | world.throttled
     calm = world.calm_for(lossy, running, CALM_SETTLE_S + record.delay / record.second)
     judged = widened(ordered, 0, reach) & calm
     judged[:, : record.first] = judged[:, record.last :] = False
@@ -70,7 +70,7 @@ def check_applied(record: Record, world: World) -> Iterator[Breach]:
         )
         if not has_come and _contents(record.meshes.get(newest) or _at_launch(record)) not in wanted:
             yield Breach("apply in-force-in-3-s", f"that of frame {start} is not in meshes/")
-        kept = [record.index[name] for name in set.intersection(*(set(roofs) for roofs, _, _ in wanted))]
+        kept = [record.index[name] for name in set.intersection(*(set(roofs) for roofs, *_ in wanted))]
         if chance is able and world.unstarted[kept, due].any():
             yield Breach("apply starts-its-roofs", f"that of frame {start} left one off")
 
@@ -107,6 +107,7 @@ def _at_launch(record):
         "relays": [roof | {"gateway": is_one} for roof, is_one in roofs][:relays],
         "links": record.mesh["links"][:links],
         "access_points": spots,
+        "backhaul": record.launch_backhaul,
     }
 
 
@@ -122,7 +123,8 @@ def _contents(mesh):
         (spot["id"], spot["relay"], spot["asks"], spot.get("least_mbps", 0)) for spot in mesh["access_points"]
     }
     roofs = {relay["id"]: bool(relay.get("gateway")) for relay in mesh["relays"]}
-    return roofs, set(map(frozenset, mesh["links"])), spots
+    backhaul = {(frozenset(e["ends"]), e["mbps"], e.get("delay_ms", 0)) for e in mesh.get("backhaul", ())}
+    return roofs, set(map(frozenset, mesh["links"])), spots, backhaul
 
 
 def with_maintenance(seed: int, mesh: dict, schedule: Schedule) -> Schedule:

@@ -95,14 +95,16 @@ def _overdone(record, orders, events):
     wrong = [[entry for entry in entries if entry.get("misconfigured")] for entries in (orders, events)]
     if set(_targets(wrong[1], "relays")) - set(_targets(wrong[0], "relays")):
         return True
+    if {event.get("mbps") for event in events} - {order.get("mbps") for order in orders}:
+        return True
     if orders[0]["do"] == "loss":
         if set(map(_kind_of_loss, events)) - set(map(_kind_of_loss, orders)):
             return True
-        if any("links" not in order for order in orders):
+        if any(not order.keys() & {"links", "backhaul"} for order in orders):
             return False
         if any(event.get("links") is None for event in events):
             return True
-    for role in ("relays", "controllers", "links", "cables"):
+    for role in ("relays", "controllers", "links", "backhaul", "cables"):
         asked, done = (_targets(entries, role) for entries in (orders, events))
         unnamed = set(done) - set(asked)
         if "all" not in asked and len(unnamed) > sum(target in WORDS for target in asked):
@@ -153,14 +155,19 @@ def _carried_out(record, world, order, events, soon, later_orders):
             return False
     named = {
         key: [t for t in order[key] if t not in WORDS]
-        for key in order.keys() & {"relays", "controllers", "links", "head_ends"}
+        for key in order.keys() & {"relays", "controllers", "links", "backhaul", "head_ends"}
     }
+    every = {"links": record.mesh["links"], "backhaul": [e["ends"] for e in record.mesh.get("backhaul", ())]}
+    named |= {kind: pairs for kind, pairs in every.items() if order.get(kind) == ["all"]}
+    if verb == "throttle":
+        done = [link for e in events if e.get("mbps") == order.get("mbps") for link in world.links_of(e)]
+        return bool(np.isin(world.links_of(named), done).all())
     if verb in ("cut", "mend", "loss"):
-        links = slice(None) if order.get("links") == ["all"] else world.links_of(named)
+        links = world.links_of(named)
         undone = _undone_at_once(world, order, events) | world.unbuilt[:, soon.start]
         if verb != "loss":
             return bool(((world.cut[:, soon] == (verb == "cut")).any(1) | undone)[links].all())
-        ways = world.ways_of(order | {"links": None if isinstance(links, slice) else named["links"]})
+        ways = world.ways_of(named | {"one_way": order.get("one_way")})
         return bool(((world.way_loss[..., soon] == np.float32(order["rate"])).any(2) | undone)[ways].all())
     nodes = world.nodes_of(named)
     nodes += [node for role in named if "all" in order[role] for node in world.all_nodes(role)]

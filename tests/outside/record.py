@@ -16,6 +16,7 @@ BACKDATED_S = 0.5  # a break is dated from the last good picture, which came bef
 BLOCKED_S, SHORT_BURST_S = 1, 0.1
 NEVER = 1 << 40
 COVERS = ("cover0", "cover1", "cover2", "cover3")
+BACKHAUL_COLUMNS = ("frame", "relay", "to", "epoch", "layer", "seq", "bytes", "lost")
 
 
 class Breach(NamedTuple):
@@ -63,6 +64,10 @@ def widened(mask: np.ndarray, before: int, after: int) -> np.ndarray:
     return wide
 
 
+def most_layers(row: dict) -> int:
+    return max([len(row.get("slots", ())), *row.get("backhaul", {}).values()])
+
+
 def _stays(spots, events, frames):
     """Each access point once for each span, from `start` to `end`, in which no `apply` changed it."""
     standing = {spot["id"]: spot | {"start": 0, "end": frames} for spot in spots}
@@ -82,6 +87,8 @@ def _stays(spots, events, frames):
 
 
 class Record:
+    """`links` has those on the air and then those of backhaul, which `is_backhaul` marks."""
+
     def __init__(self, folder: Path):
         self.mesh = json.loads((folder / "mesh.json").read_text())
         self.report = json.loads((folder / "report.json").read_text())
@@ -108,23 +115,31 @@ class Record:
         self.second_versions = sorted(name for name in plans if not name.isdigit())
         self.sent, self.lost = read_table(folder / "sent"), read_table(folder / "lost")
         self.pictures, self.served = read_table(folder / "pictures"), read_table(folder / "served")
+        self.backhaul = {name: np.zeros(0, int) for name in BACKHAUL_COLUMNS}
+        if any(folder.glob("backhaul/*.parquet")):
+            self.backhaul = read_table(folder / "backhaul")
 
         self.radio, self.top = self.mesh["radio"], len(self.mesh["layers"])
         self.second = round(1000 / self.radio["frame_ms"])  # in frames
         self.delay = round(run.get("delay_s", 0) * self.second)  # 0 in a record from before there was one
         self.first, self.last = self.report["first_frame"], self.report["last_frame"]
-        self.frames = max(self.last, int(self.sent["frame"].max())) + 1
+        self.frames = max(int(table["frame"].max(initial=self.last)) for table in self.tables()) + 1
         self.names = [relay["id"] for relay in self.mesh["relays"]]
         self.index = {name: number for number, name in enumerate(self.names)}
         self.gateway = np.array([bool(relay.get("gateway")) for relay in self.mesh["relays"]])
-        self.links = np.array([[self.index[a], self.index[b]] for a, b in self.mesh["links"]])
-        self.link_number = np.full((len(self.names),) * 2, -1)
+        pairs = [*self.mesh["links"], *(entry["ends"] for entry in self.mesh.get("backhaul", ()))]
+        self.links = np.array([[self.index[a], self.index[b]] for a, b in pairs], int).reshape(-1, 2)
+        self.is_backhaul = np.arange(len(pairs)) >= len(self.mesh["links"])
+        self.link_number, self.backhaul_number = numbers = np.full((2, *(len(self.names),) * 2), -1)
         for ends in (self.links.T, self.links.T[::-1]):
-            self.link_number[tuple(ends)] = np.arange(len(self.links))
+            numbers[(self.is_backhaul * 1, *ends)] = np.arange(len(self.links))
+        self.launch_backhaul = run.get("backhaul", self.mesh.get("backhaul", []))
         self.home = {spot["id"]: self.index[spot["relay"]] for spot in self.mesh["access_points"]}
-        self.founders = run.get("relays") or len(self.names), run.get("links", len(self.links))
+        self.founders = run.get("relays") or len(self.names), run.get("links", len(self.mesh["links"]))
         self._gateways_at_launch = run.get("gateways")
         self.first_grown = run.get("first_grown") or self.founders
+        # These also count the links of an `apply` that another replaced before it came into force.
+        self._sizes = run.get("mesh_sizes", ()), run.get("backhaul_sizes", ())
         self.stays = _stays(self.mesh["access_points"][: run.get("access_points")], self.events, self.frames)
         self.whole_slots = np.array([layer["slots"] for layer in self.mesh["layers"]])
         self.own_mbps = np.diff([0, *(layer["mbps"] for layer in self.mesh["layers"])])
@@ -132,6 +147,42 @@ class Record:
         for a, b, *rates in self.mesh.get("link_loss") or ():
             a, b = self.index[a], self.index[b]
             self.launch_way_loss[self.way(a, b)], self.launch_way_loss[self.way(b, a)] = rates[0], rates[-1]
+        for entry in self.first_ratings().values():
+            (a, b), loss = (self.index[name] for name in entry["ends"]), entry.get("loss", 0)
+            self.launch_way_loss[self.way(a, b, backhaul=True)] = loss
+            self.launch_way_loss[self.way(b, a, backhaul=True)] = entry.get("loss_back", loss)
+
+    def tables(self) -> tuple[dict, dict]:
+        """The transmissions on the air, and those on backhaul."""
+        return self.sent, self.backhaul
+
+    def transmissions(self) -> dict[str, np.ndarray]:
+        """The rows of `sent` and then those of `backhaul`, with -1 in a column that a row's table lacks."""
+        sizes = [len(table["frame"]) for table in self.tables()]
+        if not sizes[1]:
+            return self.sent | {"to": np.broadcast_to(-1, sizes[0])}
+        parts = list(zip(self.tables(), sizes, strict=True))
+        return {
+            name: np.concatenate([table.get(name, np.broadcast_to(-1, size)) for table, size in parts])
+            for name in (*self.sent, "to")
+        }
+
+    def backhaul_of(self, pairs: list) -> list[int]:
+        return [self.backhaul_number[self.index[a], self.index[b]] for a, b in pairs]
+
+    def by_link(self, entries: list[dict]) -> dict[int, dict]:
+        return dict(zip(self.backhaul_of([entry["ends"] for entry in entries]), entries, strict=True))
+
+    def first_ratings(self) -> dict[int, dict]:
+        """By link, each backhaul link's entry at launch, or in the first `apply` that had it."""
+        ordered = [event["mesh"].get("backhaul", []) for event in self.events if event["do"] == "apply"]
+        lists = [self.launch_backhaul, *ordered, self.mesh.get("backhaul", [])]
+        return self.by_link([entry for entries in reversed(lists) for entry in entries])
+
+    def ratings_in(self, epoch: int) -> dict[int, dict]:
+        """By link, each backhaul link's entry in the last mesh to have it, up to that epoch."""
+        later = (mesh.get("backhaul", []) for number, mesh in sorted(self.meshes.items()) if number <= epoch)
+        return self.by_link([entry for entries in (self.launch_backhaul, *later) for entry in entries])
 
     def events_and_refusals(self) -> list[dict]:
         """In the order of events.jsonl."""
@@ -144,16 +195,44 @@ class Record:
     def launch_loss(self) -> np.ndarray:
         return self.launch_way_loss.max(0)
 
-    def way(self, sender, hearer) -> tuple:
+    def way(self, sender, hearer, *, backhaul: bool = False) -> tuple:
         """An index for a direction: 0 if it is as the mesh file lists the link, or else 1; and the link."""
-        link = self.link_number[sender, hearer]
+        link = (self.backhaul_number if backhaul else self.link_number)[sender, hearer]
         return (self.links[link, 0] != sender) * 1, link
 
     def ladder(self, plan: dict) -> list[int]:
         return plan.get("ladder") or self.whole_slots.tolist()
 
     def layers_sent(self, plan: dict) -> np.ndarray:
-        return np.array([len(plan["relays"].get(name, {}).get("slots", ())) for name in self.names])
+        """By relay, the most that it sends, in slots or on any backhaul link."""
+        return np.array([most_layers(plan["relays"].get(name, {})) for name in self.names])
+
+    def layers_by_way(self, plan: dict) -> np.ndarray:
+        """The layers that the plan sends in each direction of each link, indexed as by `way`."""
+        in_slots = np.array([len(plan["relays"].get(name, {}).get("slots", ())) for name in self.names])
+        layers = in_slots[self.links.T] * ~self.is_backhaul
+        for name, row in plan["relays"].items():
+            for far, count in row.get("backhaul", {}).items():
+                if far in self.index and self.backhaul_of([(name, far)])[0] >= 0:
+                    layers[self.way(self.index[name], self.index[far], backhaul=True)] = count
+        return layers
+
+    def joining(self, some: list[int], others: list[int]) -> np.ndarray:
+        """The links of either kind between each of some relays and its counterpart among the others."""
+        links = np.append(self.link_number[some, others], self.backhaul_number[some, others])
+        return links[links >= 0]
+
+    def tree(self, plan: dict) -> np.ndarray:
+        """By link, whether it joins a relay to its parent."""
+        pairs = [(name, row["parent"]) for name, row in plan["relays"].items() if row["parent"] is not None]
+        ends = np.array([[self.index[name] for name in pair] for pair in pairs], int).reshape(-1, 2)
+        return np.isin(np.arange(len(self.links)), self.joining(*ends.T))
+
+    def by_way(self, passes_on: np.ndarray | bool) -> np.ndarray:
+        """What is given for all relays or for each, for each direction of each link that it sends on."""
+        if np.ndim(passes_on) == 2:
+            return passes_on
+        return np.broadcast_to(passes_on, len(self.names))[self.links.T]
 
     def marked(self, epoch: int) -> np.ndarray:
         """The relays that its plan calls drained."""
@@ -195,6 +274,9 @@ class Record:
             relays[: self.first_grown[0]] = links[: self.first_grown[1]] = True
             relays[[self.index[relay["id"]] for relay in mesh["relays"]]] = True
             links[[self.link_number[self.index[a], self.index[b]] for a, b in mesh["links"]]] = True
+        links[list(self.ratings_in(epoch))] = True
+        for first, sizes in zip((0, len(self.mesh["links"])), self._sizes, strict=True):
+            links[first : first + max((size[-1] for size in sizes if size[0] <= epoch), default=0)] = True
         return relays, links
 
     def gateways_in(self, epoch: int) -> np.ndarray:
@@ -211,19 +293,21 @@ class Record:
     def is_gateway(self) -> np.ndarray:
         """By relay and frame. `gateway` has all that ever are."""
         found = np.empty((len(self.names), self.frames), bool)
-        for first, epoch in self._first_frames().items():
+        for first, epoch in self.first_frames().items():
             found[:, first:] = self.gateways_in(epoch)[:, None]
         return found
 
-    def _first_frames(self) -> dict[int, int]:
+    def first_frames(self) -> dict[int, int]:
+        """The frame from which each mesh runs, and its epoch."""
         firsts = {0: 0}
         for epoch in sorted(self.meshes):
-            firsts[int(self.sent["frame"][self.sent["epoch"] >= epoch].min(initial=self.frames))] = epoch
+            frames = (table["frame"][table["epoch"] >= epoch] for table in self.tables())
+            firsts[int(min(each.min(initial=self.frames) for each in frames))] = epoch
         return firsts
 
     def stages(self) -> list[tuple[int, int, np.ndarray]]:
         """Spans of frames, each with the links that had been built. Each begins as its epoch first sends."""
-        firsts = self._first_frames()
+        firsts = self.first_frames()
         return [(a, b, self.built_by(firsts[a])[1]) for a, b in pairwise(sorted({*firsts, self.frames}))]
 
     @cached_property
@@ -245,10 +329,14 @@ class Record:
         *,
         cabled: np.ndarray,
     ) -> np.ndarray:
-        """The live relays that something from the live, cabled gateways reaches."""
-        source, sink = np.concatenate([self.links[usable], self.links[usable][:, ::-1]]).T
+        """The live relays that something from the live, cabled gateways reaches.
+
+        `passes_on` is by relay, or by direction and link.
+        """
+        is_open = self.by_way(passes_on) & usable
+        source, sink = self.links.T[is_open], self.links.T[::-1][is_open]
         reached = self.gateway & live & cabled
-        while (fresh := sink[(reached & passes_on)[source] & live[sink] & ~reached[sink]]).size:
+        while (fresh := sink[reached[source] & live[sink] & ~reached[sink]]).size:
             reached[fresh] = True
         return reached
 
@@ -293,6 +381,7 @@ class World:
         for start, end, built in self._stages:
             self.unbuilt[~built, start:end] = True
         self.cut |= self.unbuilt
+        self.mbps, self.delay_frames, self.throttled = self._capacities()
         self.unstarted = np.logical_and.accumulate(self.dead[:relays], axis=1)
         self.unstarted[: record.founders[0]] = False
         self.loss, self.burst_frames = self.way_loss.max(0), self.way_burst_frames.max(0)
@@ -306,8 +395,9 @@ class World:
                 killed = [record.index[name] for name in event.get("relays", ())]
                 self.struck[killed, event["frame"] : event["frame"] + 1] = True
         self.majority = self._majority(up[self.all_nodes("controllers")])
-        self._blocked = self._blocked_by_bursts()
+        self._blocked = self._blocked_by_bursts() | self._blocked_backhaul()
         self.usable = ~self.cut & ~self._blocked & (self.loss <= USABLE_LOSS)
+        self.usable[record.is_backhaul] &= self.mbps >= 2 * record.mesh["layers"][0]["mbps"]
         self.troubled = ~self.majority | ~self.head_end_live
         self.maintenance = [event for event in self.faults if self._is_maintenance(event)]
         for event in self.faults:
@@ -315,6 +405,30 @@ class World:
         self.reachable = np.zeros_like(self.live)
         for start, end in self.spans():
             self.reachable[:, start:end] = self.reached(start)[:, None]
+
+    def _capacities(self):
+        """By backhaul link and frame: the Mbps that it really carries, and its delay in whole frames.
+
+        And by any link and frame, whether it carries less than the running plan's mesh says. A link itself
+        changes with the `apply`, before any plan knows of it.
+        """
+        record, first = self._record, len(self._record.mesh["links"])
+        planned, rated, delay_ms, limit = np.zeros((4, len(record.links) - first, record.frames))
+        for start, epoch in sorted(record.first_frames().items()):
+            for link, entry in record.ratings_in(epoch).items():
+                planned[link - first, start:] = entry["mbps"]
+        limit[:] = np.inf
+        for link, entry in record.first_ratings().items():
+            rated[link - first], delay_ms[link - first] = entry["mbps"], entry.get("delay_ms", 0)
+        for event in self.faults:
+            since = slice(event["frame"], None)
+            if event["do"] == "throttle":
+                limit[self.links_of(event) - first, since] = event.get("mbps") or np.inf
+            for link, entry in record.by_link(event.get("mesh", {}).get("backhaul", [])).items():
+                rated[link - first, since] = entry["mbps"]
+                delay_ms[link - first, since] = entry.get("delay_ms", 0)
+        mbps, delay_frames = np.minimum(rated, limit), np.ceil(delay_ms / record.radio["frame_ms"])
+        return mbps, delay_frames.astype(int), np.pad(mbps < planned, ((first, 0), (0, 0)))
 
     def _is_maintenance(self, event):
         """An order, a new roof's start, or work on a relay that is drained, by the running plan too."""
@@ -325,11 +439,11 @@ class World:
             if event["do"] == "cut"
             else []
         )
-        if applied and event.get("links") and not event.get("cables"):
-            return not any(
-                ends in applied[-1]["links"] or ends[::-1] in applied[-1]["links"] for ends in event["links"]
-            )
-        nodes, record, sent = self.nodes_of(event), self._record, self._record.sent
+        if applied and (event.get("links") or event.get("backhaul")) and not event.get("cables"):
+            kept = {"links": applied[-1]["links"]}
+            kept["backhaul"] = [entry["ends"] for entry in applied[-1].get("backhaul", ())]
+            return not np.isin(self.links_of(event), self.links_of(kept)).any()
+        nodes, record = self.nodes_of(event), self._record
         if (
             nodes
             and max(nodes) < len(self.drained)
@@ -342,12 +456,14 @@ class World:
             and self.drained[nodes, min(event["frame"], record.frames - 1)].all()
         ):
             return False
-        running = sent["epoch"][sent["frame"] <= event["frame"]].max(initial=0)
+        running = max(
+            each["epoch"][each["frame"] <= event["frame"]].max(initial=0) for each in record.tables()
+        )
         return record.marked((running - 1) | 1)[nodes].all()
 
     def reached(self, frame: int, passes_on: np.ndarray | bool = True) -> np.ndarray:
         """The relays to which video could come in this frame."""
-        passes_on = passes_on & ~self.drained[:, frame]
+        passes_on = self._record.by_way(passes_on) & self._record.by_way(~self.drained[:, frame])
         return self._record.flood(
             self.live[:, frame], self.usable[:, frame], passes_on, cabled=self.cabled[:, frame]
         )
@@ -387,6 +503,20 @@ class World:
                 for start, end in stretches(np.isin(tries, tick[first : last + 1])):
                     if tries[end - 1] - tries[start] > limit:
                         blocked[link[first], tries[start] // slots : tries[end - 1] // slots + 1] = True
+        return blocked
+
+    def _blocked_backhaul(self):
+        """The same for each direction of a backhaul link, whose table has each packet's fate."""
+        record, table, blocked = self._record, self._record.backhaul, np.zeros_like(self.cut)
+        way, link = record.way(table["relay"], table["to"], backhaul=True)
+        order = np.lexsort((table["frame"], way, link))
+        way, link, frame, to = way[order], link[order], table["frame"][order], table["to"][order]
+        length = self.way_burst_frames[way, link, frame]
+        by_burst = (table["lost"][order] > 0) & (length > 0) & self.live[to, frame] & ~self.cut[link, frame]
+        close = (np.diff(link * 2 + way) == 0) & (np.diff(frame) <= np.ceil(length[:-1]))
+        for first, last in stretches(close & by_burst[:-1] & by_burst[1:]):
+            if frame[last] - frame[first] >= BLOCKED_S * record.second:
+                blocked[link[first], frame[first] : frame[last] + 1] = True
         return blocked
 
     def _majority(self, up):
@@ -477,17 +607,19 @@ class World:
     def ways_of(self, event: dict) -> tuple:
         """An index into `way_loss`."""
         record, links = self._record, self.links_of(event)
-        if not event.get("one_way") or event.get("links") is None:
+        named = [*(event.get("links") or ()), *(event.get("backhaul") or ())]
+        if not event.get("one_way") or not named:
             return 0 if event.get("one_way") else slice(None), links
-        ends = np.array([[record.index[name] for name in link] for link in event["links"]], int)
-        return record.way(*ends.reshape(-1, 2).T)
+        return (record.links[links, 0] != [record.index[sender] for sender, _ in named]) * 1, links
 
-    def links_of(self, event: dict) -> list[int] | slice:
-        record = self._record
-        if event.get("links") is None:
-            if record.founders[1] == len(record.links) or event not in self.faults:
-                return slice(None)
-            earlier = self.faults[: self.faults.index(event)]
-            ordered = (self.links_of(each["mesh"]) for each in earlier if each["do"] == "apply")
-            return slice(max([record.founders[1], *(1 + max(links, default=0) for links in ordered)]))
-        return [record.link_number[record.index[a], record.index[b]] for a, b in event["links"]]
+    def links_of(self, event: dict) -> np.ndarray:
+        """Those that it names, of either kind. If it has neither list, all that were then on the air."""
+        record, on_air = self._record, len(self._record.mesh["links"])
+        if event.get("links") is None and event.get("backhaul") is None:
+            if record.founders[1] == on_air or event not in self.faults:
+                return np.arange(on_air)
+            earlier = (each for each in self.faults[: self.faults.index(event)] if each["do"] == "apply")
+            ordered = (self.links_of({"links": each["mesh"]["links"]}) for each in earlier)
+            return np.arange(max([record.founders[1], *(1 + links.max(initial=-1) for links in ordered)]))
+        links = [record.link_number[record.index[a], record.index[b]] for a, b in event.get("links") or ()]
+        return np.array(links + record.backhaul_of(event.get("backhaul") or ()), int)

@@ -68,13 +68,13 @@ def _outages(record, world, dark):
 
 def _unfed_from(record, world, plan, frame):
     """The relays to which this plan's senders could bring the base layer until that frame, and no longer."""
-    sends = record.layers_sent(plan or {"relays": {}}) > 0
+    sends = record.layers_by_way(plan or {"relays": {}}) > 0
     before, after = world.reached(frame - 1, sends), world.reached(frame, sends)
     return before & ~after
 
 
 def _is_a_failure(world, event):
-    if event["do"] == "loss":
+    if event["do"] in ("loss", "throttle"):
         before, after = world.usable[world.links_of(event), event["frame"] - 1 : event["frame"] + 1].T
-        return event["rate"] > float(USABLE_LOSS) and (before & ~after).any()
-    return event["do"] in ("kill", "pause", "cut") and bool(event.get("relays") or event.get("links"))
+        return event.get("rate", 1) > float(USABLE_LOSS) and (before & ~after).any()
+    return event["do"] in ("kill", "pause", "cut") and any(map(event.get, ("relays", "links", "backhaul")))

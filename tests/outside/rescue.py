@@ -85,7 +85,8 @@ def _is_a_disaster(record, world, dark, plan, frames):
     links, sends = np.flatnonzero(changed.any(1)), record.layers_sent(plan) > 0
     reached = world.reachable[:, frames].any(1)
     last = frames.stop - 1
-    fed = record.flood(world.live[:, last], world.usable[:, last], sends, cabled=record.is_gateway[:, last])
+    ways = record.layers_by_way(plan) > 0
+    fed = record.flood(world.live[:, last], world.usable[:, last], ways, cabled=record.is_gateway[:, last])
     depended_on = len(links) or sends[relays].any() or (world.reachable[:, last] & ~fed).any()
     lost = (dark | ~world.reachable)[:, frames].any(1) | _below(record, world, plan, frames)
     return len(relays) + len(links) > 1 and depended_on and (lost & reached).sum() >= MANY_RELAYS
@@ -93,11 +94,7 @@ def _is_a_disaster(record, world, dark, plan, frames):
 
 def _below(record, world, plan, frames):
     """The relays whose path in this plan was broken in these frames, so that their reports may be lost."""
-    tree = np.zeros(len(record.links), bool)
-    for name, row in plan["relays"].items():
-        if row["parent"] is not None:
-            tree[record.link_number[record.index[name], record.index[row["parent"]]]] = True
-    whole = ~world.struck[:, frames].any(1), tree & world.usable[:, frames].all(1)
+    whole = ~world.struck[:, frames].any(1), record.tree(plan) & world.usable[:, frames].all(1)
     return ~record.flood(*whole, cabled=record.is_gateway[:, frames].any(1))
 
 
@@ -108,6 +105,7 @@ def _only_troubled_relay(record, world, owed, frames):
     away[: len(record.names)] &= ~world.unstarted[:, frames]
     down = np.flatnonzero(away.any(1))
     worse = world.cut[:, frames] | (world.loss[:, frames] > record.launch_loss[:, None])
+    worse |= world.throttled[:, frames]
     bad_links = record.links[(worse & ~world.unbuilt[:, frames]).any(1)]
     for relay in np.unique([*unlit[:1], *bad_links[:1].ravel()]).astype(int):
         if (bad_links == relay).any(1).all() and (unlit == relay).all() and (down == relay).all():

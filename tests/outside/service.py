@@ -217,7 +217,8 @@ class Service:
             if not world.majority[start] and running[start] in record.plans:
                 plans = [record.plans[running[start]], *record.rescue_of(running[start])]
                 drained = record.marked((running[start] - 1) | 1)
-                fed = [world.reached(start, (record.layers_sent(plan) > 0) & ~drained) for plan in plans]
+                ways = ((record.layers_by_way(plan) > 0) & record.by_way(~drained) for plan in plans)
+                fed = [world.reached(start, sends) for sends in ways]
                 excused[:, start:end] = ~np.any(fed, 0)[:, None]
         waits = head_end_is_new(record, world, self.received) & ~world.majority
         if record.head_ends == 1 and record.has_rescues:

@@ -11,7 +11,7 @@ def even_minutes(record: Record, world: World, relay: int) -> list[np.ndarray]:
     uneven, running = np.zeros(record.frames, bool), running_epoch(record)
     for epoch in set(running.tolist()) & record.plans.keys():
         relays = record.path_up(epoch, relay)
-        path = record.link_number[relays[:-1], relays[1:]]
+        path = record.joining(relays[:-1], relays[1:])
         loss, bursts = world.way_loss[:, path], world.way_burst_frames[:, path]
         changed = np.diff(loss, prepend=loss[..., :1]) != 0
         changed |= np.diff(bursts, prepend=bursts[..., :1]) != 0

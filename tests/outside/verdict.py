@@ -3,6 +3,7 @@
 from pathlib import Path
 
 from .airtime import check_airtime
+from .backhaul import check_backhaul
 from .districts import check_districts, far_from_lone_failures
 from .figures import check_figures, check_verdict, recompute
 from .hearing import LEAST_BUDGET_SHARE, Hearing
@@ -25,6 +26,7 @@ def judge(record: Record, trial: Path | None = None) -> tuple[list[Breach], dict
     figures = recompute(record, world, hearing, service)
     breaches = [
         *check_airtime(record, world),
+        *check_backhaul(record, world),
         *hearing.breaches(),
         *service.breaches(),
         *check_ladders(record, world, hearing, service),
@@ -42,9 +44,10 @@ def judge(record: Record, trial: Path | None = None) -> tuple[list[Breach], dict
         "faults": len(world.faults),
         "failures_with_far_relays": sum(far.any() for _, far in far_from_lone_failures(record, world)),
         "transmissions": len(record.sent["frame"]),
+        "backhaul_packets": len(record.backhaul["frame"]),
         "coded": ((record.sent["seq_from"] >= 0) | (record.sent.get(COVERS[0], -1) >= 0)).sum(),
         "unexcused_outage_s": service.longest_outage_s(service.owed),
-        "worst_clock_error_ns": abs(record.sent["error_ns"]).max(),
+        "worst_clock_error_ns": abs(record.sent["error_ns"]).max(initial=0),
         **rescue_figures(record, world),
         **takeover_figures(record, world, service.dark),
     }

@@ -20,7 +20,7 @@ A wrong guess: a new capacity was first dated from its epoch, as a draft of the 
 
 The same runs found a crash of the controller, in 6 of 10 seeds with drains and growth: a repair left a drained relay sending on backhaul (1263). Two of those seeds were run again after the fix, and are clean.
 
-On 100 records of backhaul that were doctored at random, 12 were seen to break a promise for the outside checker alone, all by a loss that no event explains. The audit does not ask for the cause of a loss, on the air either.
+Both judges were given 100 records of backhaul that were doctored at random, and time ran out after at least 86. They differed on 12, which broke a promise for the outside checker alone, all by a loss that no event explains. The audit does not ask for the cause of a loss, on the air either.
 
 ## The audit
 

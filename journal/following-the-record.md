@@ -23,6 +23,21 @@ Under a cap, the findings and the plans go into the record in chapters. A new fo
 
 The follower is told the folder and the end, and nothing else. A small process waits until there are 2 MB of transmissions, so short runs pay nothing for it.
 
+## Figures
+
+All are from a shared machine whose load was about 100 on 32 cores, and are single runs.
+
+| Case | Result |
+|---|---|
+| `python -m benchmarks.long_show`: six hours of 100 relays, under a cap of 1,000 MB | All 687 million transmissions were checked in 405 core-seconds, and the collision of the second minute was reported. The record kept the last 34 minutes of air. |
+| Its peak memory, hour by hour | 491 MB at first, and then 623, 645, 686, 711, 739 and 739 |
+| Its wait after the end | 12.7 s. `audit` then gave the same report in 59 s. |
+| 49.6 s of 4,000 lossy relays, on one core | 12 s for the logs and 41 s for the air, which a follower does during the show. It leaves 12 s for the end. |
+| 63.5 s of 900 | 2.7 s is left for the end, before the figures were compiled. |
+| `report` on that record | 15 s, of which half is the page and half is reading the logs and rebuilding the timelines. The speed spike had 58 s. |
+
+The benchmark's show has viewers and standing loss, but no faults or changes of loss.
+
 ## What is left
 
 - Reachability, blame and the figures are worked out at the end, so the last wait grows with the faults and the access points.

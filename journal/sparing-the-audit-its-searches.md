@@ -44,3 +44,10 @@ A search backward from each relay that lost a layer looked cheaper than blame's 
 **One rule changed.** A block on a link that loses over 60% throughout it no longer counts. It used to count if its run of losses touched a time when the link was weak. Such a link is unusable anyway, so this can only end an excuse sooner. The festival has 10 blocked links, and had 20.
 
 **The check.** 28 records gave the same `report.json` before and after: clean and real links, two rough nights, bursts, weak links, no majority, and 18 swarm seeds with orders and growth.
+
+| CPU seconds for the festival, on one core of a busy machine | Three alternate runs | For each second of air |
+|---|---|---|
+| 3d0bffe1 | 22.4, 26.4, 25.1 | 0.35 to 0.42 |
+| Now | 11.5, 12.5, 12.8 | 0.18 to 0.20 |
+
+That only just meets the aim, and is five times the floor. About half is the air, spread over eight loops. The rest is Python: parsing 37,000 events, checking 84 plans, and blame. A plan could be checked against the one before it, as the controller does, but the audit would then trust the controller's shortcut.

@@ -104,6 +104,29 @@ Each job is redrawn on ports, planned by the air's searches, taken back and vett
 
 A new rating in an `apply` first waited for the epoch that brought it in. Then an `apply` that was taken back could not restore the old one (bugs/bug-1262). A rating now holds from the `apply`, as a link's loss does.
 
+### Figures
+
+All are simulated, unless a row says otherwise. Each of these runs kept every promise.
+
+| Run | Worst-served Mbps | Longest outage |
+|---|---|---|
+| NYC Mesh, a festival, with its 5 real gateways and 72 backhaul links | 2.0 | 0.98 s |
+| The same with 26 invented gateways, and no backhaul | 1.66 | 1.64 s |
+| Lantern Bay on real links, three festivals | 2.70, 2.75, 2.71 | 1.21 s |
+| The same with ten dishes from its gateway | 2.47, 2.75, 2.71 | 0.97 s |
+| 25 relays and 30 backhaul links on real processes, with applies and a throttle | 5.6 | |
+
+The NYC rows are one seed each, and "the busiest relay" is not the same roof in both. Killing each of the four hubs on which most roofs depend darkened 93, 77, 76 and 66 others.
+Those were exactly the roofs that a plain search of the map cuts off.
+
+`advise` buys no dish for Lantern Bay, since none raises its rate. The ten are those that it would try first. They gain nothing, and the worst 5 s falls from 1.9 Mbps to 1.2.
+Two searches of 60 steps planned 2.8 Mbps with them, and one planned 3.2 without. So a link that is added can still cost the search a slot, and the cause is not known.
+
+Without backhaul, 22 simulated runs gave the same records as before. Two festivals of Old Town took 37.8 s of CPU, against 37.9 s, on a busy machine where single runs differed by 8%.
+
+The simulator first charged a job by the air's links alone, so a mesh of only backhaul planned almost for nothing. It now counts the ports, and each redrawing.
+By CPU time none of 1,213 jobs in small cities then took longer than its charge. By wall time 47 did, while other work shared their core.
+
 ### Left as it is
 
 - The controller never learns a throttled link's capacity, so it does not move viewers to a wider path.

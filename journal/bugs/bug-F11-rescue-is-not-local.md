@@ -1,7 +1,10 @@
 # F11: repairs are not local
 
 **Narrowed by** [patching the dark](../patching-the-dark.md), **and still open.** With no majority no patch can be committed, so one failure that no standby covers puts the whole city on the base layer.
-A ring on lossy links also ran the rescue, with 106 bystanders. Nothing more has been tried. `test_f11_*` in tests/simulation/test_known_costs.py shows the first, and is expected to fail.
+With a majority, [trouble in under a tenth of the city](../the-size-of-the-trouble.md) no longer calls the rescue.
+
+Without one, promise 1 allows only plans that were committed before the failure was known, and promise 2 only in rising order. Today there are two. That is no proof that the rest must pay:
+a third could lie between them, with the running plan's layers and a base slot for every relay that has a free one. It was not built. `test_f11_*` in tests/simulation/test_known_costs.py shows the first, and is expected to fail.
 
 The rest of this entry is from before the patch.
 

@@ -53,7 +53,9 @@ def test_under_a_tenth_of_the_city_is_patched_ever_harder_and_never_rescued():
     insist(watch, houses_of(3), 0.2, Light.DARK)
     assert watch.darkness.to_patch == set(houses_of(3)) and not watch.darkness.is_urgent
     insist(watch, houses_of(3), 2.6)
-    assert watch.darkness.is_urgent and watch.starts == []
+    assert watch.darkness.is_urgent
+    insist(watch, houses_of(3), 2.4)
+    assert watch.starts == []
 
 
 def test_f1200_a_patch_that_has_not_helped_is_lifted_until_the_relay_has_had_video():
@@ -93,3 +95,11 @@ def test_a_relay_that_was_dark_under_the_last_leader_waits_out_an_election(unled
     watch.led = False
     watch.after(30, watch.page(*house, Light.OVERDUE))
     assert watch.after(unled_frames - 30, watch.page(*house, Light.OVERDUE)) == rescued
+
+
+def test_f1202_one_that_is_overdue_does_not_wait_for_words_about_a_blow_to_most_of_the_city():
+    watch, last = town(), houses_of(STREETS)[-1:]
+    insist(watch, last, 0.2)
+    insist(watch, houses_of(16), 0.2, Light.LIT)
+    strike(watch, 16)
+    assert len(watch.starts) == 1

@@ -157,7 +157,14 @@ def test_a_relay_that_nothing_can_light_calls_for_none(tmp_path, monkeypatch):
     with running(TOWN, tmp_path, clean=False) as city:
         blind = next(r for r, row in enumerate(city.plan.rows) if not row.slots and TOWN.access_points_at[r])
         monkeypatch.setattr(city.relay(blind).pictures, "push", lambda *run: None)
-        city.wait(25)
+        others = [relay for relay in watched(city) if relay != blind]
+        asked = {r: max(TOWN.access_points[place].asks for place in TOWN.access_points_at[r]) for r in others}
+        owed, short = {relay: min(asked[relay], city.layers(relay)) for relay in others}, set()
+        for _ in range(50):
+            city.wait(0.5)
+            short |= {relay for relay in others if city.layers(relay) < owed[relay]}
+        assert len(short) <= 3  # Its urgent patch takes a few slots, until the relay is given up.
+        assert all(city.layers(relay) >= owed[relay] for relay in others)
         assert (len(city.rescues), city.rescuing, dark(city)) == (0, False, [blind])
 
 

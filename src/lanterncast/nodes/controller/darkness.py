@@ -191,6 +191,8 @@ class Darkness:
             return False
         since, said_at = median_low(self._complaints.since[relay] for relay in dark), self._beliefs.word_at
         failures = max((count for at, count in self._failures if at >= since), default=0)
+        if overdue and failures >= MASS_FAILURES and len(struck) >= LARGE_SHARE * relays:
+            return True  # Those that an earlier blow left dark cannot wait for words about this one.
         sure = dark if failures >= MASS_FAILURES or len(dark) >= self.many else overdue
         if not failures and len(dark) >= self.many:
             sure = self._with_paths(plan, dark)

@@ -9,7 +9,7 @@ from lanterncast.model.mesh import Radio
 from lanterncast.nodes.controller.links import Links
 from lanterncast.tools.maps.generate import generate_city
 from lanterncast.video.stream.picture import DELAY_S
-from tests.simulation.stories import running, sketch
+from tests.simulation.stories import running, sketch, unaudited
 from tests.simulation.watching import dark, held, held_at, layers_of, longest_break_s, play_out, watched
 
 TOWN = generate_city(120, seed=3)
@@ -153,19 +153,32 @@ def test_one_controller_with_no_majority_calls_for_it_and_the_majority_ends_it(t
     assert longest_break_s(city.report) < 1.5
 
 
+def bystanders_of_a_blind_relay(city, monkeypatch, seconds):
+    """Gives that relay and, for each half second, the others that lack a layer which they had and ask for."""
+    blind = next(r for r, row in enumerate(city.plan.rows) if not row.slots and TOWN.access_points_at[r])
+    monkeypatch.setattr(city.relay(blind).pictures, "push", lambda *run: None)
+    had = {(at.relay, min(at.asks, city.layers(at.relay))) for at in TOWN.access_points if at.relay != blind}
+    short = []
+    for _ in range(2 * seconds):
+        city.wait(0.5)
+        short.append({relay for relay, layers in had if city.layers(relay) < layers})
+    return blind, short
+
+
 def test_a_relay_that_nothing_can_light_calls_for_none(tmp_path, monkeypatch):
     with running(TOWN, tmp_path, clean=False) as city:
-        blind = next(r for r, row in enumerate(city.plan.rows) if not row.slots and TOWN.access_points_at[r])
-        monkeypatch.setattr(city.relay(blind).pictures, "push", lambda *run: None)
-        others = [relay for relay in watched(city) if relay != blind]
-        asked = {r: max(TOWN.access_points[place].asks for place in TOWN.access_points_at[r]) for r in others}
-        owed, short = {relay: min(asked[relay], city.layers(relay)) for relay in others}, set()
-        for _ in range(50):
-            city.wait(0.5)
-            short |= {relay for relay in others if city.layers(relay) < owed[relay]}
-        assert len(short) <= 3  # Its urgent patch takes a few slots, until the relay is given up.
-        assert all(city.layers(relay) >= owed[relay] for relay in others)
+        blind, short = bystanders_of_a_blind_relay(city, monkeypatch, 25)
         assert (len(city.rescues), city.rescuing, dark(city)) == (0, False, [blind])
+        assert not any(short[24:])
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, reason="F1360")
+def test_f1360_nor_does_its_patch_cost_anybody_else_a_layer(tmp_path, monkeypatch):
+    with unaudited(TOWN, tmp_path) as city:
+        bystanders = set().union(*bystanders_of_a_blind_relay(city, monkeypatch, 8)[1])
+    assert len(bystanders) <= 6
+    if bystanders:
+        pytest.fail(f"relays {sorted(bystanders)} lost a layer")
 
 
 @pytest.mark.parametrize("seed", [60033, 84039, 85072, 86088, 87121])

@@ -16,3 +16,7 @@ To play every layer it would have to stay dark for about 2 s, where it now has t
 The stream and its repairs take about 13.3 of those. The rest would need over 3 s for that break, whose pictures are due in 1.3 s. So the restarted relays' layers would be paid for by everybody else's.
 
 **Not tried.** A restarted relay could fetch the last 2 s of the base layer alone, and so play as late as its district's upper layers come, with no wait.
+
+**Tried: one pause to fill the buffer.** It [gained nothing that showed](../strain.md#what-lost) in the storm. In the test's town the restarted relays have only the patch's base layer for 1.3 s, and their upper layers are late from the first, so there is no fall to pause at.
+
+**A bound on the worst 5 s.** A restarted relay must join, wait for a keyframe and let its upper layers arrive, which takes about 0.95 s even on clean links. At a floor of 5.2 Mbps that leaves 4.2, so 4.6 would need an outage of under 0.6 s.

@@ -11,7 +11,9 @@ from lanterncast.model.row import Row
 from lanterncast.nodes.controller.beliefs import Beliefs
 from lanterncast.nodes.controller.losses import DRIFT_S, STANDING_S
 from lanterncast.nodes.relay.neighbours import PATIENCE_S
-from lanterncast.protocol.messages.cable import AskFact, LinksFact, LinkState, Report
+from lanterncast.protocol.messages.cable import AskFact, Light, LinksFact, LinkState, Report
+from lanterncast.protocol.messages.facts import head, link_byte, read_fact
+from lanterncast.protocol.messages.notes import LINKS as LINKS_KIND
 from tests.controller.facts import CLEAR, DOWN, about, page
 
 #   0 -- 1 -- 4 -- 5 -- 6      0 is the gateway; it also links to 3, and 4 to each of 1, 2 and 3.
@@ -240,6 +242,15 @@ def test_a_lossy_link_is_down_only_once_it_has_outlasted_a_burst():
     beliefs = surveyed(dataclasses.replace(CITY, link_loss=(((1, 4), 0.03),)))
     assert down_after(beliefs, 105, lost(1, 4, 100), lost(5, 6, 100)) == {(5, 6)}
     assert down_after(beliefs, 140) == {(1, 4), (5, 6)}
+
+
+def test_f1226_the_time_that_its_listener_has_waited_for_bursts_counts_towards_that():
+    beliefs = surveyed(dataclasses.replace(CITY, link_loss=(((1, 4), 0.03),)))
+    (sent,) = read_fact(
+        LINKS_KIND, head(1, 100, 0, Light.LIT, 0) + bytes([link_byte(LinkState(1, 0, 30))]), 100, 5
+    ).links
+    assert down_after(beliefs, 105, about(CITY, 1, 4, 100, sent)) == set()
+    assert down_after(beliefs, 110) == {(1, 4)}
 
 
 @pytest.mark.parametrize(("loss", "dead"), [(0.1, {4}), (0.7, set())])

@@ -36,7 +36,7 @@ def test_f810_links_that_fall_silent_all_over_the_city_make_one_before_any_is_me
     assert downpour.is_wide(Random(1).sample(mesh.links, len(mesh.links) // 50))
 
 
-def test_1225_reports_that_trail_a_downpours_rescue_call_for_no_other():
+def test_f1225_reports_that_trail_a_downpours_rescue_call_for_no_other():
     downpour = Downpour(mesh := generate_city(900, 1))
     first, trailing, later = (mesh.links[start::20] for start in range(3))
     for frame, links, is_wide in ((0, first, True), (150, trailing, False), (250, later, True)):

@@ -184,14 +184,14 @@ def test_a_rise_that_strains_a_relay_counts_at_once(end, loss, believed):
     assert [*dict(squalled(end, loss=loss)[0].rates).values()] == [believed]
 
 
-def test_1221_word_of_a_strain_lapses_by_itself_and_a_late_copy_does_not_revive_it():
+def test_f1221_word_of_a_strain_lapses_by_itself_and_a_late_copy_does_not_revive_it():
     losses, way = squalled(1, loss=0.08)
     after(losses, 1000 + 2 * ANSWER)
     losses.strains.note(way[1], 1000)
     assert [*lose(losses, [way], 0.36, 1025 + 2 * ANSWER).values()] == [0.08]
 
 
-def test_1223_a_learnt_loss_is_taken_back_as_soon_as_it_has_eased_and_so_is_the_way_back_from_a_listener():
+def test_f1223_a_learnt_loss_is_taken_back_as_soon_as_it_has_eased_and_so_is_the_way_back_from_a_listener():
     losses, way = squalled(1)
     assert [*lose(losses, [way[::-1]], 0.5, 1025, hurried=True).values()] == [0.5]
     assert [*lose(losses, [way], 0.1, 1500).values()] == [0.08]
@@ -240,7 +240,7 @@ def test_a_listener_that_bursts_keep_strained_is_planned_round_them_until_they_e
 
 
 @pytest.mark.parametrize(("at_the_gateway", "weather"), [(0, 0), (0.4, 0.4)])
-def test_1224_one_districts_loss_is_no_weather_though_the_spotless_links_are_hardly_measured(
+def test_f1224_one_districts_loss_is_no_weather_though_the_spotless_links_are_hardly_measured(
     at_the_gateway, weather
 ):
     losses, gateway = LinkLosses(MESH), MESH.gateways[0]

@@ -130,7 +130,7 @@ def test_a_listeners_repair_is_sent_again_unasked_once_it_has_few_turns_left(age
 
 
 @pytest.mark.parametrize(("copies", "layers"), [(3, [2, 3]), (1, [3, 2])], ids=["lossy links", "clean links"])
-def test_1222_of_late_video_the_lower_layer_goes_first_among_lossy_links(copies, layers):
+def test_f1222_of_late_video_the_lower_layer_goes_first_among_lossy_links(copies, layers):
     air, packets = line(2), (video(5, layer=3, born=-200), video(5, layer=2, born=-130))
     play(air, {0: order(air, [0, 2], *packets, flood_copies=copies)})
     assert air.sent()["layer"].tolist() == layers

@@ -250,7 +250,7 @@ def test_l112_a_silent_sender_has_not_wrapped_its_count():
     assert loss_after_a_gap(22, 1) < 0.001
 
 
-def test_1220_a_shunned_link_is_judged_if_it_is_a_failing_feeder():
+def test_f1220_a_shunned_link_is_judged_if_it_is_a_failing_feeder():
     neighbours = Neighbours(Radio(), [5])
     listen(neighbours, range(200), lambda _: 8, loss=0.4)
     neighbours.hear(HEARD.pack(5, 8, 0, 200, 15, 1, 0, SHUNNED), 201)

@@ -8,7 +8,7 @@ from hypothesis import strategies as st
 from lanterncast.model.mesh import Radio
 from lanterncast.nodes.relay.shedding import Shedding
 
-SLOTS, LAYERS = 10, 4
+SLOTS, LAYERS = (1, 2, 2, 5), 4
 CLEAR, SWAMPED = ([0] * LAYERS, [0] * LAYERS), ([1, 100, 100, 300], [1, 140, 150, 160])
 
 
@@ -43,7 +43,7 @@ def test_what_counts_as_old_follows_the_delay():
     assert {*bear(Shedding(Radio(), 10), range(500), *SWAMPED)} == {4}
 
 
-def test_1222_no_second_layer_stops_however_old_the_rest_grows():
+def test_f1222_no_second_layer_stops_however_old_the_rest_grows():
     shedding = Shedding(Radio(), 2.5)
     bear(shedding, [0], *SWAMPED)
     assert {*bear(shedding, range(1, 200), [1, 200, 200, 0], [1, 200, 200, 0])} == {3}
@@ -54,6 +54,13 @@ def test_a_sender_is_strained_from_before_it_sheds_until_it_sends_every_layer_ag
     for frame, age in ((0, 90), (10, 110), (20, 140), (30, 0), (220, 0)):
         said.append((*bear(shedding, [frame], SWAMPED[0], [age] * LAYERS), shedding.is_strained))
     assert said == [(4, False), (4, True), (3, True), (3, True), (4, False)]
+
+
+def test_a_queue_in_the_top_layer_alone_is_measured_by_that_layers_slots():
+    for count, said in ((70, (4, False)), (100, (4, True)), (150, (3, True))):
+        shedding = Shedding(Radio(), 2.5)
+        shedding.bear(0, [0, 0, 0, count], [0, 0, 0, 180], (1, 4, 4, 2))
+        assert (min(shedding.most, LAYERS), shedding.is_strained) == said
 
 
 def test_a_stop_that_recurs_lasts_longer_up_to_a_limit_and_a_calm_spell_forgives_it():
@@ -83,7 +90,7 @@ def test_the_base_layer_never_stops_and_all_return_when_the_queue_has_gone(steps
 def test_a_sender_that_is_given_more_slots_sends_every_layer_again():
     shedding = Shedding(Radio(), 2.5)
     assert bear(shedding, range(10), *SWAMPED)[-1] == LAYERS - 1
-    shedding.bear(10, *CLEAR, SLOTS + 1)
+    shedding.bear(10, *CLEAR, (*SLOTS[:-1], 6))
     assert shedding.most >= LAYERS
 
 

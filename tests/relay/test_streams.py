@@ -117,7 +117,7 @@ def test_a_hole_that_is_never_mended_costs_only_the_pictures_up_to_the_next_keyf
     [(0.4, 30, 4, PARENT), (0.4, 10, 4, NOBODY), (0.15, 90, 4, NOBODY), (0.4, 30, 3, NOBODY)],
     ids=["a bad feeder", "it is being mended", "the holes come from above", "nobody wants the layer"],
 )
-def test_1220_a_relay_is_strained_at_once_if_a_bad_link_leaves_holes_in_a_layer_that_it_needs(
+def test_f1220_a_relay_is_strained_at_once_if_a_bad_link_leaves_holes_in_a_layer_that_it_needs(
     loss, lacking, asks, feeder
 ):
     streams, whole = Streams(CONFIG, [], (asks,)), Flow(0, 0, 9, 20, 9, 0)
@@ -133,7 +133,7 @@ def test_a_trunk_is_owed_its_upper_layers_whatever_its_link_loses():
 
 
 @pytest.mark.parametrize(("shown_frames", "layers"), [(1000, 5), (100, 1)])
-def test_1222_late_layers_are_held_back_only_after_one_has_fallen_soon_after_it_rose(shown_frames, layers):
+def test_f1222_late_layers_are_held_back_only_after_one_has_fallen_soon_after_it_rose(shown_frames, layers):
     streams = Streams(CONFIG, [], (5,))
     for frame, shown in ((0, 1), (100, 5), (100 + shown_frames, 1), (1200, 1)):
         streams.pictures.layers = shown

@@ -198,7 +198,7 @@ class Links:
         doubts = (since + self._news_frames for since in self._silent_since.values())
         wary = self.is_wary(frame)
         sure = {
-            pair: since + self._burst_frames if wary or self.losses.is_lossy(pair) else 0
+            pair: since + self._wait_frames(pair) if wary or self.losses.is_lossy(pair) else 0
             for pair, since in self._reported_down.items()
         }
         self._flapping_until = {pair: at for pair, at in self._flapping_until.items() if at > frame}
@@ -224,6 +224,11 @@ class Links:
         if barred.changes_since(self.barred):
             self.down = barred.down.union(lossy - barred.spared if barred.spared else lossy)
         self.barred = barred
+
+    def _wait_frames(self, pair: Link) -> int:
+        """What its ends have waited for bursts counts, unless those are heavy and everywhere."""
+        waited = (state.waited_frames for _, state in self._ends(pair))
+        return max(self._burst_frames - max(waited, default=0), self.most_burst_frames)
 
     def _choices(self, down: Set[Link], doubtful: set[Link]) -> frozenset[Link]:
         """The lossy links that touch a relay which no better link reaches. The planner chooses among them."""

@@ -249,7 +249,8 @@ class Neighbours:
         self.turned = True
         if link is self._upstream:
             self.next_hop = NOBODY
-        link.up, link.state, self.changes[place] = False, LinkState(1, 0), True
+        waited_frames = self._silence_frames * (link.up and not link.is_deaf)
+        link.up, link.state, self.changes[place] = False, LinkState(1, 0, waited_frames), True
 
     def _review(self, frame: int) -> None:
         frames, self._review_frame = frame - self._review_frame, frame

@@ -15,6 +15,9 @@ OLD_SHARE, QUEUED_SHARE = 0.52, 0.12
 """Of the delay: how old the video that waits must be, and how long it would take to send."""
 STRAINED_SHARE = 0.4
 """Such a queue is reported from this age on, so that a plan may come before any layer has to stop."""
+LAYER_QUEUED_SHARE, LAYER_STRAINED_SHARE = 0.28, 0.16
+"""Late video piles up in the top layer alone. So one layer's queue is long enough to stop it, or to be
+reported, if its own slots would take so long to send it."""
 LATEST_SHARE = 0.85
 """A delay under the usual keeps the usual's limits, up to this share of it, or every catch-up would count."""
 CLEAN_LOSS = 0.05
@@ -31,21 +34,32 @@ class Shedding:
         self._old_frames = min(radio.frames(OLD_SHARE * max(delay_s, DELAY_S)), self._latest_frames)
         self._strained_frames = round(self._old_frames * STRAINED_SHARE / OLD_SHARE)
         self._queued_frames = radio.frames(QUEUED_SHARE * max(delay_s, DELAY_S))
+        self._layer_queued_frames = radio.frames(LAYER_QUEUED_SHARE * max(delay_s, DELAY_S))
+        self._layer_strained_frames = radio.frames(LAYER_STRAINED_SHARE * max(delay_s, DELAY_S))
         self._stop_frames, self._longest_frames = radio.frames(STOP_S), radio.frames(LONGEST_STOP_S)
         self._recurs_frames = radio.frames(RECURS_S)
         self._until, self._hold_frames, self._slots = -self._recurs_frames, self._stop_frames, 0
 
     def bear(
-        self, frame: int, waiting: Sequence[int], ages: Sequence[int], slots: int, lossy: bool = True
+        self,
+        frame: int,
+        waiting: Sequence[int],
+        ages: Sequence[int],
+        slots: Sequence[int],
+        lossy: bool = True,
     ) -> None:
-        """Takes each layer's packets that wait to be passed on, and the age of its oldest.
+        """Takes each layer's packets that wait to be passed on, the age of its oldest, and its slots.
 
         With no `lossy` link, a queue is probably what a break has left, and drains by itself.
         """
-        if slots > self._slots:  # The plan has answered.
+        if sum(slots) > self._slots:  # The plan has answered.
             self._until = frame - self._recurs_frames
-        self._slots, recurs = slots, frame < self._until + self._recurs_frames
-        age = max(ages) if sum(waiting) > self._queued_frames * slots > 0 else 0
+        self._slots, recurs = sum(slots), frame < self._until + self._recurs_frames
+        age = strained_age = max(ages) if sum(waiting) > self._queued_frames * self._slots > 0 else 0
+        for count, oldest, held in zip(waiting, ages, slots, strict=False):
+            if count > self._layer_strained_frames * held > 0:
+                strained_age = max(strained_age, oldest)
+                age = max(age, oldest) if count > self._layer_queued_frames * held else age
         if frame >= self._until:
             self.most = MAX_LAYERS
         if frame >= self._until and age > (self._old_frames if lossy or recurs else self._latest_frames):
@@ -53,4 +67,4 @@ class Shedding:
             self._hold_frames = doubled if recurs else self._stop_frames
             self._until = frame + self._hold_frames
             self.most = max(1, max(layer for layer, count in enumerate(waiting) if count))
-        self.is_strained = frame < self._until or age > self._strained_frames
+        self.is_strained = frame < self._until or strained_age > self._strained_frames

@@ -78,7 +78,8 @@ class Streams:
         """The layers that are asked for or passed on and come over a bad link, each with its feeder."""
         self.failing_feeder = NOBODY
         """One of those, while it leaves many holes."""
-        self._layers = self._slots = self._newest = self._whole = 0
+        self._slots: list[int] = []
+        self._layers = self._newest = self._whole = 0
         self._flowing_frame = self._whole_frame = self._served_frame = 0
         self._tips, self._grown_frames = [0] * self._layer_count, [0] * self._layer_count
         self._has_flowed = self._is_replanned = False
@@ -95,7 +96,7 @@ class Streams:
 
     def use(self, slots: Sequence[Sequence[int]], kept: int) -> None:
         """The relay's own `slots`, by layer."""
-        self._layers, self._slots, self.kept = len(slots), sum(map(len, slots)), kept
+        self._layers, self._slots, self.kept = len(slots), [len(held) for held in slots], kept
         self._is_replanned = self._has_flowed
 
     def choose_feeders(self, senders: dict[int, tuple[int, float]], upstream: Sequence[int]) -> None:

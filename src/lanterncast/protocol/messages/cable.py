@@ -100,6 +100,8 @@ class LinkState(Struct, frozen=True, array_like=True, gc=False):
     """The share of the neighbour's packets that are lost, or 1 if the link is down."""
     packets: int
     """Roughly how many that was measured on."""
+    waited_frames: int = 0
+    """If it is down, for at least how long the listener waited to rule out bursts."""
 
 
 class Light(IntEnum):

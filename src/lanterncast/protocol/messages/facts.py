@@ -15,7 +15,9 @@ STRAIN = 2 * FOREMOST
 PAGE_LINKS = 6
 
 UNJUDGED, DOWN = 31, 30
-"""A link's byte is a level, times 8, plus the doublings of its sample. The other levels are rates of loss."""
+"""A link's byte is a level, times 8, plus the doublings of its sample. The other levels are rates of loss.
+A link that is down has, in place of a sample, how long it was waited for in steps of `WAIT_STEP_FRAMES`."""
+WAIT_STEP_FRAMES = 6
 LEAST_LOSS, LOSS_STEP, LEAST_SAMPLE = 0.003, 1.228, 8
 VIEWER_STEPS_PER_DOUBLING = 8
 
@@ -35,7 +37,7 @@ def head(
 
 def link_byte(state: LinkState | None) -> int:
     if state is None or state.loss >= 1:
-        return (UNJUDGED if state is None else DOWN) << 3
+        return DOWN << 3 | min(7, state.waited_frames // WAIT_STEP_FRAMES) if state else UNJUDGED << 3
     level = round(math.log(state.loss / LEAST_LOSS, LOSS_STEP)) + 1 if state.loss else 0
     return max(0, min(level, DOWN - 1)) << 3 | min(7, (state.packets // (2 * LEAST_SAMPLE)).bit_length())
 
@@ -71,5 +73,5 @@ def _count_bits(layer_count: int) -> int:
 def _link_state(byte: int) -> LinkState | None:
     level, packets = byte >> 3, LEAST_SAMPLE << (byte & 7)
     if level >= DOWN:
-        return LinkState(1, packets) if level == DOWN else None
+        return LinkState(1, LEAST_SAMPLE, (byte & 7) * WAIT_STEP_FRAMES) if level == DOWN else None
     return LinkState(round(LEAST_LOSS * LOSS_STEP ** (level - 1), 4) if level else 0, packets)

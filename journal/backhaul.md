@@ -125,7 +125,8 @@ Two searches of 60 steps planned 2.8 Mbps with them, and one planned 3.2 without
 Without backhaul, 22 simulated runs gave the same records as before. Two festivals of Old Town took 37.8 s of CPU, against 37.9 s, on a busy machine where single runs differed by 8%.
 
 The simulator first charged a job by the air's links alone, so a mesh of only backhaul planned almost for nothing. It now counts the ports, and each redrawing.
-By CPU time none of 1,213 jobs in small cities then took longer than its charge. By wall time 47 did, while other work shared their core.
+By CPU time none of 1,213 jobs in small cities then took longer than its charge. By wall time 47 did while other work shared their core, and none with that core to themselves.
+In NYC Mesh one job of 112 took 1.8 s of wall time against a charge of 0.7 s, on the same busy machine. None took over 0.6 s of CPU.
 
 ### Left as it is
 

@@ -54,3 +54,9 @@ def test_without_it_the_command_audits_the_record_itself(follower, record, monke
     with suppress(psutil.NoSuchProcess):
         while process.status() != psutil.STATUS_ZOMBIE:
             time.sleep(0.05)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T1381")
+def test_t1381_a_follower_whose_parent_is_killed_is_replaced(follower, record):
+    audit_process(follower).parent().kill()
+    assert follower.report() == typed_json.encode(examine(record).report) + b"\n"

@@ -47,8 +47,9 @@ def test_every_link_of_a_map_becomes_backhaul_with_its_own_capacity_and_loss():
         '"old mill","MILL.example:9000"\r\n,,\r\nfarm,[2001:DB8::1]:9001',
         "# roofs\nhub;10.0.0.1:8800\n old mill\tmill.example:9000 \n"
         "farm ; [2001:db8:0::1]:9001\nhub 10.0.0.1\n",
+        CLEAN.replace("\n", "  # on the roof\n"),
     ],
-    ids=["clean", "spreadsheet", "typed"],
+    ids=["clean", "spreadsheet", "typed", "commented"],
 )
 def test_a_roof_learns_its_far_ends_and_needs_no_interface_or_rights(text, tmp_path):
     assert set_up(text) == 0
@@ -67,6 +68,8 @@ def test_a_roof_learns_its_far_ends_and_needs_no_interface_or_rights(text, tmp_p
         (CLEAN + "barn 10.0.0.9\n", "line 4: 'barn 10.0.0.9' names no relay"),
         (CLEAN + "hub 10.0.0.9\n", "already has another address"),
         (CLEAN.replace("10.0.0.1", "10.0.0.256"), "'10.0.0.256' is no address"),
+        (CLEAN.replace("10.0.0.1", "0.0.0.0:9"), "is no address"),
+        (CLEAN.replace("10.0.0.1", "::"), "is no address"),
         (CLEAN.replace(":9000", ":90000"), "is no address"),
         (CLEAN.replace("mill.example:9000", "10.0.0.1"), "give one another port"),
     ],

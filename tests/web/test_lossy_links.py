@@ -1,9 +1,11 @@
 """Finding the bad link: from the leader's beliefs to `/status`, `/metrics` and an access point's reason."""
 
+from dataclasses import replace
 from unittest.mock import Mock
 
 import pytest
 
+from lanterncast.model.backhaul import Backhaul
 from lanterncast.model.reason import Change
 from lanterncast.model.row import Row
 from lanterncast.nodes.controller.beliefs import Beliefs
@@ -129,3 +131,11 @@ def test_the_page_follows_the_leaders_beliefs_and_keeps_them_while_nobody_leads(
             controller.beliefs.links.losses.measure(way, LinkState(ways.get(way, 0), 1000), 100 * step)
         believed.hear(surveyor.survey(100 * step))
         assert believed.losses == shown
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W1380")
+def test_w1380_the_page_knows_the_loss_of_a_backhaul_link():
+    mesh = replace(MESH, backhaul=(Backhaul((0, 2), 100, 0.15, 0.15),))
+    believed = Believed(mesh)
+    believed.hear(Surveyor(mesh, Mock(beliefs=Beliefs(mesh), leading=True)).survey(0))
+    assert 0.15 in believed.losses.values()

@@ -9,8 +9,9 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.files import read_text
 from lanterncast.model.mesh import Mesh
 from lanterncast.protocol.net.config import Address
+from lanterncast.system.hosts import EVERY_HOST
 
-_LINE = re.compile(r'"?(?P<relay>.+?)"?[\s,;]+"?(?P<address>[^\s,;"]+)"?')
+_LINE = re.compile(r'"?(?P<relay>.+?)"?[\s,;]+"?(?P<address>[^\s,;"#]+)"?(?:[\s,;]+#.*)?')
 _HOST_AND_PORT = re.compile(r"(?:\[(?P<bracketed>.+)\]|(?P<host>[\w.-]+))(?::(?P<port>\d{1,5}))?", re.ASCII)
 _FORM = "a relay's id, and then HOST or HOST:PORT"
 
@@ -25,7 +26,7 @@ def read_addresses(path: Path, mesh: Mesh, usual_port: int) -> dict[str, Address
         if not parts or parts["relay"] not in mesh.relay_index:
             if found:
                 raise UserError(f"{where}: {line[:60]!r} names no relay of the mesh; write {_FORM}")
-        elif not (address := _address(parts["address"], usual_port)):
+        elif not (address := _address(parts["address"], usual_port)) or address.host in EVERY_HOST:
             raise UserError(f"{where}: {parts['address'][:60]!r} is no address; write {_FORM}")
         elif found.setdefault(parts["relay"], address) != address:
             raise UserError(f"{where}: relay {parts['relay']!r} already has another address")

@@ -118,6 +118,16 @@ def test_f1240_links_that_keep_changing_do_not_hold_the_search_to_its_first_styl
     assert styles == set(range(len(STYLES)))
 
 
+def test_f1243_a_fall_of_the_rate_is_answered_in_windows_though_an_older_search_then_misses():
+    leader = Leader()
+    leader.finish(leader.job())
+    city_wide = leader.job()
+    leader.improving.proposed(leader.frame, PlanDone(REPAIR, leader.newest.plan, 1, SERVED, 3.6, False))
+    leader.commit(3.6)
+    leader.finish(city_wide)
+    assert (city_wide.style, leader.job().style) == (1, 0)
+
+
 def beside_a_search(leader, asks, received):
     leader.frame += 10
     now = replace(CALM, asks=asks)

@@ -142,7 +142,7 @@ class Improving:
             self._lead = result.lead if isinstance(result, PlanDone) else ()
             self._lead_relays = len(job.orders.mesh_in(self._mesh).relays)
             missed = not changed or (before is not None and changed.floor_mbps <= before.floor_mbps)
-            self._misses += missed
+            self._misses += missed and job.style == self._misses % len(STYLES)  # Or the rate has fallen.
 
     def is_outdone(self, done: PlanDone) -> bool:
         """Whether its epoch would only hold up a better find."""

@@ -1,0 +1,39 @@
+# Tuning the search
+
+**Problem.** lantern-bay on real links ran at 2.8 Mbps all night. Long searches for the next slot ended with no overfilled crowd and a colouring that left 20 to 45 senders short, so it looked out of reach.
+[An earlier sweep](planning-for-loss.md) had changed one setting at a time and found nothing.
+
+**Method.** I took the leader's own jobs from three nights: lantern-bay in the storm, on fair links and on real links, each one rung below a plan that was not known to exist.
+A setting's worth is the rungs that it finds for each second that the simulator charges. Two rounds of random settings, 72 and 54 of nine searches each, were averaged by each value.
+
+| Setting | First plans | From a running plan | Rungs a second, at the old and the new end of its range |
+|---|---|---|---|
+| Moves for each relay in a sweep | 4 | 24 | 0.09 at 8, 0.16 at 32 |
+| The rise of an unheard relay's price | 1 | 5 | 0.10 at 1, 0.16 at 2.5, and no more beyond |
+| Its first price, in senders | 4 | 3 | 0.09 at 16, 0.16 at 4, and 0.33 at 2.8 against 0.23 at 4 in the second round |
+| The price at which a crowd is stuck | 25 | 15 | 0.11 at 25, 0.13 at 18 |
+| Rounds in a stretch | 18 | 9 | 0.10 at 40, 0.13 at 10 |
+| The cost of straying from a stretch's best | 1.5 | 0.3 | 0.11 at 1.5, 0.14 at 0.6 |
+
+The other settings moved within the noise, and were set by the best few runs. The old settings found none of 9 such rungs in 50 steps, and the best of the second round 7 or 8 of 9 in 30.
+A round costs a walk of the city whatever moves, so few moves wasted most of it. Searches have a third fewer steps now, and take about as long as before.
+A colouring that is nearly complete also gets ten times the evictions.
+
+**Windows.** Of 230 single failures in twelve new cities whose quick repair thins the ladder, the windows left 117 thinned with the old settings. With the new ones it was 99 at 6 moves, and 90 at 12, for a tenth more rows.
+
+**What it gains.** Dry, one run each, with [the local search in its own process](bugs/bug-F1243-a-large-city-won-a-slot-back-slowly.md):
+
+| lantern-bay | Worst-served, Mbps | Plans | Planner's CPU, s |
+|---|---|---|---|
+| Real links | 2.79 to 3.10 | 26 to 31 | 22 to 34 |
+| Fair links | 4.83 to 4.85 | 37 to 39 | 19 to 34 |
+| Storm | 5.03 to 5.00 | 33 to 37 | 14 to 24 |
+
+The CPU was measured on a machine that was busier the second time. The storm was one of the nights tuned on, and gained nothing: it finds its slot sooner, but loses most in the second after each failure.
+Fair links' 13th slot is found about once in eight searches of 40 steps, and a failure soon takes it. Masts and omnis moved by under 0.1 Mbps either way.
+
+The second process did little that a dry run can show. In metropolis-4k a slot mostly came back within 2 to 5 s, but a window that must take in the whole city still changes 1,400 rows, and one search took 11 s.
+
+**First plans keep the old settings.** With the new ones, real links start at 3.2 Mbps, where the running search needs some seconds to get there. But the first plan of a small town changed too,
+and when 55 of its relays rebooted, the first one to say that it was dark stood for a district of 84 and called the rescue. That guess from one witness is a weakness of `Darkness._is_too_large`, which any plan with such a branch would meet.
+Hindsight is made of first plans, so it is now weaker than the running search where a rung only just fits.

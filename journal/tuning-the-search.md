@@ -1,5 +1,7 @@
 # Tuning the search
 
+This was built and not kept. `paths/tuned-search.patch` has it, and the last section says why.
+
 **Problem.** lantern-bay on real links ran at 2.8 Mbps all night. Long searches for the next slot ended with no overfilled crowd and a colouring that left 20 to 45 senders short, so it looked out of reach.
 [An earlier sweep](planning-for-loss.md) had changed one setting at a time and found nothing.
 
@@ -16,12 +18,12 @@ A setting's worth is the rungs that it finds for each second that the simulator 
 | The cost of straying from a stretch's best | 1.5 | 0.3 | 0.11 at 1.5, 0.14 at 0.6 |
 
 The other settings moved within the noise, and were set by the best few runs. The old settings found none of 9 such rungs in 50 steps, and the best of the second round 7 or 8 of 9 in 30.
-A round costs a walk of the city whatever moves, so few moves wasted most of it. Searches have a third fewer steps now, and take about as long as before.
+A round costs a walk of the city whatever moves, so few moves wasted most of it. Searches were given a third fewer steps, and take about as long as before.
 A colouring that is nearly complete also gets ten times the evictions.
 
 **Windows.** Of 230 single failures in twelve new cities whose quick repair thins the ladder, the windows left 117 thinned with the old settings. With the new ones it was 99 at 6 moves, and 90 at 12, for a tenth more rows.
 
-**What it gains.** Dry, one run each, with [the local search in its own process](bugs/bug-F1243-a-large-city-won-a-slot-back-slowly.md):
+**What it gains.** Dry, one run each, with searches in windows given a process of their own, so that none waits for a search of the whole city:
 
 | lantern-bay | Worst-served, Mbps | Plans | Planner's CPU, s |
 |---|---|---|---|
@@ -34,6 +36,21 @@ Fair links' 13th slot is found about once in eight searches of 40 steps, and a f
 
 The second process did little that a dry run can show. In metropolis-4k a slot mostly came back within 2 to 5 s, but a window that must take in the whole city still changes 1,400 rows, and one search took 11 s.
 
-**First plans keep the old settings.** With the new ones, real links start at 3.2 Mbps, where the running search needs some seconds to get there. But the first plan of a small town changed too,
+**First plans were left with the old settings.** With the new ones, real links start at 3.2 Mbps, where the running search needs some seconds to get there. But the first plan of a small town changed too,
 and when 55 of its relays rebooted, the first one to say that it was dark stood for a district of 84 and called the rescue. That guess from one witness is a weakness of `Darkness._is_too_large`, which any plan with such a branch would meet.
-Hindsight is made of first plans, so it is now weaker than the running search where a rung only just fits.
+
+## Why it was not kept
+
+Whole simulations of lantern-bay, worst-served Mbps, with every promise kept:
+
+| Build | Real links | Fair links | Storm |
+|---|---|---|---|
+| Tuned first plans too, before relays reported strain; seeds 1 to 4 | 2.85 ± 0.09, at 36 plans | 4.68 ± 0.10 | 4.61 ± 0.27 |
+| The patch, after that; seeds 21 to 23 | 2.69 ± 0.16, at 58 plans | | |
+
+The second row has no run without the patch beside it, so it shows no gain. My guess is that the more frequent repairs for loss take the slot away faster than searches find it.
+
+Two fault tests also failed with it. Both kill the twelve busiest relays of a town: one then saw an outage of 0.44 s, and in the other a relay had only the base layer 2 s later.
+In the first, the search that runs beside the repairs took 0.52 s and not 0.3, so its plan reached a later repair. Keeping that plan out of patched repairs left the same outage. So that test seems to pass only because of an early find. I did not trace either further.
+
+**Next.** A repair that only answers one leaf's loss should try wider windows, or wait for one search, before it thins the ladder. Then try the patch again, and the lower [price of loss](pricing-an-audience.md).

@@ -14,10 +14,10 @@ This is one run. A second, which was also profiled, ran at 0.69 in its worst 5 s
 | Phase | Took | Limit | Half done | 90% | Last | Why the last were last |
 |---|---|---|---|---|---|---|
 | Launch | 29.2 s | About 15 s: 10 s of search as ordered, 4.3 s of air, and the imports | Relays attached at 9.5 s | 11.7 s | 12.7 s | It waits for the first plan, from 8.1 to 20.2 s. The first 4.3 s of air then run at half speed, since every sender thinks in every frame. |
-| 61.2 s of air | 67.3 s, and 0.75 of real time in the worst 5 s | 10 s, at 5.1 cores of 32 | | | | See below. |
-| A frame: the shards play | | 0.1 ms | 4.1 ms | 5.8 ms | 7.7 ms | No shard was last in more than 13% of frames. A shard waits 1.8 ms a frame for a core. |
+| 61.2 s of air | 67.3 s, and 0.75 of real time in the worst 5 s | 10.5 s, at 5.5 cores of 32 | | | | See below. |
+| A frame: the shards play | | 0.25 ms | 4.1 ms | 5.8 ms | 7.7 ms | No shard was last in more than 13% of frames. A shard waits 1.8 ms a frame for a core. |
 | A frame: their relays have answered | | 1.4 ms | 9.5 ms | 13.8 ms | 16.8 ms | None was last in more than 10%. The 413 relays of a frame wake together, and each waits 0.9 ms for a core. |
-| Audit | 194 s | 8 s | | | | It is one process. The record lacked 69% of its frames, so a whole one would take longer. |
+| Audit | 194 s | 26 s on one core | | | | It is one process. The record lacked 69% of its frames, so a whole one would take longer. |
 
 | Single steps, in ms | Typical | Slowest 1% | Slowest |
 |---|---|---|---|
@@ -33,21 +33,42 @@ This is one run. A second, which was also profiled, ran at 0.69 in its worst 5 s
 | Cores for each second of air | Computing | In the kernel, which is mostly sending | Waiting for a core | Limit | The limit is |
 |---|---|---|---|---|---|
 | Relays | 7.2 | 1.6 | 38.6 | 1.4 | 41,000 wakes at the 33 µs of roofline.md |
-| Shards | 7.1 | 1.5 | 2.9 | 0.9 | 3.4 million receptions at 40 ns, and 18 µs to send each wake |
+| Shards | 7.1 | 1.5 | 2.9 | 1.2 | 10 million receptions at 40 ns, and 18 µs to send each wake |
 | Head-end and its watch | 2.0 | 0.1 | 0.3 | 1.7 | libvpx, as measured |
 | Controllers | 1.5 | 0.1 | 0.4 | 0.6 | Three times what a follower must hear |
 | Planners | 1.1 | 0.1 | 0.1 | | Nothing waits for them. |
 | Conductor and page | 0.7 | 0.1 | 0.2 | 0.1 | 3,000 events at a guessed 30 µs |
 | Hub | 0.3 | 0.2 | 0.3 | 0.1 | 50 messages a frame at 18 µs |
-| Recorder | 0.3 | 0.1 | 0.1 | 0.1 | 2 million rows at a guessed 50 ns |
+| Recorder | 0.3 | 0.1 | 0.1 | 0.2 | 3.3 million rows at a guessed 50 ns |
 | Keepers, viewers' servers and etcd | 0.6 | 0.1 | 1.6 | 0.2 | A guess |
-| All | 20.8 | 3.9 | | 5.1 | |
+| All | 20.8 | 3.9 | | 5.5 | |
 
 No process waited for a disk for as much as 0.05 s. Of the 67.3 s, the hub waited 43.1 s for shards, 5.6 s for the conductor and 0.4 s for the head-end. The processes held 29.7 GB, of which the relays had 23.2.
 The lead changed hands 15 times while the run counted, though the scenario kills one leader. The worst-served rate was 1.89 Mbps.
 
 `rough.py`'s city of 4,000 relays on masts, with seed 3, ran at 0.957 in its worst 5 s, on 20.9 cores and 30.8 GB.
 
-## The next question
+## What was changed
 
-Do the changes to the conductor, the shards and the leader reach real time, and does it help to favour the shards in the system's scheduler, or to ask relays for their orders earlier?
+The factor is over the worst 5 s, so 0.98 allows the air to fall only 0.1 s behind. Means matter less than single pauses.
+The changes were measured together, and the machines differed by up to a half in speed. So the gains of single changes are from profiles or small runs, where they are given at all.
+
+| Trouble | Change | What it gave |
+|---|---|---|
+| The city makes 3.3 million rows a second, and only 3 million might wait for the disk. | 4,000 may wait for each relay, and a save follows a second after the last one began. | No later record had a gap. A dead disk now holds about 0.5 GB at this size. |
+| One step of a leader took longer than its followers' patience, and each successor had as much to do. | The state machine has a thread of its own. The loop carries the store's traffic, and repeats an overdue heartbeat for up to 1 s. | The slowest commit fell from 1,800 to 115 ms. A leader of old-town that was made to spin for 0.4 s kept the lead. One of five short runs still changed leader twice for no fault, which I did not trace. |
+| The conductor made 25 system calls a frame, and 500 at once four times a second. After each it waited for the page's thread. | Scripted viewers go together, changes of loss are logged by the second, and the look at the children is spread out. | The hub waited for it for 5% of the time in place of 8%, before the last of these. |
+| Each shard copied all of the city's edges twice a frame. | It ages only those that have changed. | That had been 4% of a shard's samples. |
+| Some lines within the machine used TLS, since a port opened before the Unix socket beside it. | They open together. | Not measured alone. |
+| An epoch wakes 1,600 relays in one frame. | In a city of eight districts or more, a late shard asks its relays up to two frames earlier, as a far one does. | 0.90 to 0.96 in 28 s on one machine, and 0.38 to 0.66 on a slow one, with one run each. The rate there was 2.08 without and 2.60 with, so no cost was shown. |
+| A relay had 4 MB of copied pages, of which 0.5 MB was new. | The keeper forks eight at once and hashes their addresses beforehand. A relay trims its heap. | 4.9 to 4.4 MB at 900 relays for the first, and 5.0 to 4.6 after 40 s at 330 for the second. |
+
+| Tried and dropped | Result |
+|---|---|
+| Relays at nice 8 | 0.85 against 0.90. Shards waited as long for cores. |
+| Short time slices for the hub and shards | 0.66 against 0.90. Shards waited twice as long. |
+| Filling the holes in the keeper's heap, for the fourth time | Nothing for Python's heap, and 0.05 to 0.3 MB for C's. |
+| Forking without Python's handlers | 0.26 MB, which is not worth the risk. |
+| A longer timer slack for the page's thread, so that it is slow to demand the interpreter | Lost in the noise of a shared machine. |
+| Parquet's delta encoding | A third less CPU in the recorder, for files that are 17% larger. The recorder was not the limit. |
+

@@ -5,8 +5,9 @@
 **Cause.** Each poor link that failed or returned made the leader search the whole city several times. It filled its core, and the store's traffic passes through its loop.
 The head-end then missed its heartbeats, and ran the same searches on the thread that sends video.
 
-**Fix.** [Paths are kept up to date, and a large city's head-end keeps watch in another process](../paths-kept-up-to-date.md). The record's missing frames at 4,000 relays were not looked into.
+**Fix.** [Paths are kept up to date, and a large city's head-end keeps watch in another process](../paths-kept-up-to-date.md). [A controller steps on a thread of its own, and more of a large city's rows may wait for the disk](../where-the-time-goes.md).
 
 **Tests.** tests/controller/test_paths.py checks the paths against a plain search, and that a watcher makes none. tests/head_end/test_watch_process.py kills and stops the process.
+tests/controller/test_step_thread.py holds a step up, and tests/record/test_record.py gives the writer a second of a large city's rows.
 
 **Cost.** A head-end of 250 relays or more has one more process, and its own alarm comes a frame later.

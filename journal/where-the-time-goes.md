@@ -72,3 +72,70 @@ The changes were measured together, and the machines differed by up to a half in
 | A longer timer slack for the page's thread, so that it is slow to demand the interpreter | Lost in the noise of a shared machine. |
 | Parquet's delta encoding | A third less CPU in the recorder, for files that are 17% larger. The recorder was not the limit. |
 
+## After those changes, at ee1cf1bc
+
+**Real time was not reached.** The two commits took turns on a virtual EPYC of an older kind (CPU family 25, where the first table's was 26), whose host was busy during all but the last run.
+The later commit also has other work on the protocol, and an audit that follows the run. The earlier one's audit was switched off, so it has no rates, and both factors are the probes'. Every run is here.
+
+| metropolis-4k's festival | 9b81f6f3 | ee1cf1bc |
+|---|---|---|
+| Core-seconds for which the host kept the machine waiting | 1,608, 661, 465 | 1,035, 1,679, 12, each with one of the runs below |
+| 61.2 s of air took, s | 146, 110, 96 | 105, 95, 64 |
+| The worst 5 s | 0.24, 0.39, 0.41 | 0.41, 0.37, 0.83 |
+| The same by the audit | | 0.34, 0.35, 0.80 |
+| Cores | 38.9, 32.8, 30.6 | 33.8, 32.6, 26.9 |
+| Memory, GB | 29.0, 28.6, 27.2 | 25.3, 25.7, 25.8 |
+| Gaps in the record | 9, 21, 25 | None |
+| New leaders, of which the scenario asks for one | 6, 6, 6 | 1, 1, 6 |
+| The slowest commit, ms | 2,200, 1,030, 1,340 | 274, 345, 243 |
+| Worst-served Mbps, which count for nothing at these factors | | 2.78, 2.78, 2.69 |
+| The longest starvation, s | | 1.26, 1.29, 1.46 |
+
+No promise was broken at ee1cf1bc, and promise 4 was not shown. metropolis-2k on 16 cores ran at 0.39 and, once the host was quiet, 0.85, at 3.05 and 3.02 Mbps. The city of 4,000 on masts ran at 0.27 on the busy host, at 3.73 Mbps.
+On the newer kind of machine, before the last few changes, the first 28 s ran at 0.90 for 4,000 relays, or 0.96 with the lead, and at 0.98 for 2,000 on 16 cores. Those are single runs, and were not audited.
+
+The rest is from the last run, the only quiet one.
+
+| Phase | Took | Limit | Half done | 90% | Last | Why the last were last |
+|---|---|---|---|---|---|---|
+| Launch | 31.2 s | About 15 s | Relays attached at 11.2 s | 12.1 s | 12.6 s | It waits for the first plan, from 10.6 to 24.3 s. |
+| 61.2 s of air | 64.3 s | 10.5 s | | | | The hub waited 36.4 s for shards, 5.5 s for the conductor and 0.7 s for the head-end. |
+| A frame: the shards play | | 0.25 ms | 4.8 ms | 6.6 ms | 8.1 ms | None was last in more than 9% of frames. A shard waits 1.9 ms a frame for a core. |
+| A frame: their relays have answered, counted from the usual time of asking | | | -7.3 ms | -2.4 ms | 0.0 ms | They are asked earlier now, and seldom hold a frame up. |
+| Audit, after the end | 40.8 s | | | | | It follows the run, and falls behind. |
+
+| Single steps, in ms | Typical | Slowest 1% | Slowest |
+|---|---|---|---|
+| From one frame to the next | 9.1 | 36 | 329 |
+| Playing a district | 3.4 | 9.1 | 37 |
+| The conductor is behind by | 8.0 | 85 | 345 |
+| A controller's loop is behind by | 2.9 | 38 | 145 |
+| A repair | 185 | 475 | 624 |
+| An improvement | 261 | 1,590 | 1,880 |
+| A search | 1,070 | 2,520 | 2,720 |
+| A commit | 102 | 211 | 243 |
+
+| Cores for each second of air | Computing | In the kernel | Waiting for a core | Limit |
+|---|---|---|---|---|
+| Relays | 7.5 | 2.0 | 41.9 | 1.4 |
+| Shards | 7.5 | 1.4 | 3.1 | 1.2 |
+| Head-end and its watch | 2.2 | 0.1 | 0.4 | 1.7 |
+| Controllers | 1.7 | 0.1 | 0.6 | 0.6 |
+| Planners | 1.3 | 0.0 | 0.2 | |
+| Conductor and page | 0.7 | 0.1 | 0.2 | 0.1 |
+| Keepers and the audit | 0.6 | 0.1 | 0.7 | |
+| Recorder | 0.6 | 0.1 | 0.1 | 0.2 |
+| Hub | 0.4 | 0.2 | 0.2 | 0.1 |
+
+Some process waited for a disk for 0.1 s.
+
+## What stands in the way
+
+1. **Every frame is a chain through the hub.** It writes to 16 shards in turn, the slowest plays, and the hub reads all their rows. That takes 8.1 ms of the 10, so the air can hardly catch up after a pause.
+   On a slow host the hub spent 3 ms of each frame in beginning it. The air with no hub, whose borders may be two frames late, would break the chain. It was not tried.
+2. **The air waits for the conductor**, for 9% of the time, since an event is due in every frame and may be only 50 ms late. It shares an interpreter with the page, which takes about 100 ms for a sample and as much for `/status`.
+   A commit costs the conductor 20 to 30 ms more. The page needs a process of its own, or the hub needs the weather ahead of time.
+3. **Relays and shards are seven times above their limits**, and fill 18 cores. A wake takes over 200 µs, mostly in Python's library, and by my guess in cache misses. About 250 of a frame's 400 wakes are listeners', by an estimate from the cycle.
+   A district's tape replays at 160 ns a reception when warm, and 230 ns when cold. The radios' loops were not changed.
+4. **The lead still changes hands for no fault** in some runs in which the air is near real time. In the two cases that I looked at, the leader's loop kept turning and a repair had just finished. The cause is not known.
+5. **Memory.** About 3 MB of each relay is pages of its keeper's in which it has changed a few reference counts or nothing.

@@ -3,7 +3,7 @@
 On real links the tree's plan is the limit. Each relay is paid for by one parent, over a link that loses at most 20%, so lantern-bay gets about 2.7 Mbps.
 A model said that counting on all that a relay hears would give a fifth more, but it had no controller, leases or report sizes.
 
-`paths/several-feeders.patch`, for 3d0bffe1, builds that design into `simulate`. **It wins on dense cities with real links, and loses on masts**, where it also broke promise 4 once.
+`paths/several-feeders.patch`, for 3d0bffe1, builds that design into `simulate`. **It wins by a third in lantern-bay on real links. It loses on fair and clean links and on masts**, where it also broke promise 4 once.
 So it cannot be the one transport as it stands. The tree in every figure here is 3d0bffe1's, and later gains of the tree must be set against it before any verdict.
 
 ## The figures
@@ -31,15 +31,21 @@ Other nights, one run each:
 
 | Night | Tree | Coded | Change |
 |---|---|---|---|
+| lantern-bay-real's festival, seed 1 | 2.57 | 3.63 | +41% |
 | lantern-bay-real's festival, seed 2 | 2.41 | 3.66 | +52% |
 | lantern-bay, fair links | 4.38 | 3.95 | -10% |
-| lantern-bay, clean links | 5.16 | 4.36, broken | -15% |
+| lantern-bay, clean links | 5.16 | 4.36, steadiness **broken** | -15% |
+| Rough night 1, streets | 5.35 | 5.04 | -6% |
+| Rough night 4, streets | 5.43 | 5.34 | -2% |
+| Rough night 2, omnis | 5.15 | 5.57 | +8% |
 | Rough night 5, omnis | 5.78 | 5.75 | -1% |
 | Rough night 3, masts | 3.84 | 2.71 | -30% |
 | Rough night 6, masts | 2.19 | 0.93, promise 4 **broken** | -57% |
 | metropolis-2k, weather 201 | Not run | 3.72 | |
 
-These were begun but not finished, so nothing is known of them: lantern-bay-real's festival, seed 1; Rough night 1, streets; Rough night 4, streets; Rough night 2, omnis.
+On clean links the four promises held, but the rule of four layer changes a minute did not: one access point saw 6 while nothing failed.
+So of the four conditions for a win, it meets only the first. It gains over 15% on real links, but other nights lose over 3%, more promises break, and real time is not shown.
+A choice of the tree wherever links are fair or sparse would meet the next two on these nights. It is not built.
 
 Part of the gain is a step. An access point that asks for four layers counts as fully served only when the ladder has 9 slots. The tree stays under that on real links, and the coded plan is over it.
 The fifth layer, in its one slot, often does not arrive. So many runs end near 3.6, with 4.0 as their ceiling.

@@ -1,7 +1,9 @@
 """A mast needs slots for repairs in the rescue too, since most of its roofs have no other link."""
 
 import pytest
+from msgspec.structs import replace
 
+from lanterncast import api
 from lanterncast.model.mesh import Radio
 from tests.simulation.stories import running, sketch
 
@@ -35,3 +37,10 @@ def test_f1036_nor_does_one_that_lasts_for_want_of_a_majority(tmp_path):
         city.wait(12)
         assert city.rescuing
     assert not city.report.breaches and not city.report.excused
+
+
+@pytest.mark.long
+def test_f1204_a_mast_that_hears_again_soon_lights_its_roofs():
+    mesh, night = api.generate_night("rough", seed=2031)
+    events = tuple(event for event in night.events if event.at < 30)
+    assert not api.simulate(mesh, replace(night, seconds=30, events=events)).breaches

@@ -26,6 +26,7 @@ from lanterncast.system.native import native
 SPARE, HEADROOM, LIT_RELAY = 0.01, 0.1, 10
 """The price of a slot that its sender does not need, or needs only for loss, and of a lit relay that would
 lose a layer. A dark one costs 1."""
+MAST_ROOFS = 8
 PRICES = 3.0, 30.0, 100.0, np.inf
 """Limits for a slot. The next is tried only while somebody would stay dark, or is overdue."""
 
@@ -65,6 +66,9 @@ def patch(
     sure = without(draft.links, frozenset(mesh.links_at(unheard)))
     may_wait = np.isin(np.arange(len(mesh.relays)), list(unheard))
     city = _City(draft.air, sure, draft.level, draft.live, np.cumsum(draft.ladder), worth)
+    # A dark mast must also carry the tables, reports and repairs of all the roofs that hear only it.
+    lone_roofs = mesh.adjacency @ (np.diff(mesh.adjacency.indptr) == 1).astype(int)
+    _widen(city, zone[unlit[zone] & (lone_roofs[zone] >= MAST_ROOFS)], 3 * base, PRICES[1])
     for most in PRICES:
         _widen(city, zone, base, most)
         lit = draft.heard() > 0

@@ -8,12 +8,12 @@ Invariant: a piece that is lost or goes astray costs only time, since a ward ask
 """
 
 from collections import Counter, deque
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
 from functools import reduce
 from operator import or_
 
 from lanterncast.model.lineage import links_since, neighbours_by_age
-from lanterncast.model.mesh import Mesh
+from lanterncast.model.mesh import Link, Mesh
 from lanterncast.model.plan import Plan, children_of, padded
 from lanterncast.protocol.mac.radio import EVERY_WARD, FLOOD_HEAD, FLOOD_POSITIONS, FLOODS, WARD_BITS
 from lanterncast.protocol.messages.amendments import amendments_of
@@ -54,10 +54,21 @@ class Dispatch:
         self._everywhere: deque[int] = deque()
         """When each of the last lease's answers went there."""
         self._due: list[bytes] = []
+        self._down: Set[Link] = frozenset()
+        self._returned = set[int]()
+        """The ends of the links that have come back since the last announcement."""
 
     def note(self, plan: Plan, mesh: Mesh | None = None, guaranteed: Mapping[int, int] | None = None) -> None:
         """Call with each ordinary epoch. Any row may have differed in one that is left out."""
         self._heard.append((plan, mesh or self._mesh, guaranteed or {}))
+
+    def note_links(self, down_links: Set[Link]) -> None:
+        """Call with each commit's. A sender that has been away is told its row, though that is unchanged.
+
+        It has missed the epochs that would carry the row on, and has only its turn in which to ask for them.
+        """
+        self._returned.update(*(self._down - down_links))
+        self._down = down_links
 
     def announce(self, frame: int, hops: int, lease_frames: int) -> int:
         """Floods the newest plan's changes. Returns the most pieces that any relay has to pass on.
@@ -71,6 +82,10 @@ class Dispatch:
             elif len(mesh.revisions) == len(self._mesh.revisions) and mesh.uncabled != self._mesh.uncabled:
                 self._mesh = mesh
             self._enter(plan, guaranteed)
+        for relay, row in enumerate(self._entered.rows) if self._entered and self._returned else ():
+            if relay in self._returned and row.slots:
+                self._changed[relay] = self._epoch
+        self._returned.clear()
         self._entries = [
             [(ward * PAGE_KEYS + relay, self._changed[relay], self._rows[relay]) for relay in page]
             for ward, page in enumerate(self._pages)

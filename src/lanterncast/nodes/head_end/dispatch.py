@@ -58,15 +58,19 @@ class Dispatch:
         self._returned = set[int]()
         """The ends of the links that have come back since the last announcement."""
 
-    def note(self, plan: Plan, mesh: Mesh | None = None, guaranteed: Mapping[int, int] | None = None) -> None:
-        """Call with each ordinary epoch. Any row may have differed in one that is left out."""
-        self._heard.append((plan, mesh or self._mesh, guaranteed or {}))
+    def note(
+        self,
+        plan: Plan,
+        mesh: Mesh | None = None,
+        guaranteed: Mapping[int, int] | None = None,
+        down_links: Set[Link] = frozenset(),
+    ) -> None:
+        """Call with each ordinary epoch. Any row may have differed in one that is left out.
 
-    def note_links(self, down_links: Set[Link]) -> None:
-        """Call with each commit's. A sender that has been away is told its row, though that is unchanged.
-
-        It has missed the epochs that would carry the row on, and has only its turn in which to ask for them.
+        A sender whose link has come back is told its row, even if that is unchanged. It has missed the epochs
+        that would carry the row on, and has only its turn in which to ask for them.
         """
+        self._heard.append((plan, mesh or self._mesh, guaranteed or {}))
         self._returned.update(*(self._down - down_links))
         self._down = down_links
 

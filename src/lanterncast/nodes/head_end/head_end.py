@@ -183,8 +183,7 @@ class HeadEnd:
             self._waiting = replace(commit, keyframe=commit.keyframe or skipped_keyframe)
             self.epoch = commit.plan.epoch
             guaranteed = guaranteed_layers(mesh, commit.plan, commit.orders.least_mbps_in(mesh))
-            self._dispatch.note(commit.plan, mesh, guaranteed)
-            self._dispatch.note_links(commit.down_links)
+            self._dispatch.note(commit.plan, mesh, guaranteed, commit.down_links)
             wait_s = IDLE_S if self._is_idle(self._waiting) else 0
             self._announce_frame = self._frame + self._mesh.radio.frames(wait_s)
             if inherited and inherited.is_running and self.epoch <= inherited.epoch:

@@ -6,9 +6,12 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 
 - [What to buy or mend](advice.md)
 - [Recovering the fixes that CI refused](recovering-the-refused-fixes.md)
+- [A cheaper night, and more cores for one](a-cheaper-night.md)
 - [Aiming shifts](aiming-shifts.md)
 - [Checking `served` against the air](audit.md)
+- [Backhaul over UDP](backhaul-over-udp.md)
 - [A backup source](backup-source.md)
+- [Checking the judges of backhaul](checking-the-judges-of-backhaul.md)
 - [Films on the web, whatever their server does](films-on-the-web.md)
 - [Which failure a loss belongs to](blame.md)
 - [Proving that a floor is the best](bound.md)
@@ -16,6 +19,15 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Bursts, and beliefs that hold still](bursts.md)
 - [Chains of layers, and touching up](chains.md)
 - [Cheaper relays: fewer wakes, and mypyc](cheaper-relays.md)
+- [An audit that follows the record](following-the-record.md)
+- [Judging backhaul](judging-backhaul.md)
+- [Keeping what was found](keeping-what-was-found.md)
+- [The layout of the packages, and their words](layout.md)
+- [Pricing an audience](pricing-an-audience.md)
+- [Several feeders for each relay](several-feeders.md)
+- [One answer to a bad link: strain](strain.md)
+- [The size of the trouble](the-size-of-the-trouble.md)
+- [Tuning the search](tuning-the-search.md)
 - [Weather held the air up](weather-in-the-conductor.md)
 - [Compiling at a cold start](cold-start.md)
 - [Checking growth and lost machines from outside](checking-growth-and-lost-machines-from-outside.md)
@@ -50,6 +62,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Holding back a layer that keeps breaking](holding-back-a-layer.md)
 - [A new hub](hub-takeover.md)
 - [A show that outlives the air's machine](deputy-hubs.md)
+- [Where the time goes](where-the-time-goes.md)
 - [Two airs, and what a node takes from one to the other](who-runs-the-air.md)
 - [Importing: decide, and say so](importing.md)
 - [Ingest from another machine](ingest.md)

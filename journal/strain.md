@@ -74,4 +74,4 @@ The storm had 4.70 and 4.72 Mbps with it. Without, the first seed had 4.65, and 
 
 On fair links the first plan's floor is itself 4.8 Mbps, so the target needs a wider ladder. About 0.1 Mbps goes to repairs that thin the whole ladder for one leaf, until the search undoes them a second or two later. Most of the rest is the top layer in deep districts, whose senders are priced with no slack.
 
-The margin was there for 20% in bursts on every link of lantern-bay. That case has not been measured without it.
+The margin was there for 20% in bursts on every link of lantern-bay. Without it, three seeds of 30 s kept every promise at a mean of 1.88 Mbps, where 36b83a23 had 2.21. The base-only share fell from 5.2 to 0.09%. Other changes lie between those commits too.

@@ -66,3 +66,6 @@ A leader whose repair has not come back from the planner in 0.6 s counts as no l
 - **The backlog after a rescue.** I expected to have to drop it. In five of six rough cities of 250, a forced rescue of 0.8 s cost viewers next to nothing, because the upper layers were caught up within the delay. In the sixth the masts took that for a squall, and shed.
 - **A thin line to the gateway** darkens the whole city for a second with no failure to explain it. Calling the rescue as soon as such relays were overdue gave viewers a fifth change of layers in a minute (`test_f684_...`). Letting any early patch go first cured that, and starved the town with deaf controllers for 3.55 s. A queue on every line now counts as a cause.
 - **The price of a sender's slots for loss.** A patch takes them almost free, which I blamed for the base-only time of cities of masts. Pricing them by the relays that depend on the sender left nights 3, 6, 9 and 12 at 2.08%, against 2.09%, and was not kept.
+
+The manual's figures at 36b83a23, for comparison: nights 1 to 12 had 4.61 ± 0.97 Mbps and 3.6 ± 2.8% of base-only time, and nights 101 to 110 had 4.62 ± 1.12 and 1.7 ± 2.3%. None broke a promise.
+lantern-bay-real's simulated festival had 2.66 ± 0.19 Mbps over five seeds.

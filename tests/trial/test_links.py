@@ -41,3 +41,25 @@ def test_only_interfering_relays_overlap_and_only_for_a_slot_less_the_guard(
     ]
     (path := tmp_path / "air.pcap").write_bytes(bytes(24) + b"".join(records))
     assert find_overlaps(village(), path) == Overlaps(2, 2, overlaps, gap_us)
+
+
+FLOOD = """
+import subprocess, sys
+from dataclasses import replace
+from lanterncast.emulator.trial.builtin_mesh import village
+from lanterncast.emulator.trial.nodes import Nodes
+from lanterncast.emulator.trial.wiring import Wiring, backhaul_address
+from lanterncast.model.backhaul import Backhaul
+Wiring(replace(village(), links=(), link_loss=(), backhaul=(Backhaul((0, 1), 0.08),)))
+for count in (5, 500):
+    send = f"socket(type=SOCK_DGRAM).sendto(bytes(1000), ('{backhaul_address(1)}', 9))"
+    code = f"from socket import *\\nfor _ in range({count}): {send}"
+    subprocess.run([*Nodes.inside("relay0"), sys.executable, "-c", code], check=True)
+    print(Wiring.over_rate_packets())
+"""
+
+
+@pytest.mark.real_time
+def test_a_backhaul_link_counts_what_passes_its_rate(namespaces):
+    within, beyond = map(int, run_enclosed([sys.executable, "-c", FLOOD]).split())
+    assert within == 0 and beyond > 100

@@ -89,8 +89,7 @@ class Course:
         self.nodes, self.player = Nodes(mesh, self._out, wishes.settings, wishes.head_ends), Player()
         self.status: dict[str, Any] = {}
         self._capture = Capture([AIR], self._out / CAPTURE_FILE)
-        self._radios = {relay for relay in range(len(mesh.relays)) if Wiring.has_radio(mesh, relay)}
-        ports = [*map(Wiring.of_relay, self._radios)]
+        ports = [*map(Wiring.of_relay, Wiring.with_radios(mesh))]
         self._sent = Capture(ports, self._out / SENT_FILE, before_gates=True)
         self._cluster, hops = CabledNodes(self.nodes.folder, mesh).cluster, mesh.hops()
         self._far = max(mesh.access_points, key=lambda point: hops.get(point.relay, -1))
@@ -124,7 +123,7 @@ class Course:
             trouble=trouble,
             drained=self._drained[0],
             drained_s=self._drained[1],
-            over_rate_packets=Wiring.over_rate_packets(),
+            over_rate_packets=Wiring.over_rate_packets() if self.mesh.backhaul else 0,
         )
 
     async def tell_story(self) -> None:
@@ -133,7 +132,7 @@ class Course:
             lambda: self.player.pictures and self.status.get("ready"), f"no video reached {far.id}", LAUNCH_S
         )
         log.info("ffplay is playing at %s", far.id)
-        joined = self._radios.intersection(mesh.hops())
+        joined = Wiring.with_radios(mesh).intersection(mesh.hops())
         try:  # Video can find its way round relays that are still loading.
             await self.until(lambda: joined <= self._capture.senders, "not every relay has sent")
         except _GaveUp as error:  # Its links may lose everything.

@@ -54,7 +54,7 @@ class Nodes:
         )
         site_files = self.set_up()
         for relay, site in enumerate(mesh.relays):
-            name, has_radio = wiring.of_relay(relay), wiring.has_radio(mesh, relay)
+            name, has_radio = wiring.of_relay(relay), relay in wiring.with_radios(mesh)
             self.commands[name] = [
                 *(*self.inside(name), "unshare", "--time", f"--boottime={random.randrange(MOST_OFFSET_S)}"),
                 *(() if has_radio else WITHOUT_RIGHTS),

@@ -15,8 +15,6 @@ from lanterncast.nodes.standalone.gate import HEAD, INGRESS, open_gate
 AIR, CABLES, INTERFACE = "air", "cables", "radio0"
 MOST_RELAYS = 200
 _PARTS = 1_000_000
-BURST_S = 0.1
-"""A backhaul link takes what it would carry in so long all at once, as a router's queue does."""
 _BACKHAUL = "backhaul"
 
 
@@ -35,7 +33,7 @@ class Wiring:
         _ip(f"address add 10.0.0.1/24 dev {CABLES}", f"link add {_BACKHAUL} up type bridge")
         for relay, site in enumerate(mesh.relays):
             self.add_machine(name := self.of_relay(relay))
-            if self.has_radio(mesh, relay):
+            if relay in self.with_radios(mesh):
                 self._add_radio(name, ethernet_address(relay), max(1500, HEAD.size + mesh.radio.slot_bytes))
             if relay in mesh.backhaul_at:
                 self._add_backhaul(relay, mesh)
@@ -53,12 +51,15 @@ class Wiring:
         _ip("link set lo up", inside=name)
 
     @staticmethod
-    def has_radio(mesh: Mesh, relay: int) -> bool:
-        return bool(mesh.neighbours[relay]) or not mesh.backhaul
+    def with_radios(mesh: Mesh) -> set[int]:
+        return {relay for relay, near in enumerate(mesh.neighbours) if near or not mesh.backhaul}
 
     @staticmethod
     def over_rate_packets() -> int:
-        """Returns how many packets the backhaul links have dropped for passing their rates."""
+        """Returns how many packets the backhaul links have dropped for passing their rates.
+
+        The kernel lets a second's worth through at once, so this shows only a lasting excess.
+        """
         *_, listed = json.loads(_run(["nft", "--json", "list", "counter", "bridge", "links", "over"], ""))[
             "nftables"
         ]
@@ -102,7 +103,7 @@ def _links_table(mesh: Mesh) -> str:
     for a, far_ends in mesh.backhaul_at.items():
         for b, link in far_ends.items():
             rate, lost = round(link.mbps * 1e6 / 8), round(link.loss_from(a) * _PARTS)
-            limit = f"limit rate over {rate} bytes/second burst {round(rate * BURST_S)} bytes"
+            limit = f"limit rate over {rate} bytes/second"
             keep = f"numgen random mod {_PARTS} >= {lost} accept;" * (lost < _PARTS)
             addressed = f"ip daddr != {backhaul_address(b)} drop"
             chains.append(f'chain across{a}_{b} {{ {addressed}; {limit} counter name "over" drop; {keep} }};')

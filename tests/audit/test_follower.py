@@ -30,15 +30,17 @@ def follower(record, monkeypatch):
 
 def audit_process(follower, other_than=None):
     while True:
-        for child in psutil.Process(follower._process.pid).children():
-            with suppress(psutil.NoSuchProcess):
+        with suppress(psutil.NoSuchProcess):
+            for child in psutil.Process(small.pid).children() if (small := follower._process) else ():
                 if child != other_than and sum(child.cpu_times()[:2]):
                     return child
         time.sleep(0.05)
 
 
-def test_one_that_is_killed_is_replaced_and_reports_what_audit_does(follower, record):
-    (first := audit_process(follower)).kill()
+@pytest.mark.parametrize("is_parent", [False, True], ids=["the audit", "t1381 its parent"])
+def test_one_that_is_killed_is_replaced_and_reports_what_audit_does(follower, record, is_parent):
+    first = audit_process(follower)
+    (first.parent() if is_parent else first).kill()
     audit_process(follower, other_than=first)
     assert follower.report() == typed_json.encode(examine(record).report) + b"\n"
 
@@ -54,9 +56,3 @@ def test_without_it_the_command_audits_the_record_itself(follower, record, monke
     with suppress(psutil.NoSuchProcess):
         while process.status() != psutil.STATUS_ZOMBIE:
             time.sleep(0.05)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T1381")
-def test_t1381_a_follower_whose_parent_is_killed_is_replaced(follower, record):
-    audit_process(follower).parent().kill()
-    assert follower.report() == typed_json.encode(examine(record).report) + b"\n"

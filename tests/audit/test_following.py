@@ -1,7 +1,10 @@
 """An audit that follows a record as it grows finds what one audit of the finished record does."""
 
 import json
+from contextlib import nullcontext
 from dataclasses import replace
+from functools import cache
+from types import SimpleNamespace
 
 import pytest
 from msgspec import structs
@@ -119,6 +122,29 @@ def spoilt(directory, frames, cap_bytes=None):
 
 
 SPOILT = {"slot-not-given": 2, "collision": 2, "served-unheard-video": 2}
+
+
+class OneThread(nullcontext):
+    """Does each job as soon as it is given, or only when its result is needed."""
+
+    def __init__(self, is_eager):
+        super().__init__(self)
+        self._is_eager = is_eager
+
+    def submit(self, job, *arguments):
+        result = cache(lambda: job(*arguments))
+        if self._is_eager:
+            result()
+        return SimpleNamespace(result=result)
+
+
+@pytest.mark.parametrize("is_eager", [True, False], ids=["soonest", "latest"])
+def test_threads_find_the_same_collisions_as_one(tmp_path, monkeypatch, is_eager):
+    show = spoilt(tmp_path, 3000)
+    show.collisions = range(701, 2301, CYCLE)
+    threaded = examine(record := show.write()).report
+    monkeypatch.setattr(replay, "ThreadPoolExecutor", lambda _: OneThread(is_eager))
+    assert threaded.collisions == len(show.collisions) and examine(record).report == threaded
 
 
 def test_each_frame_is_played_once_and_its_breaches_are_found(tmp_path, monkeypatch):

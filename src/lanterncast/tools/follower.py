@@ -4,6 +4,7 @@ Nothing waits for it until the run has ended. If it is killed, another takes its
 by the end, or gets no CPU then, the command audits the record itself.
 
 A small process waits until the record is large enough to be worth following, and only then forks the audit.
+The command replaces that one, and that one the audit.
 """
 
 import os
@@ -11,6 +12,7 @@ import select
 import signal
 import subprocess
 import sys
+import threading
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -32,24 +34,24 @@ MOST_PAUSE_S = 60
 
 class Follower:
     def __init__(self, cap_bytes: int | None) -> None:
-        """Make it before any process that takes its siblings for orphans of its own."""
+        """Make it before any process that takes its siblings for orphans of its own, and would kill it."""
+        self._cap_bytes, self._directory = cap_bytes or 0, b""
         self._process: subprocess.Popen[bytes] | None = None
-        with suppress(OSError):
-            self._process = subprocess.Popen(
-                [sys.executable, "-P", "-m", __name__, str(os.getpid()), str(cap_bytes or 0)],
-                stdin=subprocess.PIPE,
-                stdout=subprocess.PIPE,
-                stderr=subprocess.DEVNULL,
-                bufsize=0,
-                process_group=0,
-            )
+        self._is_over, self._is_closed, self._lock = threading.Event(), threading.Event(), threading.Lock()
+        self._start()
+        self._thread = threading.Thread(target=self._replace, name="follower", daemon=True)
+        self._thread.start()
 
     def follow(self, directory: Path) -> None:
         """It need not be a record yet. It takes the place of any earlier one."""
-        self._tell(bytes(directory.absolute()))
+        with self._lock:
+            self._directory = bytes(directory.absolute())
+            self._tell(self._directory)
 
     def report(self) -> bytes | None:
         """Call when the record's writers have ended. Returns the report as JSON, if there is one."""
+        with self._lock:
+            self._is_over.set()
         used_s, answer, output = self._cpu_s(), b"", self._process and self._process.stdout
         self._tell(b"")
         while output and used_s:
@@ -65,17 +67,51 @@ class Follower:
         return answer if answer.endswith(b"\n") else None
 
     def close(self) -> None:
-        process, self._process = self._process, None
-        if process and process.stdin and process.stdout:
-            with suppress(OSError, subprocess.TimeoutExpired), process.stdin, process.stdout:
-                os.killpg(process.pid, signal.SIGKILL)
-                process.wait(1)  # It may be stuck in a disk.
+        with self._lock:
+            self._is_over.set()
+            self._end()
+        self._is_closed.set()
+        self._thread.join()
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+    def _start(self) -> None:
+        with suppress(OSError):
+            self._process = subprocess.Popen(
+                [sys.executable, "-P", "-m", __name__, str(os.getpid()), str(self._cap_bytes)],
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+                stderr=subprocess.DEVNULL,
+                bufsize=0,
+                process_group=0,
+            )
+        if self._directory:
+            self._tell(self._directory)
+
+    def _end(self) -> None:
+        process, self._process = self._process, None
+        if process and process.stdin and process.stdout:
+            with suppress(OSError, subprocess.TimeoutExpired), process.stdin, process.stdout:
+                if process.poll() is None:
+                    os.killpg(process.pid, signal.SIGKILL)
+                process.wait(1)  # It may be stuck in a disk.
+
+    def _replace(self) -> None:
+        """Starts the small process again when it has ended. That would die with this thread, so it stays."""
+        pause_s = ROUND_S
+        while not self._is_over.wait(pause_s):
+            with self._lock:
+                if self._is_over.is_set() or (self._process and self._process.poll() is None):
+                    pause_s = ROUND_S
+                    continue
+                self._end()
+                self._start()
+            pause_s = min(2 * pause_s, MOST_PAUSE_S)
+        self._is_closed.wait()
 
     def _tell(self, line: bytes) -> None:
         if self._process and self._process.stdin:

@@ -17,7 +17,7 @@ from lanterncast.nodes.head_end.dispatch import Dispatch
 from lanterncast.nodes.relay.steadiness import Steadiness
 from lanterncast.nodes.relay.table_sync import TableSync
 from lanterncast.planner.drains import silenced
-from lanterncast.protocol.messages.cable import Notice
+from lanterncast.protocol.messages.cable import Advisory
 from lanterncast.tools.audit import run_audit
 from tests.outside.verdict import judge_folder
 from tests.simulation.stories import parent_of, running, sketch
@@ -197,7 +197,7 @@ def test_the_audit_follows_a_guarantee_that_an_apply_changes(tmp_path, monkeypat
 
 def test_m1_orders_that_each_take_one_more_layer_leave_at_most_four_changes():
     steadiness, served = Steadiness(Radio(), 2.5), []
-    steadiness.notice = Notice(is_ordered=True)
+    steadiness.advisory = Advisory(is_ordered=True)
     for order, offered in enumerate([5, 4, 5, 4, 3, 2]):
         steadiness.follow(500 * order, offered, 5)
         served.append(min(offered, steadiness.most))

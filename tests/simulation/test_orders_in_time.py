@@ -8,7 +8,7 @@ import pytest
 from lanterncast.model.mesh import DEFAULT_LAYERS, Layer, Radio
 from lanterncast.nodes.controller.rescue import Rescue
 from lanterncast.nodes.relay.steadiness import Steadiness
-from lanterncast.protocol.messages.cable import Notice
+from lanterncast.protocol.messages.cable import Advisory
 from tests.simulation.stories import parent_of, running, sketch
 from tests.simulation.test_maintenance import DIAMOND
 
@@ -46,20 +46,20 @@ def test_w604_any_order_is_stored_in_time(tmp_path, monkeypatch, order, trouble)
 
 def test_f682_held_layers_stay_so_while_the_delay_has_pictures_with_them():
     steadiness = Steadiness(Radio(), 2.5)
-    steadiness.notice = Notice(is_ordered=True)
+    steadiness.advisory = Advisory(is_ordered=True)
     for order, offered in enumerate([5, 3, 5, 3, 5]):
         steadiness.follow(400 * order, offered, 5)
     for frame in range(2000, 2300, 50):
         steadiness.follow(frame, 3, 5)
         assert steadiness.most == 3
-    steadiness.notice = Notice()
+    steadiness.advisory = Advisory()
     steadiness.follow(9000, 5, 5)
     assert steadiness.most >= 5
 
 
 def test_f683_a_guarantee_that_comes_in_two_steps_makes_no_fifth_change():
     steadiness, served = Steadiness(Radio(), 2.5), []
-    steadiness.notice = Notice(is_ordered=True)
+    steadiness.advisory = Advisory(is_ordered=True)
     for frame, offered in [(0, 5), (400, 3), (800, 5), (1200, 3), (1600, 4), (1700, 5)]:
         steadiness.guaranteed_layers = 5 * (frame >= 1600)
         steadiness.follow(frame, offered, 5)

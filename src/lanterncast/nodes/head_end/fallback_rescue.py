@@ -68,7 +68,7 @@ class FallbackRescue:
             frame,
             None,
             newest.fallback_rescue_frames,
-            newest.notice,
+            newest.advisory,
             self._gateways,
             self._removed,
         )

@@ -18,10 +18,10 @@ from msgspec.structs import replace
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Ladder, ladder_of
 from lanterncast.model.score import guaranteed_layers
+from lanterncast.nodes.head_end.advisories import Advisories
 from lanterncast.nodes.head_end.dispatch import Dispatch
 from lanterncast.nodes.head_end.fallback_rescue import FallbackRescue
 from lanterncast.nodes.head_end.haste import Haste
-from lanterncast.nodes.head_end.notices import Notices
 from lanterncast.protocol.messages.cable import (
     STATUS_EVERY_FRAMES,
     Alarm,
@@ -76,6 +76,8 @@ class HeadEnd:
         """Until this frame, packets go to the gateways as soon as they are made."""
         self.lags: Sequence[int] = ()
         """How late its feeds are, at each gateway that gets them."""
+        self.has_notices = False
+        """Whether its pictures carry any."""
         self.epoch = 0
         """The newest ordinary one that it holds."""
         self.running_epoch = 0
@@ -104,7 +106,7 @@ class HeadEnd:
         self._running: list[Commit] = []
         self._runs_without = self._removed = frozenset[str]()
         self._reported_epoch, self._owes_orders = 0, False
-        self._notices, self._haste = Notices(mesh), Haste(mesh)
+        self._advisories, self._haste = Advisories(mesh), Haste(mesh)
         self._keyframe_requests: list[KeyframeRequest] = []
         self._status_polls = self._settled_epoch = 0
         self._running_ladder: Ladder | None = None
@@ -229,7 +231,9 @@ class HeadEnd:
             self._keep_keyframes_coming(frame)
         stamp, pieces, fingerprint = self._lessor.stamp, self._dispatch.take(), commit.site_fingerprint
         on_air = self._running + [coming for *_, coming in self._starts]
-        notice = self._notices.at(frame, on_air, rescuing=self._is_rescuing())
+        advisory = self._advisories.at(
+            frame, on_air, rescuing=self._is_rescuing(), has_notices=self.has_notices
+        )
         return Feed(
             stamp,
             pieces,
@@ -238,7 +242,7 @@ class HeadEnd:
             frame,
             None,
             commit.rescue_lease_frames,
-            notice,
+            advisory,
             self._gateways,
             self._removed,
         )

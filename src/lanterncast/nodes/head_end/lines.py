@@ -26,9 +26,9 @@ from lanterncast.protocol.messages.cable import (
     DRAINING,
     GATEWAY,
     LEAN,
+    Advisory,
     Feed,
     Message,
-    Notice,
     Report,
     is_among,
 )
@@ -99,7 +99,9 @@ class Lines:
         for to, message in mail:
             if isinstance(message, Feed):
                 if any(message.frame < line.offering.rationed_until for line in self._lines.values()):
-                    message = replace(message, notice=replace(message.notice or Notice(), is_rationed=True))
+                    message = replace(
+                        message, advisory=replace(message.advisory or Advisory(), is_rationed=True)
+                    )
                 feeds = {n: line.fit(message) for n, line in self._lines.items() if is_among(n, (to,))}
                 if any(feed is not message for feed in feeds.values()):
                     yield from ((name, feed) for name, feed in feeds.items() if feed)

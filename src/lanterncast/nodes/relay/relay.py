@@ -42,15 +42,15 @@ from lanterncast.protocol.mac.radio import (
     item,
     nearest,
 )
-from lanterncast.protocol.messages.cable import PROMISE_S, Claim, Feed, Notice, Report, Stamp
+from lanterncast.protocol.messages.cable import PROMISE_S, Advisory, Claim, Feed, Report, Stamp
 from lanterncast.protocol.messages.leases import Leases
 from lanterncast.protocol.messages.notes import CARRIED, CHUNK, PROBE, WANT_ROWS
 from lanterncast.protocol.messages.stamps import (
     UNKNOWN,
+    advisory_in,
     clears,
     has_drains,
     is_sealed_by,
-    notice_in,
     pack_horizon,
     pack_stamp,
     pulse_of,
@@ -114,8 +114,8 @@ class Relay:
         """It has joined once it has passed its first table on. Video would only queue behind that."""
         self._youth_frames = radio.frames(YOUTH_S)
         self._stamp, self._has_drains = (0, 0), False
-        self._fed_epoch = 0
-        self._notice: Notice | None = None
+        self._fed_epoch = self._prompt = 0
+        self._advisory: Advisory | None = None
         """At a gateway, the head-end's for that epoch."""
         self._stamp_frame = self._wake_frame = self._fed_frame = self._join_frame = self._feeders_frame = 0
 
@@ -264,16 +264,16 @@ class Relay:
         leases.hear_stamp(stamp)
         if stamp.epoch == leases.stamp.epoch:
             self._has_drains = has_drains(rest)
-        if notice := notice_in(stamp, rest):
-            self._streams.steadiness.notice = notice
+        if advisory := advisory_in(stamp, rest):
+            self._streams.steadiness.advisory, self._prompt = advisory, mac.PROMPT * advisory.has_notices
         if self._has_drains and clears(stamp, rest, self.config.index):
             self._timetable.cleared = stamp.epoch
 
     def _take_feed(self, feed: Feed, leases: Leases) -> None:
         leases.hear_stamp(feed.stamp)
         if feed.stamp.epoch == leases.stamp.epoch:
-            self._fed_epoch, self._notice = feed.stamp.epoch, feed.notice
-            self._has_drains = bool(feed.notice and feed.notice.drained)
+            self._fed_epoch, self._advisory = feed.stamp.epoch, feed.advisory
+            self._has_drains = bool(feed.advisory and feed.advisory.drained)
         if self._collector:
             self._collector.note_feed(feed, self.frame, leases.stamp.horizon)
         self._row_is_stale |= self._timetable.lacking > 0
@@ -323,7 +323,7 @@ class Relay:
         stamp = (0, 0)
         if gateway:
             is_blind = self._has_drains and self._fed_epoch < leases.stamp.epoch  # It came by radio.
-            stamp = pack_stamp(leases.stamp, due, self._sealed_with, UNKNOWN if is_blind else self._notice)
+            stamp = pack_stamp(leases.stamp, due, self._sealed_with, UNKNOWN if is_blind else self._advisory)
             self._stamp_frame = self.frame
         self._speak(streaming=streaming, soon=streaming or is_wired or not turn_wait, backlogs=backlogs)
         stand = (self._send if slots or is_wired else self._listen)(due, leases, lease_left, turn_wait)
@@ -346,7 +346,7 @@ class Relay:
                 frame=due & 0xFFFF,
                 epoch=leases.epoch,
                 lease=min(lease_left, 0x7F),
-                flags=stand.flags | mac.SEEK * self.pictures.is_seeking,
+                flags=stand.flags | self._prompt | mac.SEEK * self.pictures.is_seeking,
                 bound=math.ceil(stand.steps),
                 rate=rate,
                 rate_bound=rate_bound,

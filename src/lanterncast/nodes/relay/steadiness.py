@@ -13,7 +13,7 @@ A thin line's layers are held back at the head-end, unless a guarantee needs the
 from collections import deque
 
 from lanterncast.model.mesh import MAX_LAYERS, Radio
-from lanterncast.protocol.messages.cable import PROMISE_S, STEADY_S, Notice
+from lanterncast.protocol.messages.cable import PROMISE_S, STEADY_S, Advisory
 
 
 class Steadiness:
@@ -22,7 +22,7 @@ class Steadiness:
         """The layers to which its viewers may rise."""
         self.allowed = MAX_LAYERS
         """The layers that they may keep."""
-        self.notice, self.guaranteed_layers = Notice(), 0
+        self.advisory, self.guaranteed_layers = Advisory(), 0
         self._span_frames = radio.frames(STEADY_S + delay_s)
         self._changes = deque([-self._span_frames] * 3, maxlen=3)
         self._layers = self._best = self._stepping_until = self._broken_until = 0
@@ -36,7 +36,7 @@ class Steadiness:
         self._broken_until = frame + self._repair_frames
 
     def _is_troubled(self, frame: int) -> bool:
-        return self.notice.is_troubled or frame < self._broken_until
+        return self.advisory.is_troubled or frame < self._broken_until
 
     def quota(self, frame: int, shown: int) -> int:
         """Call at every wake. As `most`, but a rationed rise must also leave room for the next fall."""
@@ -47,7 +47,7 @@ class Steadiness:
         elif shown < self._shown and frame < self._rise_frame + self._step_frames:
             self._flickers_until = frame + self._span_frames
         self._shown = shown
-        if self.notice.is_rationed and frame < self._shown_changes[0] + self._span_frames:
+        if self.advisory.is_rationed and frame < self._shown_changes[0] + self._span_frames:
             return min(self.most, max(1, shown, self.guaranteed_layers))
         return self.most
 
@@ -67,7 +67,7 @@ class Steadiness:
         is_back = had < min(layers, best)
         changes = sum(frame < at + self._span_frames for at in self._changes)
         owed = min(self.guaranteed_layers, asked)
-        if is_back and changes >= 2 and (self.notice.is_ordered or self.most < MAX_LAYERS):
+        if is_back and changes >= 2 and (self.advisory.is_ordered or self.most < MAX_LAYERS):
             if had < owed <= layers:
                 self._changes.append(frame)
                 self._stepping_until = frame + self._step_frames
@@ -79,5 +79,5 @@ class Steadiness:
         if layers > had or not changes:  # Until then the delay may hold pictures with what was refused.
             self.most = self.allowed = MAX_LAYERS
         self._layers, self._best = layers, max(best, layers)
-        if layers < had and changes >= 3 and self.notice.is_ordered:
+        if layers < had and changes >= 3 and self.advisory.is_ordered:
             self.most = self.allowed = self._layers = max(1, min(owed, layers))

@@ -125,7 +125,7 @@ class Streams:
         if (
             self._is_replanned
             and 0 < self.pictures.expected < offered
-            and not self.steadiness.notice.is_troubled
+            and not self.steadiness.advisory.is_troubled
         ):
             self.pictures.note_cut(self._flowing_frame, self.pictures.expected)
         self._is_replanned = False

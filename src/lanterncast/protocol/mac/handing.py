@@ -23,7 +23,7 @@ from lanterncast.protocol.mac.buffer import (
     reach,
 )
 from lanterncast.protocol.mac.fields import RUN_BYTES, Octets, copy, record_at, wide
-from lanterncast.protocol.mac.radio import MAX_ORDER_FRAMES, SEEK, VIDEO
+from lanterncast.protocol.mac.radio import MAX_ORDER_FRAMES, PROMPT, SEEK, VIDEO
 from lanterncast.protocol.mac.state import Radios
 from lanterncast.system.native import native_borrowing
 
@@ -77,6 +77,7 @@ def hand_over(radios: Radios, inbox: np.void, layer: int, frame: int, out: Octet
     relay, seq = wide(inbox["relay"]), wide(inbox["next_seq"][layer])
     track, order = radios.tracks[relay, layer], radios.each[relay]["order"]
     run_at, follower = -1, 0
+    ripeness = 0 if layer == 1 and order["flags"] & PROMPT else wide(order["ripeness"])
     if order["flags"] & SEEK:
         keyframe = _keyframe_past_hole(radios, relay, layer, max(seq, oldest_seq(radios, relay, layer)))
         seq = max(seq, keyframe)
@@ -90,10 +91,7 @@ def hand_over(radios: Radios, inbox: np.void, layer: int, frame: int, out: Octet
             continue
         place = place_of(radios, layer, seq)
         # A packet is dated by its newest picture, and its oldest may be that of the packet before.
-        if (
-            holds(radios, relay, layer, seq - 1)
-            and frame - born_of(radios, layer, seq - 1) < order["ripeness"]
-        ):
+        if holds(radios, relay, layer, seq - 1) and frame - born_of(radios, layer, seq - 1) < ripeness:
             break
         true_seq = wide(radios.video[place]["true_seq"])
         if run_at < 0 or true_seq != follower:

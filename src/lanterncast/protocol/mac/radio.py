@@ -150,6 +150,8 @@ FILL = 1
 """Send in every stream slot, if only a header, to give neighbours more readings of the clock."""
 PROMISE = 2
 """Tell neighbours to expect a packet in every frame of the lease."""
+PROMPT = 4
+"""Hand the base layer over as it comes, whatever the `ripeness`."""
 SEEK = 8
 """The relay is dark, and wants the first whole keyframe (`handing`)."""
 ON_CALL, ON_PACKET, ON_STAMP, ON_TABLE, ON_NEWS = 1, 2, 4, 8, 16

@@ -141,7 +141,7 @@ class AskFact(Struct, frozen=True, tag=True, array_like=True, gc=False):
 Fact = LinksFact | AskFact
 
 
-class Notice(Struct, frozen=True, array_like=True):
+class Advisory(Struct, frozen=True, array_like=True):
     """What stamps tell relays of the operator's orders, and of thin lines."""
 
     drained: frozenset[int] = frozenset()
@@ -151,6 +151,8 @@ class Notice(Struct, frozen=True, array_like=True):
     """An order has come into force within `STEADY_S`."""
     is_rationed: bool = False
     """Within as long, a thin line got layers back for a guarantee, though the minute had no room for that."""
+    has_notices: bool = False
+    """They travel in the base layer, so relays are to take that as it comes, and not after the delay."""
 
 
 class Feed(Struct, frozen=True, tag=True, omit_defaults=True):
@@ -168,7 +170,7 @@ class Feed(Struct, frozen=True, tag=True, omit_defaults=True):
     Packets of any layer above those only try the line, and the gateway drops them."""
     fallback_rescue_frames: int = field(default=0, name="gap")
     """The commit's lease for a rescue, which the gateway keeps for the next head-end."""
-    notice: Notice | None = field(default=None, name="n")
+    advisory: Advisory | None = field(default=None, name="n")
     gateways: int = field(default=0, name="g")
     """How many there are, for the next head-end, which may know only of the founders."""
     removed: frozenset[str] = field(default=frozenset(), name="r")
@@ -192,7 +194,7 @@ class Voucher(Struct, frozen=True, tag=True):
     """The greatest of each in any stamp that it has taken."""
     fallback_rescue_frames: int
     site_fingerprint: int
-    notice: Notice | None = None
+    advisory: Advisory | None = None
     gateways: int = 0
     removed: frozenset[str] = frozenset()
 

@@ -6,8 +6,8 @@ head-end is away, show each relay the quickest way to a gateway, and give it the
 It also adds a *seal*: 16 bits of the city's fingerprint, mixed afresh for each pulse. A relay that was set up
 for another city finds the seal wrong in all but one stamp in 32,768, so it finds out at once.
 
-Once an epoch has started, nobody needs the one before it, and those bits carry the head-end's `Notice`. In a
-rescue that says who is drained, for relays that lack their rows. Each pulse deals the relays into cells
+Once an epoch has started, nobody needs the one before it, and those bits carry the head-end's `Advisory`.
+In a rescue that says who is drained, for relays that lack their rows. Each pulse deals the relays into cells
 afresh, and marks those of the first few cells that hold a drained one. So a drained relay is never cleared,
 and any other is within a few stamps.
 """
@@ -16,7 +16,7 @@ from hashlib import blake2s
 
 from lanterncast.protocol.mac.layout import PULSE_SHIFT
 from lanterncast.protocol.mac.radio import LONGEST_SPAN, SPAN_SHIFT
-from lanterncast.protocol.messages.cable import Notice, Stamp, is_rescue
+from lanterncast.protocol.messages.cable import Advisory, Stamp, is_rescue
 
 _SEAL_BITS = 16
 _CELLS = SPAN_SHIFT - _SEAL_BITS - 1
@@ -24,19 +24,22 @@ _ANY_DRAINED = 1 << SPAN_SHIFT - 1
 _DEALS = 5
 """Each has twice the cells of the last, and so suits twice as many drains."""
 FURTHEST_BELOW = (1 << _CELLS) - 1
-UNKNOWN = Notice(frozenset({-1}), is_troubled=True)
+UNKNOWN = Advisory(frozenset({-1}), is_troubled=True)
 """Some relay is drained, but the gateway has not been told which. It clears nobody."""
+_ADVISORIES = [Advisory(frozenset(), *(bool(bits >> at & 1) for at in range(4))) for bits in range(16)]
 
 
-def pack_stamp(stamp: Stamp, pulse: int, fingerprint: int, notice: Notice | None = None) -> tuple[int, int]:
+def pack_stamp(
+    stamp: Stamp, pulse: int, fingerprint: int, advisory: Advisory | None = None
+) -> tuple[int, int]:
     """What does not fit is left out, which only makes the stamp say less."""
     span, below = stamp.horizon - stamp.start, stamp.epoch - stamp.previous
     if span > LONGEST_SPAN or not (stamp.previous and 0 < below <= FURTHEST_BELOW):
         span, below = min(span, LONGEST_SPAN), 0
     if stamp.horizon - span <= pulse:
-        below = _pack_notice(notice, stamp.epoch, pulse) if notice else 0
+        below = _pack_advisory(advisory, stamp.epoch, pulse) if advisory else 0
     rest = pulse << PULSE_SHIFT | span << SPAN_SHIFT | below << _SEAL_BITS | _seal(fingerprint, pulse)
-    return pack_horizon(stamp.epoch, stamp.horizon), rest | _ANY_DRAINED * bool(notice and notice.drained)
+    return pack_horizon(stamp.epoch, stamp.horizon), rest | _ANY_DRAINED * bool(advisory and advisory.drained)
 
 
 def pack_horizon(epoch: int, horizon: int) -> int:
@@ -50,14 +53,14 @@ def unpack_stamp(first: int, rest: int) -> Stamp:
     return Stamp(epoch, start, horizon, epoch - below if below and pulse_of(rest) < start else 0)
 
 
-def notice_in(stamp: Stamp, rest: int) -> Notice | None:
+def advisory_in(stamp: Stamp, rest: int) -> Advisory | None:
     """Without who is drained. None until an ordinary epoch has started."""
     if is_rescue(stamp.epoch):
-        return Notice(is_troubled=True)
+        return Advisory(is_troubled=True)
     if pulse_of(rest) < stamp.start:
         return None
     bits = rest >> _SEAL_BITS
-    return Notice(is_troubled=bool(bits & 1), is_ordered=bool(bits & 2), is_rationed=bool(bits & 4))
+    return _ADVISORIES[bits & FURTHEST_BELOW]
 
 
 def has_drains(rest: int) -> bool:
@@ -80,10 +83,15 @@ def is_sealed_by(rest: int, fingerprint: int) -> bool:
     return rest & (1 << _SEAL_BITS) - 1 == _seal(fingerprint, rest >> PULSE_SHIFT)
 
 
-def _pack_notice(notice: Notice, epoch: int, pulse: int) -> int:
+def _pack_advisory(advisory: Advisory, epoch: int, pulse: int) -> int:
     if is_rescue(epoch):
-        return FURTHEST_BELOW if notice is UNKNOWN else sum({_cell(relay, pulse) for relay in notice.drained})
-    return notice.is_troubled | notice.is_ordered << 1 | notice.is_rationed << 2
+        return (
+            FURTHEST_BELOW
+            if advisory is UNKNOWN
+            else sum({_cell(relay, pulse) for relay in advisory.drained})
+        )
+    bits = advisory.is_troubled | advisory.is_ordered << 1
+    return bits | advisory.is_rationed << 2 | advisory.has_notices << 3
 
 
 def _cell(relay: int, pulse: int) -> int:

@@ -33,7 +33,7 @@ class Recollection:
             *newest,
             last.fallback_rescue_frames,
             feed.site_fingerprint,
-            last.notice,
+            last.advisory,
             gateways,
             removed,
         )

@@ -3,17 +3,19 @@
 from collections.abc import Sequence
 
 from lanterncast.model.mesh import Mesh
-from lanterncast.protocol.messages.cable import PROMISE_S, STEADY_S, Commit, Notice
+from lanterncast.protocol.messages.cable import PROMISE_S, STEADY_S, Advisory, Commit
 
 
-class Notices:
+class Advisories:
     def __init__(self, mesh: Mesh) -> None:
         self._mesh, self._frames = mesh, mesh.radio.frames
         self._commits: Sequence[Commit] = ()
         self._drained: frozenset[int] = frozenset()
         self._troubled_until = self._ordered_until = 0
 
-    def at(self, frame: int, commits: Sequence[Commit], *, rescuing: bool) -> Notice | None:
+    def at(
+        self, frame: int, commits: Sequence[Commit], *, rescuing: bool, has_notices: bool
+    ) -> Advisory | None:
         """`commits` are those of the running epoch, and of each that is stamped to follow it."""
         if commits != self._commits:
             if self._commits:
@@ -21,8 +23,9 @@ class Notices:
             self._commits, self._drained = commits, frozenset().union(*(c.plan.drained for c in commits))
         if rescuing:
             self._troubled_until = frame + self._frames(PROMISE_S)
-        notice = Notice(self._drained, frame < self._troubled_until, frame < self._ordered_until)
-        return None if notice == Notice() else notice
+        is_troubled, is_ordered = frame < self._troubled_until, frame < self._ordered_until
+        advisory = Advisory(self._drained, is_troubled, is_ordered, has_notices=has_notices)
+        return None if advisory == Advisory() else advisory
 
     def _compare(self, frame: int, before: Commit, after: Commit) -> None:
         """What is switched off for maintenance has not failed."""

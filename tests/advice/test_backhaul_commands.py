@@ -14,9 +14,9 @@ from lanterncast.model.mesh import DEFAULT_LAYERS
 PLACES = {"g": 0, "hub": 300, "n": 4000, "m": 4300, "o": 4600}
 
 
-def town(*, stand_in=True, **dish):
+def town(**dish):
     """g - hub by air, hub = n by dish, and n - m - o by air."""
-    marks = {"g": {"gateway": True}, "n": {"gateway": True, "stand_in": True} if stand_in else {}}
+    marks = {"g": {"gateway": True}}
     return {
         "layers": [{"mbps": layer.mbps, "slots": layer.slots} for layer in DEFAULT_LAYERS],
         "relays": [{"id": name, "x": x, "y": 0} | marks.get(name, {}) for name, x in PLACES.items()],
@@ -43,9 +43,8 @@ def say(tmp_path, monkeypatch, capsys):
 PLAN = "plan mesh.json --steps 20 --out plan.json"
 
 
-@pytest.mark.parametrize("stand_in", [True, False])
-def test_w1002_explain_and_advise_count_the_paths_through_backhaul(say, stand_in):
-    say(PLAN, town(stand_in=stand_in))
+def test_w1002_explain_and_advise_count_the_paths_through_backhaul(say):
+    say(PLAN, town())
     losses = say("explain mesh.json plan.json --json")["losses"]
     assert {loss["relay"]: loss["cut_off"] for loss in losses} == {"g": 4, "hub": 3, "n": 2, "m": 1}
     found = say("advise mesh.json --json")
@@ -56,7 +55,7 @@ def test_w1002_explain_and_advise_count_the_paths_through_backhaul(say, stand_in
         assert mesh.backhaul
 
 
-def test_w1002_a_stand_in_is_rated_by_what_really_feeds_it(say):
+def test_w1002_a_roof_beyond_a_dish_is_rated_by_that_dish(say):
     said = say(PLAN, town(mbps=2))
     assert said.startswith("1.6 Mbps, at most 2,")
     assert "crosses the backhaul link from hub to n" in said
@@ -71,7 +70,7 @@ def test_w1002_nothing_is_proven_of_capacities_that_are_assumed(say, mesh):
 
 @pytest.mark.parametrize("metres", [0, 1, 11])
 def test_w1002_advise_sells_no_link_between_relays_on_one_roof(say, metres):
-    mesh = town(stand_in=False) | {"backhaul": [], "links": [["g", "hub"]]}
+    mesh = town() | {"backhaul": [], "links": [["g", "hub"]]}
     mesh["relays"][2] |= {"x": 300, "y": metres}
     whats = [option["what"] for option in say("advise mesh.json --json", mesh)["options"]]
     assert [what for what in whats if "link" in what] == ["Add a link of 300 m from g to n"] * (metres == 0)
@@ -84,9 +83,9 @@ def test_w1002_advise_sells_no_link_between_relays_on_one_roof(say, metres):
 
 
 def test_advise_recommends_a_dish_where_no_link_reaches_and_for_a_thin_one(say):
-    best = say(
-        "advise mesh.json --json --price dish=1 --price link=1", town(stand_in=False) | {"backhaul": []}
-    )["options"][0]
+    best = say("advise mesh.json --json --price dish=1 --price link=1", town() | {"backhaul": []})["options"][
+        0
+    ]
     assert (best["changes"][0]["kind"], best["reachable_access_points"], best["floor_mbps"]) == ("dish", 5, 6)
     assert not say("advise mesh.json --json --price dish=1 --dish-range-m 3000")["options"]
     found = say("advise mesh.json --json --price dish=1", town(mbps=2))
@@ -148,7 +147,7 @@ def test_w1034_a_roof_that_only_a_dish_feeds_goes_dark_with_its_feeder(say):
 
 
 def test_w1017_nem_ids_follow_the_file_that_was_named(say):
-    before = town(stand_in=False) | {
+    before = town() | {
         "backhaul": [],
         "links": [["g", "hub"], ["g", "n"], ["n", "m"], ["m", "o"]],
     }

@@ -162,13 +162,6 @@ def test_only_usable_backhaul_makes_an_access_point_reachable(dish, now, reachab
     assert score(mesh, ACROSS, replace(Conditions.of(mesh), **now)).access_points == reachable
 
 
-@pytest.mark.parametrize(("backhaul", "gateways"), [((DISH,), (0,)), ((), (0, 2))])
-def test_a_file_that_was_imported_with_stand_ins_opens_with_the_gateways_that_it_needs(backhaul, gateways):
-    file = document(*backhaul)
-    file["relays"][2] |= {"gateway": True, "stand_in": True}
-    assert parse_mesh(json.dumps(file)).gateways == gateways
-
-
 def test_an_event_may_name_only_backhaul_that_the_mesh_has():
     with pytest.raises(UserError, match="no backhaul link from 'a' to 'b'"):
         parse_scenario('{"seconds": 9}\n{"at": 1, "do": "cut", "backhaul": [["a", "b"]]}', mesh_with(DISH))

@@ -11,7 +11,7 @@ from lanterncast import api
 from lanterncast.model.backhaul import Backhaul
 from lanterncast.nodes.controller.installation import install
 from lanterncast.nodes.head_end.head_end import HeadEnd
-from lanterncast.nodes.standalone import rooftop
+from lanterncast.nodes.standalone import roof_radio, rooftop
 from lanterncast.nodes.standalone.network import NOWHERE, FarEnd, SiteFile
 from lanterncast.nodes.standalone.replay_mark import ReplayMark
 from lanterncast.protocol.messages.cable import Commit, Committed
@@ -39,11 +39,11 @@ class Roof:
             return rooftop._Rooftop(site, Cluster(*[NOWHERE] * 4, (), ()), None, self.mark, drift, udp)
 
         @coroutine
-        def until(local_ns):
-            yield top._steady(local_ns) - offset_ns
+        def until(local_ns, _):
+            yield top._roof.steady(local_ns) - offset_ns
 
         self._street, self.top = street, (top := asyncio.run(boot()))
-        self.relay, top._until_before, top._shell.tend = top._relay, until, lambda: None
+        self.relay, top._roof.until, top._shell.tend = top._relay, until, lambda: None
         if top._uplink:
             top._uplink = SimpleNamespace(report=street.report, check_time=lambda: None)
         self.loop = top._play()
@@ -60,7 +60,7 @@ class IpStreet:
     def __init__(self, folder, monkeypatch, delay_ms=0.2, jitter_ms=0, start_s=100):
         self.folder, self.delay_ms, self.jitter_ms, self._dice = folder, delay_ms, jitter_ms, random.Random(1)
         self.sent, self.cut, self.reports, self._last_ns = [], set(), [], {}
-        for module in (rooftop, own_time):
+        for module in (roof_radio, own_time):
             monkeypatch.setattr(module, "steady_ns", lambda: self.now_ns + self.current.offset_ns)
         monkeypatch.setattr(own_time, "wall_lead_ns", lambda: 0)
         self.start(start_s)
@@ -110,7 +110,7 @@ class IpStreet:
                 try:
                     self.current.wake_ns = self.current.loop.send(None)
                 except own_time.StartAfresh:
-                    self.current.mark.write(self.current.top._mark_now())
+                    self.current.mark.write(self.current.top._roof.mark_now())
                     self.boot(number)
 
     @property

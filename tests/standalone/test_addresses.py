@@ -72,6 +72,8 @@ def test_a_roof_learns_its_far_ends_and_needs_no_interface_or_rights(text, tmp_p
         (CLEAN.replace("10.0.0.1", "::"), "is no address"),
         (CLEAN.replace(":9000", ":90000"), "is no address"),
         (CLEAN.replace("mill.example:9000", "10.0.0.1"), "give one another port"),
+        (CLEAN.replace("mill.example:9000", "studio:8801"), "a head-end or controller takes"),
+        (CLEAN.replace("mill.example:9000", "c:8807"), "a head-end or controller takes"),
     ],
 )
 def test_a_wrong_file_is_refused_with_its_cause_and_nothing_is_written(text, cause, tmp_path, capsys):

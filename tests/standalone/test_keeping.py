@@ -74,8 +74,8 @@ from lanterncast.nodes.standalone.network import load_site
 from lanterncast.nodes.relay.viewers import process
 
 async def play(self):
-    os.write(1, b"%d\\n" % self._left.frame)
-    self._left = self._left._replace(frame=self._left.frame + 1)
+    os.write(1, b"%d\\n" % self._roof.left.frame)
+    self._roof.left = self._roof.left._replace(frame=self._roof.left.frame + 1)
     await asyncio.sleep(0.3)
     raise rooftop.StartAfresh
 

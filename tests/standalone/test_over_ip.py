@@ -29,7 +29,7 @@ def test_every_layer_crosses_links_that_are_slower_than_their_file_says(
     facts = [fact for report in street.reports for fact in report.facts if isinstance(fact, LinksFact)]
     assert facts and not [link for fact in facts for link in fact.links if link and link.loss == 1]
     for hops, roof in street.roofs.items():
-        behind_ms = (street.frame - roof.top._radio._frame) * MESH.radio.frame_ms
+        behind_ms = (street.frame - roof.top._roof.radio._frame) * MESH.radio.frame_ms
         assert 0 <= behind_ms <= hops * (delay_ms + jitter_ms) + 20
 
 
@@ -54,14 +54,14 @@ def test_a_restarted_relay_takes_no_recording_and_then_joins_its_live_neighbour(
     street.cut, roof = {3}, street.boot(3)
     roof.waiting = [(at_ns + 4 * 10**9, n, data) for at_ns, n, data in recording]
     street.wait(4)
-    assert not roof.waiting and not roof.relay.epoch and not roof.top._handshake.is_sure
+    assert not roof.waiting and not roof.relay.epoch and not roof.top._media[0]._handshake.is_sure
     street.cut = set()
     street.wait(2)
     assert roof.relay.pictures.layers >= 1
-    roof.top._radio.dropped.clear()
+    roof.top._roof.radio.dropped.clear()
     roof.waiting += [(street.now_ns, n, data) for _, n, data in recording[-50:]]
     street.wait(0.1)
-    assert roof.top._radio.dropped.total() == 50
+    assert roof.top._roof.radio.dropped.total() == 50
 
 
 def test_a_gateway_that_has_lost_its_mark_takes_no_recording(tmp_path, monkeypatch):
@@ -72,7 +72,7 @@ def test_a_gateway_that_has_lost_its_mark_takes_no_recording(tmp_path, monkeypat
     street.cut, gateway = {1}, street.boot(0)
     gateway.waiting = [(street.now_ns, n, data) for n, data in enumerate(recording)]
     street.wait(0.1)
-    assert gateway.top._radio.dropped["replayed"] and gateway.top._radio.dropped.total() == 50
+    assert gateway.top._roof.radio.dropped["replayed"] and gateway.top._roof.radio.dropped.total() == 50
 
 
 @pytest.mark.parametrize("remembering", [0, 3], ids=["the gateway", "the last roof"])
@@ -80,11 +80,11 @@ def test_clocks_that_are_set_back_bring_a_fresh_key_if_any_roof_remembers(rememb
     street = IpStreet(tmp_path, monkeypatch)
     street.wait(2)
     for number, roof in street.roofs.items():
-        roof.mark.write(roof.top._mark_now()._replace(sure_ns=0) if number == remembering else Mark())
+        roof.mark.write(roof.top._roof.mark_now()._replace(sure_ns=0) if number == remembering else Mark())
     street.start(50)
     street.wait(6)
     assert street.layers == ALL
-    assert [roof.top._radio.authenticator.lap.number for roof in street.roofs.values()] == [1] * 4
+    assert [roof.top._roof.radio.authenticator.lap.number for roof in street.roofs.values()] == [1] * 4
 
 
 def test_any_bytes_are_passed_over(tmp_path, monkeypatch):

@@ -8,7 +8,7 @@ from unittest.mock import MagicMock
 
 import pytest
 
-from lanterncast.nodes.standalone import rooftop
+from lanterncast.nodes.standalone import roof_radio, rooftop
 from lanterncast.nodes.standalone.challenge import ANSWER, CHALLENGE
 from lanterncast.nodes.standalone.interface import TRANSMITTER_PRIORITY
 from lanterncast.nodes.standalone.network import NOWHERE, SiteFile
@@ -36,11 +36,13 @@ class Roof:
 
         self.top = top = asyncio.run(boot())
         self.relay = top._relay
-        self.radio = SimpleNamespace(slots=lambda: top._radio.slots(), send=top._fill, hear=self.hear)
+        self.radio = SimpleNamespace(
+            slots=lambda: top._roof.radio.slots(), send=top._media[0]._fill, hear=self.hear
+        )
 
     def hear(self, data, at_ns):
         self.interface.arrivals = lambda: [(data, at_ns)]
-        self.top._listen()
+        self.top._media[0].end_frame()
 
 
 class Rooftops(Street):
@@ -53,26 +55,26 @@ class Rooftops(Street):
         return self.roofs[number]
 
     def _think(self, number):
-        if (roof := self.roofs[number]).top._radio.is_spent:
-            roof.mark.write(roof.top._mark_now())
+        if (roof := self.roofs[number]).top._roof.radio.is_spent:
+            roof.mark.write(roof.top._roof.mark_now())
             roof = self.boot(number)
-        inbox = roof.top._radio.begin_frame(self.frame * FRAME_NS, roof.order)
+        inbox = roof.top._roof.radio.begin_frame(self.frame * FRAME_NS, roof.order)
         roof.order = roof.relay.step(inbox) if inbox else b""
-        roof.top._radio.expect(roof.order)
+        roof.top._roof.radio.expect(roof.order)
         if report := roof.relay.take_report():
             self._head_end.hear_report(report)
 
     def start_over(self, *forgetful):
         """Every machine reboots, and the clocks are back at frame 0. Some have lost their marks."""
         for number, roof in enumerate(self.roofs):
-            roof.mark.write(Mark() if number in forgetful else roof.top._mark_now()._replace(sure_ns=0))
+            roof.mark.write(Mark() if number in forgetful else roof.top._roof.mark_now()._replace(sure_ns=0))
         self.__init__(self.folder)
         for number in range(STOLEN):
             self.boot(number)
 
     @property
     def laps(self):
-        return [roof.top._radio.authenticator.lap.number for roof in self.roofs]
+        return [roof.top._roof.radio.authenticator.lap.number for roof in self.roofs]
 
     def record(self, sender, frames):
         """For each frame, that relay's slots and packets."""
@@ -86,7 +88,7 @@ class Rooftops(Street):
 def street(tmp_path, monkeypatch):
     street = Rooftops(tmp_path)
     monkeypatch.setattr(own_time, "wall_lead_ns", lambda: 0)
-    for module in (rooftop, own_time):
+    for module in (rooftop, roof_radio, own_time):
         monkeypatch.setattr(module, "steady_ns", lambda: street.frame * FRAME_NS)
     for number in range(STOLEN):
         street.boot(number)
@@ -103,12 +105,14 @@ def test_g101_a_recording_draws_nothing_from_a_booting_relay_but_challenges(stre
         for slot, data in sent:
             victim.hear(data, (street.frame - 1) * FRAME_NS + slot * FRAME_NS // 120)
     assert said and all(data.startswith(CHALLENGE) for data in said)
-    assert not street.roofs[LAST - 1].top._challenges._owed, "a live neighbour vouches for no wrong time"
+    assert not street.roofs[LAST - 1].top._media[0]._challenges._owed, (
+        "a live neighbour vouches for no wrong time"
+    )
 
 
 def test_g101_a_relay_whose_clock_ran_on_through_its_restart_need_not_ask(street):
     street.wait(150)
-    street.roofs[LAST].mark.write(street.roofs[LAST].top._mark_now())
+    street.roofs[LAST].mark.write(street.roofs[LAST].top._roof.mark_now())
     street.boot(LAST)
     said = [data for sent in street.record(LAST, 50) for _, data in sent]
     assert said and not any(data.startswith(CHALLENGE) for data in said)
@@ -118,7 +122,7 @@ def test_g102_packets_with_a_wrong_tag_do_not_hold_a_gateway_back(street):
     gateway = street.roofs[0]
     for frame in range(100):
         gateway.hear(bytes([frame]) * 60, frame * FRAME_NS)
-    assert gateway.top._precedence.is_unopposed(100 * FRAME_NS)
+    assert gateway.top._roof.precedence.is_unopposed(100 * FRAME_NS)
 
 
 @pytest.mark.parametrize("is_summed", [True, False], ids=["S3: the clocks went back", "T104: it is damaged"])
@@ -180,11 +184,11 @@ def test_t482_real_reports_show_air_to_spread_until_it_has_reached_the_last_roof
         street.wait(1)
         if waiting._has_stopped(0):
             break
-    assert waiting._has_stopped(0) and street.roofs[LAST].top._challenges.is_sure
+    assert waiting._has_stopped(0) and street.roofs[LAST].top._media[0]._challenges.is_sure
 
 
 def restart_gateway(street):
-    street.roofs[0].mark.write(street.roofs[0].top._mark_now())
+    street.roofs[0].mark.write(street.roofs[0].top._roof.mark_now())
     return street.boot(0).top
 
 
@@ -192,7 +196,7 @@ def restart_gateway(street):
 def test_s3_a_gateway_that_restarts_after_a_step_of_its_clock_joins_its_own_air(street, monkeypatch, step_ns):
     street.wait(150)
     monkeypatch.setattr(own_time, "wall_lead_ns", lambda: step_ns)
-    assert restart_gateway(street)._precedence.is_in_step
+    assert restart_gateway(street)._roof.precedence.is_in_step
     street.wait(150)
     assert street.is_lit and street.laps == [0] * 3
 
@@ -208,7 +212,7 @@ def test_s3_it_takes_its_wall_clock_if_unconfirmed_or_beside_another(street, mon
     with pytest.raises(own_time.StartAfresh):
         uplink.check_time()
     top = restart_gateway(street)
-    assert top._time.at(0) == 3_000_000 and not top._precedence.is_in_step
+    assert top._roof.time.at(0) == 3_000_000 and not top._roof.precedence.is_in_step
 
 
 def under_the_installed_key(recording):
@@ -237,14 +241,14 @@ def test_l110_no_recording_passes_once_the_clocks_are_set_back_if_any_relay_reme
     for frame, sent in enumerate(recording[400:], 400):
         if frame == 550:
             assert not victim.relay.pictures.layers
-            victim.mark.write(victim.top._mark_now())
+            victim.mark.write(victim.top._roof.mark_now())
             victim, said = street.boot(LAST), []
         said += [data for _, data in next(street.record(LAST, 1))]
         for slot, data in sent:
             victim.hear(data, at_ns := frame * FRAME_NS + slot * FRAME_NS // 120)
             gateway.hear(data, at_ns - 10 * FRAME_NS)
-    assert all(data.startswith(CHALLENGE) for data in said) and not gateway.top._precedence.is_overtaken
-    assert {roof.top._mark_now().lap for roof in street.roofs} == {Lap(0, 1)}
+    assert all(data.startswith(CHALLENGE) for data in said) and not gateway.top._roof.precedence.is_overtaken
+    assert {roof.top._roof.mark_now().lap for roof in street.roofs} == {Lap(0, 1)}
 
 
 @pytest.mark.parametrize("remembering", range(STOLEN))

@@ -9,7 +9,7 @@ from datetime import UTC, datetime
 from itertools import count
 from pathlib import Path
 
-from msgspec.structs import asdict, replace
+from msgspec.structs import asdict, astuple, replace
 
 from lanterncast.emulator.cluster.cluster_folder import UNITS_FOLDER
 from lanterncast.emulator.cluster.layout import DEFAULT_PORT, in_earlier_order
@@ -26,6 +26,7 @@ from lanterncast.nodes.standalone.setup import (
     keys_for,
     site_name,
     site_path,
+    with_radios,
     write_folder,
 )
 from lanterncast.protocol.net.config import MESH_FILE, Address, ControllerPlace, Settings
@@ -83,15 +84,16 @@ def set_up(args: argparse.Namespace, mesh: Mesh, settings: Settings, earlier: Ne
         commands.setdefault(role.host(cables), ["node", str(folder)]).append(str(role))
     program = [sys.executable, "-m", "lanterncast"]
     units = {unit_name(host): unit_text(host, program + words) for host, words in commands.items()}
+    on_air = with_radios(mesh) if args.interface else set()
     for relay, site in enumerate(mesh.relays):
-        has_radio = args.interface and (mesh.neighbours[relay] or relay not in mesh.backhaul_at)
+        is_on_air = relay in on_air
         words = [
             "relay",
             str(site_path(folder, site.id)),
-            *[f"--interface={args.interface}"] * bool(has_radio),
+            *[f"--interface={args.interface}"] * is_on_air,
         ]
         name = unit_name(f"relay-{site_name(site.id)}")
-        units[name] = unit_text(site.id, program + words, RADIO_RIGHTS if has_radio else "")
+        units[name] = unit_text(site.id, program + words, RADIO_RIGHTS if is_on_air else "")
     write_folder(folder, network, mesh, keys, {folder / UNITS_FOLDER / n: text for n, text in units.items()})
 
     lines = {host: shlex.join(["lanterncast", *words]) for host, words in commands.items()}
@@ -134,4 +136,14 @@ def _placed(args: argparse.Namespace, mesh: Mesh, settings: Settings, earlier: N
     for name, address in addresses.items():
         if address != old.addresses.get(name):  # Relays that share a machine differ only in their ports.
             viewers[name] = replace(viewers[name], port=address.port)
+    taken = {
+        *head_ends,
+        *(Address(host, port) for host, *ports in map(astuple, controllers) for port in ports),
+    }
+    for name, address in addresses.items():
+        if address in taken:  # Its viewers come to that port by TCP.
+            raise UserError(
+                f"{args.addresses} gives {name!r} {address}, which a head-end or controller takes; "
+                "give it another port, or move those with --first-port"
+            )
     return Network(head_ends, controllers, settings, viewers, addresses=addresses)

@@ -89,7 +89,7 @@ def parse_mesh(text: str, where: Path | str = "mesh", *, recorded: bool = False)
     for way in ((index[a], index[b]) for a, b in file.links):
         listed.setdefault(link(*way), way)
     rated = ((link(index.get(a, -1), index.get(b, -1)), mbps) for a, b, mbps in file.slow_links)
-    mesh = Mesh(
+    return Mesh(
         name=file.name or Path(where).stem,
         radio=file.radio,
         layers=tuple(file.layers),
@@ -105,21 +105,6 @@ def parse_mesh(text: str, where: Path | str = "mesh", *, recorded: bool = False)
         backhaul=read_backhaul(file.backhaul, index),
         listed_backward=frozenset(ends for ends, way in listed.items() if way != ends),
     ).with_way_loss(losses)
-    return _without_stand_ins(mesh, text, where) if mesh.backhaul and "stand_in" in text else mesh
-
-
-class _Mark(Struct):
-    stand_in: bool = False
-
-
-class _Marks(Struct):
-    relays: list[_Mark]
-
-
-def _without_stand_ins(mesh: Mesh, text: str, where: Path | str) -> Mesh:
-    """An earlier `import` made a gateway of a roof that only backhaul feeds, and marked it as a stand-in."""
-    marked = {relay for relay, marks in enumerate(decode_json(text, _Marks, where).relays) if marks.stand_in}
-    return mesh.with_gateways(set(mesh.gateways) - marked.intersection(mesh.hops(unfed=marked)))
 
 
 def mesh_json(mesh: Mesh, added_roofs: AddedRoofs = ()) -> bytes:

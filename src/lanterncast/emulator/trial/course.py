@@ -29,6 +29,7 @@ from lanterncast.model.plan import Plan
 from lanterncast.nodes.controller.store.reader import committed
 from lanterncast.nodes.standalone.cabled import CabledNodes
 from lanterncast.nodes.standalone.network import NETWORK_FILE, Network, load
+from lanterncast.nodes.standalone.setup import with_radios
 from lanterncast.protocol.net.config import LOOPBACK, MESH_FILE
 from lanterncast.protocol.net.processes import first_of
 
@@ -89,7 +90,7 @@ class Course:
         self.nodes, self.player = Nodes(mesh, self._out, wishes.settings, wishes.head_ends), Player()
         self.status: dict[str, Any] = {}
         self._capture = Capture([AIR], self._out / CAPTURE_FILE)
-        ports = [*map(Wiring.of_relay, Wiring.with_radios(mesh))]
+        ports = [*map(Wiring.of_relay, with_radios(mesh))]
         self._sent = Capture(ports, self._out / SENT_FILE, before_gates=True)
         self._cluster, hops = CabledNodes(self.nodes.folder, mesh).cluster, mesh.hops()
         self._far = max(mesh.access_points, key=lambda point: hops.get(point.relay, -1))
@@ -132,7 +133,7 @@ class Course:
             lambda: self.player.pictures and self.status.get("ready"), f"no video reached {far.id}", LAUNCH_S
         )
         log.info("ffplay is playing at %s", far.id)
-        joined = Wiring.with_radios(mesh).intersection(mesh.hops())
+        joined = with_radios(mesh).intersection(mesh.hops())
         try:  # Video can find its way round relays that are still loading.
             await self.until(lambda: joined <= self._capture.senders, "not every relay has sent")
         except _GaveUp as error:  # Its links may lose everything.

@@ -10,6 +10,7 @@ from pathlib import Path
 from lanterncast.emulator.trial.wiring import INTERFACE, Wiring, backhaul_address
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
+from lanterncast.nodes.standalone.setup import with_radios
 from lanterncast.protocol.net.config import MESH_FILE
 
 CONTROLLERS = 3
@@ -54,11 +55,11 @@ class Nodes:
         )
         site_files = self.set_up()
         for relay, site in enumerate(mesh.relays):
-            name, has_radio = wiring.of_relay(relay), relay in wiring.with_radios(mesh)
+            name, is_on_air = wiring.of_relay(relay), relay in with_radios(mesh)
             self.commands[name] = [
                 *(*self.inside(name), "unshare", "--time", f"--boottime={random.randrange(MOST_OFFSET_S)}"),
-                *(() if has_radio else WITHOUT_RIGHTS),
-                *(*PROGRAM, "relay", site_files[site.id], *[f"--interface={INTERFACE}"] * has_radio),
+                *(() if is_on_air else WITHOUT_RIGHTS),
+                *(*PROGRAM, "relay", site_files[site.id], *[f"--interface={INTERFACE}"] * is_on_air),
                 f"--drift-ppm={random.uniform(-MOST_DRIFT_PPM, MOST_DRIFT_PPM):.3f}",
             ]
         self._logs.mkdir()

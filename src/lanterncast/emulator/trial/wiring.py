@@ -11,6 +11,7 @@ import subprocess
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.nodes.standalone.gate import HEAD, INGRESS, open_gate
+from lanterncast.nodes.standalone.setup import with_radios
 
 AIR, CABLES, INTERFACE = "air", "cables", "radio0"
 MOST_RELAYS = 200
@@ -33,7 +34,7 @@ class Wiring:
         _ip(f"address add 10.0.0.1/24 dev {CABLES}", f"link add {_BACKHAUL} up type bridge")
         for relay, site in enumerate(mesh.relays):
             self.add_machine(name := self.of_relay(relay))
-            if relay in self.with_radios(mesh):
+            if relay in with_radios(mesh):
                 self._add_radio(name, ethernet_address(relay), max(1500, HEAD.size + mesh.radio.slot_bytes))
             if relay in mesh.backhaul_at:
                 self._add_backhaul(relay, mesh)
@@ -49,10 +50,6 @@ class Wiring:
     def add_machine(self, name: str) -> None:
         _ip(f"netns add {name}")
         _ip("link set lo up", inside=name)
-
-    @staticmethod
-    def with_radios(mesh: Mesh) -> set[int]:
-        return {relay for relay, near in enumerate(mesh.neighbours) if near or not mesh.backhaul}
 
     @staticmethod
     def over_rate_packets() -> int:

@@ -95,6 +95,11 @@ def lateness_ns(mesh: Mesh) -> int:
     return allowed_ns
 
 
+def with_radios(mesh: Mesh) -> set[int]:
+    """Returns the relays whose commands take an interface: all but those whose links are all backhaul."""
+    return {relay for relay, near in enumerate(mesh.neighbours) if near or relay not in mesh.backhaul_at}
+
+
 def site_name(relay_id: str) -> str:
     """For its files. No two relays have the same, whatever the file system."""
     plain = re.sub(r"[^a-z0-9-]", "_", relay_id.lower())[:64]

@@ -77,6 +77,8 @@ class OneRadio:
         """`keys` are by their first frames, and `boot` differs from the last time. `backhaul` is its own."""
         self.dropped: Counter[str] = Counter()
         """Bad packets, by reason."""
+        self.taken = 0
+        """How many good ones it has heard."""
         self._radio, self._number = radio, number = config.radio, config.index
         self._links = {other: link for link, other in enumerate(n for n in config.neighbours if n < ACROSS)}
         self._most_links = len(self._links) + ADDED_LINKS if self._links or not backhaul else 0
@@ -175,6 +177,7 @@ class OneRadio:
         except BadPacketError as error:
             self.dropped[str(error)] += 1
             return
+        self.taken += 1
         self._links[packet.sender] = link
         self._count_links()
         record = record_of(radios, packet, self._radio)
@@ -215,6 +218,7 @@ class OneRadio:
         except BadPacketError as error:
             self.dropped[str(error)] += 1
             return
+        self.taken += 1
         record = record_of(radios, packet, self._radio)
         link = self._backhaul[row]
         sent_ns, stated = arrival_ns - round(link.delay_ms * 1e6), link.delay_frames(self._radio.frame_ms)

@@ -132,4 +132,3 @@ In NYC Mesh one job of 112 took 1.8 s of wall time against a charge of 0.7 s, on
 
 - The controller never learns a throttled link's capacity, so it does not move viewers to a wider path.
 - One slow link on a way to a gateway lengthens every relay's lease.
-- `/status` lists only the air's lossy links.

@@ -4,17 +4,22 @@ from dataclasses import replace
 from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace as replace_field
 
-from lanterncast.model.backhaul import Backhaul
+from lanterncast.model.backhaul import ACROSS, Backhaul
 from lanterncast.model.reason import Change
 from lanterncast.model.row import Row
 from lanterncast.nodes.controller.beliefs import Beliefs
 from lanterncast.nodes.controller.losses import LinkLosses
 from lanterncast.nodes.controller.survey import Surveyor
 from lanterncast.protocol.messages.cable import LinkState
+from lanterncast.protocol.net.bulletins import ways_of
 from lanterncast.tools.web.operator.believed import Believed
+from lanterncast.tools.web.operator.log import Log
 from lanterncast.tools.web.operator.metrics import metrics_text
+from lanterncast.tools.web.operator.monitor import Monitor
 from lanterncast.tools.web.operator.reasons import verdict
+from tests.web.staged_run import StagedRun
 from tests.web.test_operator_monitor import BY_HILL, MESH, log, look, monitor, plan, run, told, wait  # noqa: F401
 
 REPAIRING = plan(Row(None, ((0,), (1, 2), (3, 4, 8))), Row(0, ((5,), (6, 7, 9))), Row(1), Row(0))
@@ -133,9 +138,30 @@ def test_the_page_follows_the_leaders_beliefs_and_keeps_them_while_nobody_leads(
         assert believed.losses == shown
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W1380")
-def test_w1380_the_page_knows_the_loss_of_a_backhaul_link():
-    mesh = replace(MESH, backhaul=(Backhaul((0, 2), 100, 0.15, 0.15),))
-    believed = Believed(mesh)
-    believed.hear(Surveyor(mesh, Mock(beliefs=Beliefs(mesh), leading=True)).survey(0))
-    assert 0.15 in believed.losses.values()
+def test_w1380_the_page_knows_the_filed_and_the_measured_loss_of_backhaul_beside_a_radio_link():
+    mesh = replace(MESH, backhaul=(Backhaul((0, 1), 100, 0.15, 0.02),))
+    believed, beliefs = Believed(mesh), Beliefs(mesh)
+    assert believed.losses == {(1, 0): 0.15}
+    beliefs.links.losses.measure((0, 1), LinkState(0.1, 1000), 0)
+    beliefs.links.poor_backhaul.measure((1 + ACROSS, 0), LinkState(0.3, 1000), 0)
+    believed.hear(Surveyor(mesh, Mock(beliefs=beliefs, leading=True)).survey(0))
+    assert believed.losses == {(0, 1): 0.1, (1, 0): 0.3}
+    assert [believed.way_losses[way] for way in ways_of((1, 0))] == [0.3, 0.15]
+
+
+def test_w1380_lossy_backhaul_is_named_and_costed_everywhere(monkeypatch):
+    mesh = replace(MESH, links=MESH.links[1:], backhaul=(Backhaul((0, 1), 100),))
+    staged = StagedRun(mesh, plan(replace_field(BY_HILL.rows[0], backhaul=((1, 3),)), *BY_HILL.rows[1:]))
+    monkeypatch.setattr(StagedRun, "way_losses", {(ACROSS, 1): 0.15})
+    staged.losses = {(1, 0): 0.15}
+    wait(watching := Monitor(staged), 1, story := Log(watching))
+    seen = look(watching, story)
+    [cost] = seen["lossy_links"]
+    assert (cost["backhaul"], cost["each_way"], cost["slots"], cost["access_points"]) == (
+        True,
+        (0, 0.15),
+        0,
+        2,
+    )
+    assert seen["health"]["text"] == "Backhaul link gate to hill loses 15% one way"
+    assert 'lanterncast_link_loss_ratio{link="1-0 backhaul"} 0.15' in metrics_text(watching).splitlines()

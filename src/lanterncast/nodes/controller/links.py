@@ -43,7 +43,7 @@ _UNSAID = -1, None
 
 class Links:
     def __init__(self, mesh: Mesh) -> None:
-        self.losses, self._poor_backhaul = LinkLosses(mesh), PoorBackhaul(mesh)
+        self.losses, self.poor_backhaul = LinkLosses(mesh), PoorBackhaul(mesh)
         self.down: frozenset[Link] = frozenset()
         """Those that a plan must not use, as of the last `judge`. The same object until they change."""
         self.barred = Barred()
@@ -131,7 +131,7 @@ class Links:
             said_at, before = self._said.get((listener, speaker), _UNSAID)
             if frame > said_at:  # Once the mesh has grown, old pages are read again for their new links.
                 self._said[listener, speaker] = frame, state
-                losses = self.losses if speaker < ACROSS else self._poor_backhaul
+                losses = self.losses if speaker < ACROSS else self.poor_backhaul
                 losses.measure((speaker, listener), state, frame)
                 if not _is_down(state):
                     if self._lost_at.pop((listener, speaker), None) is not None and state:
@@ -144,7 +144,7 @@ class Links:
         """Doubts the links that it adds until there is a report about them, as their roofs may be off."""
         has_grown = (len(mesh.relays), len(mesh.links)) != (len(self._mesh.relays), len(self._mesh.links))
         has_grown |= len(mesh.backhaul) != len(self._mesh.backhaul)
-        self._poor_backhaul.take_mesh(mesh)
+        self.poor_backhaul.take_mesh(mesh)
         if has_grown or mesh.way_loss != self._mesh.way_loss:
             self.losses.take_mesh(mesh)
             self._inherited.update(links_since(mesh, self._mesh))
@@ -176,7 +176,7 @@ class Links:
         starving: bool = False,
         dark: Set[int] = frozenset(),
     ) -> None:
-        if self.losses.review(frame, hurried=starving, dark=dark) | self._poor_backhaul.review(frame, dark):
+        if self.losses.review(frame, hurried=starving, dark=dark) | self.poor_backhaul.review(frame, dark):
             self._review_at = 0
         before, self._gateways = self._gateways, (silent_gateways, unfed_gateways)
         if before != self._gateways or (self._review_at is not None and frame >= self._review_at):
@@ -210,7 +210,7 @@ class Links:
         down |= mesh.links_at(silent_gateways - on_air) | set(map(cable, on_air))
         self.reported = frozenset(down)
         doubtful = (self._inherited | self._flapping_until.keys() | mesh.links_at(verdicts)) - down
-        doubtful |= self._poor_backhaul.links - down
+        doubtful |= self.poor_backhaul.links - down
         lossy, choices = self.losses.avoided, self._choices(down, doubtful)
         broken = down | doubtful
         if doubtful:

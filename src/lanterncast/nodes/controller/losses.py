@@ -61,7 +61,7 @@ def _credited(state: LinkState) -> float:
     return min(state.loss, most)
 
 
-def _surely_differs(state: LinkState, believed: float) -> bool:
+def surely_differs(state: LinkState, believed: float) -> bool:
     likely = min(max(state.loss, (state.loss + believed) / 2), 0.5)
     return abs(state.loss - believed) > SIGMAS * math.sqrt(likely / state.packets)
 
@@ -165,7 +165,7 @@ class LinkLosses:
         believed, state = self._believed(way), self._measured.get(way)
         if state is None:
             return believed
-        if _surely_differs(state, believed):
+        if surely_differs(state, believed):
             return state.loss
         # An idle link has too few packets ever to disprove a loss that was learnt.
         return min(believed, max(state.loss, self._mesh.way_loss.get(way, 0)))
@@ -260,9 +260,9 @@ class LinkLosses:
                 continue
             since = self._calm_since[way] = earlier.get(way, frame)
             if way in before:
-                has_risen = state.loss > before[way] and _surely_differs(state, before[way])
+                has_risen = state.loss > before[way] and surely_differs(state, before[way])
                 own[way] = round(state.loss, 2) if has_risen else before[way]
-            elif max(since, self._sheltered_at) <= stood_by and _surely_differs(state, self.weather):
+            elif max(since, self._sheltered_at) <= stood_by and surely_differs(state, self.weather):
                 is_fresh = self._said_at[way] > self._turned_at or any(r in self._mesh.gateways for r in way)
                 if is_fresh or self.weather > USABLE_LOSS:
                     own[way] = round(state.loss, 2)
@@ -367,7 +367,7 @@ class LinkLosses:
         else:
             crossed = state.loss > USABLE_LOSS * LOSS_STEP and _is_unusable(state)
         (self._crossed.add if crossed else self._crossed.discard)(way)
-        differs = high > LOSS_STEP * low + FAR_LOSS and _surely_differs(state, believed)
+        differs = high > LOSS_STEP * low + FAR_LOSS and surely_differs(state, believed)
         (self._risen.add if differs and believed < min(state.loss, USABLE_LOSS) else self._risen.discard)(way)
         unlearnt = state.loss < believed and self._is_learnt(way)
         has_eased = unlearnt and (crossed or differs) and EASED_FACTOR * state.loss < believed

@@ -10,6 +10,7 @@ from collections.abc import Set
 from lanterncast.model.backhaul import ACROSS
 from lanterncast.model.mesh import USABLE_LOSS, Link, Mesh, Way, link_to
 from lanterncast.model.score import is_thin, is_usable
+from lanterncast.nodes.controller.losses import surely_differs
 from lanterncast.nodes.relay.link_loss import LEAST_PACKETS
 from lanterncast.protocol.messages.cable import PROMISE_S, LinkState
 from lanterncast.protocol.messages.facts import LOSS_STEP
@@ -24,6 +25,7 @@ class PoorBackhaul:
         self._lossy_since: dict[Way, int | None] = {}
         """For each direction that has been measured, since when it has lost too much, or None."""
         self._believed: set[Way] = set()
+        self._measured: dict[Way, LinkState] = {}
         self.take_mesh(mesh)
 
     def take_mesh(self, mesh: Mesh) -> None:
@@ -32,9 +34,16 @@ class PoorBackhaul:
     def measure(self, way: Way, state: LinkState | None, frame: int) -> None:
         """Takes the latest word on a speaker, as its listener names it, and that listener."""
         if state and state.loss < 1 and state.packets >= LEAST_PACKETS:
+            self._measured[way] = state
             limit = USABLE_LOSS * LOSS_STEP if way in self._believed else SURE_LOSS
             self._lossy_since[way] = (self._lossy_since.get(way) or frame) if state.loss > limit else None
             self._is_stale = True
+
+    def latest_rate(self, way: Way) -> float:
+        """Returns the file's loss, or a measurement that chance cannot explain. It is for the operator."""
+        speaker, listener = way[0] - ACROSS, way[1]
+        filed, state = self._mesh.backhaul_at[listener][speaker].loss_from(speaker), self._measured.get(way)
+        return state.loss if state and surely_differs(state, filed) else filed
 
     def review(self, frame: int, dark: Set[int]) -> bool:
         """Says whether `links` has changed. Loss is believed at once where it may have left a relay dark."""

@@ -4,7 +4,7 @@ from lanterncast.model.mesh import Mesh, Way
 from lanterncast.nodes.controller.cables import radio_links, unfed_gateways
 from lanterncast.nodes.controller.controller import Controller
 from lanterncast.protocol.messages.cable import Report
-from lanterncast.protocol.net.bulletins import EVERY_S, LOSS_STEPS, Survey, Verdicts
+from lanterncast.protocol.net.bulletins import EVERY_S, LOSS_STEPS, Survey, Verdicts, backhaul_ways
 
 
 class Surveyor:
@@ -48,6 +48,7 @@ class Surveyor:
             radio_links(links.reported),
             unfed,
             self._losses(),
+            [round(links.poor_backhaul.latest_rate(way) * LOSS_STEPS) for way in backhaul_ways(mesh)],
         )
 
     def _losses(self) -> list[int]:

@@ -13,7 +13,8 @@ from contextlib import suppress
 import msgspec
 from msgspec import Struct
 
-from lanterncast.model.mesh import Link
+from lanterncast.model.backhaul import ACROSS, is_backhaul
+from lanterncast.model.mesh import Link, Mesh, Way
 from lanterncast.protocol.net.config import Address
 from lanterncast.protocol.net.connections import dial
 from lanterncast.protocol.net.processes import first_of
@@ -35,6 +36,18 @@ class Verdicts(Struct, frozen=True, array_like=True):
     """The gateways that are alive, but get no video by cable."""
     losses: list[int]
     """In `LOSS_STEPS`. For each link in sorted order, from its first relay and then back."""
+    backhaul_losses: list[int] = []
+    """The same for each of `backhaul_ways`."""
+
+
+def ways_of(name: Link) -> tuple[Way, Way]:
+    """Returns a link's directions, from its first relay and back. A sender on backhaul has `ACROSS`."""
+    (a, b), across = name, ACROSS * is_backhaul(name)
+    return (a + across, b), (b + across, a)
+
+
+def backhaul_ways(mesh: Mesh) -> list[Way]:
+    return [way for name in sorted(each.name for each in mesh.backhaul) for way in ways_of(name)]
 
 
 class Survey(Struct, frozen=True, array_like=True):

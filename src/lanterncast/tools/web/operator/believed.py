@@ -8,8 +8,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from lanterncast.model.mesh import Link, Mesh, Way, link
-from lanterncast.protocol.net.bulletins import LOSS_STEPS, Survey
+from lanterncast.model.mesh import Link, Mesh, Way, link_to
+from lanterncast.protocol.net.bulletins import LOSS_STEPS, Survey, backhaul_ways, ways_of
 
 
 class Belief(NamedTuple):
@@ -26,26 +26,31 @@ class Believed:
         self.losses: Mapping[Link, float] = {}
         """In each link's worse direction. Each change makes a new one."""
         self.way_losses: Mapping[Way, float] = {}
+        """By `ways_of` each link."""
         self._ways: list[Way] = []
         self.take_mesh(mesh)
 
     def take_mesh(self, mesh: Mesh) -> None:
         """A new link is taken to lose what the file says."""
-        new, self._relays = set(mesh.links[len(self._ways) // 2 :]), len(mesh.relays)
-        self.losses = {**self.losses, **{ends: loss for ends, loss in mesh.link_loss if ends in new}}
-        self.way_losses = {**self.way_losses, **{w: p for w, p in mesh.way_loss.items() if link(*w) in new}}
-        self._ways = [way for ends in sorted(mesh.links) for way in (ends, ends[::-1])]
+        known, self._relays = set(self._ways), len(mesh.relays)
+        self._ways = [way for ends in sorted(mesh.links) for way in ways_of(ends)] + backhaul_ways(mesh)
+        filed = dict(mesh.way_loss)
+        for each in mesh.backhaul:
+            filed |= zip(ways_of(each.name), map(each.loss_from, each.name), strict=True)
         self._rates = np.array([self.way_losses.get(way, 0.0) for way in self._ways])
+        new = [self.way_losses.get(way, 0.0) if way in known else filed.get(way, 0.0) for way in self._ways]
+        self._follow_losses(np.array(new))
 
     def hear(self, survey: Survey) -> None:
-        ways = len(survey.verdicts.losses) if survey.verdicts else len(self._ways)
-        if ways != len(self._ways) or max(survey.dark, default=0) >= self._relays:
+        verdicts = survey.verdicts
+        steps = verdicts.losses + verdicts.backhaul_losses if verdicts else []
+        if (verdicts and len(steps) != len(self._ways)) or max(survey.dark, default=0) >= self._relays:
             return  # An `apply` has reached only one of us so far.
         self.belief = self.belief._replace(dark=survey.dark)
-        if verdicts := survey.verdicts:
+        if verdicts:
             cut = frozenset(ends for ends in verdicts.cut if verdicts.dead.isdisjoint(ends))
             self.belief = Belief(verdicts.dead, cut, verdicts.unfed, survey.dark)
-            self._follow_losses(np.array(verdicts.losses) / LOSS_STEPS)
+            self._follow_losses(np.array(steps) / LOSS_STEPS)
 
     def _follow_losses(self, rates: np.ndarray) -> None:
         changed = np.flatnonzero(rates != self._rates).tolist()
@@ -54,7 +59,7 @@ class Believed:
             for at in changed:
                 way, rate = self._ways[at], float(rates[at])
                 _put(each, way, rate)
-                _put(worse, link(*way), max(rate, float(rates[at ^ 1])))
+                _put(worse, link_to(way[1], way[0]), max(rate, float(rates[at ^ 1])))
             self.way_losses, self.losses = each, worse
 
 

@@ -6,10 +6,12 @@ from heapq import nsmallest
 import numpy as np
 from msgspec import Struct
 
+from lanterncast.model.backhaul import is_backhaul
 from lanterncast.model.mesh import WEAK_LOSS, Link, Mesh, link
 from lanterncast.model.plan import Plan, ladder_of
-from lanterncast.model.score import tree_links
+from lanterncast.model.score import feeding_link, tree_links
 from lanterncast.planner.price import price
+from lanterncast.protocol.net.bulletins import ways_of
 from lanterncast.tools.web.operator.monitor import Monitor
 from lanterncast.tools.web.operator.plan_costs import Rates
 
@@ -28,6 +30,7 @@ class PlanCost(Struct, frozen=True):
 
 class LossyLink(Struct, frozen=True):
     link: tuple[str, str]
+    backhaul: bool
     loss: float
     """In its worse direction."""
     each_way: tuple[float, float]
@@ -56,14 +59,14 @@ def lossy(monitor: Monitor) -> dict[Link, float]:
 
 def worsened(monitor: Monitor) -> dict[Link, float]:
     """Those that lose at least twice what the mesh file says."""
-    surveyed = dict(monitor.mesh.link_loss)
+    surveyed = dict(monitor.mesh.link_loss) | {each.name: each.worse_loss for each in monitor.mesh.backhaul}
     return {ends: loss for ends, loss in lossy(monitor).items() if loss >= 2 * surveyed.get(ends, 0)}
 
 
 def both_ways(monitor: Monitor, ends: Link) -> tuple[float, float]:
     """From its first relay, and back."""
-    losses = monitor.run.way_losses
-    return round(losses.get(ends, 0), 3), round(losses.get(ends[::-1], 0), 3)
+    there, back = (round(monitor.run.way_losses.get(way, 0), 3) for way in ways_of(ends))
+    return there, back
 
 
 def _is_one_way(there: float, back: float) -> bool:
@@ -80,7 +83,7 @@ def in_words(monitor: Monitor, losses: Mapping[Link, float]) -> str:
     way = worst[::-1] if one_way and back > there else worst
     ends, loss = " to ".join(monitor.mesh.relays[relay].id for relay in way), f"{losses[worst]:.0%}"
     if len(losses) == 1:
-        return f"link {ends} loses {loss}{one_way}"
+        return f"{'backhaul ' * is_backhaul(worst)}link {ends} loses {loss}{one_way}"
     return f"{len(losses):,} links lose up to {loss}, as {ends} does{one_way}"
 
 
@@ -107,6 +110,7 @@ def costed(
         costs, lowest_before = planned.get(ends, (None, None))
         return LossyLink(
             (mesh.relays[ends[0]].id, mesh.relays[ends[1]].id),
+            is_backhaul(ends),
             round(losses[ends], 3),
             each_way := both_ways(monitor, ends),
             _is_one_way(*each_way),
@@ -150,7 +154,7 @@ def _behind(monitor: Monitor, plan: Plan, links: Container[Link]) -> dict[Link, 
     return {
         ends: [totals[child] for totals in sums]
         for parent, child in upwards
-        if (ends := link(parent, child)) in links
+        if (ends := feeding_link(mesh, plan, parent, child)) in links
     }
 
 
@@ -160,9 +164,8 @@ def repair_slots(mesh: Mesh, plan: Plan, losses: Mapping[Link, float]) -> dict[t
     It may hold more, but only because nobody else wanted it.
     """
     ladder = ladder_of(mesh, plan)
-    keys = [
-        (parent, ends) for parent, child in tree_links(mesh, plan) if losses.get(ends := link(parent, child))
-    ]
+    feeds = ((parent, feeding_link(mesh, plan, parent, child)) for parent, child in tree_links(mesh, plan))
+    keys = [(parent, ends) for parent, ends in feeds if losses.get(ends) and not is_backhaul(ends)]
     rows = [plan.rows[parent].slots for parent, _ in keys]
     video = np.array([sum(ladder[: len(row)]) for row in rows], dtype=np.int64)
     needed = price(video, np.minimum([losses[ends] for _, ends in keys], WEAK_LOSS))

@@ -9,6 +9,7 @@ from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector, CollectorRegistry
 
+from lanterncast.model.backhaul import is_backhaul
 from lanterncast.model.scenario import Cause
 from lanterncast.model.world import State
 from lanterncast.tools.web.operator import lossy_links
@@ -117,7 +118,7 @@ def _cluster(monitor: Monitor) -> Iterator[Metric]:
     yield _metric("links_worsened", meaning, len(lossy_links.worsened(monitor)))
     listed = {relay: position for position, relay in enumerate(standing)}  # A removed roof leaves no gap.
     lossiest = nlargest(MOST_LINKS, lossy, key=lossy.__getitem__)
-    worst = {f"{listed[a]}-{listed[b]}": lossy[a, b] for a, b in lossiest}
+    worst = {f"{listed[a]}-{listed[b]}{' backhaul' * is_backhaul((a, b))}": lossy[a, b] for a, b in lossiest}
     meaning = "The loss of the lossiest links, each named by its relays' positions in the mesh in force."
     yield _metric("link_loss_ratio", meaning, worst, "link")
     yield _metric("collisions_total", "Collisions that the air has counted.", run.collisions)

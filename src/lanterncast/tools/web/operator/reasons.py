@@ -1,7 +1,7 @@
 """Why an access point gets what it gets, in a sentence or two."""
 
 from collections import defaultdict
-from itertools import islice, pairwise, starmap
+from itertools import islice, pairwise
 
 from msgspec import Struct
 
@@ -90,8 +90,11 @@ def _path_up(plan: Plan, relay: int) -> list[int]:
 
 
 def _lossy_on_path(monitor: Monitor, relay: int) -> dict[Link, float]:
-    lossy, path = lossy_links.lossy(monitor), _path_up(monitor.plan, relay) if monitor.plan else []
-    return {ends: lossy[ends] for ends in starmap(link, pairwise(path)) if ends in lossy}
+    if not (plan := monitor.plan):
+        return {}
+    lossy, hops = lossy_links.lossy(monitor), pairwise(_path_up(plan, relay))
+    feeds = (feeding_link(monitor.mesh, plan, above, below) for below, above in hops)
+    return {ends: lossy[ends] for ends in feeds if ends in lossy}
 
 
 def _reason(

@@ -7,10 +7,10 @@ the running plan. Only the emulator could count collisions or make a fault, so t
 import math
 from collections import defaultdict, deque
 from collections.abc import Mapping, Sequence, Set
-from itertools import starmap
 
+from lanterncast.model.backhaul import ACROSS
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import Link, Mesh, Way, link
+from lanterncast.model.mesh import Link, Mesh, Way, link_to
 from lanterncast.model.plan import Plan, padded
 from lanterncast.model.reason import Reason
 from lanterncast.model.scenario import Cause, Event
@@ -226,12 +226,16 @@ class ReportedView:
                 for gateway in belief.unfed
                 for head_end_index in range(len(world.head_ends))
             }
-            losses = {way: rate for way, rate in self.way_losses.items() if link(*way) not in down}
+            losses = {way: rate for way, rate in self.way_losses.items() if link_to(*way[::-1]) not in down}
+            before = world.way_loss | {(a + ACROSS, b): rate for (a, b), rate in world.backhaul_loss.items()}
             changes = defaultdict[float, list[Way]](list, {0: []})  # Each `apply` renews what is reachable.
-            for way, _ in losses.items() ^ world.way_loss.items():
+            for way, _ in losses.items() ^ before.items():
                 changes[losses.get(way, 0)].append(way)
             for rate, ways in changes.items():
-                world.apply(Action("loss", links=tuple(starmap(link, ways)), rate=rate, ways=tuple(ways)))
+                links = tuple(link_to(b, a) for a, b in ways)
+                on_air = tuple((a, b) for a, b in ways if a < ACROSS)
+                across = tuple((a - ACROSS, b) for a, b in ways if a >= ACROSS)
+                world.apply(Action("loss", links=links, rate=rate, ways=on_air, backhaul_ways=across))
 
     def _serve(self, survey: Survey, words: Mapping[int, Service]) -> None:
         """A server hears of its relay's pause only while somebody watches. Without one, the plan says."""

@@ -33,7 +33,7 @@ export function showHealth(scene, commands) {
 
 function showTrouble({ mesh, state }, commands) {
   const inspectLink = (name) =>
-    commands.inspect({ link: mesh.links.find((link) => link.map((relay) => mesh.relays[relay].id).join(" to ") === name) });
+    commands.inspect({ link: [...mesh.links, ...mesh.backhaul.map((ends) => [...ends].sort((a, b) => b - a))].find((link) => link.map((relay) => mesh.relays[relay].id).join(" to ") === name) });
   const line = (text, seconds, kind = "", names = [], count = 0) => ({ text, seconds, kind, names, count });
   const lines = [
     ...(state.ready ? state.dark : []).map(({ why, count, longest_s, access_points }) =>

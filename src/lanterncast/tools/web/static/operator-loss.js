@@ -28,8 +28,8 @@ export function showLossyLinks({ state }, commands) {
   const more = state.losses.length - state.lossy_links.length;
   byId("lossy").hidden = !state.lossy_links.length;
   write("lossy-count", more > 0 ? `the worst ${state.lossy_links.length} of ${number(state.losses.length)}` : "");
-  list("lossy-list", state.lossy_links.map(({ link }) => link), (link) =>
-    make("li", {}, make("button", { className: "link", onclick: () => commands.inspectLink(link) }, link.join(" – ")),
+  list("lossy-list", state.lossy_links.map(({ link, backhaul }) => [link, backhaul]), ([link, backhaul]) =>
+    make("li", {}, make("button", { className: "link", onclick: () => commands.inspectLink(link) }, link.join(" – ") + (backhaul ? " (backhaul)" : "")),
       make("b"), make("p", { className: "quiet" })));
   state.lossy_links.forEach((cost, at) => {
     const [, loss, words] = byId("lossy-list").children[at].children;

@@ -62,6 +62,7 @@ const commands = {
 
   /** Leaves the video where it is, so that one can watch below a relay while killing it. */
   inspect(selection, panel = "inspect") {
+    if (selection.link?.[0] > selection.link?.[1]) selection = { relay: selection.link[0] }; // Backhaul has no panel.
     scene.selection = selection;
     map.camera.reveal(scene.mesh.relays[selection.relay ?? selection.link[0]]);
     render();

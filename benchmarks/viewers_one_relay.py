@@ -29,6 +29,7 @@ from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
 from lanterncast.nodes.relay.viewers.line import Poller, ViewerLine
 from lanterncast.nodes.relay.viewers.process import Post, serve_viewers
 from lanterncast.protocol.mac.radio import MAX_ORDER_FRAMES
+from lanterncast.protocol.messages.signing import public_key, signature_of
 from lanterncast.protocol.net.config import Address
 from lanterncast.protocol.net.connections import connect_near
 from lanterncast.system.garbage import collect_in_short_pauses
@@ -36,11 +37,12 @@ from lanterncast.video.encoding.studio import open_studio
 from lanterncast.video.stream.packets import Packetizer
 from lanterncast.video.stream.picture import EncodedPicture, tick_at
 from lanterncast.video.stream.reassembly import Reassembler
+from lanterncast.video.stream.signatures import Signer
 
 RADIO, RAMP_S, GENERATORS = Radio(), 2, 4
 DELAY_S = 1
 """It is over within the ramp, and its length costs a server nothing."""
-SECRET = secrets.token_hex()
+SECRET, KEY = secrets.token_hex(), secrets.token_bytes()
 
 
 def post(number):
@@ -49,7 +51,9 @@ def post(number):
 
 def server(listeners):
     collect_in_short_pauses()
-    asyncio.run(serve_viewers([*map(post, range(len(listeners)))], listeners, DEFAULT_LAYERS, SECRET))
+    asyncio.run(
+        serve_viewers([*map(post, range(len(listeners)))], listeners, DEFAULT_LAYERS, SECRET, public_key(KEY))
+    )
 
 
 def relay(number, nap):
@@ -107,13 +111,14 @@ def measure(studio, viewers, relay_count, stalled, seconds):
     ]
     usage, memory_mb = psutil.Process(process.pid), []
     packetizer, waits_ms = Packetizer(RADIO, DEFAULT_LAYERS, 0), []
+    signer = Signer(lambda words: signature_of(words, KEY))
     with multiprocessing.Pool(GENERATORS) as pool:
         shares = [(crowd[at::GENERATORS], RAMP_S + seconds) for at in range(GENERATORS)]
         watching = pool.starmap_async(watch_all, shares, 1)
         peers, started_s = [], time.monotonic()
         for frame in range(RADIO.frames(RAMP_S + seconds)):
             if (tick := tick_at(RADIO, frame)) > tick_at(RADIO, frame - 1):
-                packetizer.add(EncodedPicture(tick, frame, *studio.shoot(tick)))
+                packetizer.add(signer.signed(EncodedPicture(tick, frame, *studio.shoot(tick))))
             if frame == RADIO.frames(RAMP_S + 1):
                 arriving_s = sum(usage.cpu_times()[:2])
             if frame % 10 == 0:

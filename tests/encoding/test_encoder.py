@@ -33,6 +33,7 @@ from tests.encoding.clips import (
     small_clip,
     write_video,
 )
+from tests.stream.signed import as_sent
 
 
 def shoot(radio, layers, ticks, video=None, replay=False):
@@ -115,8 +116,9 @@ def test_a_viewer_who_falls_at_any_picture_sees_about_as_much_as_one_who_had_no_
 @pytest.mark.parametrize("layers", [SMALL_LAYERS, (Layer(0.3, 3),), (Layer(0.2, 2), Layer(0.4, 2))])
 def test_the_encoder_fills_most_of_each_layers_slots(layers):
     shots = shoot(SLOW_RADIO, layers, range(90))
+    sent = as_sent((shot.keyframe, shot.layers) for shot in shots)
     for index, layer in enumerate(layers):
-        share = sum(len(shot.layers[index]) for shot in shots) / 3 / budget_bytes_per_s(SLOW_RADIO, layer)
+        share = sum(len(each[index]) for each in sent) / 3 / budget_bytes_per_s(SLOW_RADIO, layer)
         assert 0.8 <= share <= 0.9
     assert read_tick(luma(decode([shot.layers for shot in shots])[-1])) == 89
 

@@ -17,6 +17,7 @@ from lanterncast.video.stream.picture import EncodedPicture, tick_at
 from lanterncast.video.stream.reassembly import Reassembler
 from lanterncast.video.stream.vp9 import is_repeat
 from tests.encoding.clips import SLOW_RADIO, SMALL_LAYERS, decode, luma
+from tests.stream.signed import as_sent
 
 WHOLE, THIN, THINNEST = (1, 2, 4), (1, 2, 3), (1, 1, 1)
 NOTICE_FRAMES = 20
@@ -69,8 +70,9 @@ def test_a_deep_and_sudden_shrink_costs_no_picture_and_no_layer(replay, shrink_f
 @pytest.mark.parametrize("ladder", [THIN, THINNEST, (1, 1, 4)])
 def test_thinned_layers_are_filled(replay, ladder):
     pictures = broadcast(lambda frame: WHOLE if frame < 100 else ladder, 600, replay)[60:]
+    sent = as_sent((picture.keyframe, picture.layers()) for picture in pictures)
     for index, slots in enumerate(ladder):
-        share = sum(len(picture.layers()[index]) for picture in pictures) / 4 / slots / SLOT_BYTES_PER_S
+        share = sum(len(each[index]) for each in sent) / 4 / slots / SLOT_BYTES_PER_S
         assert 0.8 <= share <= 0.9
 
 

@@ -22,6 +22,7 @@ from lanterncast.video.stream.packets import Packetizer
 from lanterncast.video.stream.picture import LEAST_DELAY_S, EncodedPicture, tick_at
 from lanterncast.video.stream.reassembly import Reassembler
 from tests.encoding.clips import SLOW_RADIO, SMALL_LAYERS, small_clip
+from tests.stream.signed import PUBLIC_KEY, new_signer
 
 ACCESS_POINTS = ("ap0", "café/<b>roof</b> 50%")
 
@@ -45,6 +46,7 @@ class Rooftop:
         self.counts, self.times_full = {}, 0
         self.port, self._front = 0, front
         self._speed, self._radio, self._layers, self._shoot, self._frame = speed, radio, layers, shoot, 0
+        self.signer = new_signer()
         shoot(0)
         self.start()
 
@@ -55,7 +57,13 @@ class Rooftop:
         self._loop = asyncio.new_event_loop()
         self._is_over = asyncio.Event()
         serving = serve_viewers(
-            [self._post], [self._listener], self._layers, self._secret, self.socket_store, self._is_over.wait
+            [self._post],
+            [self._listener],
+            self._layers,
+            self._secret,
+            PUBLIC_KEY,
+            self.socket_store,
+            self._is_over.wait,
         )
         self._serving = self._loop.create_task(serving)
         self._server = threading.Thread(target=self._serve)
@@ -112,7 +120,8 @@ class Rooftop:
         while self._running:
             frame = self._frame = self._frame + 1
             if (tick := tick_at(self._radio, frame)) > tick_at(self._radio, frame - 1):
-                packetizer.add(EncodedPicture(tick, frame, *self._shoot(tick), self.ladder))
+                picture = EncodedPicture(tick, frame, *self._shoot(tick), self.ladder)
+                packetizer.add(self.signer.signed(picture))
             for layer, seq, payload in packetizer.take(frame):
                 if layer <= self.brings:
                     self.pictures.push(layer, seq, payload)

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import random
+import select
 import shutil
 import socket
 import subprocess
@@ -20,6 +21,7 @@ import av
 import pytest
 
 from lanterncast.nodes.relay.viewers.audience import FRESH_PICTURES, STALE_S, Audience, Viewer
+from lanterncast.nodes.relay.viewers.checking import Proofs
 from lanterncast.nodes.relay.viewers.line import Poller, ViewerLine
 from lanterncast.nodes.relay.viewers.links import Names, path_to
 from lanterncast.nodes.relay.viewers.news import Label, News
@@ -35,6 +37,7 @@ from lanterncast.video.stream.sizes import Size
 from lanterncast.video.stream.slices import playable
 from lanterncast.video.stream.vp9 import layer_of, split_superframe
 from tests.encoding.clips import SLOW_RADIO, SMALL_LAYERS, small_clip
+from tests.stream.signed import PUBLIC_KEY, new_signer
 from tests.viewers.rooftop import ACCESS_POINTS, Rooftop, eventually, shoot_in_a_loop
 
 SIZE = Size(640, 360)
@@ -96,11 +99,24 @@ def test_a_player_gets_the_source_at_the_layers_it_asks_for(roof, layers):
     assert later == list(itertools.islice(as_encoded(layers), 35))
 
 
+def test_a_player_is_sent_nothing_while_the_video_is_a_thief_s(roof, caplog):
+    roof.stop_relay()
+    genuine, roof.signer = roof.signer, new_signer(bytes(32))
+    roof.start_relay()
+    with connect(roof) as player:
+        assert player.recv(1 << 16).endswith(b"\r\n\r\n")
+        eventually(lambda: "did not sign" in caplog.text)
+        assert not select.select([player], [], [], 0)[0]
+        roof.signer = genuine
+        assert player.recv(1 << 16)
+
+
 def test_the_relay_keeps_for_its_first_viewer_the_base_of_the_pictures_since_the_last_keyframe():
     packetizer, relay = Packetizer(SLOW_RADIO, SMALL_LAYERS, 0), Reassembler(SLOW_RADIO, 3, 0.5)
+    signer = new_signer()
     for frame in range(200):
-        if (tick := tick_at(SLOW_RADIO, frame)) > tick_at(SLOW_RADIO, frame - 1) and tick < 45:
-            packetizer.add(EncodedPicture(tick, frame, *shoot_in_a_loop(tick)))
+        if (tick := tick_at(SLOW_RADIO, frame)) > tick_at(SLOW_RADIO, frame - 1) and tick < 46:
+            packetizer.add(signer.signed(EncodedPicture(tick, frame, *shoot_in_a_loop(tick))))
         for packet in packetizer.take(frame):
             relay.push(*packet)
         relay.poll(frame)
@@ -113,11 +129,13 @@ def test_the_relay_keeps_for_its_first_viewer_the_base_of_the_pictures_since_the
         line.read()
         heard = []
         for message in Deframer().read(far):
-            RelayLine(PictureCache(), lambda news, pictures: heard.extend(pictures[: news.missed])).take(
-                message
-            )
+            RelayLine(
+                PictureCache(),
+                Proofs(PUBLIC_KEY),
+                lambda news, pictures: heard.extend(pictures[: news.missed]),
+            ).take(message)
     assert [(each.number, each.keyframe, each.layers) for each in heard] == [
-        (tick, tick == 30, shoot_in_a_loop(tick)[1][:1]) for tick in range(30, 45)
+        (tick, tick == 30, shoot_in_a_loop(tick)[1][:1]) for tick in range(30, 46)
     ]
     relay.poll(300)
     assert relay.since_keyframe() == []
@@ -406,30 +424,31 @@ def test_relays_share_their_webm_only_if_they_have_the_same_bytes():
 
 def test_relays_share_a_picture_only_if_they_hand_over_the_same_bytes():
     def take(video, early_ms=0):
-        label = Label(7, True, early_ms, (1, 2, 2, 3, 1, 7))
+        label = Label(7, 23, True, early_ms, (1, 2, 2, 3, 1, 7))
         return picture_cache.take(News("run", 2, [], [label], payload_bytes=8), b"news" + video, 4)[0]
 
     picture_cache = PictureCache()
     first = take(b"abc....de")
-    assert (first.ladder, first.layers) == ((1, 3), [b"ab", b"cde"]) and take(b"abc....de") is first
-    assert take(b"abc....de", early_ms=20).early_ms == 20
+    assert first.layers == [b"ab", b"cde"] and take(b"abc....de") is first
+    assert take(b"abc....de", early_ms=20).label.early_ms == 20
     assert take(b"abc....dX").layers == [b"ab", b"cdX"]
     assert take(b"abc....de").layers == first.layers == [b"ab", b"cde"]
 
 
 def test_a_server_that_reads_slowly_gets_every_picture_whole():
     packetizer, relay = Packetizer(SLOW_RADIO, SMALL_LAYERS, 0), Reassembler(SLOW_RADIO, 3, 0.5)
+    signer = new_signer()
     relay.playout.launch()
     near, far = socket.socketpair(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
     near.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1)
     heard, deframer = [], Deframer()
-    server = RelayLine(PictureCache(), lambda _, pictures: heard.extend(pictures))
+    server = RelayLine(PictureCache(), Proofs(PUBLIC_KEY), lambda _, pictures: heard.extend(pictures))
 
     def has_all():
         line.tend()
         for message in deframer.read(far):
             server.take(message)
-        return len(heard) == 15
+        return len(heard) == 16
 
     with near, far:
         upstream = SimpleNamespace(pictures=relay, ask_state=str)
@@ -438,13 +457,13 @@ def test_a_server_that_reads_slowly_gets_every_picture_whole():
         far.sendall(packed({0: (0, 0, 1)}))
         line.read()
         for frame in range(200):
-            if (tick := tick_at(SLOW_RADIO, frame)) > tick_at(SLOW_RADIO, frame - 1) and 30 <= tick < 45:
-                packetizer.add(EncodedPicture(tick, frame, *shoot_in_a_loop(tick)))
+            if (tick := tick_at(SLOW_RADIO, frame)) > tick_at(SLOW_RADIO, frame - 1) and 30 <= tick < 46:
+                packetizer.add(signer.signed(EncodedPicture(tick, frame, *shoot_in_a_loop(tick))))
             for packet in packetizer.take(frame):
                 relay.push(*packet)
             relay.poll(frame)
         eventually(has_all)
-    assert [each.layers for each in heard] == [shoot_in_a_loop(tick)[1] for tick in range(30, 45)]
+    assert [each.layers for each in heard] == [shoot_in_a_loop(tick)[1] for tick in range(30, 46)]
 
 
 def test_each_viewer_gets_each_picture_once_with_the_layers_that_it_wants_and_the_relay_has():

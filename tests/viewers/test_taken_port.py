@@ -33,7 +33,7 @@ def test_t80_only_that_relay_goes_without_and_only_until_the_port_is_free(monkey
         taken, free = (Address(*held.getsockname()) for held in (one, other))
         posts = [process.Post(taken, ["a"]), process.Post(free, ["b"])]
         with listen(taken) as other_program:
-            both = first_of(process.run_viewers(posts, DEFAULT_LAYERS, secret), story(other_program))
+            both = first_of(process.run_viewers(posts, DEFAULT_LAYERS, secret, None), story(other_program))
             asyncio.run(asyncio.wait_for(both, 60))
     assert served == [free, taken]
 
@@ -43,7 +43,7 @@ def test_t81_a_port_that_another_cluster_serves_is_refused(monkeypatch):
         monkeypatch.setattr(process, whole_process, lambda: None)
 
     async def both(posts):
-        await first_of(*(process.run_viewers(posts, DEFAULT_LAYERS, new_secret()) for _ in range(2)))
+        await first_of(*(process.run_viewers(posts, DEFAULT_LAYERS, new_secret(), None) for _ in range(2)))
 
     with bind(Address(LOOPBACK, 0)) as held, pytest.raises(UserError, match="already running"):
         asyncio.run(asyncio.wait_for(both([process.Post(Address(*held.getsockname()), ["a"])]), 20))

@@ -10,6 +10,7 @@ from lanterncast.emulator.machines.keeper_messages import Posts
 from lanterncast.emulator.machines.servers import Server
 from lanterncast.model.mesh import Mesh
 from lanterncast.nodes.relay.viewers.socket_store import SocketStore
+from lanterncast.protocol.messages.signing import public_key, video_key
 from lanterncast.protocol.net.config import Address, Cluster
 from lanterncast.protocol.net.connections import bind
 from lanterncast.protocol.net.ledger import Ledger
@@ -44,7 +45,8 @@ def viewer_servers(
             )
             for position, relay in enumerate(relays)
         ]
-        await run_viewers(posts, mesh.layers, cluster.secret, socket_store)
+        key = public_key(video_key(b"", cluster.secret))
+        await run_viewers(posts, mesh.layers, cluster.secret, key, socket_store)
 
     servers = math.ceil(len(addresses) / RELAYS_PER_SERVER)
     for first in range(servers):

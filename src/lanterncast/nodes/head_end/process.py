@@ -29,7 +29,7 @@ from lanterncast.protocol.messages.cable import (
     Report,
     Rise,
 )
-from lanterncast.protocol.messages.signing import is_signed, signed, signing_key
+from lanterncast.protocol.messages.signing import is_signed, signature_of, signed, signing_key, video_key
 from lanterncast.protocol.net.cables import Cables
 from lanterncast.protocol.net.config import Cluster
 from lanterncast.protocol.net.own_time import OwnTime
@@ -38,6 +38,7 @@ from lanterncast.protocol.net.ticks import LastTick, PictureLine, Tick, ticks
 from lanterncast.protocol.net.watermark import Watermark
 from lanterncast.system.garbage import collect_in_short_pauses
 from lanterncast.video.encoding.clip import Clip
+from lanterncast.video.stream.signatures import Signer
 from lanterncast.video.stream.sizes import picture_size
 
 RETIRING_S = 3 * PATIENCE_S
@@ -137,9 +138,9 @@ class _Shell:
         for gateway in self._off_air if report.epoch else ():
             self._cables.send(f"{GATEWAY} {gateway}", replace(report, feed_cap=None))
 
-    async def _play(self, tick: Tick) -> None:
-        cluster, studio, frame = self._cluster, self._studio, tick.frame
-        station = self._station = self._station or open_station(
+    def _open(self, frame: int) -> Station:
+        cluster = self._cluster
+        station = open_station(
             self._mesh,
             secrets.randbits(62) + 1,
             frame,
@@ -149,6 +150,13 @@ class _Shell:
             plan_key=self._signing_key,
             watch=self._watch,
         )
+        key = video_key(self._signing_key, cluster.secret)
+        station.signer = Signer(lambda words: signature_of(words, key))
+        return station
+
+    async def _play(self, tick: Tick) -> None:
+        studio, frame = self._studio, tick.frame
+        station = self._station = self._station or self._open(frame)
         self._cut(tick.cut[self._head_end_index] if tick.cut else frozenset())
         if self._tick and tick.hand_overs > self._tick.hand_overs:
             station.hand_over()

@@ -47,6 +47,7 @@ from lanterncast.record.shows import Places
 from lanterncast.video.stream.keyframes import KeyframeRequest
 from lanterncast.video.stream.packets import PictureRow
 from lanterncast.video.stream.picture import PICTURES_PER_S, EncodedPicture, tick_at
+from lanterncast.video.stream.signatures import Signer
 
 KEPT_COMMITS = 4
 SHORT_BACKLOG_S = 0.08
@@ -74,6 +75,8 @@ class Station:
         """Which source it could show, counted from the one that the operator prefers."""
         self.places: Places | None = None
         """In its films."""
+        self.signer: Signer | None = None
+        """A simulation has none, since it has no viewers, and its pictures' sizes include the signatures."""
         self._darkness_alarm = DarknessAlarm(mesh, first_frame, watch)
         self._lines = Lines(mesh, restarted=first_frame > 0)
         self._newest_mesh, self._newest_epoch = mesh, 0
@@ -142,7 +145,7 @@ class Station:
         if head_end.commit and (alarm := self._darkness_alarm.alarm(head_end.commit, head_end.status)):
             head_end.hear(alarm)
         for picture in pictures:
-            head_end.add_picture(picture)
+            head_end.add_picture(self.signer.signed(picture) if self.signer else picture)
         head_end.lags = self._lines.lags(frame)
         if feed := head_end.tick(frame):
             yield GATEWAY, feed
@@ -282,7 +285,8 @@ class PairedStation(Station):
         may_go = self._leaving and self._lines.is_at_rest
         if head_end and tenure.standing is Standing.ACTIVE and may_go and head_end.is_at_rest:
             seqs = head_end.packetizer.next_seqs
-            self._given = Baton(frame, self._picture_frame, self._number, seqs, head_end.ladder)
+            unsigned = self.signer.unsigned if self.signer else b""
+            self._given = Baton(frame, self._picture_frame, self._number, seqs, head_end.ladder, unsigned)
             tenure.resign(frame)
         elif head_end and head_end.legacy is None and word and word.can_take_over(1):
             tenure.resign(
@@ -301,6 +305,8 @@ class PairedStation(Station):
             baton = None
         self._held = [picture for picture in self._held if baton and picture.frame > baton.picture_frame]
         self._shooting &= baton is not None
+        if self.signer and baton:
+            self.signer.unsigned = baton.unsigned
         self._number = baton.picture if baton else tick_at(self._mesh.radio, frame) + 1
         self._has_keyframe, self._picture_frame = False, frame
         # Within the first term only a claim of frame 0 can win, and it has no predecessor.

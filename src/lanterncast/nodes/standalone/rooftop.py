@@ -70,7 +70,13 @@ def run_rooftop(site: SiteFile, interface_name: str | None, state: Path, drift_p
         from lanterncast.nodes.relay.viewers.process import Post, run_viewers
 
         run_watched(
-            run_viewers([Post(site.viewers, site.access_points)], config.layers, cluster.secret, socket_store)
+            run_viewers(
+                [Post(site.viewers, site.access_points)],
+                config.layers,
+                cluster.secret,
+                config.plan_key,
+                socket_store,
+            )
         )
 
     def note_state() -> None:

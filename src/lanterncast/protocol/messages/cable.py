@@ -363,6 +363,8 @@ class Baton(Struct, frozen=True, array_like=True):
     seqs: tuple[int, ...]
     """The next number for a picture, and for a packet of each layer."""
     ladder: Ladder
+    unsigned: bytes = b""
+    """The digest of its last pictures, which the successor's first signature is to cover."""
 
 
 class Word(Struct, frozen=True, tag=True):

@@ -1,9 +1,10 @@
 """The signatures on plans: Ed25519, under a *plan key* that only controllers and head-ends hold.
 
 The leader signs each commit that it sends a head-end, and the head-end signs each chunk that it cuts from
-one, and its copy of the orders. The operator's page signs what it asks for. A roof has only the public half.
+one, its copy of the orders, and the video. The operator's page signs what it asks for. A roof has only the
+public half.
 
-The emulator has no keys. Zeros of the same length stand in, and its relays never load `cryptography`.
+The emulator signs only video. Zeros stand in for the rest, so its relays never load `cryptography`.
 """
 
 from hashlib import sha256
@@ -15,8 +16,8 @@ from msgspec.structs import replace
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.standing_orders import Request, StandingOrders
 from lanterncast.protocol.messages.cable import Choice, Commit, Committed, HeadEndStatus
+from lanterncast.video.stream.signatures import SIGNATURE_BYTES as SIGNATURE_BYTES
 
-SIGNATURE_BYTES = 64
 CHUNK_USE, COMMIT_USE = b"lanterncast chunk 1", b"lanterncast commit 1"
 REQUEST_USE, CHOICE_USE, COPY_USE = b"lanterncast request 1", b"lanterncast choice 1", b"lanterncast orders 1"
 """What is signed begins with one of these, so that none can pass for another."""
@@ -27,6 +28,11 @@ Signed = TypeVar("Signed", bound=Committed | Request | Choice | HeadEndStatus)
 def signing_key(plan_key: bytes, mesh: Mesh) -> bytes:
     """Each mesh has its own, since a row of an earlier one may be another relay's. No key gives none."""
     return plan_key and sha256(b"signing " + plan_key + mesh.fingerprint.encode()).digest()
+
+
+def video_key(signing: bytes, secret: str) -> bytes:
+    """Video is signed like plans. The emulator has no plan key, and makes one for this from its secret."""
+    return signing or sha256(b"video " + secret.encode()).digest()
 
 
 def public_key(private: bytes) -> bytes:

@@ -34,15 +34,24 @@ def check_encodable(radio: Radio, layers: Sequence[Layer]) -> None:
 class Encoder:
     """Every call returns at once, with a future for each layer. Each layer finishes its pictures in order."""
 
-    def __init__(self, radio: Radio, layers: Sequence[Layer], sound_bytes_per_s: float = 0) -> None:
+    def __init__(
+        self,
+        radio: Radio,
+        layers: Sequence[Layer],
+        sound_bytes_per_s: float = 0,
+        added_bytes: tuple[float, float] = (0, 0),
+    ) -> None:
+        """`added_bytes` are appended later to each picture's base, and to each of its other layers."""
         check_encodable(radio, layers)
-        base_bytes = sound_bytes_per_s / PICTURES_PER_S + slices.BASE_BYTES
+        base_bytes = sound_bytes_per_s / PICTURES_PER_S + slices.BASE_BYTES + added_bytes[0]
         size = picture_size(layers)
         # The first encoder fills libvpx's global tables, so it opens alone.
         self._drafter, self._drafts = Drafter(size), ThreadPoolExecutor(1, "drafts")
         threads = [ThreadPoolExecutor(1, f"layer-{index + 1}") for index in range(len(layers))]
         opening = [
-            thread.submit(LayerEncoder, index, size, Budget(radio, index, 0 if index else base_bytes))
+            thread.submit(
+                LayerEncoder, index, size, Budget(radio, index, added_bytes[1] if index else base_bytes)
+            )
             for index, thread in enumerate(threads)
         ]
         self._layers = [(layer.result(), thread) for layer, thread in zip(opening, threads, strict=True)]

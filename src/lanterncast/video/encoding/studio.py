@@ -11,6 +11,7 @@ from collections import deque
 from collections.abc import Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import closing
+from functools import partial
 from typing import NamedTuple
 
 from lanterncast.model.errors import UserError
@@ -30,6 +31,7 @@ from lanterncast.video.sources.switcher import Switcher
 from lanterncast.video.stream import slices
 from lanterncast.video.stream.keyframes import KeyframeRequest, KeyframeSchedule
 from lanterncast.video.stream.picture import GAP_S, PICTURES_PER_S
+from lanterncast.video.stream.signatures import ADDED_BYTES
 from lanterncast.video.stream.sizes import picture_size
 
 MAX_PICTURES_IN_HAND = 5
@@ -63,8 +65,9 @@ class Studio(ABC):
     def __init__(self, radio: Radio, layers: Sequence[Layer], has_sound: bool) -> None:
         self._whole = tuple(layer.slots for layer in layers)
         self._sound = SoundEncoder(radio, layers[0]) if has_sound else None
-        self._sound_bytes_per_s = self._sound.bytes_per_s if self._sound else 0
-        self._encoder = Encoder(radio, layers, self._sound_bytes_per_s)
+        sound_bytes_per_s = self._sound.bytes_per_s if self._sound else 0
+        self._new_encoder = partial(Encoder, radio, layers, sound_bytes_per_s, ADDED_BYTES)
+        self._encoder = self._new_encoder()
         self._finisher = ThreadPoolExecutor(1, "shots")
         self._in_hand: deque[Future[Shot]] = deque()
         self._careful_tick = 0 if len(os.sched_getaffinity(0)) >= CAREFUL_CORES else math.inf
@@ -236,7 +239,7 @@ class _Replay(Studio):
         super().__init__(radio, layers, self._clip.has_sound)
         self._ladder = self._whole
         self._shelf = Shelf(clip)
-        self._retakes = Retakes(clip, self._shelf, lambda: Encoder(radio, layers, self._sound_bytes_per_s))
+        self._retakes = Retakes(clip, self._shelf, self._new_encoder)
         self._tick = -LONG_TICKS
         self._group, self._offset = Group(0, 0), 0
         self._short_until_tick = 0

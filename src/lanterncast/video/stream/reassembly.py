@@ -15,6 +15,7 @@ from lanterncast.video.stream.packets import KEYFRAME
 from lanterncast.video.stream.picture import GAP_S, PICTURES_PER_S
 from lanterncast.video.stream.playout import Playout
 from lanterncast.video.stream.records import Record, Scanner
+from lanterncast.video.stream.signatures import GROUP_PICTURES
 
 BASE_MARGIN_S, UPPER_MARGIN_S = 0.05, 0.15
 """The least buffer with which a relay starts to play the base layer alone, and with others or after a
@@ -119,6 +120,11 @@ class Reassembler:
     def since_keyframe(self) -> list[WholePicture]:
         """What a viewer who comes now needs, to start at once: the base of the pictures that it missed."""
         return [WholePicture([base], self.payload_bytes, self._lag_ms) for base in self._shown if self.layers]
+
+    def ahead(self) -> list[WholePicture]:
+        """Returns the bases that come next, as far as the signature of those handed over may be."""
+        bases = self._base[: GROUP_PICTURES - 1]
+        return [WholePicture([base], self.payload_bytes, self.playout.delay_ms) for base in bases]
 
     def poll(self, frame: int) -> None:
         """Hands over the pictures that would be due before the next poll."""

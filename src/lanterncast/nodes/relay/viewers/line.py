@@ -125,7 +125,8 @@ class ViewerLine:
     def _tell(self, missed: int = 0) -> None:
         """The video goes to the system straight from the inboxes that brought it."""
         labels, pieces, size, source = list[Label](), list[memoryview](), 0, self._pictures
-        for picture in self._waiting:
+        ahead = source.ahead() if self._waiting else []
+        for picture in self._waiting + ahead:
             shape: list[int] = []
             for record in picture.records:
                 shape.append(record.slots)
@@ -133,12 +134,21 @@ class ViewerLine:
                 shape.append(record.lend(pieces))
                 size += shape[-1]
             early_ms = source.playout.delay_ms - picture.lag_ms
-            labels.append(Label(picture.number, picture.keyframe, early_ms, tuple(shape)))
+            labels.append(Label(picture.number, picture.frame, picture.keyframe, early_ms, tuple(shape)))
         self._waiting.clear()
         self._told_layers = source.layers
         refused = [self._relay.ask_state(position) == "refused" for position in self._positions]
         news = _encode(
-            News(self._run_id, source.layers, refused, labels, missed, self._point_ids, source.payload_bytes)
+            News(
+                self._run_id,
+                source.layers,
+                refused,
+                labels,
+                missed,
+                self._point_ids,
+                source.payload_bytes,
+                len(ahead),
+            )
         )
         pieces.insert(
             0, memoryview(LENGTH.pack(LENGTH.size + len(news) + size) + LENGTH.pack(len(news)) + news)

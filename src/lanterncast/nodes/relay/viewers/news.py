@@ -17,10 +17,11 @@ class Label(Struct, array_like=True, frozen=True, gc=False):
     """Of a `WholePicture`."""
 
     number: int
+    frame: int
     keyframe: bool
     early_ms: int
     """How much sooner it is due than the delay would have it."""
-    shape: tuple[int, ...]
+    shape: Annotated[tuple[int, ...], Meta(min_length=3)]
     """For each of its records in turn: the slots, the room, and how many bytes it lends."""
 
 
@@ -38,6 +39,8 @@ class News(Struct, array_like=True, gc=False):
     point_ids: tuple[str | None, ...] | None = None
     """The access points by position, if `apply` has changed them. One that has left leaves a gap."""
     payload_bytes: Annotated[int, Meta(ge=PREFIX_BYTES)] = PREFIX_BYTES
+    ahead: int = 0
+    """The last so many pictures are only the bases of those that come next, for their signature."""
 
 
 Counts = dict[int, tuple[int, ...]]

@@ -44,8 +44,13 @@ class Post(NamedTuple):
 
 
 async def run_viewers(
-    posts: Sequence[Post], layers: Sequence[Layer], secret: str, socket_store: SocketStore | None = None
+    posts: Sequence[Post],
+    layers: Sequence[Layer],
+    secret: str,
+    video_key: bytes | None,
+    socket_store: SocketStore | None = None,
 ) -> None:
+    """`video_key` is the public half of the key with which the head-ends sign."""
     claims = [_claim(post.address) for post in posts]
     left = socket_store.take_all() if socket_store else {}
     listeners = [left.get(post.address.port) or _listen_unless_taken(post.address) for post in posts]
@@ -54,7 +59,7 @@ async def run_viewers(
     collect_in_short_pauses()
     try:
         await serve_viewers(
-            posts, listeners, layers, secret, socket_store, partial(_until_the_end, socket_store)
+            posts, listeners, layers, secret, video_key, socket_store, partial(_until_the_end, socket_store)
         )
     finally:
         for each in claims:
@@ -83,6 +88,7 @@ async def serve_viewers(
     listeners: Sequence[socket.socket | None],
     layers: Sequence[Layer],
     secret: str,
+    video_key: bytes | None,
     socket_store: SocketStore | None = None,
     until_the_end: Callable[[], Awaitable[object]] = _never,
 ) -> None:
@@ -90,7 +96,7 @@ async def serve_viewers(
 
     A post with no listener waits for its port. Its relay finds no server meanwhile, and reports that.
     """
-    door, muxer, board = Door(len(posts)), Muxer(layers), RelayLines()
+    door, muxer, board = Door(len(posts)), Muxer(layers), RelayLines(video_key)
     servers: dict[int, ViewerServer] = {}
 
     def services() -> dict[int, Service]:

@@ -12,6 +12,7 @@ from contextlib import suppress
 
 import msgspec
 
+from lanterncast.nodes.relay.viewers.checking import Checker, Proofs
 from lanterncast.nodes.relay.viewers.news import News
 from lanterncast.nodes.relay.viewers.picture_cache import Picture, PictureCache
 from lanterncast.protocol.net.transport import LENGTH, Channel
@@ -28,9 +29,11 @@ def nearest_beat_s(time_s: float) -> float:
 
 
 class RelayLine(Channel[News]):
-    def __init__(self, picture_cache: PictureCache, hear: Callable[[News, list[Picture]], None]) -> None:
+    def __init__(
+        self, picture_cache: PictureCache, proofs: Proofs, hear: Callable[[News, list[Picture]], None]
+    ) -> None:
         super().__init__(News, lambda _: None)
-        self._picture_cache, self._hear = picture_cache, hear
+        self._picture_cache, self._checker, self._hear = picture_cache, Checker(proofs), hear
 
     async def open(self, connection: socket.socket) -> None:
         await super().open(connection)
@@ -53,12 +56,20 @@ class RelayLine(Channel[News]):
             news = _decode_news(payload[LENGTH.size : end])
         except (ValueError, msgspec.DecodeError, RecursionError):
             return
-        self._hear(news, self._picture_cache.take(news, payload, end))
+        signed = self._picture_cache.take(news, payload, end)
+        due = len(signed) - news.ahead
+        pictures = self._checker.take(signed[:due], signed[due:])
+        if news.missed:
+            missed = {each.label.number for each in signed[: news.missed]}
+            news.missed = sum(picture.number in missed for picture in pictures)
+        if self._checker.is_refusing:
+            news.available = 0
+        self._hear(news, pictures)
 
 
 class RelayLines:
-    def __init__(self) -> None:
-        self.picture_cache = PictureCache()
+    def __init__(self, video_key: bytes | None) -> None:
+        self.picture_cache, self.proofs = PictureCache(), Proofs(video_key)
         self._loop, self._poller = asyncio.get_running_loop(), select.epoll()
         self._lines: dict[int, RelayLine] = {}
         self._next: asyncio.Handle = self._loop.call_soon(self._read)

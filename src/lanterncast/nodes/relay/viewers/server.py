@@ -115,7 +115,7 @@ class ViewerServer:
     async def follow(self, board: RelayLines, connection: socket.socket) -> None:
         """For one life of the relay."""
         self._line.close()
-        self._line = line = RelayLine(board.picture_cache, self._hear)
+        self._line = line = RelayLine(board.picture_cache, board.proofs, self._hear)
         await line.open(connection)
         self._relay_is_here.set()
         for held in self._connections.values():

@@ -1,6 +1,7 @@
 """What each release wrote, in the folder of its name, means the same today.
 
-7de563e is a commit after 0.3.0 that still bore that number. Its record has an `apply` and a drain.
+7de563e is a commit after 0.3.0 that still bore that number, and db982211 is the last of 0.4.0. Their records
+have an `apply` and a drain.
 The plan's figures are the output of its `plan --json`, and the record is from its `run`. A simulated record
 is opened in tests/audit, and a cluster folder and a store folder in tests/cluster.
 """
@@ -30,7 +31,7 @@ def within(then, now):
     return then == now
 
 
-@pytest.fixture(autouse=True, params=["0.1.0", "0.2.0", "0.3.0", "7de563e"])
+@pytest.fixture(autouse=True, params=["0.1.0", "0.2.0", "0.3.0", "7de563e", "db982211"])
 def in_a_copy(request, tmp_path, monkeypatch):
     monkeypatch.chdir(shutil.copytree(Path(__file__).with_name(request.param), tmp_path / "written"))
 

@@ -6,6 +6,8 @@ import tarfile
 import tomllib
 from pathlib import Path
 
+import pytest
+
 from lanterncast.cli.main import main
 from lanterncast.nodes.standalone.network import load_site
 
@@ -17,9 +19,10 @@ def test_w106_the_package_has_the_changelogs_newest_version_so_that_pip_upgrades
     assert tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]["version"] == newest not in older
 
 
-def test_a_network_folder_of_7de563e_opens_and_keeps_its_keys_and_time_through_setup(tmp_path, monkeypatch):
+@pytest.mark.parametrize("release", ["7de563e", "db982211"])
+def test_a_network_folder_opens_and_keeps_its_keys_and_time_through_setup(release, tmp_path, monkeypatch):
     """Its keys were drawn for this test."""
-    with tarfile.open(Path(__file__).with_name("network-7de563e.tar.xz")) as archive:
+    with tarfile.open(Path(__file__).with_name(f"network-{release}.tar.xz")) as archive:
         archive.extractall(tmp_path, filter="data")
     folder = tmp_path / "network"
     sites = {path: load_site(path) for path in folder.glob("sites/*.json")}
@@ -33,4 +36,5 @@ def test_a_network_folder_of_7de563e_opens_and_keeps_its_keys_and_time_through_s
     for path, then in sites.items():
         now = load_site(path)
         assert (now.keys, now.began_s, now.viewers) == (then.keys, then.began_s, then.viewers)
-        assert now.config.plan_key and not then.config.plan_key
+        assert now.config.plan_key
+        assert then.config.plan_key == (None if release == "7de563e" else now.config.plan_key)

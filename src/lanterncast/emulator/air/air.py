@@ -34,6 +34,7 @@ from lanterncast.emulator.air.channel import (
 from lanterncast.emulator.air.clocks import OSCILLATOR, Clocks
 from lanterncast.emulator.air.district import District
 from lanterncast.emulator.air.growth import Growth
+from lanterncast.emulator.air.losses import WAY_LOSS, edge_places
 from lanterncast.emulator.air.physics import LOST, SENT
 from lanterncast.model.backhaul import Backhaul, is_backhaul
 from lanterncast.model.districts import districts_of, districts_with
@@ -310,6 +311,13 @@ class Air:
         for edges, chosen in ((self._channel.edges[0], on_air), (self._channel.backhaul, across)):
             if chosen:
                 edges["loss"][chosen], edges["burst_ns"][chosen] = rate, round(burst_ms * 1e6)
+
+    def set_losses(self, ways: bytes) -> None:
+        """Takes rows of `WAY_LOSS`."""
+        rows, edges = np.frombuffer(ways, WAY_LOSS), self._channel.edges[0]
+        places = edge_places(self._mesh, rows["sender"], rows["hearer"])
+        self._changed.note(places.tolist())
+        edges["loss"][places], edges["burst_ns"][places] = rows["loss"], rows["burst_ns"]
 
     def snapshot(self, districts: Iterable[int]) -> bytes:
         """Between two steps: all that another replica needs to play these districts on from here."""

@@ -52,6 +52,11 @@ class Loss(_Message, frozen=True):
     backhaul_ways: tuple[Way, ...] = ()
 
 
+class Losses(_Message, frozen=True):
+    ways: bytes
+    """Rows of `losses.WAY_LOSS`."""
+
+
 class Rerate(_Message, frozen=True):
     links: Sequence[Backhaul]
 
@@ -81,7 +86,7 @@ class Carry(_Message, frozen=True):
     oscillators: bytes
 
 
-Command = Switch | Desert | Cut | Loss | Rerate | Throttle | Grow | Forget | Carry
+Command = Switch | Desert | Cut | Loss | Losses | Rerate | Throttle | Grow | Forget | Carry
 
 
 class Physics(_Message, frozen=True):
@@ -247,6 +252,13 @@ class Apply(_Message, frozen=True):
     """As in a `Tick`."""
 
 
+class Weather(_Message, frozen=True):
+    """Conductor to hub, before it allows `frame`: what holds from that frame on, after any `Apply`."""
+
+    frame: int
+    commands: list[Command]
+
+
 class Leave(_Message, frozen=True):
     """Conductor to hub: this shard cannot answer, so go on without it until it joins again."""
 
@@ -326,5 +338,5 @@ class Deposed(_Message, frozen=True):
 ToReplica = Physics | Recount | GoOn | AskSnapshot | Snapshot | Advance | Leap | Played | Lead | Excuse | Halt
 FromShard = Resume | Remains | Recount | Advance | Batch | Played | RadioNews | AskSnapshot | Snapshot
 FromRecorder = Resume | Recount | Advance | Recorded | Played | Snapshot
-FromConductor = Recall | Apply | Leave | Release | Allow | Halt
+FromConductor = Recall | Apply | Weather | Leave | Release | Allow | Halt
 ToConductor = Began | RadioNews | ShardNews | FollowerNews | RecorderLate | Pictures | Deposed | Halt

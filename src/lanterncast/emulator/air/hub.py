@@ -113,7 +113,7 @@ class Hub:
 
         self._conductor = Channel[air.FromConductor](air.FromConductor, self._hear_conductor)
         self._allowed_frame = 0
-        self._applies = Applies()
+        self._applies, self._weather = Applies(), dict[int, list[air.Command]]()
         self.followers = Followers(self._conductor.send, self._waits.look_again, len(cluster.head_ends))
         self._takeover = Takeover(self.physics, district_count(mesh), candidate)
         self._conductor_at, self._owed = -1, list[air.Command]()
@@ -283,6 +283,7 @@ class Hub:
             *self._exchange.take_commands(),
             *self._owed,
             *(c for apply in applies for c in apply.commands),
+            *self._weather.pop(self._frame, ()),
         ]
         handout, self._owed = self._handout(batch, commands), []
         if applies and not self._applies.waiting:
@@ -324,9 +325,12 @@ class Hub:
         def late() -> list[int]:
             return [n for n, shard in self._shards.items() if self._awaits(shard) or shard.feed.is_swamped]
 
-        if not await self._waits.wait_for(
-            lambda: next((f"shard {number}" for number in late()), None), STALL_S
-        ):
+        def who_is_late() -> str | None:
+            for number in late():
+                return f"{'orders' if self._shards[number].answered < self._frame else 'borders'} of {number}"
+            return None
+
+        if not await self._waits.wait_for(who_is_late, STALL_S):
             for number in late():
                 self._leave(number, stalled=True)
         return b"".join(self._shards[number].batches.pop(self._frame, b"") for number in sorted(self._shards))
@@ -498,6 +502,8 @@ class Hub:
         match message:
             case air.Allow():
                 self._allowed_frame = message.frame
+            case air.Weather(frame, commands) if frame > self._frame:  # Or an earlier hub has given it out.
+                self._weather[frame] = commands
             case air.Release():
                 self._released = True
             case air.Halt():

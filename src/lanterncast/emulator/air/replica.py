@@ -232,6 +232,8 @@ class Replica:
                 self.air.set_cut(links, cut)
             case messages.Loss(rate, links, burst_ms, ways, backhaul_ways):
                 self.air.set_loss(rate, links, burst_ms, ways, backhaul_ways)
+            case messages.Losses(ways):
+                self.air.set_losses(ways)
             case messages.Rerate(backhaul):
                 self.air.rerate(backhaul)
             case messages.Throttle(links, mbps):

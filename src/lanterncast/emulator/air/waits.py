@@ -36,8 +36,11 @@ class Waits:
                     await self._changed.wait()
             except TimeoutError:
                 seconds -= STEP_S
-            self._waited_s[who] += time.monotonic() - began_s
+            self._note(who, time.monotonic() - began_s)
         return True
+
+    def _note(self, who: str, waited_s: float) -> None:
+        self._waited_s[who] += waited_s
 
     def log_if_due(self, frame: int) -> None:
         if frame % _LOG_EVERY_FRAMES == 0 and self._waited_s:

@@ -22,6 +22,7 @@ from lanterncast.emulator.cluster.job import Job, last_frame_of_any_run
 from lanterncast.emulator.cluster.live_run import LiveRun
 from lanterncast.emulator.cluster.record_place import RecordPlace
 from lanterncast.emulator.faults.cable_watch import FIRST_DIAL_S
+from lanterncast.emulator.faults.forecast import split_foreseeable
 from lanterncast.emulator.machines.keeper_messages import SaveDisk, Stop, Terms, Welcome
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
@@ -76,6 +77,7 @@ class Conductor:
         self._place = place
         self.interrupted = self.suspended = False
         self._cluster, self._mesh, self._job = cluster, mesh, job
+        self._foreseeable, self._other_events = split_foreseeable(job.scenario.events)
         self._url = ""
         self._released = self._marked_breach = False
         self._latecomers: set[Role] = set()
@@ -285,11 +287,23 @@ class Conductor:
         state = "the show is on record again" if self._job.term else await self._warm_up()
         if self.interrupted:
             return
-        live.first_frame = live.frame + 1
+        live.first_frame = await self._begin_forecast()
         live.record.start_counting(live.first_frame)
         log.info("ready %.1f s after launch: %s", self._wall_s(), state)
         asyncio.get_running_loop().run_in_executor(None, self._job.on_ready, self._url)  # It may print.
         await self._count(live.first_frame)
+
+    async def _begin_forecast(self) -> int:
+        """Returns the first frame to be counted, which is the first whose weather can still be on time."""
+        live, frames = self.live, self._mesh.radio.frames
+        foreseeable, others = self._foreseeable, self._other_events
+        first_loss = next((event for event in foreseeable if event.do == "loss"), None)
+        first = max(live.frame, live.furthest_allowed - frames(first_loss.at) if first_loss else 0) + 1
+        live.forecast.add((first + frames(event.at), event) for event in foreseeable)
+        live.expect_event(first + frames(others[0].at) if others else None)
+        while live.frame + 1 < first and not self.interrupted:
+            await self._next_frame()
+        return first
 
     async def _join_air(self) -> None:
         """The record answers for a frame once it has the pictures and packets that are then being played."""
@@ -364,7 +378,7 @@ class Conductor:
 
     async def _count(self, first_frame: int) -> None:
         live, scenario, frames = self.live, self._job.scenario, self._mesh.radio.frames
-        events = deque(scenario.events)
+        events = deque(self._other_events)
         last_frame, linger = first_frame + max(frames(scenario.seconds), 1) - 1, frames(LINGER_S)
         last_frame = (
             min(last_frame, last_frame_of_any_run(self._mesh.radio)) if self._job.open_ended else last_frame
@@ -390,6 +404,7 @@ class Conductor:
         while live.frame < last_frame + linger:
             if self.interrupted:
                 events.clear()
+                live.forecast.cancel()
                 if not is_cut_short and live.long_dark_after(live.frame - linger):
                     await self._linger(linger)
                 is_cut_short, last_frame = True, min(last_frame, max(live.frame - linger, first_frame))

@@ -1,6 +1,7 @@
 """The conductor's line to the hub. It remembers all that a new hub needs from this end (`air.takeover`).
 
-Invariant: each `Apply` comes into force once, in its order, however often the hub dies.
+Invariant: each `Apply` comes into force once, in its order, and each `Weather` in its frame, however often
+the hub dies.
 """
 
 import asyncio
@@ -19,6 +20,8 @@ from lanterncast.protocol.net.transport import Channel
 TAKEOVER_S = 10
 """After so long, a new run would serve viewers better."""
 _KEPT_APPLIES = 256
+_KEPT_WEATHER = 512
+"""Frames with any. It is more than the replicas may be behind, and the forecast ahead."""
 
 
 class HubLine:
@@ -30,6 +33,7 @@ class HubLine:
         self._applied = 0
         self._in_force = deque(air.Recall().in_force, maxlen=_KEPT_APPLIES)
         self._applies: deque[air.Apply] = deque()
+        self._weather = deque[air.Weather](maxlen=_KEPT_WEATHER)
         self._allow = air.Allow(0)
         self._shards: set[int] = set()
         self._leaving: set[int] = set()
@@ -48,7 +52,8 @@ class HubLine:
         if name == air.CONDUCTOR_AGAIN:
             shards = sorted(self._shards)
             recall = air.Recall(self._began, self._applied, list(self._in_force), shards, self._pictures)
-            for message in (recall, *self._applies, *map(air.Leave, self._leaving), self._allow):
+            leaves = map(air.Leave, self._leaving)
+            for message in (recall, *self._applies, *self._weather, *leaves, self._allow):
                 channel.send(message)
 
     async def keep_open(self) -> None:
@@ -71,6 +76,8 @@ class HubLine:
         match message:
             case air.Apply():
                 self._applies.append(message)
+            case air.Weather():
+                self._weather.append(message)
             case air.Allow():
                 self._allow = message
             case air.Leave(shard) if shard in self._shards:

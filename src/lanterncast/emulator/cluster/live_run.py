@@ -22,6 +22,7 @@ from lanterncast.emulator.faults.acting import Acting
 from lanterncast.emulator.faults.cable_watch import CableWatch
 from lanterncast.emulator.faults.failure_count import FailureCount
 from lanterncast.emulator.faults.faults import Faults
+from lanterncast.emulator.faults.forecast import Forecast
 from lanterncast.emulator.faults.nodes import action_on
 from lanterncast.emulator.faults.notes import Notes
 from lanterncast.emulator.machines.keeper_messages import (
@@ -100,6 +101,7 @@ class LiveRun:
             on_event=self._record_event,
             later=self._later,
         )
+        self.forecast = Forecast(self.faults, self.hub.send)
         self.fronts = Fronts(self, lambda: self.faults.order_client.mesh_is_stored)
         self.world = self.faults.world
         self._pace = Pace(mesh.radio)
@@ -116,6 +118,8 @@ class LiveRun:
         self.cable_watch = CableWatch(cluster, self.faults, self._later)
         self.delay_s = cluster.settings.delay_s
         self.frame: int = 0
+        self.furthest_allowed = 0
+        """The air may have come this far already."""
         self.first_frame: int | None = None
         self.commits: deque[Plan] = deque(maxlen=16)
         """The newest ordinary ones."""
@@ -274,6 +278,8 @@ class LiveRun:
         allowed = self.frame + (self._late_frames if self.faults.under_way else self._lag_frames)
         if self._due_frame is not None:
             allowed = min(allowed, self._due_frame + self._late_frames - 1)
+        self.furthest_allowed = max(self.furthest_allowed, allowed)
+        self.forecast.send_through(self.frame + self._lag_frames)
         self.hub.send(air.Allow(allowed))
 
     def _running_plan(self) -> Plan | None:
@@ -354,6 +360,7 @@ class LiveRun:
                 max(self.frame + 1 - self.first_frame, 0) * self._mesh.radio.frame_ms / 1000, 4
             )
         self.faults.in_force(began.frame, began.applied)
+        self.forecast.follow(began.frame)
         self._failures.begin_frame(began.frame)
         if not self.ending:
             self._follow_servers(self.launchers.troubles)

@@ -142,10 +142,7 @@ class Faults:
             self._hand_overs += action.do == "hand_over"
             self.world.apply(action)
             if action.do == "viewers":
-                home = self.relays[self.world.mesh.access_points[action.access_point].relay]
-                orders += (
-                    (home.keeper, each) for each in self.housing.scripted(home.number, [action.access_point])
-                )
+                orders += self._scripted(action.access_point)
             elif action.mesh:
                 for node in self.roofs.place(len(self.relays)):
                     self.relays.append(self.kept[node.keeper].setdefault(node.number, node))
@@ -156,6 +153,21 @@ class Faults:
             commands += on_the_links(action) or [s for node in nodes for s in node.switch_radio(self.world)]
             done.append(action)
         return done, self._apply(commands, _Pending([(action, None) for action in done], orders=orders))
+
+    def follow_forecast(self, frame: int, actions: Sequence[Action]) -> None:
+        """These changes of loss or viewers hold from `frame` on, and so come before any that is pending."""
+        verbs = {action.do for action in actions}
+        for action in actions:
+            self.world.apply(action)
+        orders = [o for a in actions if a.do == "viewers" for o in self._scripted(a.access_point)]
+        self._record(frame, _Pending([(action, None) for action in actions], orders=orders))
+        for action in (action for pending in self._pending for action, _ in pending.actions):
+            if action.do in verbs & {"loss", "viewers"}:
+                self.world.apply(action)
+
+    def _scripted(self, point: int) -> list[tuple[Role, ToKeeper]]:
+        home = self.relays[self.world.mesh.access_points[point].relay]
+        return [(home.keeper, each) for each in self.housing.scripted(home.number, [point])]
 
     def beyond_reach(self, action: Action) -> Action | None:
         """The part of it whose nodes could not follow now, if any."""
@@ -183,21 +195,23 @@ class Faults:
     def in_force(self, frame: int, applied: int) -> None:
         """The hub has begun `frame` with this many more of our messages."""
         for _ in range(applied):
-            pending = self._pending.popleft()
-            names_loss = self._weather_log.note([action for action, _ in pending.actions])
-            for action, cause in pending.actions:
-                self._on_event(frame, action, cause)
-                self._recorded_orders += [(frame, action)] * (action.do in ORDERS)
-                if action.do != "viewers" and (action.do != "loss" or names_loss):
-                    why = pending.why and f" ({pending.why})"
-                    log.info("%6.2f s: %s%s", action.at, self.in_words(action), why)
-            for role, order in pending.orders:
-                self.orders.give(role, order)
-            pending.done.set()
+            self._record(frame, self._pending.popleft())
         self._weather_log.tell_if_due(self.at)
         if self._recorded_orders and not self._awaits_order():
             taken, self._recorded_orders = self._recorded_orders, []
             self.order_client.follow_world(taken)
+
+    def _record(self, frame: int, pending: _Pending) -> None:
+        names_loss = self._weather_log.note([action for action, _ in pending.actions])
+        for action, cause in pending.actions:
+            self._on_event(frame, action, cause)
+            self._recorded_orders += [(frame, action)] * (action.do in ORDERS)
+            if action.do != "viewers" and (action.do != "loss" or names_loss):
+                why = pending.why and f" ({pending.why})"
+                log.info("%6.2f s: %s%s", action.at, self.in_words(action), why)
+        for role, order in pending.orders:
+            self.orders.give(role, order)
+        pending.done.set()
 
     def _awaits_order(self) -> bool:
         """Whether the world shows one that is not on record yet. No controller may hear of it before."""

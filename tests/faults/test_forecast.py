@@ -1,0 +1,114 @@
+"""T1460: a scenario's weather and viewers hold from their own frames, and the air does not wait for them."""
+
+import asyncio
+import json
+
+import pytest
+
+from lanterncast.emulator.air import air_messages as air
+from lanterncast.emulator.air.losses import bundled
+from lanterncast.emulator.air.replica import Replica
+from lanterncast.emulator.cluster.live_run import LAG_S
+from lanterncast.emulator.faults.forecast import split_foreseeable
+from lanterncast.model.scenario import Event
+from lanterncast.model.world import Action
+from tests.air.rig import line
+from tests.air.test_hub_takeover import DIES_AS_IT_SENDS
+from tests.cluster.rig import LEAN, write_scenario
+from tests.faults.test_real_cuts import Staged
+from tests.outside.verdict import judge_folder
+
+
+class Told(Staged):
+    """It keeps what the hub is told."""
+
+    def __init__(self, ladder, monkeypatch, events):
+        self.told = []
+        super().__init__(ladder, monkeypatch)
+        self.link = self.mesh.links[0]
+        names = (tuple(self.mesh.relays[relay].id for relay in self.link),)
+        events = [Event(at, "loss", links=names, rate=rate) for at, rate in events]
+        self.conductor._foreseeable = events
+        self.live.expect_event(1)
+
+    def to_hub(self, message):
+        super().to_hub(message)
+        self.told.append(message)
+
+    def run_for(self, frames):
+        for _ in range(frames):
+            applied, self.applied = self.applied, 0
+            self.live._begin_frame(air.Began(self.live.frame + 1, 0, applied, air.Recorded(0, 0, 0)))
+
+
+def test_the_air_may_run_far_ahead_through_weather_in_every_frame(ladder, monkeypatch):
+    run = Told(ladder, monkeypatch, [(frame / 100, 0.1) for frame in range(200)])
+    first = asyncio.run(run.conductor._begin_forecast())
+    run.run_for(100)
+
+    allowed = 0
+    for message in run.told:
+        allowed = max(allowed, message.frame) if isinstance(message, air.Allow) else allowed
+        assert not isinstance(message, air.Weather) or message.frame > allowed
+    assert allowed == run.live.frame + run.mesh.radio.frames(LAG_S)
+    assert [m.frame for m in run.told if isinstance(m, air.Weather)] == list(range(first, allowed + 1))
+    assert [call.args[0] for call in run.live.record.event.mock_calls] == list(range(first, first + 100))
+
+
+def test_an_operators_loss_that_reaches_the_air_after_the_weather_stands(ladder, monkeypatch):
+    run = Told(ladder, monkeypatch, [(0, 0.1)])
+    first = asyncio.run(run.conductor._begin_forecast())
+    run.live.faults.carry_out([Action("loss", links=(run.link,), rate=0.3)])
+    run.live._begin_frame(air.Began(first, 0, 0, air.Recorded(0, 0, 0)))
+    run.run_for(1)
+
+    assert [call.args[1].rate for call in run.live.record.event.mock_calls] == [0.1, 0.3]
+    assert run.live.world.loss[run.link] == 0.3
+
+
+@pytest.mark.parametrize("other", [Event(1, "apply"), Event(1, "loss", links=("busiest",), rate=0.5)])
+def test_nothing_is_foreseen_that_could_overtake_an_event_on_which_it_depends(other):
+    plain, kill = Event(2, "loss", links=(("a", "b"),), rate=0.1), Event(1, "kill", relays=("busiest",))
+    assert split_foreseeable([kill, plain]) == ([plain], [kill])
+    assert split_foreseeable([other, plain]) == ([], [other, plain])
+
+
+def test_bundled_losses_leave_the_channel_as_single_ones_do():
+    commands = [
+        air.Loss(0.1, ((0, 1), (3, 4))),
+        air.Loss(0.2, ((0, 1),), 40, ways=((1, 0),)),
+        air.Loss(0.05, None),
+        air.Loss(0.3, ((2, 3),), 25),
+        air.Loss(0, ((2, 3),), ways=((2, 3),)),
+    ]
+
+    def edges_after(commands):
+        replica = Replica(line()._mesh, [])
+        replica.air = line()
+        for command in commands:
+            replica._apply(command)
+        replica.air.step(b"")
+        return replica.air._channel.edges.tolist()
+
+    assert len(bundled(commands)) == 3
+    for count in range(1, len(commands) + 1):
+        assert edges_after(bundled(commands[:count])) == edges_after(commands[:count])
+
+
+@pytest.mark.real_time
+@pytest.mark.parametrize("replicas", [0, 1], ids=["nobody", "one shard"])
+def test_weather_holds_from_its_own_frame_if_the_hub_dies_having_told(start, ladder, replicas):
+    rates = [(round(0.8 + frame / 100, 2), frame % 2) for frame in range(81)]
+    events = [{"at": at, "do": "loss", "links": [["a1", "a2"]], "rate": rate} for at, rate in rates]
+    events.insert(40, {"at": 1.2, "do": "kill", "relays": ["b1"]})
+    scenario = write_scenario(ladder.parent, 4, *events, controllers=1)
+    program = "-c", DIES_AS_IT_SENDS.format(mark=str(ladder.with_name("died")), replicas=replicas)
+    run = start("run", ladder, "--scenario", scenario, *LEAN, program=program)
+    report = run.report()
+
+    lines = map(json.loads, (run.record / "events.jsonl").read_text().splitlines())
+    assert [line["frame"] - report["first_frame"] for line in lines if line["do"] == "loss"] == [
+        *range(80, 161)
+    ]
+    assert ladder.with_name("died").exists()
+    assert report["ok"] and report["whole"] and not list(judge_folder(run.record)[0])

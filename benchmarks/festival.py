@@ -36,7 +36,7 @@ CITIES = Path(__file__).parent / "cities"
 CPU_EVERY_S = 2
 MEMORY_SAMPLES = 6
 RELAYS_SAMPLED = 50
-"""Reading a process's PSS holds it up, so only this many relays are read and the rest are estimated."""
+"""Only this many relays' PSS is read, and the rest are estimated."""
 
 
 class Meter:
@@ -162,6 +162,7 @@ def main() -> int:
         "--cores", type=int, help="pin the run, but not this meter or the viewers, to so many"
     )
     parser.add_argument("--watched", type=int, help="put a real viewer at so many access points")
+    parser.add_argument("--pss", action="store_true", help="read each role's memory, which holds up the air")
     parser.add_argument("--probes", type=Path, help="say where the time goes, from notes in this new folder")
     args, run_options = parser.parse_known_args()
 
@@ -175,6 +176,7 @@ def main() -> int:
         command = ["run", mesh_path, "--scenario", scenario_path, "--out", out, "--port", port, *run_options]
 
         launched_s = time.monotonic()
+        free = least_free = psutil.virtual_memory().available
         cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[: args.cores]))
         if args.probes:
             args.probes.mkdir()
@@ -196,7 +198,8 @@ def main() -> int:
         while (frames := _status(port).get("frame", math.inf) - first_frame) < mesh.radio.frames(seconds):
             air_s = frames * mesh.radio.frame_ms / 1000
             meter.sample_cpu(air_s)
-            if air_s / seconds * MEMORY_SAMPLES >= len(meter.pss_mb) + 0.5:
+            least_free = min(least_free, psutil.virtual_memory().available)
+            if args.pss and air_s / seconds * MEMORY_SAMPLES >= len(meter.pss_mb) + 0.5:
                 meter.sample_memory()
             with suppress(subprocess.TimeoutExpired, psutil.TimeoutExpired):
                 run.wait(CPU_EVERY_S)
@@ -218,6 +221,7 @@ def main() -> int:
             f"{f'Most PSS, after {at_s:.0f} s':<28}{sizes.total()} MB:",
             ", ".join(f"{r} {n}" for r, n in sizes.items()),
         )
+    print(f"{'Machine memory taken':<28}{(free - least_free) / 1e6:.0f} MB")
     print(f"{'Record':<28}{record_mb:.0f} MB")
     print(f"{'Load average at the end':<28}{psutil.getloadavg()[0]:.1f} on {psutil.cpu_count()} cores")
     if args.probes:

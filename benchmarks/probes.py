@@ -16,7 +16,7 @@ from pathlib import Path
 
 PROBES = {
     "emulator.air.hub": [("Hub._begin", "begin", lambda hub, *_: hub._frame)],
-    "emulator.air.waits": [("Waits.wait_for", "wait", lambda _, late, *__: late() or "")],
+    "emulator.air.waits": [("Waits._note", "wait", lambda _, who, waited_s: f"{waited_s:.6f} {who}")],
     "emulator.air.shard": [
         ("Shard.attach", "attach", lambda _, name, __: name),
         ("Shard._play", "play", lambda shard, *_: shard.air.frame),
@@ -27,6 +27,7 @@ PROBES = {
     "nodes.head_end.process": [("_Shell._play", "tick", lambda _, tick: tick.frame)],
     "nodes.controller.process": [
         ("_Shell._isolate", "follow", lambda shell, _: getattr(shell, "_frame", None)),
+        ("_Shell._perform", "beat", lambda _, frame, effect: f"{frame} {type(effect).__name__}"),
         ("_Shell._announce", "lead", lambda shell, term: term if term != shell._announced_term else None),
     ],
     "nodes.controller.planner_worker": [("PlannerWorker._outcome", "plan", lambda _, job: job.kind)],
@@ -36,7 +37,7 @@ PROBES = {
 """By module: a function, the name of its lines, and what they say of its arguments. None writes no line."""
 
 
-EACH_FRAME, EVERY_S = {"begin", "wait", "play", "batch", "conduct", "tick", "follow"}, 0.1
+EACH_FRAME, EVERY_S = {"begin", "wait", "play", "batch", "conduct", "tick", "follow", "beat"}, 0.1
 """Lines of these kinds are written only so often, since writing each took a tenth of a shard's time."""
 
 

@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-FRAME_S, WINDOW_S = 0.01, 5
+FRAME_S, WINDOW_S, LAPSES = 0.01, 5, 4
 
 
 class Span(NamedTuple):
@@ -62,6 +62,38 @@ def print_launch(spans: dict[str, list[Span]], count: Span) -> None:
     )
 
 
+def _waits(waits: list[Span]) -> str:
+    waited_s = Counter()
+    for span in waits:
+        seconds, who, *_ = span.subject.split()
+        waited_s[who] += float(seconds)
+    return ", ".join(f"{who} {s * 1000:.0f}" for who, s in waited_s.most_common() if s > 0.01)
+
+
+def print_lapses(spans: dict[str, list[Span]], times_s: np.ndarray) -> None:
+    """The stretches of up to 5 s in which the air fell furthest behind. A factor of 0.98 allows 100 ms."""
+    behind_s, window = times_s - np.arange(len(times_s)) * FRAME_S, round(WINDOW_S / FRAME_S)
+    starts = [
+        max(end - window, 0) + int(behind_s[max(end - window, 0) : end + 1].argmin())
+        for end in range(len(behind_s))
+    ]
+    lost_s, shown = behind_s - behind_s[starts], []
+    for end in np.argsort(-lost_s).tolist():
+        start = starts[end]
+        start += np.flatnonzero(behind_s[start : end + 1] < behind_s[start] + FRAME_S)[-1]
+        if len(shown) < LAPSES and lost_s[end] > 0.05 and all(end < a or start > b for a, b in shown):
+            shown.append((start, end + window // 5))
+            waits, batches = (
+                [span for span in spans[kind] if times_s[start] < span.ended_s <= times_s[end]]
+                for kind in ("wait", "batch")
+            )
+            woken = sum(int(span.subject.split()[1]) for span in batches) // max(end - start, 1)
+            print(
+                f"Lost {lost_s[end] * 1000:.0f} ms from {start * FRAME_S:.2f} s in {end - start} frames of",
+                f"{woken} wakes: {_waits(waits)}",
+            )
+
+
 def print_frames(spans: dict[str, list[Span]], count: Span) -> None:
     def counted(kind: str) -> list[Span]:
         return [span for span in spans[kind] if count.began_s <= span.began_s <= count.ended_s]
@@ -88,10 +120,8 @@ def print_frames(spans: dict[str, list[Span]], count: Span) -> None:
             "last:",
             ", ".join(f"{who} {times / len(done):.0%}" for who, times in last.most_common(2)),
         )
-    waited_s = Counter()
-    for span in counted("wait"):
-        waited_s[span.subject.partition(" ")[0] or "nobody"] += span.took_s
-    print("The hub waited, s:", ", ".join(f"{who} {s:.1f}" for who, s in waited_s.most_common()))
+    print("The hub waited, ms:", _waits(counted("wait")))
+    print_lapses(spans, times_s)
 
     print("Single steps, ms: typical, slowest 1%, slowest, count")
     _row("frame", np.diff(times_s))

@@ -11,6 +11,7 @@ from lanterncast.model.reason import Change
 from lanterncast.model.row import Row
 from lanterncast.nodes.controller.beliefs import Beliefs
 from lanterncast.nodes.controller.losses import LinkLosses
+from lanterncast.nodes.controller.releases import Releases
 from lanterncast.nodes.controller.survey import Surveyor
 from lanterncast.protocol.messages.cable import LinkState
 from lanterncast.protocol.net.bulletins import ways_of
@@ -122,7 +123,7 @@ def test_a_direction_that_loses_everything_is_shown_as_that_and_named(run, monit
 
 
 def test_the_page_follows_the_leaders_beliefs_and_keeps_them_while_nobody_leads():
-    controller, believed = Mock(beliefs=Beliefs(MESH)), Believed(MESH)
+    controller, believed = Mock(beliefs=Beliefs(MESH), releases=Releases(MESH)), Believed(MESH)
     surveyor, many = Surveyor(MESH, controller), dict.fromkeys(MESH.links, 0.1)
     for step, (controller.leading, ways, shown) in enumerate(
         [
@@ -144,7 +145,7 @@ def test_w1380_the_page_knows_the_filed_and_the_measured_loss_of_backhaul_beside
     assert believed.losses == {(1, 0): 0.15}
     beliefs.links.losses.measure((0, 1), LinkState(0.1, 1000), 0)
     beliefs.links.poor_backhaul.measure((1 + ACROSS, 0), LinkState(0.3, 1000), 0)
-    believed.hear(Surveyor(mesh, Mock(beliefs=beliefs, leading=True)).survey(0))
+    believed.hear(Surveyor(mesh, Mock(beliefs=beliefs, leading=True, releases=Releases(mesh))).survey(0))
     assert believed.losses == {(0, 1): 0.1, (1, 0): 0.3}
     assert [believed.way_losses[way] for way in ways_of((1, 0))] == [0.3, 0.15]
 

@@ -23,16 +23,17 @@ KEY = signing_key(PLAN_KEY, MESH)
 
 
 class Network:
-    def __init__(self, pages=1):
-        self.room, self.read = ControlRoom(MESH), 0
+    def __init__(self, pages=1, mesh=MESH):
+        self.room, self.read = ControlRoom(mesh), 0
+        self._key = signing_key(PLAN_KEY, mesh)
         self.room.light_up()
-        cluster = replace(CLUSTER.placed(MESH), plan_key=PLAN_KEY)
-        self.pages = [ReportedView(cluster, MESH, None, has_hub=False) for _ in range(pages)]
+        cluster = replace(CLUSTER.placed(mesh), plan_key=PLAN_KEY)
+        self.pages = [ReportedView(cluster, mesh, None, has_hub=False) for _ in range(pages)]
         for page in self.pages:
             page.ordering.to_controllers.send = self._send
 
     def _send(self, request):
-        assert is_signed(request, KEY)
+        assert is_signed(request, self._key)
         self.room.controllers.send(request)
 
     async def until_answered(self, *orders, frames=1000):
@@ -96,11 +97,19 @@ async def test_an_order_that_finds_no_majority_says_so_and_waits(monkeypatch):
     assert "not stored this order yet" in str(error) and network.room.newest.plan.drained == {1}
 
 
-@pytest.mark.parametrize("event", [Event(0, "kill", relays=("a",)), Event(0, "apply", mesh={})])
 @story
-async def test_faults_and_apply_need_the_emulator(event):
+async def test_faults_need_the_emulator():
     with pytest.raises(UserError, match="emulator"):
-        await Network().pages[0].perform(event)
+        await Network().pages[0].perform(Event(0, "kill", relays=("a",)))
+
+
+@story
+async def test_the_chosen_source_is_stored_and_outlasts_other_orders():
+    [page] = (network := Network()).pages
+    page.choose_source(2)
+    page.choose_source(1)
+    await network.until_answered(*page.ordering._waiting, page.perform(drain("a")))
+    assert network.room.newest.orders.choice[0] == 1 and network.room.newest.orders.drained == ("a",)
 
 
 @pytest.mark.parametrize(

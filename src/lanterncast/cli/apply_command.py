@@ -19,6 +19,7 @@ from lanterncast.model.alteration import (
     differences,
 )
 from lanterncast.model.errors import UserError
+from lanterncast.model.files import read_text
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.mesh_file import load_mesh, mesh_json, parse_mesh
 from lanterncast.model.plan import Conditions
@@ -39,6 +40,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         default=DEFAULT_SECONDS,
         metavar="S",
         help=f"how long a dry run searches (default: {DEFAULT_SECONDS})",
+    )
+    parser.add_argument(
+        "--addresses",
+        type=Path,
+        metavar="FILE",
+        help="without the emulator: as for `setup`, with a line for each new roof that has backhaul",
     )
     add_remote_arguments(parser)
 
@@ -75,15 +82,41 @@ def run(args: argparse.Namespace) -> int:
         cluster.act(
             {"do": "apply", "mesh": json.loads(mesh_json(after))}
             | ({} if args.anyway else {"may_strand": []})
+            | ({"addresses": read_text(args.addresses)} if args.addresses else {})
         )
-        down = msgspec.convert(cluster.get("/mesh?hindrances"), Hindrances).failures.relays
-        off = [after.relays[r].id for r in range(len(before.relays), len(after.relays)) if r in down]
-        verdict = f"{args.mesh} is " + (f"stored, but {', '.join(off)} must yet start" if off else "in force")
-        if left_out := cluster.left_out():
+        if is_on_roofs := cluster.get("/status").get("applying"):
+            verdict, result["files_due"] = _left_to_do(cluster, args.mesh, before, after)
+        else:
+            down = msgspec.convert(cluster.get("/mesh?hindrances"), Hindrances).failures.relays
+            off = [after.relays[r].id for r in range(len(before.relays), len(after.relays)) if r in down]
+            verdict = f"{args.mesh} is " + (
+                f"stored, but {', '.join(off)} must yet start" if off else "in force"
+            )
+        if not (is_on_roofs and result["files_due"]) and (left_out := cluster.left_out()):
             result["stranded"] = sorted({*stranded, *left_out})
             verdict += f", but {no_room_words(left_out)}"
     print(json.dumps(result) if args.json else "\n".join([*changes, *[dark] * bool(stranded), verdict]))
     return 0
+
+
+def _left_to_do(cluster: Remote, file: Path, before: Mesh, after: Mesh) -> tuple[str, dict[str, str]]:
+    """Returns what an operator of real roofs must still do, and the site file that each of them lacks."""
+    state = cluster.wait_until(lambda status: status["applying"]["files_written"])["applying"]
+    if not state["files_written"]:
+        why = state["trouble"] or "no plan for it is on the air yet, and the page writes the site files then"
+        raise UserError(f"{file} is stored, but {why}")
+    due, removed = state["files_due"], [after.relays[r].id for r in sorted(after.retired - before.retired)]
+    lines = [f"{file} is " + ("stored" if due or state["proving"] else "in force")]
+    if due:
+        lines.append("copy these from the page's folder, and start or restart their roofs:")
+        lines += (f"  {roof}: sites/{name}" for roof, name in due.items())
+    if state["proving"]:
+        lines.append(
+            "switch nothing off yet: what it removes stays in use until the new paths are seen to work"
+        )
+    elif removed:
+        lines.append(f"{', '.join(removed)} may be switched off")
+    return "\n".join(lines), due
 
 
 def _expected(

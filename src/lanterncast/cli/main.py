@@ -30,6 +30,8 @@ COMMANDS = {
     "apply": "add or remove access points, links, roofs and gateways in a running cluster",
     "guarantee": "serve one access point of a running cluster a rate before all others",
     "source": "put one of a running cluster's sources before the others",
+    "restart": "take roofs through drain, restart and undrain one by one, as for an upgrade",
+    "releases": "list what a running cluster's nodes run, or have them all write another format",
     "simulate": "play a scenario on a virtual clock, so that it repeats exactly",
     "compare": "simulate methods on many meshes and seeds, and say how sure each difference is",
     "swarm": "simulate and audit random cities under random faults",

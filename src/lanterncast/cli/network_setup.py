@@ -9,17 +9,18 @@ from datetime import UTC, datetime
 from itertools import count
 from pathlib import Path
 
-from msgspec.structs import asdict, astuple, replace
+from msgspec.structs import asdict, replace
 
 from lanterncast.emulator.cluster.cluster_folder import UNITS_FOLDER
 from lanterncast.emulator.cluster.layout import DEFAULT_PORT, in_earlier_order
 from lanterncast.emulator.cluster.units import RADIO_RIGHTS, unit_name, unit_text
+from lanterncast.model.alteration import altered
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.mesh_file import load_mesh
 from lanterncast.nodes.hosting.roles import cabled_roles
 from lanterncast.nodes.standalone.addresses import read_addresses
-from lanterncast.nodes.standalone.network import Network
+from lanterncast.nodes.standalone.network import Network, applied_in
 from lanterncast.nodes.standalone.setup import (
     SITES_FOLDER,
     issued_sites,
@@ -67,7 +68,8 @@ def set_up(args: argparse.Namespace, mesh: Mesh, settings: Settings, earlier: Ne
     if earlier and run_ids != {network.cables(mesh, keys).run_id}:
         turnovers += 1
         former |= {site.id for site in issued if site.cables}
-        former |= {before.relays[relay].id for relay in before.gateways}
+        applied = altered(before, applied_in(folder).alteration)
+        former |= {applied.relays[relay].id for relay in applied.gateways_ever}
     hosts = {place.host for place in network.controllers}
     stayed = [place.host in hosts for place in (earlier or network).controllers]
     has_moved = (earlier or network).has_moved or 2 * sum(stayed) <= len(stayed)
@@ -136,14 +138,6 @@ def _placed(args: argparse.Namespace, mesh: Mesh, settings: Settings, earlier: N
     for name, address in addresses.items():
         if address != old.addresses.get(name):  # Relays that share a machine differ only in their ports.
             viewers[name] = replace(viewers[name], port=address.port)
-    taken = {
-        *head_ends,
-        *(Address(host, port) for host, *ports in map(astuple, controllers) for port in ports),
-    }
-    for name, address in addresses.items():
-        if address in taken:  # Its viewers come to that port by TCP.
-            raise UserError(
-                f"{args.addresses} gives {name!r} {address}, which a head-end or controller takes; "
-                "give it another port, or move those with --first-port"
-            )
-    return Network(head_ends, controllers, settings, viewers, addresses=addresses)
+    network = Network(head_ends, controllers, settings, viewers, addresses=addresses)
+    network.check_ports()
+    return network

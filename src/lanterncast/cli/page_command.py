@@ -53,6 +53,9 @@ def run(args: argparse.Namespace) -> int:
         if args.json:
             print(json.dumps({"url": url}), flush=True)
         asyncio.run(
-            first_of(until_stopped(), Page(cluster, mesh, has_hub=is_emulated).serve(listener, args.host))
+            first_of(
+                until_stopped(),
+                Page(cluster, mesh, None if is_emulated else args.folder).serve(listener, args.host),
+            )
         )
     return 0

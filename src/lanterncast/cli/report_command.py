@@ -10,13 +10,16 @@ from typing import get_args
 
 from lanterncast.cli.audit_command import examine_with_progress
 from lanterncast.model.errors import UNJUDGEABLE, UserError
+from lanterncast.nodes.standalone.network import is_network
 from lanterncast.record.record import RUN_MARK
 from lanterncast.tools.audit.report import Verdict, as_sentence
 from lanterncast.tools.audit.run import recall
+from lanterncast.tools.web.logbook import SUFFIX, night_files
 from lanterncast.tools.web.report import audience, sheets
 from lanterncast.tools.web.report.night import Night
 from lanterncast.tools.web.report.night_page import Chapter, gravest, night_page
 from lanterncast.tools.web.report.page import check_replaceable
+from lanterncast.tools.web.report.roofs import RoofsNight
 
 _TELLING = ("run.json", "mesh.json", "commits.jsonl", "events.jsonl", "pacing.jsonl")
 
@@ -27,7 +30,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="DIR",
         type=Path,
         nargs="+",
-        help="what `run` or `simulate` left in its --out; several are taken as one night",
+        help="what `run` or `simulate` left in its --out; several are taken as one night. "
+        "Without the emulator: the page's folder for the last night, or files from its nights/",
     )
     parser.add_argument(
         "--out",
@@ -39,6 +43,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> int:
+    if any(is_network(path) or (path.suffix == SUFFIX and path.is_file()) for path in args.records):
+        return _report_roofs(args)
     out = args.out or (Path("night.html") if args.records[1:] else args.records[0] / "report.html")
     emptied = [record for record in args.records if args.records[1:] and _is_emptied(record)]
     records = [record for record in args.records if record not in emptied] or args.records
@@ -73,6 +79,22 @@ def run(args: argparse.Namespace) -> int:
     }
     print(json.dumps(found) if args.json else "\n".join(_lines(night, out, written, left_out)))
     return 0 if found["ok"] else 1
+
+
+def _report_roofs(args: argparse.Namespace) -> int:
+    if args.csv:
+        raise UserError("--csv needs a record, which only the emulator keeps")
+    files = [
+        file for path in args.records for file in (night_files(path)[-1:] if is_network(path) else [path])
+    ]
+    night = RoofsNight(files)
+    check_replaceable(out := args.out or files[-1].with_suffix(".html"))
+    out.write_text(night.page(), "utf-8", "backslashreplace")
+    lines = [f"Wrote {out}.", *(f"BROKEN: {promise}: {how}" for promise, how in night.broken.items())]
+    lines += (f"{name:<28}{value}" for name, value in night.figures())
+    lines += ("Not judged:", *(f"  {words}" for words in night.not_judged()))
+    print(json.dumps({"page": str(out)} | night.summary()) if args.json else "\n".join(lines))
+    return int(bool(night.broken))
 
 
 def _is_emptied(record: Path) -> bool:

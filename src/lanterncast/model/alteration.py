@@ -116,9 +116,7 @@ def check_rescue(before: Mesh, after: Mesh) -> None:
     had, has = (mesh.hops(mesh.retired_links, mesh.retired, silent).keys() for mesh in (before, after))
     left = (had - has) & after.hops(after.retired_links, after.retired).keys()
     if points := sum(len(after.access_points_at[relay]) for relay in left):
-        names = _named(
-            after.relays[relay].id for relay in silent.intersection(after.gateways) - after.retired
-        )
+        names = named(after.relays[relay].id for relay in silent.intersection(after.gateways) - after.retired)
         raise UserError(
             f"no rescue slot is free for {names}, so every rescue would darken {points:,} of the access "
             "points. Keep the old gateway, or cable a roof that sends in the rescue"
@@ -241,7 +239,7 @@ def differences(before: Mesh, after: Mesh) -> list[str]:
         ("move the access points", {f"{name} to {new_points[name][0]}" for name in moved}),
         ("change the asks or least_mbps of", {n for n in both if points[n][1:] != new_points[n][1:]}),
     )
-    return [f"{what} {_named(names)}" for what, names in kinds if names]
+    return [f"{what} {named(names)}" for what, names in kinds if names]
 
 
 def _by_id(
@@ -274,14 +272,14 @@ def _obstacles(mesh: Mesh, wanted: Mesh) -> Iterator[str]:
     if len(places.keys() | wanted.relay_index.keys()) > MAX_RELAYS:
         yield f"number more than {MAX_RELAYS:,} relays, with those that it has removed"
     if moved := [at.id for at in wanted.relays if places.get(at.id, (at.x, at.y)) != (at.x, at.y)]:
-        yield f"change the place of {_named(moved)}"
+        yield f"change the place of {named(moved)}"
 
 
 def _link_name(ends: Sequence[str]) -> str:
     return " to ".join(sorted(ends))
 
 
-def _named(names: Iterable[str]) -> str:
+def named(names: Iterable[str]) -> str:
     listed = sorted(names)
     return ", ".join(listed[:MOST_NAMED]) + f" and {len(listed) - MOST_NAMED:,} more" * (
         len(listed) > MOST_NAMED

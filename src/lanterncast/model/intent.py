@@ -2,18 +2,22 @@
 
 from collections.abc import Iterator
 
+from msgspec import structs
+
 from lanterncast.model.alteration import alteration
 from lanterncast.model.standing_orders import StandingOrders
 from lanterncast.model.world import Action, World
 
 
 def intent_of(world: World, stored: StandingOrders) -> StandingOrders:
-    """The `stored` drains of roofs that this mesh lacks are kept, for a file that has them again."""
+    """The `stored` orders that a world does not show are kept, as are drains of roofs that its mesh lacks."""
     mesh = world.mesh
     elsewhere = (name for name in stored.drained if name not in mesh.relay_index)
     least = [(point, world.least_mbps.get(n, 0)) for n, point in enumerate(mesh.access_points)]
     least = [(at, mbps) for at, mbps in least if mbps != at.least_mbps or at.id in world.guaranteed]
-    return StandingOrders(
+    return structs.replace(
+        stored.intent,
+        fallback=None,
         drained=(*(mesh.relays[relay].id for relay in world.drained_by_order), *elsewhere),
         least_mbps=tuple((at.id, mbps) for at, mbps in least),
         alteration=alteration(mesh, mesh) if mesh.installed else None,

@@ -20,10 +20,15 @@ KEPT_RECEIPTS = 4
 """The last of each of so many senders."""
 STORED_S = 7
 """For which an answer waits for an order to be committed. A rescue or a failover is over sooner."""
+NO_ROOM = "the plan for this would leave"
+"""So begins the refusal of an order whose plan would darken somebody."""
 NOT_STORED_YET = (
     "the controllers have not stored this order yet; it is carried out as soon as a majority can, "
     "unless the run ends first"
 )
+
+Addresses = tuple[tuple[str, str, int], ...]
+"""Each is a relay's id, a host and a port."""
 
 
 class Phase(Enum):
@@ -64,6 +69,13 @@ class StandingOrders(Struct, frozen=True, omit_defaults=True):
     """The fallback's own paths were still being proven when this `apply` came."""
     receipts: tuple[Receipt, ...] = ()
     """Oldest first."""
+    format: int = 1
+    """The one that every node writes (`messages.formats`)."""
+    choice: tuple[int | None, int] | None = None
+    """The source that the operator has put before the others, and when. It is a copy for a head-end that
+    restarts, since a `Choice` goes straight to those that run."""
+    addresses: Addresses = ()
+    """Without the emulator, those of the backhaul of the roofs that `apply` has added."""
 
     def __post_init__(self) -> None:
         if self.goal:  # Stores from before 0.5.0 have no phase.
@@ -77,7 +89,14 @@ class StandingOrders(Struct, frozen=True, omit_defaults=True):
     @property
     def intent(self) -> "StandingOrders":
         """What was asked for, without the leader's bookkeeping."""
-        return StandingOrders(
+        return structs.replace(
+            self,
+            serial=0,
+            goal=None,
+            aired=0,
+            phase=Phase.DONE,
+            is_fallback_unproven=False,
+            receipts=(),
             drained=tuple(sorted(self.drained)),
             least_mbps=tuple(sorted(self.least_mbps)),
             alteration=self.goal if self.phase is Phase.PROVING else self.alteration,

@@ -34,6 +34,8 @@ from lanterncast.protocol.net.config import LOOPBACK, MESH_FILE
 from lanterncast.protocol.net.processes import first_of
 
 CAPTURE_FILE, SENT_FILE = "air.pcap", "sent.pcap"
+PLANNED_FILE = "planned.json"
+"""A mesh with roofs that are yet to be added. If the folder has one, its machines are wired too."""
 PATIENCE_S, LAUNCH_S = 30, 150
 LOOK_S = 0.25
 
@@ -70,7 +72,7 @@ class Outcome(Struct):
     """Those that backhaul links dropped because a relay sent more than their `mbps`."""
 
 
-class _GaveUp(Exception):
+class GaveUp(Exception):
     pass
 
 
@@ -87,7 +89,8 @@ class Course:
     def __init__(self, wishes: Wishes) -> None:
         self._wishes, self._out = wishes, Path(wishes.out)
         self.mesh = mesh = load_mesh(self._out / MESH_FILE)
-        self.nodes, self.player = Nodes(mesh, self._out, wishes.settings, wishes.head_ends), Player()
+        wired = load_mesh(self._out / PLANNED_FILE) if (self._out / PLANNED_FILE).exists() else mesh
+        self.nodes, self.player = Nodes(wired, self._out, wishes.settings, wishes.head_ends), Player()
         self.status: dict[str, Any] = {}
         self._capture = Capture([AIR], self._out / CAPTURE_FILE)
         ports = [*map(Wiring.of_relay, with_radios(mesh))]
@@ -107,7 +110,7 @@ class Course:
             self.nodes.start_all()
             try:
                 await first_of(self.tell_story(), self._follow_page(), self._follow_plans(), self._watch())
-            except _GaveUp as error:
+            except GaveUp as error:
                 trouble = str(error)
         (self._out / "metrics.txt").write_bytes(self._metrics)
         sites, pause_s = self.mesh.relays, round(self.player.longest_pause_s, 2)
@@ -136,7 +139,7 @@ class Course:
         joined = with_radios(mesh).intersection(mesh.hops())
         try:  # Video can find its way round relays that are still loading.
             await self.until(lambda: joined <= self._capture.senders, "not every relay has sent")
-        except _GaveUp as error:  # Its links may lose everything.
+        except GaveUp as error:  # Its links may lose everything.
             log.warning("%s", error)
         await self.play_for(self._wishes.seconds / 2)
         await self.until(self._path, f"no plan led to {far.id}")
@@ -169,16 +172,16 @@ class Course:
                 lambda: self._path() and relay not in self._path()[:-1], f"no plan led round {name}"
             )
         if refusal := await self.order("undrain", "--", name):
-            raise _GaveUp(refusal)
+            raise GaveUp(refusal)
 
-    async def order(self, command: str, *words: str) -> str:
+    async def order(self, command: str, *words: str, more_s: float = 0) -> str:
         """Gives it as an operator would, through the page. Returns why that failed, if it did."""
         url = f"--url=http://{LOOPBACK}:{PAGE_PORT}"
         process = await asyncio.create_subprocess_exec(
             *PROGRAM, command, url, *words, stdout=PIPE, stderr=STDOUT
         )
         saying = asyncio.create_task(process.communicate())
-        await self.until(saying.done, f"`{command}` did not end")
+        await self.until(saying.done, f"`{command}` did not end", more_s)
         return saying.result()[0].decode().strip() if process.returncode else ""
 
     async def play_for(self, seconds: float) -> None:
@@ -192,7 +195,7 @@ class Course:
             self._capture.save()
             self._sent.save()
             if time.monotonic() > give_up_s:
-                raise _GaveUp(f"{complaint}, though the trial waited {PATIENCE_S + more_s:.0f} s")
+                raise GaveUp(f"{complaint}, though the trial waited {PATIENCE_S + more_s:.0f} s")
             await asyncio.sleep(LOOK_S)
 
     def missed(self) -> list[str]:

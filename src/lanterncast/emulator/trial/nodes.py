@@ -10,7 +10,8 @@ from pathlib import Path
 from lanterncast.emulator.trial.wiring import INTERFACE, Wiring, backhaul_address
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
-from lanterncast.nodes.standalone.setup import with_radios
+from lanterncast.model.mesh_file import load_mesh
+from lanterncast.nodes.standalone.setup import site_path, with_radios
 from lanterncast.protocol.net.config import MESH_FILE
 
 CONTROLLERS = 3
@@ -34,7 +35,8 @@ class Nodes:
             wiring.add_machine(name := role.replace(":", ""))
             hosts.append(wiring.add_cable(name))
             self.commands[name] = [*self.inside(name), *PROGRAM, "node", str(self.folder), role]
-        lines = (f"{mesh.relays[relay].id} {backhaul_address(relay)}\n" for relay in mesh.backhaul_at)
+        founders = load_mesh(out / MESH_FILE).backhaul_at
+        lines = (f"{mesh.relays[relay].id} {backhaul_address(relay)}\n" for relay in founders)
         (addresses := out / "addresses.txt").write_text("".join(lines), "utf-8")
         places = (
             *[f"--interface={INTERFACE}"] * bool(mesh.links or not mesh.backhaul),
@@ -53,13 +55,19 @@ class Nodes:
             *settings,
             "--json",
         )
-        site_files = self.set_up()
+        installed = self.set_up()
+        self._unbuilt = {wiring.of_relay(r) for r, site in enumerate(mesh.relays) if site.id not in installed}
         for relay, site in enumerate(mesh.relays):
             name, is_on_air = wiring.of_relay(relay), relay in with_radios(mesh)
             self.commands[name] = [
                 *(*self.inside(name), "unshare", "--time", f"--boottime={random.randrange(MOST_OFFSET_S)}"),
                 *(() if is_on_air else WITHOUT_RIGHTS),
-                *(*PROGRAM, "relay", site_files[site.id], *[f"--interface={INTERFACE}"] * is_on_air),
+                *(
+                    *PROGRAM,
+                    "relay",
+                    str(site_path(self.folder, site.id)),
+                    *[f"--interface={INTERFACE}"] * is_on_air,
+                ),
                 f"--drift-ppm={random.uniform(-MOST_DRIFT_PPM, MOST_DRIFT_PPM):.3f}",
             ]
         self._logs.mkdir()
@@ -72,8 +80,10 @@ class Nodes:
         return dict(written["sites"])
 
     def start_all(self) -> None:
+        """Starts all but the roofs that are yet to be added."""
         for name in self.commands:
-            self.start(name)
+            if name not in self._unbuilt:
+                self.start(name)
 
     @staticmethod
     def inside(name: str) -> tuple[str, ...]:

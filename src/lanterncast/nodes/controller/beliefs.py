@@ -114,7 +114,7 @@ class Beliefs:
                 if isinstance(fact, AskFact):
                     if fact.origin not in self._asked or fact.frame > self._asked[fact.origin].frame:
                         self._hear_asks(fact)
-                elif fact.first >= 0:
+                elif isinstance(fact, LinksFact) and fact.first >= 0:
                     self.links.hear(fact)
                     self._hear_light(frame, fact)
 

@@ -66,6 +66,7 @@ class Controller:
         self._policy = Policy(installation, run_id, self.beliefs)
         self._inbox = Inbox()
         self._decider, self._followed = Decider(self._inbox, mesh), self._inbox.orders
+        self.releases = self._decider.releases
         self._head_end: HeadEndStatus | None = None
         self._swapping: Commit | None = None
         self._nonce_before_swap = 0

@@ -12,12 +12,13 @@ from lanterncast.model.alteration import adds_a_way
 from lanterncast.model.lineage import descends_from
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions
-from lanterncast.model.standing_orders import Phase, Request, StandingOrders
+from lanterncast.model.standing_orders import NO_ROOM, Phase, Request, StandingOrders
 from lanterncast.nodes.controller import rollout, trials
 from lanterncast.nodes.controller.beliefs import Beliefs
 from lanterncast.nodes.controller.effects import PlanDone, PlanFailed, PlanJob
 from lanterncast.nodes.controller.inbox import Inbox
 from lanterncast.nodes.controller.line_proofs import PROOF_S
+from lanterncast.nodes.controller.releases import Releases
 from lanterncast.protocol.messages.cable import PROMISE_S, REPORT_EVERY_FRAMES, Commit
 
 ABANDONED_S = PROMISE_S + 1
@@ -27,6 +28,7 @@ ABANDONED_S = PROMISE_S + 1
 class Decider:
     def __init__(self, inbox: Inbox, mesh: Mesh) -> None:
         self._inbox, self._mesh, self._frames = inbox, mesh, mesh.radio.frames
+        self.releases = Releases(mesh)
         self._trial: tuple[object, trials.Trial] | None = None
         """The one that is being planned, after the request or the stored orders that it is for."""
         self._verdict: tuple[object, str] | None = None
@@ -58,7 +60,7 @@ class Decider:
             return
         allowed = set(subject.may_darken or ()) if isinstance(subject, Request) else set()
         dark = [name for name in trial.darkened(result) if name not in allowed]
-        why = f"the plan for this would leave {len(dark):,} of the access points dark, so nothing was changed"
+        why = f"{NO_ROOM} {len(dark):,} of the access points dark, so nothing was changed"
         self._verdict = subject, f"{why}: {', '.join(dark)}" if dark else ""
 
     def step(
@@ -78,7 +80,7 @@ class Decider:
         verdict = self._verdict[1] if self._verdict and self._verdict[0] is subject else None
         trusted = self._trusted(frame) if commit and beliefs.cabled(frame) else None
         if request and verdict is None:
-            verdict = self._verdict_without_a_plan(request)
+            verdict = self._verdict_without_a_plan(frame, request)
         if request and verdict is not None:
             after = rollout.answered(stored, request, self._mesh, refusal=verdict, trusted=trusted)
         elif not request and stored.fallback and (not commit or self._is_abandoned(frame)):
@@ -148,8 +150,12 @@ class Decider:
             return stored.fallback.mesh_in(self._mesh)
         return self._recent(frame) or stored.mesh_in(self._mesh)
 
-    def _verdict_without_a_plan(self, request: Request) -> str | None:
-        now = self._inbox.stored.mesh_in(self._mesh)
+    def _verdict_without_a_plan(self, frame: int, request: Request) -> str | None:
+        now, wanted = self._inbox.stored.mesh_in(self._mesh), request.orders or self._inbox.stored
+        if wanted.format != self._inbox.stored.format and (
+            objection := self.releases.objection(frame, now, wanted.format)
+        ):
+            return objection
         if request.orders and not descends_from(request.orders.goal_in(now), now):
             return "this order was made for another mesh than the stored one, so nothing was changed"
         return "" if request.may_darken is None or request.orders is None else None

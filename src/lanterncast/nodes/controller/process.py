@@ -34,13 +34,15 @@ from lanterncast.protocol.messages.cable import (
     Report,
     Rise,
 )
+from lanterncast.protocol.messages.formats import SPOKEN
 from lanterncast.protocol.messages.signing import is_signed, signed, signing_key
 from lanterncast.protocol.messages.tenure import Bystander
 from lanterncast.protocol.net.bulletins import Survey
-from lanterncast.protocol.net.cables import Cables
+from lanterncast.protocol.net.cables import Cables, places_of
 from lanterncast.protocol.net.config import Cluster
 from lanterncast.protocol.net.orders_line import OrdersLine
 from lanterncast.protocol.net.own_time import OwnTime
+from lanterncast.protocol.net.releases import Release
 from lanterncast.protocol.net.reporting import Leading, MemberState, StoreWaits, tell_conductor
 from lanterncast.protocol.net.ticks import Tick, ticks
 from lanterncast.protocol.net.watermark import Watermark
@@ -120,7 +122,9 @@ class _Shell:
         self._frame: int | None = None
         self._announced_term, self._surveyor = 0, Surveyor(mesh, self._controller)
         self._cables.hear_operator = self._hear_operator
-        self._cables.survey = self._survey
+        self._cables.survey, self._cables.hear_release = self._survey, self._hear_release
+        self._controller.releases.cabled = [*places_of(cluster)]
+        self._unread_format = 0
         self._thread, self._has_led = StepThread(mesh.radio), False
 
     async def run(self) -> None:
@@ -162,6 +166,10 @@ class _Shell:
         if isinstance(message, Request) and is_signed(message, self._signing_key):
             self._thread.do(partial(self._controller.hear_request, message))
 
+    def _hear_release(self, name: str, release: Release) -> None:
+        frame = self._own.frame if self._own else self._frame or 0
+        self._thread.do(partial(self._controller.releases.hear_cable, frame, name, release))
+
     def _hear(self, message: Message) -> None:
         if (self._own and not self._own.admits(message)) or self._frame is None:
             return
@@ -178,7 +186,8 @@ class _Shell:
     def _is_genuine(self, status: HeadEndStatus) -> bool:
         """A stolen gateway must not bring any orders. A serial that is no news needs no signature."""
         is_news = status.orders or status.serial > self._controller.stored_serial
-        return not is_news or is_signed(status, self._signing_key)
+        is_readable = not status.orders or status.orders.format in SPOKEN
+        return not is_news or (is_readable and is_signed(status, self._signing_key))
 
     def _step(self, event: Message | Answer) -> None:
         assert self._frame is not None
@@ -221,9 +230,20 @@ class _Shell:
                 self._tasks.create_task(self._ask_store(effect))
 
     async def _ask_store(self, request: ReadStore | SwapStore) -> None:
-        while self._awaits_turnover(answer := await self._store.perform(request)):
+        while self._cannot_read(answer := await self._store.perform(request)) or self._awaits_turnover(
+            answer
+        ):
             await asyncio.sleep(TURNOVER_LOOK_S)
         self._step(answer)
+
+    def _cannot_read(self, answer: Answer) -> bool:
+        """It never leads on a commit of another format, though its member of the store goes on voting."""
+        if not (isinstance(answer, StoreRead) and answer.commit) or answer.commit.orders.format in SPOKEN:
+            return False
+        if self._unread_format != (in_use := answer.commit.orders.format):
+            self._unread_format = in_use
+            log.warning("this controller stands aside, since its release cannot read format %d", in_use)
+        return True
 
     def _awaits_turnover(self, answer: Answer) -> bool:
         """A controller stands only on what it has read, so that is kept from it meanwhile."""

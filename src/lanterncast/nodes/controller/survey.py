@@ -3,7 +3,7 @@
 from lanterncast.model.mesh import Mesh, Way
 from lanterncast.nodes.controller.cables import radio_links, unfed_gateways
 from lanterncast.nodes.controller.controller import Controller
-from lanterncast.protocol.messages.cable import Report
+from lanterncast.protocol.messages.cable import ReleaseFact, Report
 from lanterncast.protocol.net.bulletins import EVERY_S, LOSS_STEPS, Survey, Verdicts, backhaul_ways
 
 
@@ -18,6 +18,9 @@ class Surveyor:
 
     def hear(self, frame: int, report: Report) -> None:
         self._epoch, self._reported_at[report.gateway] = max(self._epoch, report.epoch), frame
+        for fact in report.facts:
+            if isinstance(fact, ReleaseFact) and fact.frame <= report.frame:
+                self._controller.releases.hear_fact(fact)
 
     def survey(self, frame: int) -> Survey:
         """Observers that ask at about the same time share one."""
@@ -33,6 +36,7 @@ class Surveyor:
                 beliefs.conditions().viewers,
                 self._verdicts(frame) if self._controller.leading else None,
                 is_cabled=len(self._silent(frame)) < len(beliefs.mesh.gateways),
+                releases=tuple(self._controller.releases.stated(frame)),
             )
         return self._last
 

@@ -18,6 +18,7 @@ from lanterncast.model.plan import Plan, children_of, padded
 from lanterncast.protocol.mac.radio import EVERY_WARD, FLOOD_HEAD, FLOOD_POSITIONS, FLOODS, WARD_BITS
 from lanterncast.protocol.messages.amendments import amendments_of
 from lanterncast.protocol.messages.cable import PROMISE_S
+from lanterncast.protocol.messages.formats import FIRST
 from lanterncast.protocol.messages.tables import EMPTY_ROW, HEAD, PAGE_KEYS, Entry, chunks_of, pack_row
 from lanterncast.protocol.messages.wards import Wards, assign_wards, pages_of
 
@@ -28,7 +29,7 @@ MOST_EPOCHS_BACK = 6
 
 class Dispatch:
     def __init__(self, mesh: Mesh, wards: Wards, plan_key: bytes | None = None) -> None:
-        self._plan_key = plan_key
+        self._plan_key, self._format = plan_key, FIRST
         self._mesh, self._wards, self._pages = mesh, wards, pages_of(mesh, wards)
         self._rows = [EMPTY_ROW] * len(wards)
         self._changed = [0] * len(wards)
@@ -74,7 +75,7 @@ class Dispatch:
         self._returned.update(*(self._down - down_links))
         self._down = down_links
 
-    def announce(self, frame: int, hops: int, lease_frames: int) -> int:
+    def announce(self, frame: int, hops: int, lease_frames: int, in_format: int = FIRST) -> int:
         """Floods the newest plan's changes. Returns the most pieces that any relay has to pass on.
 
         The city may well hold a head-end's first table already, so that waits for a gateway to ask.
@@ -90,6 +91,8 @@ class Dispatch:
             if relay in self._returned and row.slots:
                 self._changed[relay] = self._epoch
         self._returned.clear()
+        if in_format != self._format:  # The table goes whole, so that no row needs a chunk of the old format.
+            self._format, self._changed = in_format, [self._epoch] * len(self._rows)
         self._entries = [
             [(ward * PAGE_KEYS + relay, self._changed[relay], self._rows[relay]) for relay in page]
             for ward, page in enumerate(self._pages)
@@ -179,7 +182,7 @@ class Dispatch:
     def _chunks(self, wards: range, base: int) -> list[bytes]:
         entries = [entry for ward in wards for entry in self._entries[ward]]
         stretch = self._epoch, wards.start * PAGE_KEYS, wards.stop * PAGE_KEYS
-        return chunks_of(self._mesh.radio, entries, stretch, base, self._hops, self._plan_key)
+        return chunks_of(self._mesh.radio, entries, stretch, base, self._hops, self._plan_key, self._format)
 
     def _chunks_behind(self, ward: int) -> list[bytes]:
         whole = self._chunks(range(len(self._pages)), 0)

@@ -369,7 +369,7 @@ class HeadEnd:
 
     def _announce(self, commit: Commit, frame: int) -> None:
         """A sender with one slot passes on one piece a frame."""
-        pieces = self._dispatch.announce(frame, commit.hops, commit.lease_frames)
+        pieces = self._dispatch.announce(frame, commit.hops, commit.lease_frames, commit.orders.format)
         self._waiting, self._announced, self._last_announced = None, commit, commit
         self._gateways = len(commit.orders.mesh_in(self._mesh).gateways_ever)
         self._switch_frame = frame + pieces - 1 if self._lessor else frame

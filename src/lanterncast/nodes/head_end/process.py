@@ -114,10 +114,13 @@ class _Shell:
                 await self._play(tick)
 
     def _hear_operator(self, message: Request | Choice) -> None:
-        is_later = isinstance(message, Choice) and message.at_ns > self._chosen_at_ns
-        if isinstance(message, Choice) and is_later and is_signed(message, self._signing_key):
-            self._chosen_at_ns = message.at_ns
-            self._studio.choose(message.source)
+        if isinstance(message, Choice) and is_signed(message, self._signing_key):
+            self._choose(message.source, message.at_ns)
+
+    def _choose(self, source: int | None, at_ns: int) -> None:
+        if at_ns > self._chosen_at_ns:
+            self._chosen_at_ns = at_ns
+            self._studio.choose(source)
 
     def _hear(self, message: Message) -> None:
         if self._own and not self._own.admits(message):
@@ -160,6 +163,8 @@ class _Shell:
         self._cut(tick.cut[self._head_end_index] if tick.cut else frozenset())
         if self._tick and tick.hand_overs > self._tick.hand_overs:
             station.hand_over()
+        if station.choice:
+            self._choose(*station.choice)
         self._tick, station.source_rank, pictures = tick, studio.source_rank, []
         if ladder := station.ladder:
             pictures = await studio.pictures(frame, ladder)

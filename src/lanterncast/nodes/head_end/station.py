@@ -41,6 +41,7 @@ from lanterncast.protocol.messages.cable import (
     Voucher,
     Word,
 )
+from lanterncast.protocol.messages.formats import SPOKEN
 from lanterncast.protocol.messages.signing import is_signed, signed
 from lanterncast.protocol.messages.tenure import Arbiters, added_gateways, removed_gateways
 from lanterncast.record.shows import Places
@@ -77,6 +78,8 @@ class Station:
         """In its films."""
         self.signer: Signer | None = None
         """A simulation has none, since it has no viewers, and its pictures' sizes include the signatures."""
+        self.choice: tuple[int | None, int] | None = None
+        """The source that the newest commit says was chosen, and when."""
         self._darkness_alarm = DarknessAlarm(mesh, first_frame, watch)
         self._lines = Lines(mesh, restarted=first_frame > 0)
         self._newest_mesh, self._newest_epoch = mesh, 0
@@ -90,7 +93,7 @@ class Station:
         return self.head_end.ladder if self.head_end else None
 
     def hear(self, message: Message) -> list[Mail]:
-        if isinstance(message, Committed) and not is_signed(message, self._plan_key):
+        if isinstance(message, Committed) and not self._can_use(message):
             return []
         if isinstance(message, Committed) and message.commit.plan.epoch > self._newest_epoch:
             self._follow_mesh(message.commit)
@@ -130,8 +133,12 @@ class Station:
         requests, self._keyframe_requests = self._keyframe_requests, []
         return requests
 
+    def _can_use(self, committed: Committed) -> bool:
+        return committed.commit.orders.format in SPOKEN and is_signed(committed, self._plan_key)
+
     def _follow_mesh(self, commit: Commit) -> None:
         is_first = not self._newest_epoch  # Its gateways may then be old ones, with lines that are thin.
+        self.choice = commit.orders.choice
         self._newest_epoch, old = commit.plan.epoch, self._newest_mesh
         if (mesh := commit.mesh_in(old)) and mesh is not old and len(mesh.revisions) >= len(old.revisions):
             self._newest_mesh = mesh
@@ -214,7 +221,7 @@ class PairedStation(Station):
                 message = self._peer.less_the_way_round(message)
             case Forward(gateway, feed):
                 return [(gateway, feed)]
-            case Committed(commit) if is_signed(message, self._plan_key):
+            case Committed(commit) if self._can_use(message):
                 self._commits[commit.plan.epoch] = commit
                 self._commits = dict(sorted(self._commits.items())[-KEPT_COMMITS:])
                 if self.head_end and self.head_end.legacy is None:

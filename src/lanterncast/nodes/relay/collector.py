@@ -97,7 +97,7 @@ class Collector:
 
     def hear(self, kind: int, body: bytes, frame: int) -> None:
         if fact := read_fact(kind, body, frame, self._layer_count):
-            key = (fact.origin, fact.first if isinstance(fact, LinksFact) else -1)
+            key = (fact.origin, fact.first if isinstance(fact, LinksFact) else -kind)
             if key not in self._known or fact.frame > self._known[key].frame:
                 self._known[key] = fact
                 self._news.append(fact)

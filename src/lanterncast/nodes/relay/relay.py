@@ -42,7 +42,7 @@ from lanterncast.protocol.mac.radio import (
     item,
     nearest,
 )
-from lanterncast.protocol.messages.cable import PROMISE_S, Advisory, Claim, Feed, Report, Stamp
+from lanterncast.protocol.messages.cable import PROMISE_S, Advisory, Claim, Feed, ReleaseFact, Report, Stamp
 from lanterncast.protocol.messages.leases import Leases
 from lanterncast.protocol.messages.notes import CARRIED, CHUNK, PROBE, WANT_ROWS
 from lanterncast.protocol.messages.stamps import (
@@ -126,6 +126,15 @@ class Relay:
     @property
     def refused_chunks(self) -> int:
         return self._table.refused
+
+    @property
+    def unread_format(self) -> int:
+        """The format in use if this release does not speak it, or else 0. It then sends no video."""
+        return self._table.unread_format
+
+    def state_release(self, release: ReleaseFact) -> None:
+        """Has it say so among its facts from now on."""
+        self._reports.release = release
 
     def step(self, inbox: bytes) -> bytes:
         """Takes an inbox, and gives the order that starts after the frame in which it thinks."""
@@ -328,6 +337,7 @@ class Relay:
         self._speak(streaming=streaming, soon=streaming or is_wired or not turn_wait, backlogs=backlogs)
         stand = (self._send if slots or is_wired else self._listen)(due, leases, lease_left, turn_wait)
         may_stream = self._joined and not (self._has_drains and timetable.may_be_drained)
+        may_stream &= not self._table.unread_format
         if is_wired:
             stand.flags *= bool(slots)
             self._outbox.append(self._outlets.items(may_stream))
@@ -453,6 +463,7 @@ class Relay:
     def _report(self, soon: bool) -> None:
         frame, timetable, held = self.frame, self._timetable, self._table.whole_epoch
         blank = held < timetable.epoch - 1 if timetable.rescuing else self._rebooted and not held
+        self._reports.note_refusal(frame, self._table.unread_format > 0)
         self._reports.note_strain(frame, self._streams.is_strained, self._streams.failing_feeder)
         self._reports.look(
             frame, dark=self._streams.is_dark(frame), serving=not self.pictures.is_seeking, blank=blank

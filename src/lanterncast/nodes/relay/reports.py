@@ -15,9 +15,18 @@ from lanterncast.protocol.messages.cable import (
     DARK_S,
     OVERDUE_S,
     Light,
+    LinkState,
+    ReleaseFact,
 )
-from lanterncast.protocol.messages.facts import PAGE_LINKS, ask_summary, head, link_byte
-from lanterncast.protocol.messages.notes import ASKS, LINKS
+from lanterncast.protocol.messages.facts import (
+    PAGE_LINKS,
+    RELEASE_PAGE,
+    ask_summary,
+    head,
+    link_byte,
+    release_summary,
+)
+from lanterncast.protocol.messages.notes import ASKS, LINKS, RELEASE
 
 FIRST_REPEAT_FRAMES, REPEAT_GROWTH = 12, 4
 """Only urgent news is repeated so soon."""
@@ -58,6 +67,10 @@ class Reports:
         self._unserved_from = 0
         """The earliest that its viewers can have been waiting, while it was in touch."""
         self.due_frame = 0
+        self.release: ReleaseFact | None = None
+        """What it states that it runs, on a real roof."""
+        self._release_subject, self._joined_frame, self._frame_s = _Subject(), 0, radio.frame_ms / 1000
+        self._is_refused = False
 
     @property
     def is_overdue(self) -> bool:
@@ -91,6 +104,13 @@ class Reports:
         self._unserved_from = frame
         for subject in range(len(self._subjects)):
             self._mark(subject, 0, alerts=subject == 0)
+
+    def note_refusal(self, frame: int, is_refused: bool) -> None:
+        """While it cannot read the format in use it calls its links down, so that no plan leans on it."""
+        if is_refused != self._is_refused:
+            self._is_refused = is_refused
+            for page in range(self._pages):
+                self._mark(page, frame, alerts=2)
 
     def note_strain(self, frame: int, strained: bool, feeder: int) -> None:
         """Call while in touch. If a `feeder` is the cause, news of its link is urgent."""
@@ -129,6 +149,11 @@ class Reports:
             if subject.due_frame <= frame
         ]
         self.due_frame = min(subject.due_frame for subject in self._subjects)
+        if self.release:
+            self._joined_frame = self._joined_frame or frame
+            if self._release_subject.due_frame <= frame:
+                due.append(self._say(RELEASE_PAGE, self._release_subject, frame))
+            self.due_frame = min(self.due_frame, self._release_subject.due_frame)
         return due
 
     def _mark(self, page: int, frame: int, *, alerts: int) -> None:
@@ -149,7 +174,12 @@ class Reports:
         subject.due_frame = frame + subject.gap_frames - self._relay * 37 % (subject.gap_frames // 2 + 1)
         light, turned, subject.turned = self._said_light, subject.turned, False
         opening = head(self._relay, subject.frame, page, light, subject.repeats, self._strained, turned)
+        if self.release and page == RELEASE_PAGE:
+            up_s = (subject.frame - self._joined_frame) * self._frame_s
+            return route, RELEASE, opening + release_summary(self.release, up_s)
         if page == self._pages:
             return route, ASKS, opening + ask_summary(self.asks, sum(self._viewers), self._layer_count)
         states = self._neighbours.states(page * PAGE_LINKS, (page + 1) * PAGE_LINKS, self._feeder)
+        if self._is_refused:
+            states = [LinkState(1, 0) for _ in states]
         return route, LINKS, opening + bytes(map(link_byte, states or [None]))

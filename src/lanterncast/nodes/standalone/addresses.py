@@ -1,6 +1,7 @@
 """The file of `setup --addresses`, which says where each relay that has backhaul can be reached."""
 
 import re
+from collections.abc import Mapping
 from contextlib import suppress
 from ipaddress import ip_address
 from pathlib import Path
@@ -17,9 +18,15 @@ _FORM = "a relay's id, and then HOST or HOST:PORT"
 
 
 def read_addresses(path: Path, mesh: Mesh, usual_port: int) -> dict[str, Address]:
+    return parse_addresses(read_text(path), path, mesh, usual_port, {})
+
+
+def parse_addresses(
+    text: str, path: Path | str, mesh: Mesh, usual_port: int, known: Mapping[str, Address]
+) -> dict[str, Address]:
     """A title and headings above the first relay are passed over, as are blank lines and comments."""
     found: dict[str, Address] = {}
-    for number, line in enumerate(read_text(path).splitlines(), 1):
+    for number, line in enumerate(text.splitlines(), 1):
         if not (line := line.strip(" \t,;")) or line.startswith("#"):
             continue
         parts, where = _LINE.fullmatch(line), f"{path}, line {number}"
@@ -31,12 +38,14 @@ def read_addresses(path: Path, mesh: Mesh, usual_port: int) -> dict[str, Address
         elif found.setdefault(parts["relay"], address) != address:
             raise UserError(f"{where}: relay {parts['relay']!r} already has another address")
     owners: dict[Address, str] = {}
-    for name in (mesh.relays[relay].id for relay in sorted(mesh.backhaul_at)):
+    found = {**known, **found}
+    linked = {mesh.relays[relay].id: relay in mesh.retired for relay in sorted(mesh.backhaul_at)}
+    for name, is_removed in linked.items():
         if name not in found:
             raise UserError(f"{path} has no address for relay {name!r}; each line is {_FORM}")
-        if (first := owners.setdefault(found[name], name)) != name:
+        if not is_removed and (first := owners.setdefault(found[name], name)) != name:
             raise UserError(f"{path} gives {found[name]} to {first!r} and {name!r}; give one another port")
-    return {name: address for address, name in owners.items()}
+    return {name: found[name] for name in linked}
 
 
 def _address(text: str, usual_port: int) -> Address | None:

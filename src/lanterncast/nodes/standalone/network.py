@@ -7,12 +7,16 @@ from typing import Annotated, TypeVar
 import msgspec
 from msgspec import Meta, Struct
 
+from lanterncast.model.alteration import Alteration
 from lanterncast.model.backhaul import Backhaul
 from lanterncast.model.errors import UserError
 from lanterncast.model.files import decode_json, read_text
+from lanterncast.model.lineage import founding
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.scenario import MAX_CONTROLLERS, MAX_HEAD_ENDS
+from lanterncast.model.standing_orders import Addresses
 from lanterncast.nodes.relay.config import RelayConfig
+from lanterncast.protocol.messages.facts import SITE_DIGESTS
 from lanterncast.protocol.net.config import (
     LOOPBACK,
     Address,
@@ -24,7 +28,7 @@ from lanterncast.protocol.net.config import (
 )
 from lanterncast.system.hosts import EVERY_HOST
 
-NETWORK_FILE, KEYS_FILE = "network.json", "keys.json"
+NETWORK_FILE, KEYS_FILE, APPLIED_FILE = "network.json", "keys.json", "applied.json"
 NOWHERE = Address(LOOPBACK, 0)
 """For the emulator's roles, which nothing dials."""
 
@@ -63,6 +67,29 @@ class Network(Struct, frozen=True, forbid_unknown_fields=True):
     addresses: dict[str, Address] = {}
     """Of each relay that has backhaul, where its far ends send to."""
 
+    @property
+    def first_port(self) -> int:
+        """Every roof's, unless its address has another."""
+        return self.head_ends[0].port - 1
+
+    def grown(self, mesh: Mesh, addresses: Addresses) -> "Network":
+        """Returns it with places for the roofs that `apply` has added to this mesh."""
+        added = [site.id for site in mesh.relays[len(founding(mesh).relays) :]]
+        given = {name: Address(host, port) for name, host, port in addresses if name in added}
+        ports = {name: given[name].port if name in given else self.first_port for name in added}
+        viewers = {name: Address("0.0.0.0", port) for name, port in ports.items()}
+        return msgspec.structs.replace(self, viewers=self.viewers | viewers, addresses=self.addresses | given)
+
+    def check_ports(self) -> None:
+        """Raises UserError for a relay whose viewers would come to a head-end's or a controller's port."""
+        taken = {*self.head_ends, *(at for place in self.controllers for at in (place.cable, place.store))}
+        for name, address in self.addresses.items():
+            if address in taken:
+                raise UserError(
+                    f"the addresses give {name!r} {address}, which a head-end or controller takes; "
+                    "give it another port, or move those with --first-port"
+                )
+
     def cables(self, mesh: Mesh, keys: Keys) -> Cluster:
         """Nodes that were set up for another mesh have another `run_id`, and are refused."""
         shared = keys.began_s, mesh.digest, len(self.head_ends), len(self.controllers)
@@ -92,6 +119,15 @@ class Network(Struct, frozen=True, forbid_unknown_fields=True):
         )
 
 
+class Applied(Struct, frozen=True, forbid_unknown_fields=True):
+    """What `apply` had stored when the site files were last written."""
+
+    alteration: Alteration | None = None
+    addresses: Addresses = ()
+    births: tuple[int, ...] = ()
+    """For each revision of the mesh, an epoch whose commit has it."""
+
+
 class FarEnd(Struct, frozen=True, forbid_unknown_fields=True):
     """The other end of one of a relay's backhaul links."""
 
@@ -118,6 +154,11 @@ class SiteFile(Struct, frozen=True, forbid_unknown_fields=True):
     far_ends: tuple[FarEnd, ...] = ()
     backhaul_port: int = 0
 
+    @property
+    def digest(self) -> int:
+        """The part of its checksum that its relay states, so that the page can tell an old file."""
+        return int(self.checksum or "0", 16) % SITE_DIGESTS
+
     def summed(self) -> "SiteFile":
         """What files from before 0.4.0 lack counts only where it is set, so that their checksums hold."""
         config = {name: value for name, value in vars(self.config).items() if value or name not in _NEWER}
@@ -133,6 +174,10 @@ def is_network(folder: Path) -> bool:
 
 def load(path: Path, shape: type[T]) -> T:
     return decode_json(read_text(path), shape, path)
+
+
+def applied_in(folder: Path) -> Applied:
+    return load(folder / APPLIED_FILE, Applied) if (folder / APPLIED_FILE).exists() else Applied()
 
 
 def load_site(path: Path) -> SiteFile:

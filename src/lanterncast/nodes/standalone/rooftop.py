@@ -30,12 +30,21 @@ from lanterncast.nodes.standalone.roof_radio import TALLY_S, Medium, RoofRadio
 from lanterncast.nodes.standalone.warming import warm_up
 from lanterncast.protocol.mac.keyring import LAST_LAP
 from lanterncast.protocol.mac.radio import INBOX
-from lanterncast.protocol.messages.cable import GATEWAY, PROMISE_S, Feed, Message, Report, kind_of
+from lanterncast.protocol.messages.cable import (
+    GATEWAY,
+    PROMISE_S,
+    Feed,
+    Message,
+    ReleaseFact,
+    Report,
+    kind_of,
+)
 from lanterncast.protocol.messages.stamps import pulse_of
 from lanterncast.protocol.net.config import Cluster, new_secret
 from lanterncast.protocol.net.connections import connect_near
 from lanterncast.protocol.net.own_time import DOUBT_S, OwnTime, StartAfresh, steady_ns
 from lanterncast.protocol.net.processes import first_of
+from lanterncast.protocol.net.releases import own_release
 
 VIEWERS = "lc viewers"
 
@@ -150,6 +159,7 @@ class _Rooftop:
         dial_viewers = partial(connect_near, site.viewers, cluster.secret)
         self._shell: Shell = Shell(config, cluster.run_id, dial_viewers, poller)
         self._config, self._relay = config, self._shell.relay
+        self._relay.state_release(ReleaseFact(config.index, 0, *own_release(), site.digest))
         self._roof = roof = RoofRadio(site, self._relay, mark, drift)
         self._media: list[Medium] = [OnAir(roof, interface)] if interface else []
         """The first sets the pace."""
@@ -214,6 +224,8 @@ class _Rooftop:
             if roof.time and self._relay.epoch and roof.time.frame + self._lost_frames < own.not_before_frame:
                 cure = "replace the key" if own.lap.number == LAST_LAP else "no replaced key returns"
                 log.warning("this gateway is silent until its clock is where it was before: %s", cure)
+            if unread := self._relay.unread_format:
+                log.warning("this relay sends no video, since its release cannot read format %d", unread)
             if forged := self._relay.refused_chunks - chunks:
                 log.warning("%d pieces of plans were forged: the network's key may be stolen", forged)
             level = (

@@ -11,7 +11,7 @@ import os
 import re
 import secrets
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from datetime import UTC, datetime
@@ -19,7 +19,9 @@ from pathlib import Path
 
 import msgspec
 
+from lanterncast.model.alteration import altered
 from lanterncast.model.errors import UserError
+from lanterncast.model.lineage import founding, revisions_until
 from lanterncast.model.mesh import Mesh, Radio
 from lanterncast.model.mesh_file import mesh_json
 from lanterncast.nodes.controller.installation import install
@@ -32,6 +34,7 @@ from lanterncast.nodes.standalone.network import (
     Keys,
     Network,
     SiteFile,
+    applied_in,
     is_network,
     load,
     load_site,
@@ -117,16 +120,21 @@ def issued_sites(folder: Path, network: Network) -> Iterator[SiteFile]:
             yield load_site(site_path(folder, relay_id))
 
 
-def site_files(network: Network, mesh: Mesh, keys: Keys) -> Iterator[SiteFile]:
+def site_files(network: Network, mesh: Mesh, keys: Keys, births: Sequence[int] = ()) -> Iterator[SiteFile]:
+    """Yields that of each standing roof. A mesh that `apply` has altered needs its `Applied.births`."""
     if mesh.backhaul and mesh.radio.slot_bytes > MOST_PACKET_BYTES:
         raise UserError(
             f"packets on backhaul must fit a path of {PATH_BYTES:,} bytes, so this mesh needs a slot_bytes "
             f"of at most {MOST_PACKET_BYTES}"
         )
-    late_ns, installation = lateness_ns(mesh), install(mesh, spares_masts=network.spares_masts)
-    plan_key = public_key(signing_key(keys.plans, mesh))
-    for relay, site in enumerate(mesh.relays):
-        config = RelayConfig.of(mesh, installation.site(relay), delay_s=float(network.settings.delay_s))
+    founders = founding(mesh)
+    late_ns, installation = lateness_ns(founders), install(mesh, spares_masts=network.spares_masts)
+    plan_key = public_key(signing_key(keys.plans, founders))
+    cabled = founders if mesh.gateways == founders.gateways else mesh
+    for relay, site in ((r, site) for r, site in enumerate(mesh.relays) if r not in mesh.retired):
+        own = installation.site(relay, (0, *births)[len(revisions_until(mesh, relay))])
+        config = RelayConfig.of(mesh, own, delay_s=float(network.settings.delay_s))
+        config = replace(config, gateway=site.gateway)
         yield SiteFile(
             id=site.id,
             viewers=network.viewers[site.id],
@@ -134,8 +142,8 @@ def site_files(network: Network, mesh: Mesh, keys: Keys) -> Iterator[SiteFile]:
             config=replace(config, lateness_ns=late_ns, salt=network.salt, plan_key=plan_key),
             began_s=keys.began_s,
             keys=keys.radio,
-            cables=network.cables(mesh, keys) if site.gateway else None,
-            peers=_hops_to_peers(mesh, relay) if site.gateway else {},
+            cables=network.cables(founders, keys) if site.gateway else None,
+            peers=_hops_to_peers(cabled, relay) if site.gateway else {},
             far_ends=tuple(
                 FarEnd(far, network.addresses[mesh.relays[far].id], link)
                 for far, link in mesh.backhaul_at.get(relay, {}).items()
@@ -152,14 +160,21 @@ def _on_the_air(mesh: Mesh) -> Mesh:
 def _hops_to_peers(mesh: Mesh, gateway: int) -> dict[int, int]:
     alone = (msgspec.structs.replace(site, gateway=at == gateway) for at, site in enumerate(mesh.relays))
     hops = replace(_on_the_air(mesh), relays=tuple(alone)).hops()
-    return {peer: hops[peer] for peer in mesh.gateways if hops.get(peer)}
+    return {peer: hops[peer] for peer in mesh.gateways if hops.get(peer) and peer not in mesh.retired}
 
 
 def write_folder(folder: Path, network: Network, mesh: Mesh, keys: Keys, units: Mapping[Path, str]) -> None:
-    files = {folder / NETWORK_FILE: _text(network), folder / KEYS_FILE: _text(keys)}
+    files = {folder / NETWORK_FILE: file_text(network), folder / KEYS_FILE: file_text(keys)}
     files[folder / MESH_FILE] = mesh_json(mesh)
-    files |= {site_path(folder, site.id): _text(site) for site in site_files(network, mesh, keys)}
-    files |= {path: text.encode() for path, text in units.items()}
+    applied = applied_in(folder)
+    now = altered(mesh, applied.alteration)  # What was applied stands for as long as the mesh is the same.
+    sites = site_files(network.grown(now, applied.addresses), now, keys, applied.births)
+    files |= {site_path(folder, site.id): file_text(site) for site in sites}
+    write_private(files | {path: text.encode() for path, text in units.items()})
+
+
+def write_private(files: Mapping[Path, bytes]) -> None:
+    """Writes them in order, each whole, for only this user to read."""
     mask = os.umask(0o077)
     try:
         for path, content in files.items():
@@ -169,5 +184,5 @@ def write_folder(folder: Path, network: Network, mesh: Mesh, keys: Keys, units: 
         os.umask(mask)
 
 
-def _text(value: object) -> bytes:
+def file_text(value: object) -> bytes:
     return msgspec.json.format(msgspec.json.encode(value)) + b"\n"

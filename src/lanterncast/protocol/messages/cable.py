@@ -138,7 +138,20 @@ class AskFact(Struct, frozen=True, tag=True, array_like=True, gc=False):
     """At all of them together, roughly."""
 
 
-Fact = LinksFact | AskFact
+class ReleaseFact(Struct, frozen=True, tag=True, array_like=True, gc=False):
+    """What a relay on a real roof runs. The emulator's relays are forked from a keeper, which greets."""
+
+    origin: int
+    frame: int
+    version: str
+    oldest_format: int
+    newest_format: int
+    site_digest: int
+    up_s: float | None = None
+    """For how long it had been on the air, unless that is over a minute."""
+
+
+Fact = LinksFact | AskFact | ReleaseFact
 
 
 class Advisory(Struct, frozen=True, array_like=True):

@@ -4,11 +4,13 @@ A fact is state, not an event: a later one on the same subject replaces it.
 """
 
 import math
+import re
 from collections.abc import Sequence
 
+from lanterncast.protocol.mac.layout import Bits
 from lanterncast.protocol.mac.radio import FACT_HEAD, FOREMOST, MAX_FACT_BYTES, PASSES, SUBJECT_SHIFT, nearest
-from lanterncast.protocol.messages.cable import AskFact, Fact, Light, LinksFact, LinkState
-from lanterncast.protocol.messages.notes import ASKS, LINKS
+from lanterncast.protocol.messages.cable import AskFact, Fact, Light, LinksFact, LinkState, ReleaseFact
+from lanterncast.protocol.messages.notes import ASKS, LINKS, RELEASE
 
 STRAIN = 2 * FOREMOST
 """A fact's tag is its page, above the `Light`, this bit and those that radios read."""
@@ -20,6 +22,11 @@ A link that is down has, in place of a sample, how long it was waited for in ste
 WAIT_STEP_FRAMES = 6
 LEAST_LOSS, LOSS_STEP, LEAST_SAMPLE = 0.003, 1.228, 8
 VIEWER_STEPS_PER_DOUBLING = 8
+
+RELEASE_PAGE = 0xFF
+"""Above any relay's pages of links and asks, and below the subjects of the wards' wants (`table_sync`)."""
+_RELEASE = Bits(major=5, minor=7, patch=5, newest=7, older=3, half_seconds=7, site_digest=14)
+SITE_DIGESTS, _LONG_UP = 1 << _RELEASE.widths["site_digest"], (1 << _RELEASE.widths["half_seconds"]) - 1
 
 
 def head(
@@ -50,6 +57,15 @@ def ask_summary(asks: Sequence[int], viewers: int, layer_count: int) -> bytes:
     return bytes([scaled]) + counts.to_bytes((bits * layer_count + 7) // 8, "little")
 
 
+def release_summary(own: ReleaseFact, up_s: float) -> bytes:
+    """Only three numbers of its version go on the air. One that is too large is given as the largest."""
+    major, minor, patch = [int(number) for number in re.findall(r"\d+", own.version + ".0.0")[:3]]
+    values = {"major": major, "minor": minor, "patch": patch, "half_seconds": int(2 * max(0.0, up_s))}
+    values |= {"newest": own.newest_format, "older": own.newest_format - own.oldest_format}
+    values["site_digest"] = own.site_digest
+    return _RELEASE.pack(**{name: min(n, (1 << _RELEASE.widths[name]) - 1) for name, n in values.items()})
+
+
 def read_fact(kind: int, body: bytes, now: int, layer_count: int) -> Fact | None:
     if len(body) <= FACT_HEAD.size:
         return None
@@ -62,6 +78,12 @@ def read_fact(kind: int, body: bytes, now: int, layer_count: int) -> Fact | None
         counts, bits = int.from_bytes(rest[1:], "little"), _count_bits(layer_count)
         asks = tuple((counts >> bits * layer) % 2**bits for layer in range(layer_count))
         return AskFact(origin, frame, asks, round(2 ** (rest[0] / VIEWER_STEPS_PER_DOUBLING)) - 1)
+    if kind == RELEASE and len(rest) == _RELEASE.size:
+        major, minor, patch, newest, older, half_seconds, site_digest = _RELEASE.unpack(rest).values()
+        up_s = half_seconds / 2 if half_seconds < _LONG_UP else None
+        return ReleaseFact(
+            origin, frame, f"{major}.{minor}.{patch}", newest - older, newest, site_digest, up_s
+        )
     return None
 
 

@@ -1,3 +1,3 @@
 """The kinds of note. A note's route (`mac.radio`) says how it travels, and its kind what it means."""
 
-CHUNK, WANT_ROWS, LINKS, ASKS, PROBE, CARRIED = range(6)
+CHUNK, WANT_ROWS, LINKS, ASKS, PROBE, CARRIED, RELEASE = range(7)

@@ -8,6 +8,7 @@ A *chunk* says: "between these keys, here are the rows of epoch e that have chan
 it has all that are not empty. That one form serves for a new epoch, for a relay that has missed some, and for
 one that has just booted. Each chunk is of use alone, so they may come in any order and from any neighbour.
 It ends with the head-end's signature (`signing`), so relays can pass chunks on, but make none.
+In any format but the first, its body begins with that format's number, which no list's first byte can be.
 
 Invariant: a row that is held for an epoch is that epoch's row. A row that a chunk lists is epoch e's, whoever
 hears it. One that it leaves out is carried on only if it is held for an epoch from b up to e. So "changed"
@@ -34,6 +35,7 @@ from lanterncast.protocol.mac.radio import (
     STAMP_BYTES,
 )
 from lanterncast.protocol.messages.amendments import Amendment
+from lanterncast.protocol.messages.formats import FIRST, SPOKEN
 from lanterncast.protocol.messages.signing import CHUNK_USE, SIGNATURE_BYTES, is_genuine, signature_of
 
 HEAD = Struct("<IIIIBBB")
@@ -93,14 +95,20 @@ def table_epoch(stamped: int) -> int:
 
 
 def chunks_of(
-    radio: Radio, entries: Sequence[Entry], stretch: Stretch, base: int, hops: int, plan_key: bytes | None
+    radio: Radio,
+    entries: Sequence[Entry],
+    stretch: Stretch,
+    base: int,
+    hops: int,
+    plan_key: bytes | None,
+    in_format: int = FIRST,
 ) -> list[bytes]:
     """What brings a stretch from epoch `base` up to its `entries`. It is whole if that is no longer."""
     whole = [(key, row) for key, _, row in entries if row != EMPTY_ROW]
     changes = [(key, row) for key, changed, row in entries if changed > base]
     if base and len(changes) < len(whole):
-        return _cut(radio, changes, stretch, base, hops, plan_key)
-    return _cut(radio, whole, stretch, 0, hops, plan_key)
+        return _cut(radio, changes, stretch, base, hops, plan_key, in_format)
+    return _cut(radio, whole, stretch, 0, hops, plan_key, in_format)
 
 
 class Table:
@@ -118,6 +126,8 @@ class Table:
         self.refused = 0
         """How many chunks were not the head-end's."""
         self._plan_key = plan_key
+        self.format, self._format_epoch = FIRST, 0
+        """That of the newest epoch of which a chunk has come."""
         self.whole_epoch = 0
         """The whole page is held for this epoch or a later one."""
         self.hops = 0
@@ -150,6 +160,10 @@ class Table:
     def is_drained(self) -> bool:
         """By the owner's newest row."""
         return self._owner in self.drained
+
+    @property
+    def unread_format(self) -> int:
+        return 0 if not self._format_epoch or self.format in SPOKEN else self.format
 
     @property
     def first_epoch(self) -> int:
@@ -195,8 +209,13 @@ class Table:
         if not is_genuine(_words((epoch, low, high), base, hops, body), signature, self._plan_key):
             self.refused += 1
             return False
+        in_format = body[0] if body and body[0] < 0x80 else FIRST
+        if epoch >= self._format_epoch:
+            self.format, self._format_epoch = in_format, epoch
+        if in_format not in SPOKEN:
+            return False
         try:
-            steps, rows = _decode_body(body)
+            steps, rows = _decode_body(body[in_format != FIRST :])
         except (msgspec.DecodeError, RecursionError):
             self.refused += 1
             return False
@@ -304,13 +323,21 @@ def _words(stretch: Stretch, base: int, hops: int, body: bytes) -> bytes:
 
 
 def _cut(
-    radio: Radio, rows: list[tuple[int, Raw]], stretch: Stretch, base: int, hops: int, plan_key: bytes | None
+    radio: Radio,
+    rows: list[tuple[int, Raw]],
+    stretch: Stretch,
+    base: int,
+    hops: int,
+    plan_key: bytes | None,
+    in_format: int,
 ) -> list[bytes]:
     """In small packets a chunk has several parts, so that its signature is at most a quarter of it."""
     note_bytes = min(MAX_NOTE_BYTES, radio.slot_bytes - HEADER_BYTES - STAMP_BYTES - NOTE_HEADER_BYTES)
     room = note_bytes * 24 // 25 - FLOOD_HEAD.size - HEAD.size  # The rest is for an alert.
     chunks, most = [], room * -(-4 * SIGNATURE_BYTES // room) - SIGNATURE_BYTES
-    for low, high, bare in _bodies(rows, stretch[1], stretch[2], most):
+    opening = b"" if in_format == FIRST else bytes([in_format])
+    for low, high, listed in _bodies(rows, stretch[1], stretch[2], most - len(opening)):
+        bare = opening + listed
         body = bare + signature_of(_words((stretch[0], low, high), base, hops, bare), plan_key)
         starts = range(0, len(body), room)
         for part, at in enumerate(starts):

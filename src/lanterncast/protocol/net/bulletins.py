@@ -18,6 +18,7 @@ from lanterncast.model.mesh import Link, Mesh, Way
 from lanterncast.protocol.net.config import Address
 from lanterncast.protocol.net.connections import dial
 from lanterncast.protocol.net.processes import first_of
+from lanterncast.protocol.net.releases import Release
 from lanterncast.protocol.net.reporting import Note
 from lanterncast.protocol.net.transport import Channel
 
@@ -25,6 +26,19 @@ OBSERVER = "observer"
 """What one dials a node's cable port as."""
 EVERY_S = 0.5
 LOSS_STEPS = 1000
+RELAY = "relay"
+
+
+class Stated(Struct, frozen=True, array_like=True):
+    """What a node has lately said that it runs."""
+
+    node: str
+    """Its name on the cables, or `RELAY` and its number."""
+    release: Release
+    joined_frame: int | None = None
+    """When a relay came on the air, if that was within about a minute."""
+    site_digest: int | None = None
+    """Of a relay's site file."""
 
 
 class Verdicts(Struct, frozen=True, array_like=True):
@@ -67,6 +81,7 @@ class Survey(Struct, frozen=True, array_like=True):
     verdicts: Verdicts | None
     is_cabled: bool = True
     """Whether it hears any gateway. Nobody leads who does not."""
+    releases: tuple[Stated, ...] = ()
 
 
 class Bulletin(Struct, frozen=True, array_like=True):

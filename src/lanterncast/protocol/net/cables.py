@@ -37,6 +37,7 @@ from lanterncast.protocol.net.bulletins import OBSERVER, Bulletin, Survey, publi
 from lanterncast.protocol.net.config import Address, Cluster
 from lanterncast.protocol.net.connections import REDIAL_S, dial, listen, serve
 from lanterncast.protocol.net.fec_channel import FecChannel
+from lanterncast.protocol.net.releases import STATED_EVERY_S, Release, Statement, WrongRelease, own_release
 from lanterncast.protocol.net.reporting import Cabled, last_notes, tell_conductor
 from lanterncast.protocol.net.request_line import OPERATOR, listen_to_operator
 from lanterncast.protocol.net.routes import BEAT_S, MISSED_BEATS, Beat, Route, Routed, Routes
@@ -47,7 +48,13 @@ ROUTED = (Report, HeadEndStatus, Committed, Alarm, Heartbeat, Rise)
 KEPT_BEATS = 3 * MISSED_BEATS
 """What was sent before a cut was noticed, and news of it had spread, goes again by the new route."""
 
-Carried = Message | Beat | Routed
+Carried = Message | Beat | Routed | Statement
+
+
+def places_of(cluster: Cluster) -> dict[str, Address]:
+    """Returns the cable port of each head-end and controller, by its name."""
+    places = {f"{HEAD_END} {index}": address for index, address in enumerate(cluster.head_ends)}
+    return places | {f"{CONTROLLER} {index}": place.cable for index, place in enumerate(cluster.controllers)}
 
 
 class Cables:
@@ -61,6 +68,8 @@ class Cables:
         self.survey: Callable[[], Awaitable[Survey]] | None = None
         """For a controller's bulletins."""
         self.hear_operator: Callable[[Request | Choice], None] = lambda _: None
+        self.hear_release: Callable[[str, Release], None] = lambda name, release: None
+        """Takes what a peer has stated, or has greeted with before it was refused."""
         self._cluster = cluster
         self._name = f"{kind} {index}"
         self._on_message = on_message
@@ -76,17 +85,14 @@ class Cables:
         """Keeps every cable of this node connected, until cancelled."""
         cluster = self._cluster
         self._tell_peers()
-        places = {
-            f"{HEAD_END} {head_end_index}": address
-            for head_end_index, address in enumerate(cluster.head_ends)
-        }
-        places |= {f"{CONTROLLER} {index}": place.cable for index, place in enumerate(cluster.controllers)}
+        places = places_of(cluster)
         dialled = dict(takewhile(lambda place: place[0] != self._name, places.items()))
         listener = listen(places[self._name]) if self._name in places else None
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._keep_beating())
             if listener:
-                tasks.create_task(serve(listener, cluster.secret, self._admit))
+                tasks.create_task(serve(listener, cluster.secret, self._admit, self._note_refusal))
+                tasks.create_task(self._keep_stating())
             for name, address in dialled.items():
                 tasks.create_task(self._keep_dialling(name, address))
 
@@ -134,6 +140,20 @@ class Cables:
     def _is_blocked(self, name: str) -> bool:
         return self.isolated or is_among(name, self.cut)
 
+    async def _keep_stating(self) -> None:
+        """A gateway states its release as every relay does, among its facts."""
+        statement = packed(Statement(own_release()))
+        while True:
+            self.hear_release(self._name, own_release())
+            for name in self._peers:
+                if kind_of(name) == CONTROLLER:
+                    self._put(name, statement)
+            await asyncio.sleep(STATED_EVERY_S)
+
+    def _note_refusal(self, refusal: WrongRelease, name: str = "") -> None:
+        if kind_of(name := name or refusal.peer) in (HEAD_END, CONTROLLER, GATEWAY):
+            self.hear_release(name, refusal.release)
+
     async def _keep_beating(self) -> None:
         while True:
             self.beat()
@@ -151,9 +171,11 @@ class Cables:
         self._kept.append([])
 
     async def _keep_dialling(self, name: str, address: Address) -> None:
-        own_name = self._cluster.caller_name(self._name)
+        own_name, refused = self._cluster.caller_name(self._name), partial(self._note_refusal, name=name)
         while True:
-            await self._carry(name, await dial(address, self._cluster.secret, own_name))
+            await self._carry(
+                name, await dial(address, self._cluster.secret, own_name, on_wrong_release=refused)
+            )
             await asyncio.sleep(REDIAL_S)  # A dying peer's port can outlast its connections.
 
     async def _admit(self, caller_name: str, connection: socket.socket) -> None:
@@ -200,6 +222,8 @@ class Cables:
             self._routes.hear(name, message)
         elif self._is_blocked(name):
             return
+        elif isinstance(message, Statement):
+            self.hear_release(name, message.release)
         elif not isinstance(message, Routed):
             if isinstance(message, Report):
                 (self._lean.add if message.feed_cap in (DRAINING, LEAN) else self._lean.discard)(name)

@@ -224,7 +224,14 @@ def connect_near(address: Address, secret: str) -> socket.socket | None:
     return connection
 
 
-async def dial(address: Address, secret: str, name: str, *, near: bool = False) -> socket.socket:
+async def dial(
+    address: Address,
+    secret: str,
+    name: str,
+    *,
+    near: bool = False,
+    on_wrong_release: Callable[[WrongRelease], None] = lambda refusal: None,
+) -> socket.socket:
     """Tries until the listener at `address` has admitted this process. `near`: it is on this machine."""
     warned, handshake_s = False, FIRST_HANDSHAKE_S
     while True:
@@ -237,6 +244,7 @@ async def dial(address: Address, secret: str, name: str, *, near: bool = False) 
             await asyncio.sleep(REFUSED_S)
         except WrongRelease as refusal:
             _warn_once(str(refusal))
+            on_wrong_release(refusal)
             await asyncio.sleep(REFUSED_S)
         except OSError as error:
             silent = isinstance(error, TimeoutError)
@@ -320,6 +328,7 @@ def _connect_far_blocking(found: Sequence[names.Place]) -> socket.socket:
 def dial_blocking(address: Address, secret: str, name: str, *, near: bool) -> socket.socket:
     """As `dial`, for a relay: starting an event loop would add a fifth to its memory."""
     while True:
+        wait_s = REDIAL_S
         with suppress(OSError), ExitStack() as on_failure:
             found = names.places_blocking(address)
             if near and (connection := _connect_beside(found[0][1], secret)):
@@ -335,10 +344,15 @@ def dial_blocking(address: Address, secret: str, name: str, *, near: bool) -> so
             answer = b""
             while part := connection.recv(GREETING_BYTES - len(answer)):
                 if len(answer := answer + part) == GREETING_BYTES or not opens_a_greeting(answer):
-                    check_release(str(address), release_in(answer))
+                    try:
+                        check_release(str(address), release_in(answer))
+                    except WrongRelease as refusal:
+                        _warn_once(str(refusal))
+                        wait_s = REFUSED_S
+                        break
                     on_failure.pop_all()
                     return connection
-        time.sleep(REDIAL_S)
+        time.sleep(wait_s)
 
 
 async def _admit(connection: socket.socket, secret: str) -> tuple[str, socket.socket]:

@@ -1,8 +1,8 @@
 """Which releases of lanterncast can work together.
 
-Each end of a connection opens with a greeting: its release, and the range of protocol versions that it
-speaks. They go on only if the ranges overlap. So no node is admitted that would misread the others' messages.
-Releases up to 0.4.0 send no greeting, and count as speaking version 0.
+Each end of a connection opens with a greeting: its release, and the range of formats that it speaks
+(`messages.formats`). They go on only if the ranges overlap. Releases up to 0.4.0 send no greeting, and count
+as speaking format 0.
 
 The greeting's layout must never change.
 """
@@ -11,8 +11,11 @@ import functools
 import struct
 from typing import NamedTuple
 
-OLDEST_PROTOCOL = NEWEST_PROTOCOL = 1
-"""Raise the newest with any change to a message, and the oldest once this release cannot do without that."""
+from msgspec import Struct
+
+from lanterncast.protocol.messages.formats import SPOKEN
+
+STATED_EVERY_S = 0.5
 
 _MARK = b"\0lc"
 _GREETING = struct.Struct("!3sHH57s")
@@ -22,12 +25,21 @@ GREETING_BYTES = _GREETING.size
 
 class Release(NamedTuple):
     version: str
-    oldest_protocol: int
-    newest_protocol: int
+    oldest_format: int
+    newest_format: int
+
+    def speaks(self, format_number: int) -> bool:
+        return self.oldest_format <= format_number <= self.newest_format
 
     @property
     def greeting(self) -> bytes:
-        return _GREETING.pack(_MARK, self.oldest_protocol, self.newest_protocol, self.version.encode())
+        return _GREETING.pack(_MARK, self.oldest_format, self.newest_format, self.version.encode())
+
+
+class Statement(Struct, frozen=True, tag=True):
+    """From each head-end and controller to every controller, every `STATED_EVERY_S`."""
+
+    release: Release
 
 
 BEFORE_GREETINGS = Release("0.4.0 or earlier", 0, 0)
@@ -38,7 +50,7 @@ class WrongRelease(ConnectionError):
     """The other end holds the cluster's secret, but the two cannot understand each other."""
 
     def __init__(self, peer: str, theirs: Release) -> None:
-        self.peer = peer
+        self.peer, self.release = peer, theirs
         self.why = f"{REFUSED} it runs {theirs.version}, which cannot work with {own_release().version}"
         super().__init__(f"{peer} is {self.why}")
 
@@ -48,7 +60,7 @@ def own_release() -> Release:
     """Call it before forking, so that an upgrade on the disk does not rename the code that is running."""
     from importlib.metadata import version
 
-    return Release(version("lanterncast"), OLDEST_PROTOCOL, NEWEST_PROTOCOL)
+    return Release(version("lanterncast"), SPOKEN[0], SPOKEN[-1])
 
 
 def opens_a_greeting(first_bytes: bytes) -> bool:
@@ -63,7 +75,7 @@ def release_in(greeting: bytes) -> Release:
 
 
 def check_release(peer: str, theirs: Release) -> None:
-    """Raises `WrongRelease` unless this release and `theirs` speak some version in common."""
+    """Raises `WrongRelease` unless this release and `theirs` speak some format in common."""
     ours = own_release()
-    if max(ours.oldest_protocol, theirs.oldest_protocol) > min(ours.newest_protocol, theirs.newest_protocol):
+    if max(ours.oldest_format, theirs.oldest_format) > min(ours.newest_format, theirs.newest_format):
         raise WrongRelease(peer, theirs)

@@ -9,7 +9,8 @@ from typing import NamedTuple
 import numpy as np
 
 from lanterncast.model.mesh import Link, Mesh, Way, link_to
-from lanterncast.protocol.net.bulletins import LOSS_STEPS, Survey, backhaul_ways, ways_of
+from lanterncast.protocol.messages.formats import FIRST
+from lanterncast.protocol.net.bulletins import LOSS_STEPS, Stated, Survey, backhaul_ways, ways_of
 
 
 class Belief(NamedTuple):
@@ -18,6 +19,13 @@ class Belief(NamedTuple):
     """Other than the links of the dead."""
     unfed: frozenset[int] = frozenset()
     dark: frozenset[int] = frozenset()
+    is_cabled: bool = True
+    """Whether any gateway is heard."""
+    releases: tuple[Stated, ...] = ()
+    stated_frame: int = 0
+    """When those were surveyed, by the nodes' count of frames."""
+    format: int = FIRST
+    """The one in use."""
 
 
 class Believed:
@@ -43,13 +51,16 @@ class Believed:
 
     def hear(self, survey: Survey) -> None:
         verdicts = survey.verdicts
+        self.belief = self.belief._replace(
+            is_cabled=survey.is_cabled, releases=survey.releases, stated_frame=survey.frame
+        )
         steps = verdicts.losses + verdicts.backhaul_losses if verdicts else []
         if (verdicts and len(steps) != len(self._ways)) or max(survey.dark, default=0) >= self._relays:
             return  # An `apply` has reached only one of us so far.
         self.belief = self.belief._replace(dark=survey.dark)
         if verdicts:
             cut = frozenset(ends for ends in verdicts.cut if verdicts.dead.isdisjoint(ends))
-            self.belief = Belief(verdicts.dead, cut, verdicts.unfed, survey.dark)
+            self.belief = self.belief._replace(dead=verdicts.dead, cut=cut, unfed=verdicts.unfed)
             self._follow_losses(np.array(steps) / LOSS_STEPS)
 
     def _follow_losses(self, rates: np.ndarray) -> None:

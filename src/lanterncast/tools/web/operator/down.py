@@ -105,6 +105,11 @@ def _link_fault(sites: Sequence[Site], ends: Link, state: str) -> Fault:
     return Fault("backhaul link" if is_backhaul(ends) else "link", name, state)
 
 
+def is_unfed(monitor: Monitor) -> bool:
+    """Whether all that is known is that no gateway gets video. Only a head-end's own word blames a source."""
+    return monitor.source.state == "none" and not monitor.run.is_emulated
+
+
 def ailments_of(monitor: Monitor) -> dict[Fault, tuple[float, str]]:
     """What no event shows, each with how long it has lasted and what more is known of it."""
     run, source, found = monitor.run, monitor.source, {}
@@ -113,7 +118,10 @@ def ailments_of(monitor: Monitor) -> dict[Fault, tuple[float, str]]:
             seen = SOURCE_WORDS.get(source.state, "") if kind == "source" else ""
             found[Fault(kind, number, state)] = monitor.now_s - monitor.source_failed_s[kind, number], seen
         is_listed = source.lineup and len(source.lineup.names) > 1 and source.state != "none"
-        if source.state != "up" and not is_listed and not any(fault.kind == "source" for fault in found):
+        if is_unfed(monitor):
+            if run.belief.is_cabled and not any(each.kind == "head-end" for each in monitor.ailments):
+                found[Fault("head-end", "", "feeding no gateway")] = 0, ""
+        elif source.state != "up" and not is_listed and not any(fault.kind == "source" for fault in found):
             found[Fault("source", "", "down")] = source.for_s, SOURCE_WORDS[source.state]
     return found | {
         Fault(a.kind, a.name, a.state or _AILMENTS[a.kind]): (a.for_s, a.why) for a in monitor.ailments

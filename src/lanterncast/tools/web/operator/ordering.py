@@ -7,6 +7,10 @@ commit has the leader's receipt for it. So any number of pages may run, and any 
 import asyncio
 import secrets
 import time
+from collections.abc import Callable
+from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from lanterncast.model.errors import UserError
 from lanterncast.model.intent import intent_of
@@ -14,26 +18,40 @@ from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Plan
 from lanterncast.model.resolving import resolve
 from lanterncast.model.scenario import Event
-from lanterncast.model.standing_orders import NOT_STORED_YET, STORED_S, Request, StandingOrders
+from lanterncast.model.standing_orders import NOT_STORED_YET, STORED_S, Addresses, Request, StandingOrders
 from lanterncast.model.world import Action, World
+from lanterncast.nodes.controller.installation import install
 from lanterncast.protocol.messages.cable import Choice
+from lanterncast.protocol.messages.formats import SPOKEN
 from lanterncast.protocol.messages.signing import signed, signing_key
 from lanterncast.protocol.net.config import Cluster
 from lanterncast.protocol.net.processes import first_of
 from lanterncast.protocol.net.request_line import RequestLine
+from lanterncast.tools.web.operator.issuing import Issuing
 
-VERBS = ("drain", "undrain", "guarantee")
+VERBS = ("drain", "undrain", "guarantee", "apply")
+
+
+class _Wish(NamedTuple):
+    """The part of a `Request` that an order decides."""
+
+    orders: StandingOrders
+    may_darken: tuple[str, ...] | None = None
 
 
 class Ordering:
-    def __init__(self, cluster: Cluster, mesh: Mesh) -> None:
+    def __init__(self, cluster: Cluster, world: World) -> None:
+        """The world is its page's, and has yet to be changed."""
+        self._world, mesh = world, world.mesh
+        world.admit = lambda grown: install(mesh, spares_masts=cluster.spares_masts).admit(grown)
         self.to_controllers, self.to_head_ends = RequestLine(), RequestLine()
+        self.issuing: Issuing | None = None
         self._cluster, self._key = cluster, signing_key(cluster.plan_key, mesh)
         self._sender, self._number = secrets.randbits(62), 0
         self._stored: StandingOrders | None = None
         self._plan: Plan | None = None
         self._changed, self._in_turn = asyncio.Event(), asyncio.Lock()
-        self._waiting: set[asyncio.Task[Action]] = set()
+        self._waiting: set[asyncio.Task[str]] = set()
 
     async def run(self) -> None:
         """Until cancelled, which ends the orders that still wait."""
@@ -42,6 +60,7 @@ class Ordering:
             await first_of(
                 self.to_controllers.run(cluster, (place.cable for place in cluster.controllers)),
                 self.to_head_ends.run(cluster, cluster.head_ends),
+                *([self.issuing.run()] if self.issuing else []),
             )
         finally:
             for task in self._waiting:
@@ -51,39 +70,84 @@ class Ordering:
         """Call once the world shows these orders."""
         self._stored, self._plan = orders, plan
         self._changed.set()
+        if self.issuing:
+            self.issuing.hear_commit(orders, plan.epoch)
 
     def choose_source(self, source: int | None) -> None:
-        """It goes straight to the head-ends, so that a failing source can be left with no majority."""
-        self.to_head_ends.send(signed(Choice(source, time.time_ns()), self._key))
+        """It goes straight to the head-ends, so that a failing source can be left with no majority.
 
-    async def give(self, event: Event, world: World) -> Action:
-        """Returns once it is stored. It goes on waiting after an answer that says so."""
-        if event.do == "apply":
-            raise UserError("without the emulator, a change of the mesh takes `setup` and a restart")
+        It is stored as well, for a head-end that restarts.
+        """
+        at_ns = time.time_ns()
+        self.to_head_ends.send(signed(Choice(source, at_ns), self._key))
+
+        def wish(stored: StandingOrders) -> _Wish:
+            is_overtaken = stored.choice is not None and stored.choice[1] > at_ns
+            return _Wish(stored.intent if is_overtaken else replace(stored.intent, choice=(source, at_ns)))
+
+        self._begin(wish)
+
+    async def use_format(self, number: int) -> None:
+        """Returns once it is stored. The leader refuses it unless every node speaks that format."""
+        if number not in SPOKEN:
+            raise UserError(f"this page's release does not speak format {number}")
+        await self._answer(lambda stored: _Wish(replace(stored.intent, format=number)))
+
+    async def give(self, event: Event, addresses: str = "") -> Action:
+        """Returns once it is stored. `addresses` are the lines of an addresses file, for an `apply`."""
         if event.do not in VERBS:
             raise UserError(f"only the emulator can carry out `{event.do}`")
-        self._waiting.add(storing := asyncio.create_task(self._store(event, world)))
-        storing.add_done_callback(self._waiting.discard)
-        await asyncio.wait([storing], timeout=STORED_S)
-        if not storing.done():
-            raise UserError(NOT_STORED_YET)
-        if refusal := (action := storing.result()).refusal:
-            raise UserError(refusal[1])
-        return action
+        world, actions = self._world, list[Action]()
 
-    async def _store(self, event: Event, world: World) -> Action:
+        def wish(stored: StandingOrders) -> _Wish:
+            if refusal := (action := resolve(world, event, self._plan)).refusal:
+                raise UserError(refusal[1])
+            actions.append(action)
+            (after := world.copy()).apply(action)
+            wanted = intent_of(after, stored)
+            if action.mesh:
+                wanted = replace(wanted, addresses=self._addresses(action.mesh, stored, addresses))
+            else:  # While an `apply` is being proven, the world shows its old paths too.
+                wanted = replace(wanted, alteration=stored.intent.alteration)
+            return _Wish(wanted, event.may_strand if action.drains or action.mesh else None)
+
+        await self._answer(wish)
+        return actions[-1]
+
+    def _addresses(self, goal: Mesh, stored: StandingOrders, text: str) -> Addresses:
+        """An `apply` has no fallback here: old paths stand until the installer has started the new roofs."""
+        if not self.issuing:
+            raise UserError("this page has no network's folder to write site files in")
+        if not self._world.gateways - self._world.down_relays():
+            raise UserError("no gateway is running to put it on the air; that takes `setup` and a restart")
+        return self.issuing.folder.addresses_for(goal, stored.addresses, text)
+
+    async def _answer(self, wish: Callable[[StandingOrders], _Wish]) -> None:
+        """Raises UserError unless it is stored in time. It goes on waiting after an answer that says so."""
+        await asyncio.wait([storing := self._begin(wish)], timeout=STORED_S)
+        if refusal := storing.result() if storing.done() else NOT_STORED_YET:
+            raise UserError(refusal)
+
+    def _begin(self, wish: Callable[[StandingOrders], _Wish]) -> asyncio.Task[str]:
+        self._waiting.add(storing := asyncio.create_task(self._store(wish)))
+        storing.add_done_callback(self._waiting.discard)
+        return storing
+
+    async def _store(self, wish: Callable[[StandingOrders], _Wish]) -> str:
+        """Returns why it was refused, if it was."""
         async with self._in_turn:
             stored = await self._other_than(None)
-            while not (action := resolve(world, event, self._plan)).refusal:
-                (after := world.copy()).apply(action)
+            while stored.format in SPOKEN:
                 self._number += 1
-                wanted, may_darken = intent_of(after, stored), event.may_strand if action.drains else None
-                request = Request(self._sender, self._number, stored.serial, wanted, may_darken)
+                try:
+                    request = Request(self._sender, self._number, stored.serial, *wish(stored))
+                except UserError as error:
+                    return str(error)
                 self.to_controllers.send(signed(request, self._key))
                 stored = await self._other_than(stored.serial)
                 if receipt := stored.receipt_for(request):
-                    return Action("apply", refusal=(event, receipt.refusal)) if receipt.refusal else action
-            return action
+                    return receipt.refusal
+            return f"this page's release cannot read format {stored.format}, so it gives no orders"
 
     async def _other_than(self, serial: int | None) -> StandingOrders:
         while self._stored is None or self._stored.serial == serial:

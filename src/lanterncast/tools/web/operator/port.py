@@ -34,6 +34,7 @@ from lanterncast.tools.web.operator.guard import MAX_ACTION_BYTES
 from lanterncast.tools.web.operator.log import Log
 from lanterncast.tools.web.operator.mirror import Mirror
 from lanterncast.tools.web.operator.monitor import Monitor
+from lanterncast.tools.web.operator.ordering import Ordering
 from lanterncast.tools.web.operator.reasons import free_slots, interferers, verdict
 from lanterncast.tools.web.operator.run import RunView
 from lanterncast.tools.web.operator.sources import read_choice
@@ -60,13 +61,16 @@ async def operator_server(
     *,
     settings: Settings = _USUAL,
     takes_orders: bool = True,
+    ordering: Ordering | None = None,
+    on_sample: Callable[[Monitor, Log], None] = lambda monitor, log: None,
 ) -> AsyncIterator[Callable[[socket.socket], Awaitable[object]]]:
     """Serves `run` until the block ends. Yields what takes a connection, which must come from `Snapshots`.
 
     The air waits for the caller's event loop, so the page has a thread and a loop of its own.
-    In the end it tells the longest outage that it is sure of.
+    In the end it tells the longest outage that it is sure of. Only a page of real roofs has an `ordering`.
     """
     app, is_open = operator_app(Mirror(run), settings, takes_orders=takes_orders), True
+    app[_FRONT].ordering, app[_FRONT].on_sample = ordering, on_sample
     runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.5)
 
     async def take(connection: socket.socket) -> None:
@@ -104,6 +108,7 @@ def operator_app(run: Mirror, settings: Settings, *, takes_orders: bool) -> web.
             web.post("/actions", front.act),
             web.post("/restore", front.restore),
             web.post("/source", front.choose_source),
+            web.post("/format", front.use_format),
             web.get("/page/mesh", front.mesh_for_page),
             web.get("/page/plan", front.plan_for_page),
             web.get("/page/state", front.state_for_page),
@@ -112,9 +117,16 @@ def operator_app(run: Mirror, settings: Settings, *, takes_orders: bool) -> web.
     return app
 
 
+class _Format(msgspec.Struct, forbid_unknown_fields=True):
+    format: int
+
+
 class _Front:
     def __init__(self, run: Mirror, settings: Settings, *, takes_orders: bool) -> None:
         self._settings, self._takes_orders = settings, takes_orders
+        self.ordering: Ordering | None = None
+        self.on_sample: Callable[[Monitor, Log], None] = lambda monitor, log: None
+        self._runs_loop = asyncio.get_running_loop()
         self._fault_buttons = settings.fault_buttons and run.is_emulated
         self._run, self._mesh, self._edition = run, run.world.mesh, 0
         self._name = secrets.token_hex(8)  # A page left open since an earlier run on this port must reload.
@@ -151,6 +163,12 @@ class _Front:
         self._monitor.sample(waited_s)
         self._log.sample()
         self._monitor.follows = True
+        self.on_sample(self._monitor, self._log)
+
+    def _status(self, most_named: int | None = None) -> dict[str, Any]:
+        issuing = self.ordering and self.ordering.issuing
+        applying = issuing.status(self._monitor.belief.releases) if issuing else None
+        return status(self._monitor, self._log, most_named) | {"applying": applying}
 
     @contextlib.contextmanager
     def _following(self) -> Iterator[None]:
@@ -184,7 +202,7 @@ class _Front:
         return web.Response(body=self._assets[name], content_type=media_type, charset="utf-8")
 
     async def status(self, request: web.Request) -> web.Response:
-        return _json(status(self._monitor, self._log))
+        return _json(self._status())
 
     async def metrics(self, request: web.Request) -> web.Response:
         text = metrics.metrics_text(self._monitor)
@@ -204,7 +222,8 @@ class _Front:
             )
         if "alteration" in request.query:
             return _json(alteration(self._mesh, self._mesh))
-        mesh = founding(self._mesh) if "installed" in request.query else self._mesh
+        goal = self.ordering.issuing.goal if self.ordering and self.ordering.issuing else self._mesh
+        mesh = founding(goal) if "installed" in request.query else goal
         return web.Response(body=file_for_setup(mesh), content_type="application/json")
 
     async def cost_of_drain(self, request: web.Request) -> web.Response:
@@ -217,8 +236,14 @@ class _Front:
         try:
             fields = decode_json((await request.read()).decode(errors="replace"), dict[str, Any], "action")
             world = self._run.world
+            takes_addresses = self.ordering and fields.get("do") == "apply"
+            if not isinstance(addresses := fields.pop("addresses", "") if takes_addresses else "", str):
+                raise UserError("action: addresses must be the text of an addresses file")
             event = parse_action(fields, self._mesh, len(world.controllers), len(world.head_ends))
-            action = await self._run.perform(event)
+            if self.ordering:
+                action = await ask(self._runs_loop, self.ordering.give(event, addresses))
+            else:
+                action = await self._run.perform(event)
         except UserError as error:
             raise web.HTTPBadRequest(text=f"{error}\n") from error
         return _json(action.named(self._mesh))
@@ -243,6 +268,18 @@ class _Front:
         except UserError as error:
             raise web.HTTPBadRequest(text=f"{error}\n") from error
         return _json({"source": None if source is None else source + 1})
+
+    async def use_format(self, request: web.Request) -> web.Response:
+        try:
+            number = decode_json((await request.read()).decode(errors="replace"), _Format, "format").format
+            if not self.ordering:
+                raise UserError(
+                    "under the emulator all machines are upgraded together, so no format is chosen"
+                )
+            await ask(self._runs_loop, self.ordering.use_format(number))
+        except UserError as error:
+            raise web.HTTPBadRequest(text=f"{error}\n") from error
+        return _json({"format": number})
 
     async def mesh_for_page(self, request: web.Request) -> web.Response:
         mesh = self._mesh
@@ -303,7 +340,7 @@ class _Front:
             return _json({"another_mesh": True})
         monitor, world, plan = self._monitor, self._run.world, self._monitor.plan
         self._page_seen_s = time.monotonic()
-        state = status(monitor, self._log, MOST_NAMED) | {
+        state = self._status(MOST_NAMED) | {
             "ended": self._ended or self._run.ending,
             "store_waits": (awaited := self._run.store_waits) and sentence([str(awaited)]),
             "plan_epoch": plan.epoch if plan else 0,

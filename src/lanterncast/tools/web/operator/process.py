@@ -5,6 +5,7 @@ import socket
 import time
 from collections.abc import Awaitable, Callable
 from functools import partial
+from pathlib import Path
 
 from msgspec import structs
 
@@ -12,6 +13,7 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.nodes.controller.installation import install
 from lanterncast.nodes.controller.store.reader import committed
+from lanterncast.nodes.standalone.site_folder import SiteFolder
 from lanterncast.protocol.messages.cable import CONTROLLER, HEAD_END
 from lanterncast.protocol.net.bulletins import EVERY_S, Bulletin, subscribe
 from lanterncast.protocol.net.config import MESH_FILE, Cluster
@@ -20,14 +22,17 @@ from lanterncast.tools.web.front.certificate import Certificate
 from lanterncast.tools.web.front.entrance import Ways
 from lanterncast.tools.web.front.process import door_to, say_how_to_unlock
 from lanterncast.tools.web.operator.ailments import Node
+from lanterncast.tools.web.operator.issuing import Issuing
+from lanterncast.tools.web.operator.logbook_writer import LogbookWriter
 from lanterncast.tools.web.operator.port import operator_server
 from lanterncast.tools.web.operator.reported_view import SILENT_S, ReportedView
 from lanterncast.tools.web.operator.viewer_poll import ViewerPoll
 
 
 class Page:
-    def __init__(self, cluster: Cluster, mesh: Mesh, *, has_hub: bool = True) -> None:
-        self._has_hub = has_hub
+    def __init__(self, cluster: Cluster, mesh: Mesh, network: Path | None = None) -> None:
+        """`network` is the folder of one that has no emulator."""
+        self._network, self._has_hub = network, network is None
         self._cluster, self._mesh, self._rescue = (
             cluster,
             mesh,
@@ -72,7 +77,9 @@ class Page:
             ReportedView(self._cluster, self._mesh, self._rescue, has_hub=self._has_hub),
         )
         bulletins = asyncio.Queue[tuple[Node, Bulletin]]()
-        surveyed = asyncio.Event()
+        surveyed, ordering = asyncio.Event(), reported_view.ordering
+        if ordering and self._network:
+            ordering.issuing = Issuing(SiteFolder(self._network, self._mesh), self._mesh)
 
         def hear(node: Node, bulletin: Bulletin) -> None:
             bulletins.put_nowait((node, bulletin))
@@ -101,8 +108,13 @@ class Page:
             await surveyed.wait()
             await asyncio.sleep(SILENT_S / 2)  # Or all who have yet to answer would be shown as down.
             reported_view.look(time.monotonic(), self._viewer_poll.fresh())
+            on_sample = LogbookWriter(self._network).sample if self._network else lambda monitor, log: None
             async with operator_server(
-                reported_view, settings=cluster.settings, takes_orders=bool(reported_view.ordering)
+                reported_view,
+                settings=cluster.settings,
+                takes_orders=bool(ordering),
+                ordering=ordering,
+                on_sample=on_sample,
             ) as self._take:
                 try:
                     while True:
@@ -117,5 +129,6 @@ class Page:
         }
         places |= {Node(CONTROLLER, number): place.cable for number, place in enumerate(cluster.controllers)}
         lines = (subscribe(address, cluster.secret, partial(hear, node)) for node, address in places.items())
-        ordering = [reported_view.ordering.run()] if reported_view.ordering else []
-        await first_of(read_bulletins(), read_commits(), show(), *lines, *ordering)
+        await first_of(
+            read_bulletins(), read_commits(), show(), *lines, *([ordering.run()] if ordering else [])
+        )

@@ -29,6 +29,7 @@ from lanterncast.tools.web.front.entrance import Ways
 from lanterncast.tools.web.operator.ailments import Ailments, Node
 from lanterncast.tools.web.operator.believed import Belief, Believed
 from lanterncast.tools.web.operator.ordering import Ordering
+from lanterncast.tools.web.operator.releases import refusals
 from lanterncast.tools.web.operator.run import Ailment, running_rescue
 from lanterncast.tools.web.operator.standing import Standing
 
@@ -42,14 +43,14 @@ class ReportedView:
     longest_still_s = 0.0
     misconfigured: Set[int] = frozenset()
     unserved: Set[int] = frozenset()
-    out_of_reach: Mapping[str, str] = {}
     unasked: Mapping[Cause, int] = {}
     restarts: Sequence[float] = ()
 
     def __init__(self, cluster: Cluster, mesh: Mesh, rescue: Plan | None, *, has_hub: bool = True) -> None:
-        self.ordering = None if has_hub else Ordering(cluster, mesh)
-        """Under the emulator orders go by the air's page, since they must be on its record."""
         self.world = World(mesh, len(cluster.controllers), head_ends=len(cluster.head_ends))
+        self.ordering = None if has_hub else Ordering(cluster, self.world)
+        """Under the emulator orders go by the air's page, since they must be on its record."""
+        self.out_of_reach: Mapping[str, str] = {}
         self.delay_s, self.ending = cluster.settings.delay_s, False
         self.frame = self.running_epoch = 0
         self.first_frame: int | None = None
@@ -131,11 +132,13 @@ class ReportedView:
     async def perform(self, event: Event) -> Action:
         if not self.ordering:
             raise UserError(f"this page only looks, so it cannot carry out `{event.do}`")
-        return await self.ordering.give(event, self.world)
+        return await self.ordering.give(event)
 
     def hear(self, node: Node, bulletin: Bulletin, now_s: float) -> None:
         self._heard_s[node] = now_s
         self._standing.forget(node)
+        if node.kind == HEAD_END:  # One that has restarted has yet to say anything of its sources.
+            self._sources.pop(node.number, None)
         for note in bulletin.notes:
             if isinstance(note, Cabled | HeadEndWaits | Lined | Recording | MemberState):
                 self._ailments.hear(node, note)
@@ -154,9 +157,12 @@ class ReportedView:
             self.reasons.append((commit.plan.epoch, commit.reason))
             world, drained = self.world, commit.orders.drained_in(self._mesh)
             world.least_mbps = commit.orders.least_mbps_in(self._mesh)
-            if drained != world.drained:
+            ordered = {relay for relay in drained if mesh.relays[relay].id in commit.orders.drained}
+            if drained != world.drained or ordered != world.drained_by_order:
                 world.apply(Action("undrain", drains=tuple(world.drained)))
-                world.apply(Action("drain", drains=tuple(drained)))
+                world.apply(Action("drain", drains=tuple(drained), is_works=True))
+                world.apply(Action("drain", drains=tuple(ordered)))
+            self._believed.belief = self._believed.belief._replace(format=commit.orders.format)
             world.guaranteed = {name for name, mbps in commit.orders.least_mbps if mbps}
             if self.ordering:
                 self.ordering.hear_commit(commit.orders, commit.plan)
@@ -164,7 +170,9 @@ class ReportedView:
     def _take_mesh(self, mesh: Mesh) -> None:
         if mesh.revisions != self._mesh.revisions:
             self._rescue = install(mesh, spares_masts=self._cluster.spares_masts).rescue
-        self._mesh, self.watching, self.addresses = mesh, {}, Ways.planned(self._cluster, mesh).addresses
+        self._mesh, self.watching = mesh, {}
+        if self._has_hub:  # A real roof that is added serves on all its addresses, and names none.
+            self.addresses = Ways.planned(self._cluster, mesh).addresses
         self.world.apply(Action("apply", mesh=mesh))
         self.world.unstarted.clear()  # No node can tell a roof that has yet to start from a dead one.
         self.commits, self._imagined = (
@@ -193,6 +201,9 @@ class ReportedView:
         if self._survey:
             if self._survey.is_fed and not world.working_head_ends():  # Only this page has lost it.
                 world.head_ends[self._standing.last_active] = State.LIVE
+            self.out_of_reach = refusals(self.belief, self._mesh)
+            if self.ordering and self.ordering.issuing:
+                self.ordering.issuing.running_epoch = self.running_epoch
             self._imagine()
             self._serve(self._survey, words)
             self._count_viewers(self._survey, words)

@@ -4,9 +4,10 @@ from typing import Any, Literal
 
 from msgspec import Struct
 
+from lanterncast.model.alteration import named
 from lanterncast.model.left_out import leaves_out
 from lanterncast.model.world import State, Why
-from lanterncast.tools.web.operator import lossy_links, orders
+from lanterncast.tools.web.operator import lossy_links, orders, releases
 from lanterncast.tools.web.operator.darkness import STARTING
 from lanterncast.tools.web.operator.down import (
     MISCONFIGURED,
@@ -14,6 +15,7 @@ from lanterncast.tools.web.operator.down import (
     ailments_of,
     grouped,
     in_words,
+    is_unfed,
     sentence,
 )
 from lanterncast.tools.web.operator.log import Log
@@ -54,6 +56,7 @@ def health(monitor: Monitor, log: Log) -> Health:
         (dark and world.unfed_gateways(), "A gateway gets no video"),
         (not world.reachable(), "No gateway is live"),
         (dark and any(a.unfed_gateway is not None for a in monitor.ailments), "A gateway gets no video"),
+        (is_unfed(monitor), "No head-end feeds a gateway"),
         (source.state != "up", f"No source: {SOURCE_WORDS.get(source.state)}"),
         (dark, f"{dark:,} of {len(monitor.homes):,} dark"),
         (any(a.state == "full" for a in monitor.ailments), "A server for viewers is full"),
@@ -64,6 +67,10 @@ def health(monitor: Monitor, log: Log) -> Health:
     degraded = (
         (any(promise.state == "broken" for promise in monitor.promises()), "A promise was broken"),
         ((run.real_time_factor or 1) < SLOW, f"{run.real_time_factor or 1:.2f} of real time"),
+        (
+            refused := releases.refusals(monitor.belief, monitor.mesh),
+            f"Refused for its release: {named(refused)}",
+        ),
         (monitor.rescue, "A rescue is running"),
         (any(a.kind == "record" for a in monitor.ailments), "The record is not being saved"),
         (any(a.kind == "recording" for a in monitor.ailments), "The show is not being recorded"),
@@ -115,7 +122,7 @@ def _believed(monitor: Monitor, most_named: int | None) -> dict[str, Any]:
 def status(monitor: Monitor, log: Log, most_named: int | None = None) -> dict[str, Any]:
     run, mesh, darkness, ladder = monitor.run, monitor.mesh, monitor.darkness, monitor.ladder
 
-    def named(point: int | None) -> str | None:
+    def id_of(point: int | None) -> str | None:
         return None if point is None else mesh.access_points[point].id
 
     faults = ailments_of(monitor) | {
@@ -178,11 +185,11 @@ def status(monitor: Monitor, log: Log, most_named: int | None = None) -> dict[st
         "rescue": monitor.rescue is not None,
         "fallback_relays": monitor.rescued_relays,
         "lowest_mbps": monitor.lowest_mbps,
-        "lowest_access_point": named(monitor.lowest_access_point),
+        "lowest_access_point": id_of(monitor.lowest_access_point),
         "lowest_count": monitor.lowest_count,
         "lowest_note": leaves_out(monitor.unreachable_count, len(monitor.homes)),
         "worst_served_mbps": monitor.worst_served_mbps,
-        "worst_served_access_point": named(monitor.worst_access_point),
+        "worst_served_access_point": id_of(monitor.worst_access_point),
         "worst_served_leaves_out": monitor.uncounted,
         "worst_served_note": leaves_out(monitor.uncounted, len(monitor.homes)),
         "longest_outage_s": round(monitor.longest_outage_s, 2),
@@ -190,4 +197,4 @@ def status(monitor: Monitor, log: Log, most_named: int | None = None) -> dict[st
         "frozen_share_p99": monitor.shares.frozen_p99,
         "promises": monitor.promises(),
         "failures": log.costs(),
-    }
+    } | releases.described(monitor.belief, mesh, run.frame, most_named)

@@ -30,26 +30,31 @@ function advice({ kind, place, relays }, mesh) {
     return [relays.length || byId("new-gateway").checked, `It has ${counted(relays.length, "link")}. Tap a roof to link or unlink it, or an empty place to move.`];
   }
   if (relays.length < 2) return [false, `Tap ${relays.length ? "the roof at its other end" : "its two roofs"} on the map.`];
-  if (mesh.standingLinks.some((link) => link.every((end) => relays.includes(end)))) return [false, "Those two are linked already."];
+  if ((isOverIp(mesh) ? mesh.backhaul : mesh.standingLinks).some((link) => link.every((end) => relays.includes(end)))) return [false, "Those two are linked already."];
   const [a, b] = relays.map((relay) => mesh.relays[relay]);
   return [true, `It is ${Math.round(Math.hypot(a.x - b.x, a.y - b.y))} m long.`];
 }
 
-/** The mesh `file` with the draft in it. */
-function withDraft(file, { kind, place, relays }, mesh) {
+/** In a mesh that has only backhaul, so has whatever is added. */
+const isOverIp = (mesh) => !mesh.links.length && mesh.backhaul.length > 0;
+
+/** The `apply` of the mesh `file` with the draft in it. */
+function withDraft(file, { kind, place, relays }, mesh, emulated) {
   const [id, roofs] = [byId("new-name").value.trim(), relays.map((relay) => mesh.relays[relay].id)];
-  if (kind === "link") file.links.push(roofs);
+  const join = (ends) => isOverIp(mesh) ? file.backhaul.push({ ends, mbps: byId("new-mbps").valueAsNumber }) : file.links.push(ends);
+  if (kind === "link") join(roofs);
   if (kind === "roof") {
     file.relays.push({ id, x: Math.round(place.x), y: Math.round(place.y), gateway: byId("new-gateway").checked });
-    file.links.push(...roofs.map((roof) => [roof, id]));
+    for (const roof of roofs) join([roof, id]);
   }
   if (kind === "access point" || (kind === "roof" && byId("new-served").checked)) {
     file.access_points.push({ id, relay: kind === "roof" ? id : roofs[0], asks: byId("new-asks").valueAsNumber });
   }
-  return file;
+  const address = kind === "roof" && isOverIp(mesh) && !emulated && byId("new-address").value.trim();
+  return { do: "apply", mesh: file, ...(address && { addresses: `${id} ${address}` }) };
 }
 
-export function showAdding({ mesh, draft, mayAct, selection }, commands) {
+export function showAdding({ mesh, state, draft, mayAct, selection }, commands) {
   for (const button of byId("add").querySelectorAll("button")) {
     const isOpen = draft?.kind === button.value;
     Object.assign(button, { disabled: !mayAct, ariaPressed: isOpen });
@@ -71,11 +76,13 @@ export function showAdding({ mesh, draft, mayAct, selection }, commands) {
   }, `${mesh.relays[relay].id} ×`));
   byId("new-named").hidden = byId("new-named").disabled = draft.kind === "link";
   byId("new-roof").hidden = draft.kind !== "roof";
+  byId("new-backhaul").hidden = byId("new-backhaul").disabled = draft.kind === "access point" || !isOverIp(mesh);
+  byId("new-addressed").hidden = draft.kind !== "roof" || state.emulated;
   byId("new-asks").max = byId("new-asks").defaultValue = mesh.layers.length;
   byId("add-it").disabled = !(mayAct && isWhole);
   byId("add-nothing").onclick = () => commands.sketch(null);
   byId("add-form").onsubmit = (event) => {
     event.preventDefault();
-    commands.change((file) => withDraft(file, draft, mesh));
+    commands.change((file) => withDraft(file, draft, mesh, state.emulated));
   };
 }

@@ -28,6 +28,23 @@ export function showOrders({ state, mayAct }, commands) {
       make("button", { className: "link", disabled: !allowed, onclick: () => commands.act(event) }, label)));
   const { stranded_by_drains: stranded, left_out: leftOut } = state;
   write("stranded", [stranded.length && strandedWords(stranded), leftOut.length && leftOutWords(leftOut)].filter(Boolean).join(" "));
+  showReleases(state);
+}
+
+/** What the nodes run, and which roofs still lack the site files that an `apply` has written. */
+function showReleases({ releases, format, applying }) {
+  byId("releases").hidden = !releases.length;
+  list("releases-list", releases.map((each) => [each, format]), ([{ release, formats: [oldest, newest], refused, count, nodes }]) =>
+    make("p", { className: refused ? "bad" : "" }, make("b", {}, release),
+      ` on ${counted(count, "node")}, with ${oldest < newest ? `formats ${oldest} to ${newest}` : `format ${newest}`}.`,
+      ` Format ${format} is in use${refused ? ", so it is refused" : ""}`,
+      releases.length > 1 || refused ? `: ${nodes.join(", ")}${count > nodes.length ? " and more" : ""}.` : "."));
+  const due = Object.values(applying?.files_due ?? {});
+  write("files-due", [
+    applying?.trouble && `The last change is stored, but ${applying.trouble}.`,
+    due.length && `Copy these from the page’s sites folder, and start or restart their roofs: ${named(due)}.`,
+    applying?.proving && "What the last change removes stays in use until the new paths are seen to work.",
+  ].filter(Boolean).join(" "));
 }
 
 export function showDrain({ mesh, state, mayAct, selection: { relay } }, commands) {

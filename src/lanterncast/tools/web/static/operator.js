@@ -49,12 +49,12 @@ const commands = {
     if (opens) byId(matchMedia(ONE_COLUMN).matches ? "chart-of-city" : "adding").scrollIntoView({ block: "start" });
   },
 
-  /** Applies what `edit` makes of the mesh in force. The draft stays until that has worked. */
+  /** Gives the `apply` that `edit` makes from the mesh in force. The draft stays until that has worked. */
   async change(edit) {
     const file = await get("/mesh").catch(() => toast("The cluster did not answer."));
     if (!file || acting) return;
     isChanging = true;
-    const refusal = await commands.act({ do: "apply", mesh: edit(file) });
+    const refusal = await commands.act(edit(file));
     isChanging &&= refusal === "";
     scene.draft = refusal === "" ? null : scene.draft && { ...scene.draft, refusal };
     render();

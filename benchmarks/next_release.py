@@ -1,0 +1,21 @@
+"""`lanterncast` as a later release would be: it calls itself 0.99.0, and speaks format 2 as well.
+
+Once format 2 is in use, its slot tables say so, and this release's relays cannot read them.
+"""
+
+import importlib.metadata
+import sys
+
+from lanterncast.protocol.messages import formats
+
+VERSION = "0.99.0"
+
+if __name__ == "__main__":
+    formats.SPOKEN, installed = (
+        range(formats.SPOKEN.start, formats.SPOKEN.stop + 1),
+        importlib.metadata.version,
+    )
+    importlib.metadata.version = lambda name: VERSION if name == "lanterncast" else installed(name)
+    from lanterncast.cli.main import main
+
+    sys.exit(main())

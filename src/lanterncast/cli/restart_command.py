@@ -1,0 +1,179 @@
+"""`lanterncast restart`: takes real roofs through drain, restart and undrain, one at a time.
+
+Invariant: no roof is touched until the one before it is back, with every link that worked before. A roof
+that is some access point's only way is not drained, since that would only lengthen their wait.
+"""
+
+import argparse
+import json
+import math
+import subprocess
+import sys
+import time
+from typing import Any
+from urllib.parse import urlencode
+
+from lanterncast.cli.arguments import between
+from lanterncast.cli.remote import Remote, add_remote_arguments
+from lanterncast.model.alteration import named
+from lanterncast.model.errors import UserError
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.mesh_file import parse_mesh
+from lanterncast.model.standing_orders import NO_ROOM, NOT_STORED_YET
+from lanterncast.nodes.standalone.setup import site_name
+from lanterncast.protocol.net.bulletins import RELAY
+
+Status = dict[str, Any]
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "program",
+        nargs="+",
+        metavar="WORD",
+        help="after --, the command that restarts a roof. In it {roof} is the roof's id, and {file} the name "
+        "of its site file. No shell reads it.",
+    )
+    which = parser.add_mutually_exclusive_group()
+    which.add_argument("--roofs", nargs="+", metavar="ROOF", help="only these (default: all)")
+    which.add_argument("--due", action="store_true", help="only those that lack their newest site files")
+    which.add_argument("--unless-release", metavar="VERSION", help="only those that do not run this yet")
+    parser.add_argument(
+        "--patience",
+        type=between(float, 1, 86_400),
+        default=120,
+        metavar="S",
+        help="for the command to end, and again for the roof to come back (default %(default)s)",
+    )
+    parser.add_argument("--dry-run", action="store_true", help="show the order, and whom each would strand")
+    add_remote_arguments(parser)
+
+
+def run(args: argparse.Namespace) -> int:
+    cluster = Remote(args)
+    if (status := cluster.get("/status"))["emulated"] or not status.get("applying"):
+        raise UserError("this restarts real roofs; under the emulator, restart a machine's command")
+    mesh = parse_mesh(json.dumps(cluster.get("/mesh")))
+    stranded = {roof: _stranded_by(cluster, roof) for roof in _chosen(args, mesh, status)}
+    hops = {mesh.relays[relay].id: count for relay, count in mesh.hops().items()}
+    order = sorted(
+        stranded, key=lambda r: (1, hops.get(r, math.inf)) if _is_away(status, r) else (0, len(stranded[r]))
+    )
+    done: list[str] = []
+    stopped, why = None, ""
+    for number, roof in enumerate(order, 1):
+        step = _Step(cluster, roof, f"[{number}/{len(order)}] {roof}", args)
+        if args.dry_run:
+            step.say(_only_way(stranded[roof]) if stranded[roof] else "strands nobody")
+            continue
+        try:
+            step.take()
+        except UserError as error:
+            stopped, why = roof, str(error)
+            step.say(f"{why}; stopping here" + f", and `undrain {roof}` ends its drain" * step.has_drained)
+            break
+        done.append(roof)
+    if args.json:
+        print(json.dumps({"order": order, "restarted": done, "stopped_at": stopped, "why": why or None}))
+    else:
+        print(f"restarted {len(done):,} of {len(order):,} roofs")
+    return int(stopped is not None)
+
+
+def _chosen(args: argparse.Namespace, mesh: Mesh, status: Status) -> list[str]:
+    if args.due:
+        return list(status["applying"]["files_due"])
+    roofs = args.roofs or [site.id for relay, site in enumerate(mesh.relays) if relay not in mesh.retired]
+    has_it = (each["nodes"] for each in status["releases"] if each["release"] == args.unless_release)
+    upgraded = {node for nodes in has_it for node in nodes}
+    return [roof for roof in roofs if f"{RELAY} {roof}" not in upgraded]
+
+
+def _stranded_by(cluster: Remote, roof: str) -> list[str]:
+    return list(cluster.get("/drain?" + urlencode({"relay": roof}))["stranded"])
+
+
+def _only_way(stranded: list[str]) -> str:
+    return f"is the only way to {named(stranded)}, so it is not drained"
+
+
+def _release_of(status: Status, roof: str) -> dict[str, Any] | None:
+    return next((each for each in status["releases"] if f"{RELAY} {roof}" in each["nodes"]), None)
+
+
+def _is_away(status: Status, roof: str) -> bool:
+    """Such roofs go last, from the gateways outwards: a new one is heard only once its far ends know it."""
+    return roof in status["believed"]["dead"] or not _release_of(status, roof)
+
+
+def _troubles(status: Status, roof: str) -> set[str]:
+    believed = status["believed"]
+    cut = {f"its link {a} to {b} is down" for a, b in believed["cut"] if roof in (a, b)}
+    return cut.union(["it has no video"] * (roof in believed["dark"]))
+
+
+class _Step:
+    def __init__(self, cluster: Remote, roof: str, label: str, args: argparse.Namespace) -> None:
+        self.has_drained = False
+        self._cluster, self._roof, self._label = cluster, roof, label
+        self._patience_s, self._out = args.patience, sys.stderr if args.json else sys.stdout
+        file = f"{site_name(roof)}.json"
+        self._program = [
+            roof.join(p.replace("{file}", file) for p in w.split("{roof}")) for w in args.program
+        ]
+
+    def say(self, words: str) -> None:
+        print(f"{self._label}: {words}", file=self._out, flush=True)
+
+    def take(self) -> None:
+        """Raises UserError with the reason to stop."""
+        cluster, roof, began_s = self._cluster, self._roof, time.monotonic()
+        if not (was_away := _is_away(before := cluster.get("/status"), roof)):
+            self._drain(before)
+        frame = cluster.get("/status")["frame"]
+        self._restart()
+
+        def missing(status: Status) -> set[str]:
+            if status["joined"].get(roof, -1) < frame or roof in status["believed"]["dead"]:
+                return {"it has not been heard since"}
+            return set() if was_away else _troubles(status, roof) - _troubles(before, roof)
+
+        status = cluster.wait_until(lambda status: not missing(status), self._patience_s)
+        if (release := _release_of(status, roof)) and release["refused"]:
+            raise UserError(f"it runs {release['release']}, which cannot read format {status['format']}")
+        if not release or missing(status):
+            raise UserError(f"not back after {self._patience_s:g} s: {', '.join(sorted(missing(status)))}")
+        if self.has_drained:
+            cluster.act({"do": "undrain", "relays": [roof], "by_id": True})
+            self.has_drained = False
+        self.say(f"back on {release['release']} after {time.monotonic() - began_s:.1f} s")
+
+    def _drain(self, before: Status) -> None:
+        """One that the operator has drained stays so."""
+        cluster, roof = self._cluster, self._roof
+        if not any(each["relay"] == roof for each in before["drained"]):
+            if stranded := _stranded_by(cluster, roof):
+                self.say(_only_way(stranded))
+                return
+            try:
+                cluster.act({"do": "drain", "relays": [roof], "may_strand": []})
+            except UserError as error:
+                if NO_ROOM not in str(error):
+                    self.has_drained = NOT_STORED_YET in str(error)
+                    raise
+                self.say("is not drained, since the way round it does not fit in the frame")
+                return
+            self.has_drained = True
+
+        def is_idle(status: Status) -> bool:
+            return any(each["relay"] == roof and each["sends_nothing"] for each in status["drained"])
+
+        if not is_idle(status := cluster.wait_until(is_idle, self._patience_s)):
+            raise UserError(f"not drained after {self._patience_s:g} s ({status['health']['text']})")
+        self.say("drained")
+
+    def _restart(self) -> None:
+        try:
+            subprocess.run(self._program, stdout=sys.stderr, timeout=self._patience_s, check=True)
+        except (OSError, subprocess.SubprocessError) as error:
+            raise UserError(f"the command failed: {error}") from error

@@ -1,0 +1,133 @@
+"""The report of a night on real roofs, from the page's logbook. No record exists there to audit.
+
+Invariant: it counts only the time that a page saw, and counts it once however many pages did.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from datetime import datetime
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from lanterncast.model.errors import UserError
+from lanterncast.tools.web.logbook import News, Stretch
+from lanterncast.tools.web.report.page import counted, duration, page, section, table, tag, tiles
+
+LEAST_GAP_S, MOST_LISTED = 1, 50
+NOT_JUDGED = (
+    "Collisions: no node can count them.",
+    "The epochs and layers in each packet: only the committed plans were checked.",
+    "The base layer within 3 s: darkness is as the relays reported it, to about a second, and a path may "
+    "have been gone before any node knew.",
+    "What viewers saw: their number is a relay's estimate, unless the page reaches its viewer server.",
+)
+
+_decode = msgspec.json.Decoder(Stretch).decode
+
+
+class RoofsNight:
+    def __init__(self, files: Iterable[Path]) -> None:
+        self.damaged_lines = 0
+        stretches = sorted((each for file in files for each in self._read(file)), key=lambda s: s.start_s)
+        if not stretches:
+            raise UserError("the logbook is empty; `lanterncast page` writes it while a controller answers")
+        self.mesh, self.start_s, self.end_s = stretches[-1].mesh, stretches[0].start_s, stretches[0].start_s
+        self.gaps: list[tuple[float, float]] = []
+        self.peak_viewers, self.viewer_s = 0, 0.0
+        self.dark_s, self.spells_s = defaultdict[str, float](float), defaultdict[str, float](float)
+        self.broken: dict[str, str] = {}
+        self.releases: set[str] = set()
+        self.news: dict[str, News] = {}
+        for stretch in stretches:
+            self._add(stretch)
+
+    def _read(self, file: Path) -> Iterator[Stretch]:
+        with file.open("rb") as lines:
+            for line in filter(bytes.strip, lines):
+                try:
+                    yield _decode(line)
+                except (msgspec.DecodeError, UnicodeError):
+                    self.damaged_lines += 1
+
+    def _add(self, stretch: Stretch) -> None:
+        """Where two pages saw the same time, the one whose stretch began first counts."""
+        self.broken |= stretch.broken
+        if stretch.end_s <= stretch.start_s or stretch.start_s < self.end_s - LEAST_GAP_S / 10:
+            return
+        if stretch.start_s > self.end_s + LEAST_GAP_S:
+            self.gaps.append((self.end_s, stretch.start_s))
+        self.end_s, self.peak_viewers = stretch.end_s, max(self.peak_viewers, stretch.peak_viewers)
+        self.viewer_s += stretch.viewer_s
+        self.releases.update(stretch.releases)
+        self.news |= {each.key: each for each in stretch.news}
+        for name, dark_s in stretch.dark_s.items():
+            self.dark_s[name] += dark_s
+            self.spells_s[name] = max(self.spells_s[name], stretch.longest_spell_s.get(name, 0))
+
+    @property
+    def unseen_s(self) -> float:
+        return sum(end_s - start_s for start_s, end_s in self.gaps)
+
+    @property
+    def darkest(self) -> list[tuple[str, float, float]]:
+        """Each access point that was dark, with its total and its longest spell."""
+        found = ((name, total, min(total, self.spells_s[name])) for name, total in self.dark_s.items())
+        return sorted((each for each in found if each[1] > 0), key=lambda each: -each[1])
+
+    def figures(self) -> list[tuple[str, str]]:
+        dark = self.darkest
+        longest = max(dark, key=lambda each: each[2], default=None)
+        return [
+            ("When", f"{_clock(self.start_s)} to {_clock(self.end_s)}"),
+            ("Seen", duration(self.end_s - self.start_s - self.unseen_s)),
+            ("Most viewers at once", f"about {self.peak_viewers:,}"),
+            ("Viewer-hours", f"about {self.viewer_s / 3600:,.2f}"),
+            ("Access points ever dark", f"{len(dark):,}"),
+            ("Longest darkness", f"{duration(longest[2])} at {longest[0]}" if longest else "none seen"),
+            ("Releases", ", ".join(sorted(self.releases)) or "none stated"),
+        ]
+
+    def not_judged(self) -> list[str]:
+        gaps = f"{duration(self.unseen_s)} in {counted(len(self.gaps), 'gap')}"
+        unseen = [f"{gaps}: no page ran then, or it heard no controller."] * bool(self.gaps)
+        damaged = [f"{counted(self.damaged_lines, 'line')} of the logbook: damaged."] * bool(
+            self.damaged_lines
+        )
+        return [*unseen, *damaged, *NOT_JUDGED]
+
+    def summary(self) -> dict[str, Any]:
+        return {
+            "ok": not self.broken,
+            "broken": self.broken,
+            "not_judged": self.not_judged(),
+            "began_at": datetime.fromtimestamp(self.start_s).astimezone().isoformat(timespec="seconds"),
+            "seen_s": round(self.end_s - self.start_s - self.unseen_s, 1),
+            "unseen_s": round(self.unseen_s, 1),
+            "viewers_peak": self.peak_viewers,
+            "viewer_hours": round(self.viewer_s / 3600, 6),
+            "dark_s": {name: round(total, 2) for name, total, _ in self.darkest},
+            "releases": sorted(self.releases),
+        }
+
+    def page(self) -> str:
+        dark = [(name, duration(total), duration(spell)) for name, total, spell in self.darkest]
+        news = sorted(self.news.values(), key=lambda each: each.at_s)
+        gaps = [(_clock(start_s), duration(end_s - start_s)) for start_s, end_s in self.gaps]
+        listed = (
+            ("Promises that were broken", ("Promise", "How"), [*self.broken.items()]),
+            ("The darkest access points", ("Access point", "Dark in all", "Longest"), dark[:MOST_LISTED]),
+            ("When no page was looking", ("From", "For"), gaps[:MOST_LISTED]),
+            ("What happened", ("When", "What", "Cost"), [(_clock(n.at_s), n.text, n.cost) for n in news]),
+        )
+        sections = [
+            section("The night", "As the nodes told the operator's page.", tiles(self.figures())),
+            section("Not judged", "", tag("ul", *(tag("li", words) for words in self.not_judged()))),
+            *(section(title, "", table(headings, rows)) for title, headings, rows in listed if rows),
+        ]
+        return page(self.mesh, "a night on real roofs", sections)
+
+
+def _clock(at_s: float) -> str:
+    return f"{datetime.fromtimestamp(at_s):%F %T}"

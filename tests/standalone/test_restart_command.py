@@ -1,0 +1,107 @@
+"""`lanterncast restart`, against a page that is played by the test."""
+
+import json
+from types import SimpleNamespace
+
+import pytest
+
+from lanterncast.cli import remote, restart_command
+from lanterncast.cli.main import main
+from lanterncast.model.errors import UserError
+from lanterncast.model.mesh_file import mesh_json
+from lanterncast.model.standing_orders import NO_ROOM
+from lanterncast.model.stranding import Hindrances
+from lanterncast.model.world import World
+from tests.simulation.stories import sketch
+
+MESH = sketch("gacd", "gbc")
+
+
+class Page(remote.Remote):
+    def __init__(self):
+        self.done, self.drained, self.joined, self.cut = [], set(), {}, []
+        self.runs = {site.id: "0.5.0" for site in MESH.relays}
+        self.frame, self.no_room, self.on_restart = 100, set(), self.come_back
+
+    def come_back(self, roof):
+        self.joined[roof], self.runs[roof] = self.frame, "0.6.0"
+
+    def restart(self, program, **options):
+        self.done.append(" ".join(program))
+        self.on_restart(program[1])
+
+    def wait_until(self, holds, seconds=0):
+        return self.get("/status")
+
+    def get(self, path):
+        if path == "/mesh":
+            return json.loads(mesh_json(MESH))
+        if roof := path.partition("/drain?relay=")[2]:
+            return {"stranded": Hindrances.of(World(MESH)).stranded_by_drain(MESH, [MESH.relay_index[roof]])}
+        self.frame += 1
+        releases = [
+            {"release": v, "refused": v == "0.1.0", "nodes": [f"relay {r}"]} for r, v in self.runs.items()
+        ]
+        return {
+            "emulated": False,
+            "applying": {"files_due": {"b": "b.json"}},
+            "frame": self.frame,
+            "format": 2,
+            "releases": releases,
+            "joined": dict(self.joined),
+            "believed": {"dead": [], "dark": [], "cut": list(self.cut)},
+            "drained": [{"relay": roof, "sends_nothing": True} for roof in self.drained],
+        }
+
+    def act(self, event, path=""):
+        [roof] = event["relays"]
+        if roof in self.no_room:
+            raise UserError(f"{NO_ROOM} 1 of the access points dark")
+        (self.drained.add if event["do"] == "drain" else self.drained.remove)(roof)
+        self.done.append(f"{event['do']} {roof}")
+
+
+@pytest.fixture
+def page(monkeypatch):
+    page = Page()
+    monkeypatch.setattr(restart_command, "Remote", lambda args: page)
+    fake = SimpleNamespace(run=page.restart, SubprocessError=ChildProcessError)
+    monkeypatch.setattr(restart_command, "subprocess", fake)
+    return page
+
+
+def restart(*options):
+    return main(["restart", *options, "--", "reboot", "{roof}"])
+
+
+def test_roofs_with_a_way_round_are_drained_and_go_first_and_the_operators_drain_stands(page):
+    page.drained, page.no_room = {"d"}, {"b"}
+    assert restart() == 0 and page.drained == {"d"}
+    assert page.done == ["drain a", "reboot a", "undrain a", "reboot d", "reboot b", "reboot c", "reboot g"]
+
+
+@pytest.mark.parametrize(
+    ("fate", "words"),
+    [
+        (lambda page, roof: None, "has not been heard since"),
+        (lambda page, roof: (page.come_back(roof), page.cut.append(["a", "c"])), "link a to c is down"),
+        (lambda page, roof: (page.come_back(roof), page.runs.update(a="0.1.0")), "cannot read format 2"),
+        (lambda page, roof: open(""), "the command failed"),  # noqa: SIM115
+    ],
+)
+def test_it_stops_at_the_first_that_does_not_come_back_and_leaves_that_drained(page, capsys, fate, words):
+    page.joined, page.on_restart = {"a": 50}, lambda roof: fate(page, roof)
+    assert restart() == 1 and page.done == ["drain a", "reboot a"]
+    assert words in (said := capsys.readouterr().out) and "`undrain a` ends its drain" in said
+
+
+def test_roofs_that_are_not_heard_go_last_and_from_the_gateway_outwards(page):
+    del page.runs["d"], page.runs["c"]
+    assert restart("--roofs", "d", "c", "g") == 0 and page.done == ["reboot g", "reboot c", "reboot d"]
+
+
+def test_it_can_go_on_where_it_stopped_or_take_only_the_roofs_with_new_files(page):
+    page.runs |= dict.fromkeys("gabc", "0.6.0")
+    assert restart("--unless-release=0.6.0", "--dry-run") == 0 and not page.done
+    assert restart("--unless-release=0.6.0") == restart("--due") == 0
+    assert [each for each in page.done if "reboot" in each] == ["reboot d", "reboot b"]

@@ -70,6 +70,17 @@ def cpu_s(processes: list[psutil.Process]) -> float:
     return sum(sum(process.cpu_times()[:2]) for process in processes)
 
 
+def alone_mb(processes: list[psutil.Process]) -> float:
+    """What they would take on a machine of their own, where nobody else shares their libraries."""
+    private, by_file = 0, Counter[str]()
+    for process in processes:
+        rollup = Path(f"/proc/{process.pid}/smaps_rollup").read_text().split()
+        private += sum(1024 * int(rollup[rollup.index(name) + 1]) for name in ("Pss_Anon:", "Pss_Shmem:"))
+        files = (each for each in process.memory_maps() if each.path.startswith("/"))
+        by_file |= {each.path: each.rss - each.anonymous for each in files}
+    return (private + by_file.total()) / 1e6
+
+
 class Show(Course):
     async def tell_story(self) -> None:
         mesh, tally = self.mesh, Tally()
@@ -138,10 +149,12 @@ class Show(Course):
                 fed = sum(layers == len(DEFAULT_LAYERS) for _, layers in row.backhaul)
                 costs[fed].append(((cpu_s(radios[relay]) - spent_s[relay]) / took_s, relay))
         for fed, each in sorted(costs.items()):
-            memory = [process.memory_full_info() for process in families[each[0][1]]]
-            words = "%d relays send every layer to %d: %.3f cores less its viewers, and %.0f MB PSS"
+            words = (
+                "%d relays send every layer to %d: %.3f cores less its viewers, at most %.3f; %.0f MB in all"
+            )
+            cores = [c for c, _ in each]
             log.info(
-                words, len(each), fed, statistics.median(c for c, _ in each), sum(m.pss for m in memory) / 1e6
+                words, len(each), fed, statistics.median(cores), max(cores), alone_mb(families[each[0][1]])
             )
 
 
@@ -173,9 +186,9 @@ def through_srt(relays: int) -> None:
             with suppress(BlockingIOError):
                 while True:
                     came.add(int.from_bytes(ends.recv(SRT_BYTES)[:4]))
-    cores, pss = (spent_s[1] - spent_s[0]) / CALM_S / (relays - 2), hops[1].memory_full_info().pss / 1e6
+    cores, size_mb = (spent_s[1] - spent_s[0]) / CALM_S / (relays - 2), alone_mb(hops[1:2])
     print(f"{len(came.intersection(range(first, last)))} of {last - first} datagrams came;", end=" ")
-    print(f"a relay that sends to 1 took {cores:.3f} cores and {pss:.0f} MB PSS")
+    print(f"a relay that sends to 1 took {cores:.3f} cores and {size_mb:.0f} MB")
 
 
 def main() -> None:

@@ -9,8 +9,10 @@ from lanterncast.nodes.controller.store.binary import find_etcd
 from tests.cluster.rig import write_ladder, write_scenario
 
 if __name__ == "__main__":
+    radio = subprocess.Popen([sys.executable, "-m", "lanterncast", "prepare", "--relay"])
     with tempfile.TemporaryDirectory() as scratch:
         mesh, scenario = write_ladder(Path(scratch)), write_scenario(Path(scratch), 3)
         command = "-m", "lanterncast", "simulate", mesh, "--scenario", scenario, "--out", f"{scratch}/record"
         subprocess.run([sys.executable, *command], stdout=subprocess.DEVNULL, check=True)
     find_etcd()
+    sys.exit(radio.wait())

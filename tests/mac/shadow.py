@@ -10,11 +10,11 @@ import pytest
 from lanterncast.emulator.air.air import Air
 from lanterncast.nodes.controller.installation import install
 from lanterncast.nodes.relay.config import RelayConfig
-from lanterncast.protocol.mac.codec import decode
 from lanterncast.protocol.mac.layout import SEQ_BITS, TAG_BYTES
 from lanterncast.protocol.mac.one_radio import OneRadio
 from lanterncast.protocol.mac.radio import BACKLOG, ENVELOPE, FLOW, HEARD, INBOX, READING, RUN
 from tests.air.rig import covers
+from tests.mac.reference_codec import decode
 
 KEY = bytes(range(32))
 WRAP = 1 << SEQ_BITS

@@ -1,16 +1,20 @@
 from contextlib import suppress
+from functools import cache
 
+import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from lanterncast.model.mesh import HEADER_BYTES, MAX_LAYERS, MAX_RELAYS, Radio
-from lanterncast.protocol.mac import layout
+from lanterncast.model.mesh import DEFAULT_LAYERS, HEADER_BYTES, MAX_LAYERS, MAX_RELAYS, Radio
+from lanterncast.protocol.mac import alone, layout
 from lanterncast.protocol.mac import radio as mac
-from lanterncast.protocol.mac.codec import BadPacketError, Note, Packet, Stamped, Video, decode, encode
+from lanterncast.protocol.mac.state import radios_for
 from lanterncast.protocol.messages.cable import Stamp
 from lanterncast.protocol.messages.stamps import pack_stamp
+from lanterncast.system.linked import Linked
 from lanterncast.video.stream.packets import PREFIX_BYTES
+from tests.mac.reference_codec import BadPacketError, Note, Packet, Stamped, Video, decode, encode
 
 WIDEST = Radio(slots=4096, slot_bytes=9000)
 BARE = Packet(
@@ -57,8 +61,35 @@ def packets(draw, relays=MAX_RELAYS, slots=WIDEST.slots, layers=MAX_LAYERS):
     )
 
 
+@cache
+def compiled(radio, layers):
+    ladder = [DEFAULT_LAYERS[0]] * layers
+    kit = alone.new_kit(radios_for(radio, ladder, 0, np.array([0]), [1], 1), radio, ())
+    return kit, Linked(alone, kit)
+
+
 def read(data, radio=WIDEST, layers=MAX_LAYERS, near=(BARE.frame, BARE.epoch)):
-    return decode(data, radio, layers, *near)
+    """By the reference, once the real codec has been seen to make the same of these bytes."""
+    kit, code = compiled(radio, layers)
+    kit.radios.each["heard_frame"], kit.radios.each["heard_epoch"] = near
+    is_sound = code.read(data, 0) >= 0
+    try:
+        packet = decode(data, radio, layers, *near)
+    except BadPacketError:
+        assert not is_sound
+        raise
+    got, order, found = kit.packets[0], kit.packets[0]["order"], kit.payloads[0]
+    video = tuple(divmod(name, 1 << layout.SEQ_BITS) for name in found["names"][: found["count"]])
+    assert is_sound and len(packet.notes) == got["note_count"]
+    assert packet._replace(notes=()) == (
+        *(got["relay"], got["boot"], got["count"], got["frame"], got["slot"], order["epoch"], order["lease"]),
+        *(order["flags"] == mac.PROMISE, order["bound"], got["clock_ns"]),
+        (got["stamp"], got["stamp_rest"], order["rate"], order["rate_bound"]) if got["stamped"] else None,
+        (),
+        (got["next_serial"], got["next_position"]) if got["next_serial"] >= 0 else None,
+        (video, found["lengths"], data[found["at"] :]) if video else None,
+    )
+    return packet
 
 
 @settings(max_examples=300)

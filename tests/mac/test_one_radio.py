@@ -11,7 +11,6 @@ from hypothesis import strategies as st
 
 from lanterncast.model.mesh import DEFAULT_LAYERS
 from lanterncast.protocol.mac.authentication import tagged_words
-from lanterncast.protocol.mac.codec import Stamped, Video, encode
 from lanterncast.protocol.mac.keyring import mac_of
 from lanterncast.protocol.mac.layout import EPOCH_BITS, FRAME_BITS, SEQ_BITS
 from lanterncast.protocol.mac.one_radio import ADDED_LINKS, OneRadio
@@ -19,6 +18,7 @@ from lanterncast.protocol.mac.radio import INBOX
 from lanterncast.protocol.mac.state import state_of
 from lanterncast.video.stream.packets import NO_RECORD, PREFIX
 from tests.air.rig import FRAME_NS, order, unpack
+from tests.mac.reference_codec import Stamped, Video, encode
 from tests.mac.shadow import KEY, config_of
 from tests.mac.test_codec import BARE, packets
 from tests.simulation.stories import sketch
@@ -46,7 +46,7 @@ def base(seq, born, body=b"v"):
 
 
 def memory(radio):
-    return pickle.dumps((state_of(radio._radios), radio._inboxes))
+    return pickle.dumps((state_of(radio._radios), radio._kit.inboxes))
 
 
 def test_no_bit_can_be_changed_added_or_cut_off():

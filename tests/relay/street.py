@@ -7,12 +7,12 @@ from lanterncast.nodes.controller.installation import install
 from lanterncast.nodes.head_end.head_end import HeadEnd
 from lanterncast.nodes.relay.relay import Relay
 from lanterncast.protocol.mac.authentication import tagged_words
-from lanterncast.protocol.mac.codec import Packet, Stamped, encode
 from lanterncast.protocol.mac.keyring import mac_of
 from lanterncast.protocol.mac.one_radio import OneRadio
 from lanterncast.protocol.messages.cable import Commit, Committed
 from lanterncast.protocol.messages.signing import public_key
 from lanterncast.video.encoding.synthetic import SyntheticSource
+from tests.mac.reference_codec import Packet, Stamped, encode
 from tests.mac.shadow import KEY, config_of
 from tests.simulation.stories import sketch
 

@@ -3,11 +3,11 @@
 import pytest
 from msgspec.structs import replace
 
-from lanterncast.protocol.mac.codec import Note, Stamped
 from lanterncast.protocol.mac.radio import CALL, EVERYONE, FLOOD, OFFER, TABLE
 from lanterncast.protocol.messages.cable import Stamp
 from lanterncast.protocol.messages.notes import CHUNK
 from lanterncast.protocol.messages.stamps import pack_stamp
+from tests.mac.reference_codec import Note, Stamped
 from tests.mac.shadow import KEY
 from tests.messages.pages import announced
 from tests.relay.street import MESH, PLAN_KEY, Street

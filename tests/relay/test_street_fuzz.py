@@ -5,9 +5,9 @@ from contextlib import suppress
 
 import pytest
 
-from lanterncast.protocol.mac.codec import BadPacketError, decode
 from lanterncast.protocol.mac.layout import TAG_BYTES
 from lanterncast.protocol.mac.radio import FACT, FACT_HEAD, RUN
+from tests.mac.reference_codec import BadPacketError, decode
 from tests.mac.shadow import KEY
 from tests.relay.street import MESH, Street
 from tests.simulation.stories import sketch, unaudited

@@ -51,7 +51,7 @@ async def no_address(*_):
     raise UserError("cannot listen")
 
 resource.setrlimit(resource.RLIMIT_NOFILE, (512, 1024))
-process.run_viewers, rooftop.warm_up, rooftop._Rooftop = no_address, id, lambda *_: time.sleep(60)
+process.run_viewers, rooftop.load_code, rooftop._Rooftop = no_address, int, lambda *_: time.sleep(60)
 rooftop.Interface = lambda *_: types.SimpleNamespace(transmit=signal.pause, socket=socket.socket(), queue=())
 rooftop.run_rooftop(load_site(Path(sys.argv[1])), "none", Path(os.devnull))
 """
@@ -80,7 +80,7 @@ async def play(self):
     raise rooftop.StartAfresh
 
 replay_mark.write_durably = lambda *_: os.write(1, b"writing %d\\n" % quiet.fileno()) and signal.pause()
-process.run_viewers, rooftop.warm_up, rooftop._Rooftop._play = lambda *_: asyncio.sleep(60), id, play
+process.run_viewers, rooftop.load_code, rooftop._Rooftop._play = lambda *_: asyncio.sleep(60), int, play
 quiet = socket.socket(type=socket.SOCK_DGRAM)
 radio = types.SimpleNamespace(transmit=signal.pause, socket=quiet, queue=(), arrivals=list)
 rooftop.Interface = lambda *_: radio

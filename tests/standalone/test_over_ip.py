@@ -29,7 +29,7 @@ def test_every_layer_crosses_links_that_are_slower_than_their_file_says(
     facts = [fact for report in street.reports for fact in report.facts if isinstance(fact, LinksFact)]
     assert facts and not [link for fact in facts for link in fact.links if link and link.loss == 1]
     for hops, roof in street.roofs.items():
-        behind_ms = (street.frame - roof.top._roof.radio._frame) * MESH.radio.frame_ms
+        behind_ms = (street.frame - roof.top._roof.radio.frame) * MESH.radio.frame_ms
         assert 0 <= behind_ms <= hops * (delay_ms + jitter_ms) + 20
 
 

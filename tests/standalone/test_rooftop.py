@@ -15,10 +15,10 @@ from lanterncast.nodes.standalone.network import NOWHERE, SiteFile
 from lanterncast.nodes.standalone.precedence import Precedence
 from lanterncast.nodes.standalone.replay_mark import Mark, ReplayMark
 from lanterncast.protocol.mac.authentication import tagged_words
-from lanterncast.protocol.mac.codec import decode
 from lanterncast.protocol.mac.keyring import LAST_LAP, Lap, mac_of
 from lanterncast.protocol.net import own_time
 from lanterncast.protocol.net.config import Cluster
+from tests.mac.reference_codec import decode
 from tests.mac.shadow import KEY, config_of
 from tests.relay.street import FRAME_NS, MESH, STOLEN, Street
 
@@ -160,7 +160,7 @@ def test_z502_a_relay_runs_ahead_of_ordinary_work_or_says_why_not(refusal, tmp_p
         asked.extend(call.args for call in os.sched_setscheduler.call_args_list)
 
     monkeypatch.setattr(os, "sched_setscheduler", MagicMock(side_effect=refusal))
-    for name in ("Interface", "SocketStore", "claim_file_descriptors", "warm_up"):
+    for name in ("Interface", "SocketStore", "claim_file_descriptors", "load_code"):
         monkeypatch.setattr(rooftop, name, MagicMock())
     monkeypatch.setattr(rooftop, "keep", lambda mains, *_, **__: mains["relay r"]())
     monkeypatch.setattr(rooftop, "run_watched", asyncio.run)

@@ -43,6 +43,7 @@ COMMANDS = {
     "generate": "draw a city or a scenario of any size",
     "export": "write a plan as GeoJSON or as an EMANE TDMA schedule",
     "setup": "write a cluster file and its credentials, to run on several machines",
+    "prepare": "compile and fetch what the nodes need, so that they start at once",
     "node": "start one role of a cluster file on this machine",
     "relay": "run one relay with no emulator, on a real network interface or on UDP",
     "trial": "run a small network with no emulator, in network namespaces, and check a packet capture",

@@ -2,11 +2,11 @@
 
 import argparse
 import json
+import sys
 from pathlib import Path
 
 from lanterncast.cli.arguments import between
-from lanterncast.nodes.standalone.network import load_site
-from lanterncast.nodes.standalone.rooftop import run_rooftop
+from lanterncast.system.native import forgo_compiler
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -30,6 +30,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> int:
+    if sys.argv[1:2] == ["relay"]:  # A program that only calls `main` may go on to plan or simulate.
+        forgo_compiler()
+    from lanterncast.nodes.standalone.network import load_site
+    from lanterncast.nodes.standalone.rooftop import run_rooftop
+
     site = load_site(args.site)
     run_rooftop(site, args.interface, args.state or Path(f"{args.site}.state"), args.drift_ppm)
     if args.json:

@@ -16,11 +16,9 @@ from lanterncast.emulator.trial.wiring import MOST_RELAYS
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.mesh_file import load_mesh, mesh_json
-from lanterncast.nodes.controller.installation import install
 from lanterncast.nodes.controller.process import preload
-from lanterncast.nodes.relay.config import RelayConfig
 from lanterncast.nodes.standalone.setup import lateness_ns
-from lanterncast.nodes.standalone.warming import warm_up
+from lanterncast.protocol.mac.one_radio import load_code
 from lanterncast.protocol.messages.cable import PROMISE_S
 from lanterncast.protocol.net.config import MESH_FILE
 from lanterncast.system.scratch import scratch_folder
@@ -78,7 +76,7 @@ def _compile_once(mesh: Mesh) -> None:
     """Or else every node would, all at once."""
     log.info("loading the planner and the radio, which a first trial has to compile")
     preload(mesh)
-    warm_up(RelayConfig.of(mesh, install(mesh).site(0)))
+    load_code()
 
 
 def _in_words(outcome: Outcome, mesh: Mesh) -> str:

@@ -8,18 +8,20 @@ from collections import deque
 from collections.abc import Container, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
-from typing import Annotated, Any
+from importlib import import_module
+from typing import TYPE_CHECKING, Annotated, Any
 
 import msgspec
 import numpy as np
 from msgspec import Meta, Struct
 from numpy.typing import NDArray
-from scipy import sparse
-from scipy.spatial import KDTree
 
 from lanterncast.model.backhaul import ACROSS, Backhaul, backhaul_link
 from lanterncast.model.errors import UserError
 from lanterncast.model.row import Row
+
+if TYPE_CHECKING:
+    from scipy import sparse
 
 HEADER_BYTES = 40
 MAX_RELAYS = 32_000
@@ -175,6 +177,10 @@ class Mesh:
     slow_links: tuple[tuple[Link, float], ...] = ()
     """Those that a map rated below the channel, with their Mbps. Plans take no account of that."""
 
+    def __post_init__(self) -> None:
+        """SciPy is slow to load. A relay has no mesh and never does, and no other node waits for it later."""
+        import_module("scipy.spatial")
+
     @property
     def standing_links(self) -> list[Link]:
         return [
@@ -259,7 +265,7 @@ class Mesh:
         return tuple(map(tuple, found))
 
     @cached_property
-    def adjacency(self) -> sparse.csr_array:
+    def adjacency(self) -> "sparse.csr_array":
         """The links as a symmetric boolean matrix with sorted rows."""
         return self._symmetric(np.array(self.links, dtype=np.int32).reshape(-1, 2))
 
@@ -296,8 +302,11 @@ class Mesh:
         )
 
     @cached_property
-    def interference(self) -> sparse.csr_array:
+    def interference(self) -> "sparse.csr_array":
         """Who interferes with whom, in the same form: within range, or within two links."""
+        from scipy import sparse
+        from scipy.spatial import KDTree
+
         places = np.array([(site.x, site.y) for site in self.relays], dtype=float)
         tree, degrees = KDTree(places), np.diff(self.adjacency.indptr).astype(np.int64)
         if len(places) ** 2 > 2 * MAX_INTERFERING_PAIRS and (
@@ -370,7 +379,9 @@ class Mesh:
                         todo.append(other)
         return found
 
-    def _symmetric(self, pairs: NDArray[Any]) -> sparse.csr_array:
+    def _symmetric(self, pairs: NDArray[Any]) -> "sparse.csr_array":
+        from scipy import sparse
+
         rows, columns = np.concatenate([pairs, pairs[:, ::-1]]).astype(np.int32).T
         size = len(self.relays)
         matrix = sparse.csr_array((np.ones(len(rows), dtype=bool), (rows, columns)), shape=(size, size))

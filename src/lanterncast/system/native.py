@@ -4,13 +4,22 @@ import contextlib
 from collections.abc import Callable
 from typing import Any, TypeVar, cast
 
-import numba
-
 from lanterncast.model.errors import UserError
 from lanterncast.system.cache import cache_folder
-from lanterncast.system.compiled_cache import CheckedCache
 
 F = TypeVar("F", bound=Callable[..., Any])
+
+_has_compiler = True
+
+
+def forgo_compiler() -> None:
+    """Leaves the functions of modules that are imported later as they are. They can be used only `linked`."""
+    global _has_compiler
+    _has_compiler = False
+
+
+def has_compiler() -> bool:
+    return _has_compiler
 
 
 def native(function: F) -> F:
@@ -25,6 +34,10 @@ def native_borrowing(function: F) -> F:
 
 def _compiled(function: F, **options: Any) -> F:
     """Numba raises if it can write neither beside the source nor in the home folder."""
+    if not _has_compiler:
+        return function
+    import numba
+
     options["no_cfunc_wrapper"] = True
     with contextlib.suppress(RuntimeError):
         return _cached(function, **options)
@@ -35,6 +48,10 @@ def _compiled(function: F, **options: Any) -> F:
 
 
 def _cached(function: F, **options: Any) -> F:
+    import numba
+
+    from lanterncast.system.compiled_cache import CheckedCache
+
     compiled: Any = numba.njit(cache=True, nogil=True, **options)(function)
     compiled._cache = CheckedCache(function)
     return cast(F, compiled)

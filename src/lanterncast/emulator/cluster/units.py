@@ -15,6 +15,9 @@ StartLimitIntervalSec=0
 [Service]
 User={user}
 ExecStart={command}
+# After an upgrade, `systemctl reload` compiles while the old processes run on. Restart only then.
+ExecReload={prepare}
+TimeoutStartSec=infinity
 Restart=always
 RestartSec=100ms
 # The launcher stops its own processes in order.
@@ -33,10 +36,17 @@ def unit_name(host: str) -> str:
 
 
 def unit_text(host: str, command: Sequence[str], rights: str = "") -> str:
+    """`command` begins with Python, `-m` and this package."""
+    prepare = [*command[:3], "prepare", *["--relay"] * ("relay" in command[3:4])]
+    lines = {"command": _line(command), "prepare": _line(prepare)}
+    return _UNIT.format(host=_quoted(host), user=getpass.getuser(), rights=rights, **lines)
+
+
+def _line(command: Sequence[str]) -> str:
     words = " ".join(_quoted(word).replace("$", "$$") for word in command)
     if "$" in command[0]:  # systemd expands the program's name among its arguments, but not as a path.
         words = f"{_quoted('@' + command[0])} {words}"
-    return _UNIT.format(host=_quoted(host), user=getpass.getuser(), command=words, rights=rights)
+    return words
 
 
 def _quoted(word: str) -> str:

@@ -25,7 +25,7 @@ BURST_SIGMAS = 1.5
 """Bursts count as the loss of a second that is so much worse than the usual."""
 MISSING_RUNS = 9
 """A loss has ended once so many runs of it should have come, and none has. Chance does that once in 8,000."""
-COUNTS = 1 << HEADER.widths["count"]
+COUNTS = 1 << HEADER.widths["number"]
 """A sender's count wraps after so many packets."""
 
 

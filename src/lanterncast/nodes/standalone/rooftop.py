@@ -27,8 +27,8 @@ from lanterncast.nodes.standalone.over_udp import OverUdp
 from lanterncast.nodes.standalone.precedence import Precedence, lost_s
 from lanterncast.nodes.standalone.replay_mark import ReplayMark
 from lanterncast.nodes.standalone.roof_radio import TALLY_S, Medium, RoofRadio
-from lanterncast.nodes.standalone.warming import warm_up
 from lanterncast.protocol.mac.keyring import LAST_LAP
+from lanterncast.protocol.mac.one_radio import load_code
 from lanterncast.protocol.mac.radio import INBOX
 from lanterncast.protocol.messages.cable import (
     GATEWAY,
@@ -64,7 +64,7 @@ def run_rooftop(site: SiteFile, interface_name: str | None, state: Path, drift_p
     cluster = site.cables or Cluster(NOWHERE, NOWHERE, NOWHERE, NOWHERE, (), (), secret=new_secret())
     socket_store, mark = SocketStore(), ReplayMark(state, site)
     claim_file_descriptors(1)
-    warm_up(config)
+    load_code()
     loading_s, loaded_ns = time.process_time(), steady_ns()
 
     async def relay() -> None:

@@ -10,10 +10,10 @@ boot again, and so forget a recording, or whatever was said under a key that has
 
 from collections.abc import Callable, Mapping
 from struct import pack
+from typing import NamedTuple
 
 from lanterncast.model.backhaul import ACROSS
 from lanterncast.model.mesh import Radio
-from lanterncast.protocol.mac.codec import BadPacketError, Packet
 from lanterncast.protocol.mac.keyring import Keyring, Lap
 from lanterncast.protocol.mac.radio import FASTEST_DRIFT
 
@@ -26,7 +26,20 @@ Witness = Callable[[int, int, Lap], None]
 """Given the nominal time, arrival and lap of each packet with a right tag, even one that is then refused."""
 
 
-def tagged_words(packet: Packet, data: bytes, to: int | None = None) -> bytes:
+class BadPacketError(ValueError):
+    """Its text is the reason under which the packet is counted."""
+
+
+class Heading(NamedTuple):
+    """Who sent a packet, and when."""
+
+    sender: int
+    frame: int
+    slot: int
+    epoch: int
+
+
+def tagged_words(packet: Heading, data: bytes, to: int | None = None) -> bytes:
     """`data` is the packet, encoded. On backhaul it is `to` one relay, and is good on no other link."""
     medium = b"lanterncast air 1" if to is None else b"lanterncast backhaul 1" + pack("<H", to)
     return medium + pack("<QQ", packet.frame, packet.epoch) + data
@@ -50,7 +63,7 @@ class Authenticator:
         self._newest = (0, 0) if exact else None
         """A packet's nominal time, and its arrival by the local clock."""
 
-    def tagged(self, packet: Packet, data: bytes, to: int | None = None) -> bytes:
+    def tagged(self, packet: Heading, data: bytes, to: int | None = None) -> bytes:
         """Nothing, once it is spent, or in a frame that this lap had reached before its boot."""
         self._reach(packet.frame)
         if self.is_spent or packet.frame < self._first_frame:
@@ -69,7 +82,7 @@ class Authenticator:
 
     def admit(
         self,
-        packet: Packet,
+        packet: Heading,
         data: bytes,
         tag: bytes,
         arrival_ns: int,
@@ -104,7 +117,7 @@ class Authenticator:
         if late_ns <= drift_ns and not self._exact:
             self._newest = nominal_ns, arrival_ns
 
-    def admit_across(self, packet: Packet, data: bytes, tag: bytes, to: int, arrival_ns: int) -> None:
+    def admit_across(self, packet: Heading, data: bytes, tag: bytes, to: int, arrival_ns: int) -> None:
         """The same for a packet from backhaul, whose time of arrival proves little."""
         if not (lap := self._keyring.lap_of(packet.frame, tagged_words(packet, data, to), tag)):
             raise BadPacketError("wrong tag")

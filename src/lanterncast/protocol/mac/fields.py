@@ -5,21 +5,26 @@ from collections.abc import Callable
 from struct import Struct
 from typing import Any, cast
 
-import numba
 import numpy as np
-from numba.core import cgutils
-from numba.cpython.unsafe.numbers import trailing_zeros
-from numba.extending import intrinsic
 from numpy.typing import NDArray
 
 from lanterncast.protocol.mac import radio
-from lanterncast.system.native import native_borrowing
+from lanterncast.system.native import has_compiler, native_borrowing
 from lanterncast.video.stream import packets
+
+
+def _intrinsic(name: str) -> object:
+    if not has_compiler():
+        return None
+    from lanterncast.protocol.mac import intrinsics
+
+    return getattr(intrinsics, name)
+
 
 Octets = NDArray[np.uint8]
 wide = cast(Callable[[Any], int], np.int64)
 """A narrow field as a plain number. numba would compile a function again for each width."""
-lowest_bit = cast(Callable[[int], int], trailing_zeros)
+lowest_bit = cast(Callable[[int], int], _intrinsic("lowest_bit"))
 """In compiled code: the position of the lowest bit that is set."""
 nearest = native_borrowing(radio.nearest)
 
@@ -57,31 +62,9 @@ COUNT_BYTES = COUNT.itemsize
 BACKLOG_BYTES, ENVELOPE_BYTES, FLOOD_HEAD_BYTES = BACKLOG.itemsize, ENVELOPE.itemsize, FLOOD_HEAD.itemsize
 
 
-def _place(context: Any, builder: Any, kind: Any, data: Any, at: Any) -> Any:
-    return builder.gep(context.make_array(kind)(context, builder, data).data, [at])
-
-
-@intrinsic
-def _record_at(context: Any, data: Any, at: Any, kind: Any) -> Any:
-    def build(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        place = _place(context, builder, signature.args[0], *arguments[:2])
-        return builder.bitcast(place, context.get_value_type(signature.return_type))
-
-    return kind.dtype(data, numba.int64, kind), build
-
-
-record_at = cast(Callable[[Octets, int, np.dtype[np.void]], np.void], _record_at)
+record_at = cast(Callable[[Octets, int, np.dtype[np.void]], np.void], _intrinsic("record_at"))
 """In compiled code: the record that lies at an offset of a byte array, unchecked and not copied."""
 
 
-@intrinsic
-def _copy(context: Any, target: Any, to: Any, source: Any, at: Any, size: Any) -> Any:
-    def build(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
-        into, out_of = (_place(context, builder, signature.args[k], *arguments[k : k + 2]) for k in (0, 2))
-        cgutils.raw_memmove(builder, into, out_of, arguments[4], 1)
-
-    return numba.void(target, numba.int64, source, numba.int64, numba.int64), build
-
-
-copy = cast(Callable[[Octets, int, Octets, int, int], None], _copy)
+copy = cast(Callable[[Octets, int, Octets, int, int], None], _intrinsic("copy"))
 """In compiled code, unchecked: to an offset of one byte array, from an offset of another, so many bytes."""

@@ -8,7 +8,9 @@ one they are taken to be near those of the last packet that was read. The tag co
 QUIC, so a wrong guess loses the packet and misleads nobody.
 """
 
+from collections import namedtuple
 from itertools import accumulate
+from typing import Any
 
 from lanterncast.model.mesh import MAX_LAYERS, MAX_RELAYS
 
@@ -19,23 +21,21 @@ class Bits:
     def __init__(self, **widths: int) -> None:
         self.widths = widths
         self.size = -(-sum(widths.values()) // 8)
-        shifts = accumulate(widths.values(), initial=0)
-        self._fields = [
-            (name, at, (1 << width) - 1) for (name, width), at in zip(widths.items(), shifts, strict=False)
-        ]
+        places = zip(accumulate(widths.values(), initial=0), widths.values(), strict=False)
+        self.places: Any = namedtuple("Places", widths)(*places)
+        """Each field's first bit and width, in a form that compiled code can read."""
 
     def pack(self, **values: int) -> bytes:
         number = 0
-        for name, at, most in self._fields:
-            if value := values[name]:
-                if not 0 < value <= most:
-                    raise ValueError(f"{name} {value} does not fit in {self.widths[name]} bits")
-                number |= value << at
+        for name, (at, width) in self.places._asdict().items():
+            if values[name] >> width:
+                raise ValueError(f"{name} {values[name]} does not fit in {width} bits")
+            number |= values[name] << at
         return number.to_bytes(self.size, "little")
 
     def unpack(self, data: bytes) -> dict[str, int]:
         number = int.from_bytes(data, "little")
-        return {name: number >> at & most for name, at, most in self._fields}
+        return {name: number >> at & ~(-1 << width) for name, (at, width) in self.places._asdict().items()}
 
 
 TAG_BYTES = 8
@@ -45,7 +45,7 @@ FRAME_BITS, EPOCH_BITS, SEQ_BITS, OSCILLATOR_BITS = 12, 8, 22, 24
 HEADER = Bits(
     sender=RELAY_BITS,
     boot=4,
-    count=8,
+    number=8,  # the low bits of a count of its sender's packets
     frame=FRAME_BITS,
     slot=12,
     epoch=EPOCH_BITS,

@@ -1,12 +1,13 @@
 """One radio by itself: bytes in, with the local time of their arrival, and bytes out for each of its slots.
 
-It runs the compiled code that the emulator runs for a whole district, on a district of one. Around that it
-does what the emulator spares itself: it checks and makes tags, and mixes and unmixes XORs.
+It runs the compiled code that the emulator runs for a whole district, on a district of one (`alone`).
+Around that it does what the emulator spares itself: it encodes packets, and checks and makes their tags.
 
 Invariant: a packet changes nothing but a count in `dropped`, unless it is sound, fresh, and tagged with
 the network's key.
 """
 
+import ctypes
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
@@ -17,29 +18,22 @@ import numpy as np
 
 from lanterncast.model.backhaul import ACROSS, Backhaul
 from lanterncast.model.mesh import Layer, Radio
-from lanterncast.protocol.mac import state
-from lanterncast.protocol.mac.authentication import Authenticator, Timely, Witness
-from lanterncast.protocol.mac.codec import BadPacketError, Video, decode, encode
-from lanterncast.protocol.mac.fields import Octets
-from lanterncast.protocol.mac.hearing import RECEPTION, hear
-from lanterncast.protocol.mac.inboxes import (
-    list_wakes,
-    new_inboxes,
-    note_naps,
-    start_listening,
-    write_inboxes,
-)
+from lanterncast.protocol.mac import alone, state
+from lanterncast.protocol.mac.alone import AHEAD_NS, FRAME, IS_TIMED, TAKES_TIME
+from lanterncast.protocol.mac.authentication import Authenticator, BadPacketError, Heading, Timely, Witness
+from lanterncast.protocol.mac.inboxes import start_listening
 from lanterncast.protocol.mac.keyring import FIRST_LAP, Lap
-from lanterncast.protocol.mac.layout import HEADER, SEQ_BITS, TAG_BYTES
-from lanterncast.protocol.mac.orders import make_batch, take_batch
-from lanterncast.protocol.mac.outlets import date_by_arrival, fill_outlet
-from lanterncast.protocol.mac.radio import ENVELOPE, FASTEST_DRIFT, ITEM, ORDER, SLOT, VIDEO, Order, nearest
-from lanterncast.protocol.mac.records import packet_of, record_of
-from lanterncast.protocol.mac.sending import fill_packet
-from lanterncast.protocol.mac.xors import take_video
+from lanterncast.protocol.mac.layout import TAG_BYTES
+from lanterncast.protocol.mac.radio import ENVELOPE, ITEM, ORDER, SLOT, VIDEO, Order
+from lanterncast.system import linked
 
 ADDED_LINKS = 64
 """It hears so many roofs besides those that it was installed with, since the mesh may have grown."""
+
+
+def load_code() -> None:
+    """Loads the compiled code before the first frame, which could not wait for it."""
+    linked.load(alone)
 
 
 class Slot(NamedTuple):
@@ -93,18 +87,15 @@ class OneRadio:
         self._outlets = {
             far - ACROSS: row for row, far in enumerate(self._radios.each["far"].tolist()) if far
         }
-        self._backhaul = {
-            row: each for each in backhaul for far, row in self._outlets.items() if far in each.ends
-        }
-        self._is_timed_across = not (self._links or config.gateway)
-        self._timed_ns: int | None = None if self._is_timed_across else 0
-        """When backhaul last gave it the time, if that is where it takes it from."""
-        self._inboxes = new_inboxes(self._radios, radio.frame_ns, np.array([0]))
+        self._kit = kit = alone.new_kit(self._radios, radio, backhaul)
+        self._code, self._out, self._time = linked.Linked(alone, kit), kit.out.data, kit.time.data
+        self._time[IS_TIMED] = bool(self._links or config.gateway)
+        self._time[TAKES_TIME] = not self._time[IS_TIMED]
+        self._inbox_room = ctypes.create_string_buffer(0)
         self._addresses = np.zeros(radio.frames(state.KEPT_S), np.int64)
-        self._frame = self._ahead_ns = 0
         state.power_on(self._radios, 0)
         self._radios.each["live"], self._radios.each["boot"] = True, boot % state.BOOTS
-        start_listening(self._inboxes, 0, booted=True)
+        start_listening(kit.inboxes, 0, booted=True)
         self._count_links()
 
     @property
@@ -120,23 +111,28 @@ class OneRadio:
     @property
     def ahead_ns(self) -> int:
         """The local clock is about so far ahead of true time."""
-        return self._ahead_ns
+        return self._time[AHEAD_NS]
+
+    @property
+    def frame(self) -> int:
+        """The one that it takes the present to be."""
+        return self._time[FRAME]
 
     def begin_frame(self, local_ns: int, order: bytes = b"") -> bytes | None:
         """Puts in force the relay's answer to the last inbox. Returns the next, if the relay is to wake."""
         batch, videos = self._split(order)
-        self._frame = round((local_ns - self._ahead_ns) / self._radio.frame_ns)
-        note_naps(self._radios, self._inboxes, batch, self._frame)
+        self._time[FRAME] = frame = round((local_ns - self.ahead_ns) / self._radio.frame_ns)
+        self._code.take_naps(batch, frame)
         inbox = self._wake(local_ns)
-        state.expire_notes(self._radios, self._addresses, self._frame)
-        take_batch(self._radios, batch, self._frame)
+        state.expire_notes(self._radios, self._addresses, frame)
+        self._code.take_batch(batch)
         for video in videos:
-            take_video(self._radios, video, self._frame)
+            self._code.take_from_cable(video)
         return inbox
 
     def expect(self, order: bytes) -> None:
         """If the relay answers before the frame is over, what is to wake it holds at once."""
-        note_naps(self._radios, self._inboxes, self._split(order)[0], self._frame + 1)
+        self._code.take_naps(self._split(order)[0], self.frame + 1)
 
     def slots(self) -> list[Slot]:
         """Those of this frame in which to `send`, in order."""
@@ -154,22 +150,16 @@ class OneRadio:
 
     def send(self, slot: Slot) -> bytes:
         """Nothing, if the radio stays silent."""
-        radios, record = self._radios, np.zeros(1, state.PACKET)[0]
-        record["frame"] = nearest(int(radios.each["order"]["frame"][0]), self._frame)
-        record["clock_ns"], record["slot"], record["layer"] = slot
-        if not fill_packet(radios, record):
-            return b""
-        packet = packet_of(radios, record, self._number)
-        return self.authenticator.tagged(packet, encode(packet))
+        size = self._code.write_for_slot(*slot)
+        return self.authenticator.tagged(self._heading(), self._out[:size].tobytes()) if size else b""
 
     def hear(
         self, data: bytes, arrival_ns: int, is_timely: Timely | None = None, witness: Witness | None = None
     ) -> None:
         """`arrival_ns` is when the packet began."""
-        radios, data, tag = self._radios, data[:-TAG_BYTES], data[-TAG_BYTES:]
-        near = int(radios.each["heard_frame"][0]), int(radios.each["heard_epoch"][0])
+        data, tag = data[:-TAG_BYTES], data[-TAG_BYTES:]
         try:
-            packet = decode(data, self._radio, radios.layer_count, *near)
+            _, packet = self._read(data, is_across=False)
             link = self._links.get(packet.sender, len(self._links))
             if link == self._most_links or packet.sender == self._number not in self._links:
                 raise BadPacketError("no neighbour")
@@ -180,26 +170,18 @@ class OneRadio:
         self.taken += 1
         self._links[packet.sender] = link
         self._count_links()
-        record = record_of(radios, packet, self._radio)
-        self._ahead_ns = arrival_ns - packet.frame * self._radio.frame_ns - int(record["nominal_ns"])
-        if packet.video:
-            take_video(radios, packet.video, packet.frame)
-        hear(radios, self._inboxes, record, np.array([(0, link, arrival_ns)], RECEPTION))
+        self._code.hear_on_air(data, link, arrival_ns)
 
     def send_across(self, overhead_bytes: int = 0) -> Iterator[tuple[int, bytes]]:
         """Gives this frame's packets for the backhaul links, each after its far end. Call once in a frame.
 
         Each takes `overhead_bytes` more of its link than its own size.
         """
-        radios, record = self._radios, np.zeros(1, state.PACKET)[0]
-        credit_bytes = radios.each["credit_bytes"]
         for far, row in self._outlets.items():
             for nth in count():
-                if not fill_outlet(radios, row, self._frame, nth, record):
+                if not (size := self._code.write_for_outlet(row, nth, overhead_bytes)):
                     break
-                credit_bytes[row] -= overhead_bytes
-                packet = packet_of(radios, record, self._number)
-                if data := self.authenticator.tagged(packet, encode(packet), far):
+                if data := self.authenticator.tagged(self._heading(), self._out[:size].tobytes(), far):
                     yield far, data
 
     def hear_across(self, data: bytes, arrival_ns: int) -> None:
@@ -207,11 +189,9 @@ class OneRadio:
 
         So a link may be slower than the mesh file says, or uneven, and yet not seem silent.
         """
-        radios, data, tag = self._radios, data[:-TAG_BYTES], data[-TAG_BYTES:]
-        row = self._outlets.get(HEADER.unpack(data[: HEADER.size])["sender"], 0)
-        near = int(radios.each["heard_frame"][row]), int(radios.each["heard_epoch"][row])
+        data, tag = data[:-TAG_BYTES], data[-TAG_BYTES:]
         try:
-            packet = decode(data, self._radio, radios.layer_count, *near)
+            row, packet = self._read(data, is_across=True)
             if not row:
                 raise BadPacketError("no neighbour")
             self.authenticator.admit_across(packet, data, tag, self._number, arrival_ns)
@@ -219,59 +199,39 @@ class OneRadio:
             self.dropped[str(error)] += 1
             return
         self.taken += 1
-        record = record_of(radios, packet, self._radio)
-        link = self._backhaul[row]
-        sent_ns, stated = arrival_ns - round(link.delay_ms * 1e6), link.delay_frames(self._radio.frame_ms)
-        late_frames = stated if self._timed_ns is None else max(0, self._frame - packet.frame - 1)
-        date_by_arrival(record, late_frames)
-        # The far end's clock lags by any delay that is not stated, so its packets are late by a round trip's.
-        radios.each["delay_frames"][row] = max(
-            stated, min(late_frames + stated + 1, radios.delay_frames) // 2
-        )
-        arrival_ns = sent_ns + (int(record["frame"]) - packet.frame) * self._radio.frame_ns
-        if self._is_timed_across and packet.stamped and packet.stamped[:2] > self._stamp():
-            self._frame = self._frame if self._timed_ns is not None else int(record["frame"])
-            self._take_time(packet.frame, sent_ns)
-        if packet.video:
-            take_video(radios, packet.video, int(record["frame"]), row)
-        hear(radios, self._inboxes, record, np.array([(row, radios.first_link[row], arrival_ns)], RECEPTION))
+        self._code.hear_across(data, row, arrival_ns)
 
-    def _take_time(self, frame: int, sent_ns: int) -> None:
-        """A packet can only be late, so the earliest counts, for as long as no drift could explain more."""
-        ahead_ns = sent_ns - frame * self._radio.frame_ns
-        if self._timed_ns is not None:
-            ahead_ns = min(ahead_ns, self._ahead_ns + round(abs(sent_ns - self._timed_ns) * FASTEST_DRIFT))
-        self._ahead_ns, self._timed_ns = ahead_ns, sent_ns
+    def _read(self, data: bytes, *, is_across: bool) -> tuple[int, Heading]:
+        if (row := self._code.read(data, is_across)) < 0:
+            raise BadPacketError("malformed")
+        return row, self._heading()
 
-    def _stamp(self) -> tuple[int, int]:
-        return int(self._radios.each["stamp"][0]), int(self._radios.each["stamp_rest"][0])
+    def _heading(self) -> Heading:
+        return Heading._make(self._kit.heading.tolist())
 
     def _count_links(self) -> None:
         """The outlets' links follow the air's, which must then keep its spare ones."""
         self._radios.first_link[1] = self._most_links if self._outlets else len(self._links)
 
-    def _split(self, order: bytes) -> tuple[Octets, list[Video]]:
-        """A batch, which is empty if the order is unsound, and the video from a gateway's cable."""
-        data, ends = np.frombuffer(order, np.uint8), np.array([len(order)])
-        room, videos = np.empty(ENVELOPE.size + len(order), np.uint8), []
-        if not make_batch(self._radios, data, self._radios.numbers[:1], ends, room):
-            return data[:0], []
+    def _split(self, order: bytes) -> tuple[bytes, list[bytes]]:
+        """A batch, which is empty if the order is unsound, and the items of video from a gateway's cable."""
+        if not self._code.is_sound(order):
+            return b"", []
         at = ORDER.size + Order(*ORDER.unpack_from(order)).slot_count * SLOT.size
-        kept = order[:at]
+        kept, videos = order[:at], []
         while at < len(order):
-            route, layer, seq, size = ITEM.unpack_from(order, at)
+            route, _, _, size = ITEM.unpack_from(order, at)
             whole = order[at : (at := at + ITEM.size + size)]
             if route == VIDEO:
-                videos.append(Video(((layer, seq % (1 << SEQ_BITS)),), size, whole[ITEM.size :]))
+                videos.append(whole)
             else:
                 kept += whole
-        return np.frombuffer(ENVELOPE.pack(self._number, len(kept)) + kept, np.uint8), videos
+        return ENVELOPE.pack(self._number, len(kept)) + kept, videos
 
     def _wake(self, local_ns: int) -> bytes | None:
-        radios, frame, woken, end = self._radios, self._frame, np.array([0]), np.array([0])
-        count, size = list_wakes(radios, self._inboxes, frame, frame + 1, woken)
-        if not count:
+        if not (size := self._code.inbox_room()):
             return None
-        inbox = np.zeros(size, np.uint8)
-        write_inboxes(radios, self._inboxes, woken, np.array([local_ns]), frame, 1, inbox, end)
-        return inbox[: end[0]].tobytes()
+        if size > len(self._inbox_room):
+            self._inbox_room = ctypes.create_string_buffer(1 << size.bit_length())
+        ctypes.memset(self._inbox_room, 0, size)
+        return ctypes.string_at(self._inbox_room, self._code.write_inbox(self._inbox_room, local_ns))

@@ -55,7 +55,7 @@ def make_batch(
     """Fills `batch` with the sound ones of the orders that end at `ends`, and returns its length."""
     size = begin = 0
     for k in range(len(relays)):
-        if _is_sound(radios, data[begin : ends[k]]):
+        if is_sound(radios, data[begin : ends[k]]):
             envelope = record_at(batch, size, ENVELOPE)
             envelope["relay"], envelope["size"] = relays[k], ends[k] - begin
             copy(batch, size + ENVELOPE_BYTES, data, begin, ends[k] - begin)
@@ -173,7 +173,7 @@ def _allowance(data: Octets, at: int, far: int) -> tuple[int, int]:
 
 
 @native_borrowing
-def _is_sound(radios: Radios, data: Octets) -> bool:
+def is_sound(radios: Radios, data: Octets) -> bool:
     if len(data) < ORDER_BYTES:
         return False
     order, frame_slots = record_at(data, 0, ORDER), radios.slots.shape[1]

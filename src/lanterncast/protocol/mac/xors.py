@@ -1,75 +1,98 @@
 """The sums of an XOR, and the counting of a seq's wraps, for a radio that is by itself (`one_radio`).
 
+A packet's *name* is its layer, above the low bits of its seq.
+
 Invariant: a packet is taken from an XOR only if the radio holds all the others that it covers.
 """
 
-from functools import reduce
-from operator import xor
-
 import numpy as np
+from numpy.typing import NDArray
 
 from lanterncast.protocol.mac.buffer import holds, inject, place_of, reach
-from lanterncast.protocol.mac.codec import Video
+from lanterncast.protocol.mac.fields import (
+    ITEM,
+    ITEM_BYTES,
+    PREFIX,
+    PREFIX_BYTES,
+    Octets,
+    copy,
+    nearest,
+    record_at,
+    wide,
+)
 from lanterncast.protocol.mac.layout import SEQ_BITS
-from lanterncast.protocol.mac.radio import VIDEO, item, nearest
+from lanterncast.protocol.mac.radio import VIDEO
 from lanterncast.protocol.mac.state import Radios
-from lanterncast.video.stream.packets import BEGINS_KEYFRAME, PREFIX
+from lanterncast.system.native import native_borrowing
+from lanterncast.video.stream.packets import BEGINS_KEYFRAME
 
-_WRAP = 1 << SEQ_BITS
-
-
-def video_at(radios: Radios, place: int) -> Video:
-    _, true_seq, _, size, layer, _ = radios.video.item(place)
-    at = place * radios.payload_bytes
-    return Video(((layer, true_seq % _WRAP),), size, radios.payloads[at : at + size].tobytes())
+_WRAP, _BORN_BITS = 1 << SEQ_BITS, (BEGINS_KEYFRAME - 1).bit_length()
 
 
-def mix(parts: list[Video]) -> Video:
-    """Their XOR. A packet that two of them cover drops out."""
-    if len(parts) == 1:
-        return parts[0]
-    names = [name for part in parts for name in part.covers]
-    payload = reduce(xor, (int.from_bytes(part.payload, "little") for part in parts))
-    return Video(
-        tuple(name for name in names if names.count(name) % 2),
-        reduce(xor, (part.lengths for part in parts)),
-        payload.to_bytes(max(len(part.payload) for part in parts), "little"),
-    )
+@native_borrowing
+def mix_in(radios: Radios, place: int, total: Octets) -> int:
+    """Adds a held packet's payload to an XOR, and returns its size."""
+    payload = radios.payloads[place * radios.payload_bytes :][: radios.video[place]["size"]]
+    for at in range(len(payload)):
+        total[at] ^= payload[at]
+    return len(payload)
 
 
-def take_video(radios: Radios, video: Video, frame: int, row: int = 0) -> None:
-    """Takes what has come by one of the relay's rows.
+@native_borrowing
+def take_video(
+    radios: Radios,
+    row: int,
+    names: NDArray[np.int64],
+    lengths: int,
+    payload: Octets,
+    frame: int,
+    room: Octets,
+) -> None:
+    """Takes what has come by one of the relay's rows. `room` is scratch, which can hold an item of video.
 
     A new head-end's low bits may be anything, so a packet's date says on which side of the top it is.
     """
-    if len(video.covers) > 1:
-        places = (_held_place(radios, *name) for name in video.covers)
-        video = mix([video, *(video_at(radios, place) for place in places if place >= 0)])
-    covers, size, payload = video
-    if len(covers) != 1 or not PREFIX.size <= size <= len(payload):
+    room[:] = 0
+    copy(room, ITEM_BYTES, payload, 0, len(payload))
+    longest, lacked, lacked_count = len(payload), 0, 0
+    for name in names:
+        place = _held_place(radios, name) if len(names) > 1 else -1
+        if place < 0:
+            lacked, lacked_count = name, lacked_count + 1
+        else:
+            size = mix_in(radios, place, room[ITEM_BYTES:])
+            lengths, longest = lengths ^ size, max(longest, size)
+    if lacked_count != 1 or not PREFIX_BYTES <= lengths <= longest:
         return
-    layer, seq = covers[0][0], _whole_seq(radios, *covers[0])
-    born = nearest(PREFIX.unpack_from(payload)[0], frame, (BEGINS_KEYFRAME - 1).bit_length())
-    top, top_born = int(radios.splices["top"][layer]), radios.tracks["top_born"][0, layer]
+    layer, seq = lacked >> SEQ_BITS, _whole_seq(radios, lacked)
+    born = nearest(wide(record_at(room, ITEM_BYTES, PREFIX)["born"]), frame, _BORN_BITS)
+    top, top_born = radios.splices[layer]["top"], radios.tracks[0, layer]["top_born"]
     if seq < top and born > top_born:
         seq = top + (seq - top) % _WRAP
     if not top or seq < top + reach(radios, layer) or born >= top_born:
-        inject(radios, row, np.frombuffer(item(VIDEO, layer, seq, payload[:size]), np.uint8), frame)
+        item = record_at(room, 0, ITEM)
+        item["route"], item["kind"], item["target"], item["size"] = VIDEO, layer, seq, lengths
+        inject(radios, row, room, frame)
 
 
-def _whole_seq(radios: Radios, layer: int, low_bits: int) -> int:
+@native_borrowing
+def _whole_seq(radios: Radios, name: int) -> int:
     """Near the top, or near the top before the last jump, or else after a new jump."""
+    layer, low_bits = divmod(name, _WRAP)
     splice = radios.splices[layer]
-    top, top_before = int(splice["top"]), int(splice["first"] - splice["shift"] + splice["shift_before"])
-    for near in filter(None, (top, top_before)):
-        if abs((seq := nearest(low_bits, near, SEQ_BITS)) - near) < reach(radios, layer):
+    top = wide(splice["top"])
+    for near in (top, wide(splice["first"] - splice["shift"] + splice["shift_before"])):
+        seq = nearest(low_bits, near, SEQ_BITS)
+        if near and abs(seq - near) < reach(radios, layer):
             return seq
     return top + (low_bits - top) % _WRAP if top else _WRAP + low_bits
 
 
-def _held_place(radios: Radios, layer: int, low_bits: int) -> int:
+@native_borrowing
+def _held_place(radios: Radios, name: int) -> int:
     """Or -1."""
-    splice, true_seq = radios.splices[layer], _whole_seq(radios, layer, low_bits)
-    seq = true_seq - int(splice["shift" if true_seq >= splice["first"] else "shift_before"])
+    layer, true_seq = name >> SEQ_BITS, _whole_seq(radios, name)
+    splice = radios.splices[layer]
+    seq = true_seq - (splice["shift"] if true_seq >= splice["first"] else splice["shift_before"])
     place = place_of(radios, layer, seq)
-    return place if holds(radios, 0, layer, seq) and radios.video["true_seq"][place] == true_seq else -1
+    return place if holds(radios, wide(0), layer, seq) and radios.video[place]["true_seq"] == true_seq else -1

@@ -1,11 +1,81 @@
 """What `page` makes of a standalone network's faults."""
 
+from unittest.mock import Mock
+
+import pytest
 from msgspec.structs import replace
 
-from tests.web.test_reported_view import City
+from lanterncast.nodes.controller.beliefs import Beliefs
+from lanterncast.nodes.controller.releases import Releases
+from lanterncast.nodes.controller.survey import Surveyor
+from lanterncast.protocol.messages.cable import Report
+from lanterncast.protocol.net.reporting import Cabled
+from lanterncast.tools.web.operator.ailments import Node
+from lanterncast.tools.web.operator.believed import Believed
+from tests.controller.facts import page
+from tests.simulation.stories import sketch
+from tests.web.test_reported_view import CABLED, City
+
+OTHER = 2
+TWO = sketch("gab").with_gateways({0, OTHER})
 
 
 def test_l110_the_source_is_not_called_down_while_only_the_gateway_is_away():
     (city := City()).after(4)
     city.survey = replace(city.survey, is_fed=False, is_cabled=False)
     assert city.after(2)["source"] != "none"
+
+
+def faults_in(city):
+    return [entry.text for entry in city.log.entries() if entry.tone == "fault"]
+
+
+def test_w1382_a_head_end_that_feeds_nobody_is_not_taken_for_a_source_that_is_down():
+    (city := City()).after(4)
+    city.survey = replace(city.survey, is_fed=False)
+    assert city.after(3)["health"]["text"] == "No head-end feeds a gateway"
+    assert "Head-end feeding no gateway" in faults_in(city) and "ource" not in "".join(faults_in(city))
+
+
+def test_w1382_a_restart_breaks_no_cable():
+    (city := City()).after(4)
+    notes, node = city.notes, Node("controller", 2)
+    alone = Cabled(CABLED.peers - {"controller 2"})
+    city.notes = {each: [alone, *said[1:]] for each, said in notes.items() if each != node}
+    city.after(3)
+    city.notes[node] = notes[node]
+    city.after(1)
+    city.notes = notes
+    city.after(1)
+    assert [text for text in faults_in(city) if "able" in text] == []
+
+
+class TwoGateways:
+    """A leader that has heard from both, and from all other relays, until frame 300."""
+
+    def __init__(self):
+        self.beliefs, self.frame = Beliefs(TWO), 0
+        self.surveyor = Surveyor(TWO, Mock(beliefs=self.beliefs, leading=True, releases=Releases(TWO)))
+        self.hear(300, TWO.gateways, [page(TWO, relay, 1) for relay in range(len(TWO.relays))])
+
+    def hear(self, frames, gateways, facts=()):
+        for self.frame in range(self.frame + 1, self.frame + frames + 1):  # noqa: B020
+            for report in (Report(each, self.frame, [*facts], fed_frame=self.frame) for each in gateways):
+                self.beliefs.hear(self.frame, report)
+                self.surveyor.hear(self.frame, report)
+            self.beliefs.update(self.frame)
+        (believed := Believed(TWO)).hear(self.surveyor.survey(self.frame))
+        return believed.belief[:3]
+
+
+@pytest.mark.parametrize("frames", [25, 45, 100, 500])
+def test_w1382_a_gateway_that_falls_silent_is_down_and_has_no_cut_link_or_cable(frames):
+    city = TwoGateways()
+    city.hear(20, TWO.gateways)
+    assert city.hear(frames, [0]) == ({OTHER}, set(), set())
+
+
+def test_a_gateway_that_still_reports_through_another_has_lost_its_cable():
+    city = TwoGateways()
+    city.hear(30, [0])
+    assert city.hear(100, [0], [page(TWO, OTHER, city.frame)]) == (set(), set(), {OTHER})

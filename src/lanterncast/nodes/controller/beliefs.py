@@ -171,13 +171,20 @@ class Beliefs:
         lag = max((lag for lag in lags if lag < self._mesh.radio.frames(LONGEST_LINE_S)), default=0)
         return lag - lag % CABLE_FRAMES if lag > 2 * CABLE_FRAMES else 0
 
+    def silent_gateways(self, frame: int) -> set[int]:
+        """Returns those whose cables bring no reports."""
+        return {g for g, at in self._heard_at(frame).items() if frame - at > self._silence_frames}
+
+    def has_spoken_by_air(self, gateway: int) -> bool:
+        """Returns whether a fact of its own has come through another gateway since it was last fed."""
+        return self._on_air_at[gateway] > self._fed_at[gateway] + CABLE_FRAMES
+
     def update(self, frame: int) -> None:
         """Brings `links` up to date."""
-        heard_at = self._heard_at(frame)
-        silent = {g for g, at in heard_at.items() if frame - at > self._silence_frames}
+        silent = self.silent_gateways(frame)
         self._useless = silent | self._unfed
         starving = frame - self._overdue_at < self._mesh.radio.frames(2 * DARK_S)
-        silent = {g for g in silent if self._on_air_at[g] <= self._fed_at[g] + CABLE_FRAMES}
+        silent = {g for g in silent if not self.has_spoken_by_air(g)}
         silent, unfed = (some - self._mesh.uncabled for some in (silent, set(self._useless) - silent))
         self.links.judge(frame, silent, unfed, starving=starving, dark=self.lights.keys())
         self.links.losses.forget_the_absent(frame, self.links.absent)

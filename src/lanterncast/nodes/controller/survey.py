@@ -45,10 +45,15 @@ class Surveyor:
         return {g for g in mesh.gateways if frame - self._reported_at.get(g, 0) > mesh.radio.frames(EVERY_S)}
 
     def _verdicts(self, frame: int) -> Verdicts:
-        mesh, links = self._controller.beliefs.mesh, self._controller.beliefs.links
-        unfed = unfed_gateways(mesh, links.reported)
+        """Plans may take a silent gateway to be on the air because no neighbour has missed it. The operator is
+        told that only its cable is cut once it has spoken itself."""
+        beliefs = self._controller.beliefs
+        mesh, links = beliefs.mesh, beliefs.links
+        silent = beliefs.silent_gateways(frame).intersection(mesh.gateways)
+        dead = {gateway for gateway in silent if not beliefs.has_spoken_by_air(gateway)}
+        unfed = unfed_gateways(mesh, links.reported) - dead
         return Verdicts(
-            frozenset(links.presumed_dead).union(self._silent(frame) - unfed),
+            frozenset(links.presumed_dead).union(dead),
             radio_links(links.reported),
             unfed,
             self._losses(),

@@ -4,7 +4,7 @@ Nothing is taken to work until a node has said so. Time counts against a thing o
 is live, and is forgiven only once it has worked for a while, so nothing hides by restarting or flapping.
 """
 
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from itertools import combinations
 from typing import NamedTuple
 
@@ -61,12 +61,15 @@ class Ailments:
             line: change for line, change in self._lines.items() if line[0] not in killed.head_ends
         }
 
-    def look(self, frame: int, *, store_waits: bool) -> list[Ailment]:
-        """Call often. While the store waits for somebody, that says all there is to say of its members."""
+    def look(self, frame: int, *, store_waits: bool, overdue: Container[Node] = ()) -> list[Ailment]:
+        """Call often. While the store waits for somebody, that says all there is to say of its members.
+
+        Nodes whose word is `overdue` may have died, so nothing counts against their cables.
+        """
         passed_s, self._frame = (frame - self._frame) * self._world.mesh.radio.frame_ms / 1000, frame
         found = []
         for thing, ailment in (
-            *self._cables(),
+            *self._cables(overdue),
             *self._slow_lines(),
             *self._recordings(),
             *self._waiting_head_ends(),
@@ -82,11 +85,11 @@ class Ailments:
                 found.append(ailment._replace(for_s=for_s))
         return found
 
-    def _cables(self) -> Iterator[tuple[_Thing, Ailment | None]]:
+    def _cables(self, overdue: Container[Node]) -> Iterator[tuple[_Thing, Ailment | None]]:
         world, sites = self._world, self._world.mesh.relays
         nodes = [Node("head-end", head_end_index) for head_end_index in world.working_head_ends()]
         nodes += [Node("controller", number) for number in sorted(world.working_controllers())]
-        ends = [(node, f"{node.kind} {node.number}") for node in nodes]
+        ends = [(node, f"{node.kind} {node.number}") for node in nodes if node not in overdue]
         gateways = [relay for relay in sorted(world.gateways) if world.relays[relay] is State.LIVE]
         cables = [(*end, f"gateway {relay}", relay) for end in ends for relay in gateways]
         for node, name, peer, gateway in (*cables, *((*a, b[1], None) for a, b in combinations(ends, 2))):

@@ -67,6 +67,7 @@ class ReportedView:
             Believed(mesh),
         )
         self._heard_s: dict[Node, float] = {}
+        self._overdue: set[Node] = set()
         self._surveys: dict[int, Survey] = {}
         self._survey: Survey | None = None
         self._has_hub, self._frame_0_s = has_hub, 0.0
@@ -107,7 +108,9 @@ class ReportedView:
         return running_rescue(self._rescue, self.running_epoch, self.commits)
 
     def ailments(self) -> Sequence[Ailment]:
-        return self._ailments.look(self.frame, store_waits=self.store_waits is not None)
+        return self._ailments.look(
+            self.frame, store_waits=self.store_waits is not None, overdue=self._overdue
+        )
 
     def take_events(self) -> Sequence[tuple[Action, Cause | None]]:
         return ()
@@ -186,6 +189,7 @@ class ReportedView:
     def look(self, now_s: float, words: Mapping[int, Service]) -> None:
         """Brings all of it up to date. `words` are by relay, from the viewer servers that answer."""
         world = self.world
+        self._overdue = {node for node, heard_s in self._heard_s.items() if now_s - heard_s > 1.5 * EVERY_S}
         for kind, states in ((CONTROLLER, world.controllers), (HEAD_END, world.head_ends)):
             silences_s = (now_s - self._heard_s.get(Node(kind, n), -math.inf) for n in range(len(states)))
             states[:] = [State.LIVE if silent_s < SILENT_S else State.DEAD for silent_s in silences_s]

@@ -13,4 +13,4 @@ So the check covers keepers, cables, the store's peers, shards and observers at 
 
 **Tests.** `tests/net/test_releases.py`, and the one named T1026 in `tests/cluster/test_machines.py`.
 
-**Left.** Relays that meet only by radio do not compare releases.
+Relays that meet only by radio or UDP now state their releases too ([T1025](bug-T1025-an-upgrade-darkened-the-city.md)).

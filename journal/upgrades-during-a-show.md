@@ -1,0 +1,38 @@
+# Upgrades, `apply` and the report on real roofs
+
+**Problem.** Only connections compared releases, so relays that meet by radio or UDP compared nothing, and nothing said which format to write. An upgrade meant stopping everything (T1025).
+`apply` and `report` needed the emulator.
+
+## Who raises the format
+
+| Option | Verdict |
+|---|---|
+| The leader raises it once all nodes speak it | The last node's upgrade would silently end the chance to roll back, at the moment when the operator is least sure. Not built. |
+| Each pair of nodes agrees on one | A broadcast has many hearers, and a chunk of a table is signed once for the whole city. Not built. |
+| **An order, which the leader refuses unless every node has lately stated the format** | Kept. It is one more field of the standing orders, so it has their compare-and-swap, signatures and copies. |
+
+A statement may be 30 s old, so a roof can be rolled back between its word and the grant. That costs only that roof's video, because every node checks the format for itself.
+
+## How a relay learns the format
+
+I first meant to mix it into the stamp's seal, which costs no bit. But a relay could then not tell another format from another mesh, must be silent for both, and so could not say who it is.
+It is now the first byte of a chunk's body, under the head-end's signature, and absent in format 1. A relay that cannot read it keeps its control turn, states its release, and calls its links down. The controllers needed no new rule to plan round it.
+
+The first test of going back to format 1 failed. Neighbours answer a relay from the chunks that they have kept, and those led through the epoch of format 2, so the relay never got a row again. A table now goes whole whenever the format changes.
+The fact that states a release first had the last subject that a tag can name. A ward's want for rows has that too, and radios hold one fact for each origin and subject.
+
+## `apply` has no deadline here
+
+Under the emulator an `apply` is taken back unless it is in force in 3 s. A real roof starts when its installer comes, so the request has no fallback: what it adds is stored at once, and what it removes stays in use until the leader has seen the new paths work. `controller/rollout.py` already had that path.
+
+The page writes the site files by following the store, and not as part of answering the request. So a page that dies in between, or a second page, ends with the same files. That is why added roofs' addresses are in the store.
+A file is written if its value differs between the last applied mesh and the new one. Comparing with the file on disk would rewrite every file after an upgrade that adds a field.
+
+A new backhaul link changes the files at both its ends, since a relay sends only to addresses in its file. `restart --due` first took the roofs that were not heard, and waited in vain for a new roof whose far ends did not know it yet. Those now go last.
+
+## The report
+
+No node keeps a history, and a roof has no disk to spare. The page already works out darkness and its causes, so it writes those down every 5 s, and `report` adds them up. Time that no page saw is listed as not judged.
+
+## The show
+

@@ -33,6 +33,3 @@ A new backhaul link changes the files at both its ends, since a relay sends only
 ## The report
 
 No node keeps a history, and a roof has no disk to spare. The page already works out darkness and its causes, so it writes those down every 5 s, and `report` adds them up. Time that no page saw is listed as not judged.
-
-## The show
-

@@ -74,7 +74,11 @@ class Show(Course):
             lambda: all(each.shown_s for each in self._tally.viewers) and self._tally.viewers, "dark"
         )
         await self.rest(10)
-        await first_of(self._story(), self._serve_restarts())
+        try:
+            await first_of(self._story(), self._serve_restarts())
+        finally:
+            self._judge()
+        await first_of(self._refuse_the_old(), self._serve_restarts())
 
     @property
     def count(self) -> int:
@@ -98,8 +102,6 @@ class Show(Course):
         await self._step(f"undrain r{busiest}", self._order("undrain", f"r{busiest}"))
         await self._step("add a roof", self._add_roof())
         await self._step(f"remove r{busiest}", self._remove_roof(busiest))
-        self._judge()
-        await self._refuse_the_old()
 
     async def _upgrade(self) -> None:
         roofs = [f"r{relay}" for relay in sorted(self._running)]

@@ -84,7 +84,7 @@ def test_roofs_with_a_way_round_are_drained_and_go_first_and_the_operators_drain
     ("fate", "words"),
     [
         (lambda page, roof: None, "has not been heard since"),
-        (lambda page, roof: (page.come_back(roof), page.cut.append(["a", "c"])), "link a to c is down"),
+        (lambda page, roof: (page.come_back(roof), page.cut.append(["a", "c"])), "its link to c is down"),
         (lambda page, roof: (page.come_back(roof), page.runs.update(a="0.1.0")), "cannot read format 2"),
         (lambda page, roof: open(""), "the command failed"),  # noqa: SIM115
     ],
@@ -98,6 +98,12 @@ def test_it_stops_at_the_first_that_does_not_come_back_and_leaves_that_drained(p
 def test_roofs_that_are_not_heard_go_last_and_from_the_gateway_outwards(page):
     del page.runs["d"], page.runs["c"]
     assert restart("--roofs", "d", "c", "g") == 0 and page.done == ["reboot g", "reboot c", "reboot d"]
+
+
+def test_a_new_roof_that_has_yet_to_start_holds_up_neither_the_drain_nor_the_return_of_its_far_end(page):
+    del page.runs["d"]
+    page.on_restart = lambda roof: (page.come_back(roof), page.cut.append(["c", "d"]))
+    assert restart("--roofs", "c") == 0 and page.done == ["drain c", "reboot c", "undrain c"]
 
 
 def test_it_can_go_on_where_it_stopped_or_take_only_the_roofs_with_new_files(page):

@@ -62,7 +62,7 @@ def run(args: argparse.Namespace) -> int:
     done: list[str] = []
     stopped, why = None, ""
     for number, roof in enumerate(order, 1):
-        step = _Step(cluster, roof, f"[{number}/{len(order)}] {roof}", args)
+        step = _Step(cluster, mesh, roof, f"[{number}/{len(order)}] {roof}", args)
         if args.dry_run:
             step.say(_only_way(stranded[roof]) if stranded[roof] else "strands nobody")
             continue
@@ -107,15 +107,17 @@ def _is_away(status: Status, roof: str) -> bool:
 
 
 def _troubles(status: Status, roof: str) -> set[str]:
-    believed = status["believed"]
-    cut = {f"its link {a} to {b} is down" for a, b in believed["cut"] if roof in (a, b)}
+    """A link cannot work while its other end is away, or has yet to get the file that names it."""
+    believed, due = status["believed"], status["applying"]["files_due"]
+    far_ends = (b if a == roof else a for a, b in believed["cut"] if roof in (a, b))
+    cut = {f"its link to {far} is down" for far in far_ends if not (far in due or _is_away(status, far))}
     return cut.union(["it has no video"] * (roof in believed["dark"]))
 
 
 class _Step:
-    def __init__(self, cluster: Remote, roof: str, label: str, args: argparse.Namespace) -> None:
+    def __init__(self, cluster: Remote, mesh: Mesh, roof: str, label: str, args: argparse.Namespace) -> None:
         self.has_drained = False
-        self._cluster, self._roof, self._label = cluster, roof, label
+        self._cluster, self._mesh, self._roof, self._label = cluster, mesh, roof, label
         self._patience_s, self._out = args.patience, sys.stderr if args.json else sys.stdout
         file = f"{site_name(roof)}.json"
         self._program = [
@@ -149,14 +151,15 @@ class _Step:
         self.say(f"back on {release['release']} after {time.monotonic() - began_s:.1f} s")
 
     def _drain(self, before: Status) -> None:
-        """One that the operator has drained stays so."""
-        cluster, roof = self._cluster, self._roof
+        """One that the operator has drained stays so. Roofs that are away lose nothing by a drain."""
+        cluster, roof, sites = self._cluster, self._roof, self._mesh.relays
+        dark = [point.id for point in self._mesh.access_points if _is_away(before, sites[point.relay].id)]
         if not any(each["relay"] == roof for each in before["drained"]):
-            if stranded := _stranded_by(cluster, roof):
+            if stranded := [name for name in _stranded_by(cluster, roof) if name not in dark]:
                 self.say(_only_way(stranded))
                 return
             try:
-                cluster.act({"do": "drain", "relays": [roof], "may_strand": []})
+                cluster.act({"do": "drain", "relays": [roof], "may_strand": dark})
             except UserError as error:
                 if NO_ROOM not in str(error):
                     self.has_drained = NOT_STORED_YET in str(error)

@@ -45,8 +45,8 @@ class Surveyor:
         return {g for g in mesh.gateways if frame - self._reported_at.get(g, 0) > mesh.radio.frames(EVERY_S)}
 
     def _verdicts(self, frame: int) -> Verdicts:
-        """Plans may take a silent gateway to be on the air because no neighbour has missed it. The operator is
-        told that only its cable is cut once it has spoken itself."""
+        """Plans may take a silent gateway to be on the air because no neighbour has missed it. The operator
+        is told that only its cable is cut once it has spoken itself."""
         beliefs = self._controller.beliefs
         mesh, links = beliefs.mesh, beliefs.links
         silent = beliefs.silent_gateways(frame).intersection(mesh.gateways)

@@ -11,8 +11,8 @@ from tests.viewers.test_ending import ENDED, has_said_ended, page, until_it_play
 pytestmark = needs_chromium
 
 
-@pytest.mark.parametrize(("last", "notice"), [(signal.SIGINT, ENDED), (signal.SIGKILL, "Reconnecting…")])
-def test_e1033_only_the_runs_own_end_is_called_one(start, ladder, page, last, notice):  # noqa: F811
+@pytest.mark.parametrize(("last", "status"), [(signal.SIGINT, ENDED), (signal.SIGKILL, "Reconnecting…")])
+def test_e1033_only_the_runs_own_end_is_called_one(start, ladder, page, last, status):  # noqa: F811
     run = start("run", ladder, *LEAN).until_ready()
     page.goto(f"{run.url}/view/at-b2")
     until_it_plays(page)
@@ -22,5 +22,5 @@ def test_e1033_only_the_runs_own_end_is_called_one(start, ladder, page, last, no
     assert not has_said_ended(page)
     run.process.send_signal(last)
     run.wait()
-    until_it_says(page, notice)
-    assert has_said_ended(page) == (notice == ENDED) and "Traceback" not in run.stderr
+    until_it_says(page, status)
+    assert has_said_ended(page) == (status == ENDED) and "Traceback" not in run.stderr

@@ -16,6 +16,7 @@ from lanterncast.video.encoding.encoder import Encoder
 from lanterncast.video.encoding.layer import Job
 from lanterncast.video.encoding.sound import SoundEncoder
 from lanterncast.video.sources.pattern import Pattern
+from lanterncast.video.stream.signatures import ADDED_BYTES
 from lanterncast.video.stream.sizes import picture_size
 from lanterncast.video.stream.slices import pack_base, playable
 
@@ -64,7 +65,7 @@ def encode(encoder, picture, tick, layers, ladder=None):
 def small_clip(ladder=None):
     """One second of the built-in picture, with a tone: a keyframe and 29 more."""
     pattern, sound = Pattern(picture_size(SMALL_LAYERS)), SoundEncoder(SLOW_RADIO, SMALL_LAYERS[0])
-    encoder, clip = Encoder(SLOW_RADIO, SMALL_LAYERS, sound.bytes_per_s), []
+    encoder, clip = Encoder(SLOW_RADIO, SMALL_LAYERS, sound.bytes_per_s, ADDED_BYTES), []
     for tick in range(30):
         base, *upper = encode(encoder, pattern.draw(tick), tick, SMALL_LAYERS, ladder)
         clip.append([pack_base(tick, sound.encode(tone(tick * 1600, 1600), tick), base), *upper])

@@ -44,7 +44,7 @@ def broadcast(running, frames, replay):
                 ladder = tuple(map(min, running(frame), running(frame + NOTICE_FRAMES)))
                 shot = studio.shoot(tick, ladder)
                 assert tuple(map(min, shot.ladder, ladder)) == shot.ladder
-                packetizer.add(EncodedPicture(tick, frame, *shot))
+                packetizer.add(EncodedPicture(tick, frame, *shot[:4]))
             for packet in packetizer.take(frame, running(frame)):
                 relay.push(*packet)
             relay.poll(frame)

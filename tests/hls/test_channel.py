@@ -15,6 +15,8 @@ import psutil
 import pytest
 
 from lanterncast.nodes.relay.hls import channel, transcoder, window
+from lanterncast.nodes.relay.hls.playlists import segment_name
+from lanterncast.nodes.relay.viewers import door
 from lanterncast.protocol.net.config import Address
 from lanterncast.video.sources.pattern import read_tick
 from tests.encoding.clips import TONE_HZ, free_port, loudest_hz
@@ -31,7 +33,10 @@ def roof(monkeypatch):
     """A busy machine must not be taken for a player that has left, or a transcoder that hangs."""
     monkeypatch.setattr(channel, "GONE_S", PATIENCE_S)
     monkeypatch.setattr(window, "LISTED_SEGMENTS", PATIENCE_S)
-    monkeypatch.setattr(transcoder, "STUCK_S", PATIENCE_S)
+    for patience in ("STUCK_S", "STALE_S", "IDLE_S"):
+        monkeypatch.setattr(transcoder, patience, PATIENCE_S)
+    for module, patience in ((channel, "STARTING_S"), (door, "REQUEST_S")):
+        monkeypatch.setattr(module, patience, PATIENCE_S)
     roof = Rooftop(front=Address("127.0.0.1", free_port()))
     yield roof
     roof.stop()
@@ -48,28 +53,31 @@ def transcoders():
 class Player:
     """Takes every segment in turn, and checks that each stands alone and follows the last."""
 
-    def __init__(self, roof, name="ap0"):
+    def __init__(self, roof, name="ap0", quality="live"):
         index = roof.url(f"/hls/{quote(name, safe='')}/index.m3u8")
         with urlopen(index) as answer:
             assert answer.headers["Content-Type"] == "application/vnd.apple.mpegurl"
             assert answer.headers["Access-Control-Allow-Origin"] == "*"
-            self._live = urljoin(index, answer.read().decode().split()[-1])
+            self._live = urljoin(index, re.search(rf"\n({quality}\..*)", answer.read().decode())[1])
+        self._quality = quality
         eventually(lambda: len(self.listed()) >= channel.FIRST_SEGMENTS, PATIENCE_S)
         self._next = self.listed()[0]
 
     def listed(self):
         try:
             with urlopen(self._live) as answer:
-                return [int(number) for number in re.findall(r"(\d+)\.ts", answer.read().decode())]
+                return [int(number) for number in re.findall(r"(\d+)[-\w]*\.ts", answer.read().decode())]
         except OSError:  # It has no segment yet.
             return []
+
+    def fetch(self, number):
+        with urlopen(urljoin(self._live, segment_name(self._quality, number))) as answer:
+            return answer.read()
 
     def second(self):
         """The ticks that its pictures show, and its sound."""
         eventually(lambda: self._next in self.listed(), PATIENCE_S)
-        with urlopen(urljoin(self._live, f"{self._next}.ts")) as answer:
-            data = answer.read()
-        with av.open(io.BytesIO(data)) as segment:
+        with av.open(io.BytesIO(self.fetch(self._next))) as segment:
             assert [stream.codec_context.name for stream in segment.streams] == ["h264", "aac"]
             frames = list(segment.decode())
         pictures = [frame for frame in frames if isinstance(frame, av.VideoFrame)]
@@ -111,37 +119,59 @@ def test_it_goes_on_through_layer_changes_an_outage_a_new_run_and_the_transcoder
     player.until_it_moves()
 
 
-def test_players_share_a_transcoder_and_count_until_they_leave_and_another_relay_waits_its_turn(
-    roof, monkeypatch
-):
-    monkeypatch.setattr(transcoder, "most_transcoders", lambda: 1)
-    other = Rooftop(front=roof._front)
-    try:
-        eventually(lambda: not transcoders())
-        for name in (*ACCESS_POINTS, "ap0"):
-            Player(roof, name)
-        eventually(lambda: roof.counts == {0: (0, 0, 2), 1: (0, 0, 1)})
-        assert len(transcoders()) == 1
-        with pytest.raises(HTTPError) as refusal:
-            Player(other)
-        assert refusal.value.code == 503 and b"as many relays as it can" in refusal.value.read()
-        for wrong in ("1.ts", "../x"):
-            with pytest.raises(HTTPError, match="404"):
-                urlopen(roof.url(f"/hls/ap0/{wrong}"))
-        monkeypatch.setattr(channel, "GONE_S", 0)
-        eventually(lambda: not transcoders() and roof.ask(0) == roof.ask(1) == 0)
-        with urlopen(other.url("/hls/ap0")) as answer:
-            assert answer.url == other.url("/hls/ap0/index.m3u8") and answer.read().startswith(b"#EXTM3U")
-    finally:
-        other.stop()
+def test_players_share_a_transcoder_and_count_for_their_quality_until_they_leave(roof, monkeypatch):
+    monkeypatch.setattr(transcoder, "IDLE_S", 0.2)
+    players = [Player(roof), Player(roof, ACCESS_POINTS[1]), Player(roof, quality="sound")]
+    eventually(lambda: roof.counts == {0: (1, 0, 1), 1: (0, 0, 1)})
+    number = players[1].listed()[-1]
+    assert players[0].fetch(number) == players[1].fetch(number)
+    for wrong in ("1.ts", "../x", f"{number}-huge.ts", f"{number}-live.ts", f"{number}-sound.vtt"):
+        with pytest.raises(HTTPError, match="404"):
+            urlopen(roof.url(f"/hls/ap0/{wrong}"))
+    monkeypatch.setattr(channel, "GONE_S", 0)
+    eventually(lambda: not transcoders() and roof.ask(0) == roof.ask(1) == 0)
+    with urlopen(roof.url("/hls/ap0")) as answer:
+        assert answer.url == roof.url("/hls/ap0/index.m3u8") and answer.read().startswith(b"#EXTM3U")
+
+
+def test_each_quality_keeps_within_the_bandwidth_that_the_index_states(roof):
+    with urlopen(roof.url("/hls/ap0/index.m3u8")) as answer:
+        stated = re.findall(r"BANDWIDTH=(\d+).*\n(\w+)", answer.read().decode())
+    assert [name for _, name in stated] == ["medium", "low", "sound", "live"]
+    for peak, name in stated:
+        player = Player(roof, quality=name)
+        assert max(8 * len(player.fetch(number)) for number in player.listed()[-3:]) <= int(peak), name
+    Player(roof, quality="medium").until_it_moves()
+
+
+def test_notices_and_captions_are_subtitles_in_each_language_and_stay_text(roof):
+    roof.subtitles_at = lambda tick: (("fr", f"seconde {tick // 30} --> <b>\n\n&"),)
+    roof.post(
+        ({"en": "Leave\n\n00:00.000 --> <i>", "es": "Salgan"}, 600, None), ({"en": "No"}, 600, ("other",))
+    )
+    eventually(lambda: "fr" in re.findall('LANGUAGE="(.*?)"', get_text(roof, "index.m3u8")))
+    number = int(re.findall(r"(\d+)-text-fr\.vtt", get_text(roof, "text-fr.m3u8"))[-1])
+    head = f"WEBVTT\nX-TIMESTAMP-MAP=MPEGTS:{number * 90_000 % 2**33},LOCAL:00:00:00.000\n\n"
+    head += "00:00:00.000 --> 00:00:01.000 line:0\n"
+    english = "Leave\n00:00.000 --&gt; &lt;i&gt;\n"
+    eventually(lambda: get_text(roof, f"{number}-notices.vtt") == f"{head}{english}Salgan\n\n")
+    assert get_text(roof, f"{number}-text-es.vtt") == f"{head}Salgan\n\n"
+    caption = r"\n00:00:00.0[23]\d --> 00:00:01.000\nseconde \d+ --&gt; &lt;b&gt;\n&amp;\n\n$"
+    assert re.search(caption, get_text(roof, f"{number}-text-fr.vtt"))
+
+
+def get_text(roof, file):
+    with urlopen(roof.url(f"/hls/ap0/{file}")) as answer:
+        return answer.read().decode()
 
 
 @pytest.mark.skipif(not shutil.which("ffmpeg"), reason="needs the ffmpeg program")
 def test_ffmpeg_plays_it_without_a_complaint(roof):
     Player(roof)
-    command = f"ffmpeg -nostdin -v warning -i {roof.url('/hls/ap0/index.m3u8')} -t 2 -f framecrc -"
+    command = f"ffmpeg -nostdin -v warning -i {roof.url('/hls/ap0/index.m3u8')} -frames:v 60 -f framecrc -"
     played = subprocess.run(command.split(), capture_output=True, text=True, timeout=PATIENCE_S, check=True)
-    assert played.stderr == "" and played.stdout.count("\n0,") == 60 and played.stdout.count("\n1,") > 90
+    complaints = [line for line in played.stderr.splitlines() if "Can't support the subtitle" not in line]
+    assert complaints == [] and played.stdout.count("\n0,") == 60 and played.stdout.count("\n1,") > 90
 
 
 @needs_chromium

@@ -354,7 +354,7 @@ class World:
         self.way_loss = np.repeat(record.launch_way_loss[..., None], record.frames, axis=2)
         self.way_burst_frames = np.zeros_like(self.way_loss)
         self.dead[record.founders[0] : relays] = True  # until the run starts them
-        self.faults = [event for event in record.events if event["do"] != "viewers"]
+        self.faults = [event for event in record.events if event["do"] not in ("viewers", "notice")]
         switches = {
             "kill": [(self.dead, True), (self.paused, False), (self.misconfigured, False)],
             "restart": [(self.dead, False)],

@@ -93,11 +93,17 @@ def test_e92_what_is_left_out_is_logged_once(tmp_path, caplog):
     (words := tmp_path / "words.srt").write_text("1\n00:00:00,000 --> 00:00:01,000\nHello\n")
     tags = "-metadata:s:1 language=eng -metadata:s:2 language=spa -disposition:1 0 -disposition:2 default"
     ffmpeg(
-        PICTURE, TONE, "-i", words, "-t 1 -map 0 -map 1 -map 1 -map 2 -c:a aac", tags, tmp_path / "film.mkv"
+        PICTURE,
+        TONE,
+        "-i",
+        words,
+        "-t 1 -map 0 -map 1 -map 1 -map 2 -map 2 -c:a aac",
+        tags,
+        tmp_path / "film.mkv",
     )
     with closing(open_source(str(tmp_path / "film.mkv"), SIZE)) as source:
         assert is_loud([source.moment(tick) for tick in range(75)][-1])
     assert [message.partition(": ")[2] for message in caplog.messages] == [
         "of its sound tracks only track 2 (spa, aac) is played; left out: track 1 (eng, aac)",
-        "subtitles are not sent; left out: track 3 (ssa)",
+        "only one text track in each language is sent as captions, and none of HLS; left out: track 4 (ssa)",
     ]

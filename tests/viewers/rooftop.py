@@ -12,8 +12,17 @@ from functools import partial
 
 import av
 
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.notices import Notice
+from lanterncast.model.signage import Signage
+from lanterncast.nodes.head_end.announcer import Announcer
+from lanterncast.nodes.head_end.captioner import Captioner
+from lanterncast.nodes.relay.hls.transcoder import Transcoders
 from lanterncast.nodes.relay.viewers.line import Poller, ViewerLine
+from lanterncast.nodes.relay.viewers.poster import Poster
 from lanterncast.nodes.relay.viewers.process import Post, serve_viewers
+from lanterncast.nodes.relay.viewers.server import Shared, ViewerServer
+from lanterncast.nodes.relay.viewers.showing import Muxer
 from lanterncast.protocol.net.config import Address
 from lanterncast.protocol.net.connections import connect_near
 from lanterncast.video.sources.pattern import read_tick
@@ -22,7 +31,7 @@ from lanterncast.video.stream.packets import Packetizer
 from lanterncast.video.stream.picture import LEAST_DELAY_S, EncodedPicture, tick_at
 from lanterncast.video.stream.reassembly import Reassembler
 from tests.encoding.clips import SLOW_RADIO, SMALL_LAYERS, small_clip
-from tests.stream.signed import PUBLIC_KEY, new_signer
+from tests.stream.signed import PRIVATE_KEY, PUBLIC_KEY, new_signer
 
 ACCESS_POINTS = ("ap0", "café/<b>roof</b> 50%")
 
@@ -33,10 +42,17 @@ def shoot_in_a_loop(tick, clip=None):
     return tick % 30 == 0, [slices.pack_base(tick, *slices.unpack_base(base)[1:]), *upper]
 
 
+def lone_server(crowd=0):
+    """One that nothing connects to. Call on an event loop."""
+    muxer, poster = Muxer(SMALL_LAYERS), Poster(Signage())
+    shared = Shared(SMALL_LAYERS, PUBLIC_KEY, muxer, Transcoders(), poster, lambda: crowd, dict)
+    return ViewerServer(["ap0"], shared, None, None)
+
+
 class Rooftop:
     delay_s = LEAST_DELAY_S
     """So that no test waits long for its first picture."""
-    socket_store = None
+    socket_store = signage = None
 
     def __init__(self, speed=1, radio=SLOW_RADIO, layers=SMALL_LAYERS, shoot=shoot_in_a_loop, front=None):
         self.ladder = tuple(layer.slots for layer in layers)
@@ -46,7 +62,10 @@ class Rooftop:
         self.counts, self.times_full = {}, 0
         self.port, self._front = 0, front
         self._speed, self._radio, self._layers, self._shoot, self._frame = speed, radio, layers, shoot, 0
-        self.signer = new_signer()
+        self.signer, self.orders = new_signer(), (0, ())
+        mesh = Mesh("", radio, layers, (), (), ())
+        self.announcer, self.captioner = Announcer(mesh), Captioner(mesh)
+        self.announcer.key = PRIVATE_KEY
         shoot(0)
         self.start()
 
@@ -64,6 +83,7 @@ class Rooftop:
             PUBLIC_KEY,
             self.socket_store,
             self._is_over.wait,
+            self.signage,
         )
         self._serving = self._loop.create_task(serving)
         self._server = threading.Thread(target=self._serve)
@@ -96,8 +116,23 @@ class Rooftop:
     def url(self, path, host="127.0.0.1"):
         return f"http://{host}:{self.port}{path}"
 
+    @property
+    def air_ms(self):
+        return self._frame * 10
+
     def ask_state(self, access_point):
         return self.state
+
+    def subtitles_at(self, tick):
+        return ()
+
+    def post(self, *notices):
+        """Each is a text by language, its seconds and its access points."""
+        now_s = self.air_ms / 1000
+        standing = [
+            Notice(tuple(text.items()), aps, seconds, now_s + seconds) for text, seconds, aps in notices
+        ]
+        self.orders = self.orders[0] + 1, (*standing, Notice((), ends_s=now_s + 900))
 
     def ask(self, access_point=0):
         return max((n for n, count in enumerate(self.counts.get(access_point, ()), 1) if count), default=0)
@@ -120,7 +155,10 @@ class Rooftop:
         while self._running:
             frame = self._frame = self._frame + 1
             if (tick := tick_at(self._radio, frame)) > tick_at(self._radio, frame - 1):
-                picture = EncodedPicture(tick, frame, *self._shoot(tick), self.ladder)
+                keyframe, (base, *upper) = self._shoot(tick)
+                layers = [self.captioner.add_to(base, self.subtitles_at(tick), keyframe=keyframe), *upper]
+                self.announcer.follow(frame, *self.orders, 0)
+                picture = self.announcer.add_to(EncodedPicture(tick, frame, keyframe, layers, self.ladder))
                 packetizer.add(self.signer.signed(picture))
             for layer, seq, payload in packetizer.take(frame):
                 if layer <= self.brings:

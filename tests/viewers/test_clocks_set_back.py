@@ -8,14 +8,13 @@ import pytest
 from lanterncast.nodes.relay.viewers.audience import Viewer
 from lanterncast.nodes.relay.viewers.news import News
 from lanterncast.nodes.relay.viewers.picture_cache import Picture
-from lanterncast.nodes.relay.viewers.server import ViewerServer
-from lanterncast.nodes.relay.viewers.showing import Muxer, Place
-from tests.encoding.clips import SMALL_LAYERS
+from lanterncast.nodes.relay.viewers.showing import Place
+from tests.viewers.rooftop import lone_server
 
 
 def hangs_up(before, after):
     async def story():
-        server, connection = ViewerServer(["ap0"], SMALL_LAYERS, Muxer(SMALL_LAYERS), int, None), MagicMock()
+        server, connection = lone_server(), MagicMock()
         server._hear(news := News("run", 1, [False], []), [before])
         server._connections[Viewer(None, 0, 1, Place(False, number=before.number), 1)] = connection
         server._hear(news, [after])
@@ -26,8 +25,11 @@ def hangs_up(before, after):
 
 @pytest.mark.parametrize(("early_ms", "is_set_back"), [(0, True), (5000, False)])
 def test_t760_viewers_start_again_if_the_clocks_go_back_and_not_if_the_delay_grows(early_ms, is_set_back):
-    assert hangs_up(Picture(9000, True, (), [], early_ms), Picture(9000 - 150, True, (), [])) == is_set_back
+    assert (
+        hangs_up(Picture(9000, True, (), [b""], early_ms), Picture(9000 - 150, True, (), [b""]))
+        == is_set_back
+    )
 
 
 def test_t842_nor_if_the_relay_plays_sooner_after_the_head_end_has_paused():
-    assert not hangs_up(Picture(9000, True, (), []), Picture(9001, True, (), [], 2400))
+    assert not hangs_up(Picture(9000, True, (), [b""]), Picture(9001, True, (), [b""], 2400))

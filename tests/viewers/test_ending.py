@@ -14,7 +14,7 @@ from tests.viewers.rooftop import eventually
 ENDED = "The show has ended."
 KEEP_NOTICES = """
 window.said = new Set();
-new MutationObserver(() => said.add(document.getElementById("notice")?.textContent))
+new MutationObserver(() => said.add(document.getElementById("status")?.textContent))
   .observe(document, { subtree: true, childList: true, characterData: true });
 """
 
@@ -31,12 +31,12 @@ def page(browser):  # noqa: F811
 
 
 def until_it_plays(page):
-    expect(page.locator("#notice")).to_be_hidden(timeout=1000 * PATIENCE_S)
+    expect(page.locator("#status")).to_be_hidden(timeout=1000 * PATIENCE_S)
 
 
 def until_it_says(page, text):
-    expect(page.locator("#notice")).to_have_text(text, timeout=1000 * PATIENCE_S)
-    expect(page.locator("#notice")).to_be_visible()
+    expect(page.locator("#status")).to_have_text(text, timeout=1000 * PATIENCE_S)
+    expect(page.locator("#status")).to_be_visible()
 
 
 @needs_chromium

@@ -62,7 +62,7 @@ def test_a_capital_or_trailing_punctuation_simply_works(front, typed, meant):
         ("/view/twon-hall", ["town-hall"]),
         ("/view/PIER", ["Pier", "pier"]),
         ("/view/zzzz", []),
-        ("/view", []),
+        ("/watch", []),
         ("/veiw/town-hall/", ["town-hall"]),
         ("/ap0", ["ap0"]),
         ("/zzzz", []),

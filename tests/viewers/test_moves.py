@@ -48,7 +48,7 @@ def test_w262_the_page_tells_of_an_outage_that_hls_plays_through(browser):  # no
         page.goto(roof.url("/view/ap0"))
         expect(page.locator("#quality")).to_contain_text("H.264", timeout=PATIENCE_MS)
         roof.brings = 0
-        expect(page.locator("#notice")).to_contain_text("not reaching", timeout=PATIENCE_MS)
+        expect(page.locator("#status")).to_contain_text("not reaching", timeout=PATIENCE_MS)
         roof.brings = 3
         expect(page.locator("#quality")).to_contain_text("H.264", timeout=PATIENCE_MS)
 
@@ -60,7 +60,7 @@ def test_t435_a_pause_that_webkit_makes_as_the_page_jumps_is_not_the_viewers(bro
         page.goto(roof.url("/view/ap0"))
         expect(page.locator("#quality")).to_contain_text("of 3 layers", timeout=PATIENCE_MS)
         roof.brings = 0
-        expect(page.locator("#notice")).to_contain_text("not reaching", timeout=PATIENCE_MS)
+        expect(page.locator("#status")).to_contain_text("not reaching", timeout=PATIENCE_MS)
         page.evaluate(PAUSE_AT_A_JUMP)
         roof.brings = 3
         eventually(lambda: page.evaluate("video.currentTime > window.pausedAt + 1 && !video.paused"))

@@ -17,11 +17,11 @@ from lanterncast.nodes.relay.viewers.audience import Viewer
 from lanterncast.nodes.relay.viewers.news import News
 from lanterncast.nodes.relay.viewers.pacer import Pacer
 from lanterncast.nodes.relay.viewers.picture_cache import Picture
-from lanterncast.nodes.relay.viewers.server import ViewerServer, first_place
+from lanterncast.nodes.relay.viewers.server import first_place
 from lanterncast.nodes.relay.viewers.showing import Muxer, Place, Showing
 from lanterncast.video.stream.slices import pack_base, unpack_base
 from tests.encoding.clips import SMALL_LAYERS
-from tests.viewers.rooftop import shoot_in_a_loop
+from tests.viewers.rooftop import lone_server, shoot_in_a_loop
 
 TICKS = [*range(30, 74), *range(300, 341), *range(600, 630)]
 
@@ -170,7 +170,7 @@ def test_e16_nor_does_the_server_hold_those_back_for_it():
 
 def test_w6_the_socket_claims_no_layer_of_a_relay_that_has_fallen_silent():
     async def statuses():
-        server, told = ViewerServer(["ap0"], SMALL_LAYERS, Muxer(SMALL_LAYERS), lambda: 1, None), []
+        server, told = lone_server(crowd=1), []
         viewer = Viewer(SimpleNamespace(write=told.append), 0, 2, Place(websocket=True), 3)
         server._hear(News("run", 3, [False], []), [])
         for silent_s in (-1000, 2):

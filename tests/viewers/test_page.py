@@ -50,7 +50,7 @@ def visit(page, roof, surface="#video", path="/view/ap0"):
 def see_it_move(page, surface, layers):
     """By the bar code in screenshots, so by what a person would see."""
     expect(page.locator("#quality")).to_contain_text(f"{layers} of 3 layers")
-    expect(page.locator("#notice")).to_be_hidden()
+    expect(page.locator("#status")).to_be_hidden()
     ticks = set()
     eventually(
         lambda: ticks.add(tick_in(page.locator(surface).screenshot())) or len(ticks & {*range(30)}) >= 3
@@ -71,7 +71,7 @@ def test_it_plays_follows_the_mesh_and_says_why(roof, page, surface):
     expect(page.locator("#reason")).to_have_text("The mesh has no room here for the 0.3 Mbps that you chose.")
 
     roof.brings = 0
-    expect(page.locator("#notice")).to_contain_text("not reaching this access point")
+    expect(page.locator("#status")).to_contain_text("not reaching this access point")
     roof.brings = 3
     see_it_move(page, surface, 2)
 
@@ -92,7 +92,7 @@ def test_it_reconnects_by_itself_and_remembers_the_viewers_choices(roof, page, s
     page.locator("#sound").click()
     see_it_move(page, surface, 2)
     roof.stop()
-    expect(page.locator("#notice")).to_have_text("Reconnecting…")
+    expect(page.locator("#status")).to_have_text("Reconnecting…")
     roof.start()
     see_it_move(page, surface, 2)
     page.reload()
@@ -265,7 +265,7 @@ def test_below_the_base_rate_it_says_so_and_recovers(roof, page, mbps, chosen):
         page.goto(f"http://{ELSEWHERE}:{link.port}/view/ap0?layers=1")
         link.mbps = mbps
         page.locator("#choice").select_option(chosen)
-        expect(page.locator("body")).to_contain_text("too slow even for the lowest quality")
+        expect(page.locator("body")).to_contain_text("too slow for the picture")
         link.mbps = 100
         expect(page.locator("#reason")).to_have_text("As you chose.")
 
@@ -276,16 +276,16 @@ def test_a_pause_from_the_system_lasts_until_a_tap(roof, page):
     page.locator("#sound").click()
     see_it_move(page, "#video", 3)
     page.evaluate("video.pause()")
-    expect(page.locator("#notice")).to_have_text("Tap to play")
+    expect(page.locator("#status")).to_have_text("Tap to play")
     roof.stop()
-    expect(page.locator("#notice")).to_have_text("Reconnecting…")
+    expect(page.locator("#status")).to_have_text("Reconnecting…")
     roof.start()
     eventually(
         lambda: page.evaluate("video.buffered.length && video.buffered.end(0) - video.buffered.start(0) > 1")
     )
-    expect(page.locator("#notice")).to_have_text("Tap to play")
+    expect(page.locator("#status")).to_have_text("Tap to play")
     assert page.evaluate("video.paused")
-    page.locator("#notice").click()
+    page.locator("#status").click()
     see_it_move(page, "#video", 3)
 
 
@@ -321,7 +321,7 @@ def test_w83_a_frozen_picture_has_no_rate_though_nothing_more_is_heard(roof, pag
     see_it_move(page, "#video", 3)
     page.evaluate("window.stalls = true")
     expect(page.locator("#quality")).to_have_text("No picture")
-    expect(page.locator("#notice")).to_have_text("Waiting for a picture…")
+    expect(page.locator("#status")).to_have_text("Waiting for a picture…")
 
 
 def test_w83_only_an_address_that_asks_for_an_embed_gets_one(roof, page):

@@ -37,7 +37,7 @@ class StagedRun:
         self.frame = self.first_frame = self.collisions = self.leader = self.active_head_end = 0
         self.real_time_factor, self.longest_still_s = 1.0, 0.0
         self.commits, self.running_epoch = [plan], plan.epoch
-        self.reasons = []
+        self.reasons, self.typed = [], []
         self.out_of_reach, self.unasked, self.rescue, self.misconfigured = {}, {}, None, set()
         self.ending, self.store_waits = False, None
         self.watching, self.events = {}, deque()
@@ -67,6 +67,13 @@ class StagedRun:
         self.source = self.source._replace(
             lineup=self.source.lineup._replace(chosen=source, on_air=source or 0)
         )
+
+    @property
+    def notices(self):
+        return self.world.notices
+
+    def caption(self, line):
+        self.typed.append(line)
 
     def viewer_address(self, relay):
         return self.address

@@ -12,6 +12,7 @@ from lanterncast.emulator.cluster.launcher import Ending
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.scenario import MAX_SECONDS, Scenario, load_scenario
+from lanterncast.model.signage import MAX_NAME_CHARACTERS, Signage, load_languages, load_places
 from lanterncast.protocol.net.config import LOOPBACK, Settings
 from lanterncast.system.durable import FOREVER, unsaved_from, whole_spans
 from lanterncast.system.scratch import scratch_folder
@@ -65,9 +66,39 @@ def add_settings(parser: argparse.ArgumentParser, plan_seconds: float | None = N
         action="store_true",
         help="give the page buttons that kill nodes, cut links and set their loss (always on in `demo`)",
     )
+    parser.add_argument("--title", type=_title, metavar="NAME", help="the event's name, for viewers' pages")
+    parser.add_argument(
+        "--places",
+        type=Path,
+        metavar="FILE",
+        help="each access point's public name, and the address ranges by which /view finds its visitors",
+    )
+    parser.add_argument(
+        "--language",
+        type=Path,
+        action="append",
+        default=[],
+        metavar="FILE",
+        help="the viewers' phrases in one more language, such as fr.json; may be repeated",
+    )
 
 
-def settings_from(args: argparse.Namespace, mesh: Mesh) -> Settings:
+def signage_from(args: argparse.Namespace, mesh: Mesh, earlier: Signage) -> Signage:
+    """What is not given stays as it was."""
+    return Signage(
+        earlier.title if args.title is None else args.title,
+        load_places(args.places, mesh.access_point_index) if args.places else earlier.places,
+        load_languages(args.language) or earlier.languages,
+    )
+
+
+def _title(given: str) -> str:
+    if len(given) > MAX_NAME_CHARACTERS or given.encode(errors="replace").decode() != given:
+        raise argparse.ArgumentTypeError(f"it must be text of at most {MAX_NAME_CHARACTERS} characters")
+    return given
+
+
+def settings_from(args: argparse.Namespace, mesh: Mesh, earlier: Settings | None = None) -> Settings:
     return Settings(
         video=_sources(args.video),
         encoding=args.encoding,
@@ -80,6 +111,7 @@ def settings_from(args: argparse.Namespace, mesh: Mesh) -> Settings:
         record=args.record,
         publish_map=args.publish_map,
         fault_buttons=args.fault_buttons,
+        signage=signage_from(args, mesh, (earlier or Settings()).signage),
     )
 
 

@@ -29,6 +29,8 @@ COMMANDS = {
     "undrain": "let a drained roof carry video again",
     "apply": "add or remove access points, links, roofs and gateways in a running cluster",
     "guarantee": "serve one access point of a running cluster a rate before all others",
+    "notice": "show a text to the viewers of a running cluster, everywhere or at some access points",
+    "caption": "send a running cluster's viewers the lines that a captioner types",
     "source": "put one of a running cluster's sources before the others",
     "restart": "take roofs through drain, restart and undrain one by one, as for an upgrade",
     "releases": "list what a running cluster's nodes run, or have them all write another format",

@@ -161,7 +161,7 @@ def run(args: argparse.Namespace) -> int:
 
 def _settings(args: argparse.Namespace, mesh: Mesh, earlier: Cluster | Network | None) -> Settings:
     args.delay = args.delay or (earlier.settings if earlier else Settings()).delay_s
-    settings = options.settings_from(args, mesh)
+    settings = options.settings_from(args, mesh, earlier.settings if earlier else None)
     if earlier and not args.video:
         settings = replace(settings, video=earlier.settings.video)
     if earlier and not (args.record or args.no_record):

@@ -39,6 +39,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--maintenance", action="store_true", help="also drain, guarantee and apply")
     parser.add_argument("--growth", action="store_true", help="also add roofs, links and gateways")
     parser.add_argument("--backhaul", action="store_true", help="also draw backhaul links, and their faults")
+    parser.add_argument("--notices", action="store_true", help="also give notices, and check who has them")
     cores = len(os.sched_getaffinity(0))
     parser.add_argument("--workers", type=int, default=cores, help="default: one for each core")
 
@@ -55,6 +56,7 @@ def run(args: argparse.Namespace) -> int:
         "maintenance": args.maintenance,
         "growth": args.growth,
         "backhaul": args.backhaul,
+        "notices": args.notices,
     }
     if args.out:
         check_unused(args.out)
@@ -102,6 +104,6 @@ def _summarise(outcomes: list[Outcome], args: argparse.Namespace) -> int:
     if failed and not args.out:
         same = f"--relays {args.relays}{' --lossy' * args.lossy}{' --head-ends 2' * (args.head_ends > 1)}"
         same += " --absences" * args.absences + " --maintenance" * args.maintenance
-        same += " --growth" * args.growth + " --backhaul" * args.backhaul
+        same += " --growth" * args.growth + " --backhaul" * args.backhaul + " --notices" * args.notices
         print(f"replay one with: lanterncast swarm --seed {failed[0].seed} {same} --out DIR")
     return int(bool(failed))

@@ -9,6 +9,7 @@ from msgspec import Struct, json
 from lanterncast.model.backhaul import is_backhaul
 from lanterncast.model.mesh import Link, Mesh, Way
 from lanterncast.model.mesh_file import mesh_json
+from lanterncast.model.notices import Notice, Notices
 from lanterncast.model.scenario import FIELDS, Disk, Event, Verb
 
 
@@ -72,6 +73,9 @@ class Action(Struct, frozen=True):
     """These are to backhaul links what `ways` are to the others."""
     mbps: float | None = None
     """Of a `throttle`, unless that ends one."""
+    notice: Notice | None = None
+    notices: Notices = ()
+    """All that stand after that one."""
 
     @property
     def is_one_way(self) -> bool:
@@ -97,6 +101,8 @@ class Action(Struct, frozen=True):
             return Event(self.at, self.do, ap=mesh.access_points[self.access_point].id, counts=self.counts)
         if self.do == "guarantee":
             return Event(self.at, self.do, ap=self.ap, least_mbps=self.least_mbps)
+        if notice := self.notice:
+            return Event(self.at, self.do, text=dict(notice.text), seconds=notice.seconds, aps=notice.aps)
         takes, sites = FIELDS[self.do], mesh.relays
         links, backhaul = (tuple((sites[a].id, sites[b].id) for a, b in ends) for ends in self.ends_by_kind())
         return Event(
@@ -125,6 +131,11 @@ class Action(Struct, frozen=True):
             return "hand over to the standby head-end"
         if self.do == "guarantee":
             return f"guarantee {self.ap} {self.least_mbps:g} Mbps"
+        if notice := self.notice:
+            aps = notice.aps or ()
+            where = ", ".join(aps) if len(aps) <= 3 else f"{len(aps):,} access points"
+            what = f"a notice for {notice.seconds:g} s" if notice.text else "withdraw the notices"
+            return f"{what} at {where or 'every access point'}"
         if self.do == "apply":
             return (
                 f"{self.refusal[0].do} refused: {self.refusal[1]}" if self.refusal else "apply another mesh"

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from msgspec import structs
 
 from lanterncast.model.alteration import alteration
+from lanterncast.model.notices import Notice, in_force
 from lanterncast.model.standing_orders import StandingOrders
 from lanterncast.model.world import Action, World
 
@@ -18,6 +19,7 @@ def intent_of(world: World, stored: StandingOrders) -> StandingOrders:
     return structs.replace(
         stored.intent,
         fallback=None,
+        notices=world.notices,
         drained=(*(mesh.relays[relay].id for relay in world.drained_by_order), *elsewhere),
         least_mbps=tuple((at.id, mbps) for at, mbps in least),
         alteration=alteration(mesh, mesh) if mesh.installed else None,
@@ -43,3 +45,6 @@ def steps_to(orders: StandingOrders, world: World, at: float = 0) -> Iterator[Ac
         if least.get(number) != world.least_mbps.get(number) or point.id in unknown:
             yield Action("guarantee", at, number, ap=point.id, least_mbps=least.get(number, 0))
     world.guaranteed &= ordered
+    if orders.notices != world.notices:
+        for notice in in_force(orders.notices, world.clock()) or [Notice(())]:
+            yield Action("notice", at, notice=notice, notices=orders.notices)

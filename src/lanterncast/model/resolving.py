@@ -9,6 +9,7 @@ from lanterncast.model.alteration import alteration, altered, check_new_ids, che
 from lanterncast.model.backhaul import backhaul_link
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh, Way, link
+from lanterncast.model.notices import Notice, texts_of, with_notice
 from lanterncast.model.plan import Plan, relays_below
 from lanterncast.model.scenario import MAX_CONTROLLERS, Event, applied_mesh, unknown_names
 from lanterncast.model.score import is_across
@@ -32,6 +33,8 @@ def resolve(
         return Action("apply", event.at, refusal=(event, problem))
     if event.do == "apply":
         return _resolve_mesh(world, event)
+    if event.do == "notice":
+        return _resolve_notice(world, event)
     if event.do == "hand_over":
         return Action(event.do, event.at)
     if event.do == "viewers":
@@ -99,6 +102,16 @@ def why_nothing_is_stored(world: World, without_disks: Iterable[int] = ()) -> st
     if 2 * able <= controllers:
         return NO_MAJORITY
     return NO_WITNESS if able < controllers and not world.working_head_ends() else None
+
+
+def _resolve_notice(world: World, event: Event) -> Action:
+    now_s, seconds, aps = world.clock(), event.seconds or 0, event.aps and tuple(sorted(set(event.aps)))
+    notice = Notice(texts_of(event.text or {}), aps, seconds, now_s + seconds)
+    try:
+        notices = with_notice(world.notices, notice, now_s, world.mesh)
+    except UserError as error:
+        return Action("apply", event.at, refusal=(event, str(error)))
+    return Action(event.do, event.at, notice=notice, notices=notices)
 
 
 def _resolve_mesh(world: World, event: Event) -> Action:

@@ -9,6 +9,7 @@ from typing import Annotated, Any, Literal, TypeVar, cast
 import msgspec
 from msgspec import Meta, Struct
 
+from lanterncast.model import notices
 from lanterncast.model.errors import UserError
 from lanterncast.model.files import decode_json, read_text
 from lanterncast.model.mesh import Mbps, Mesh, link
@@ -22,9 +23,9 @@ MAX_VIEWERS = 1_000_000_000
 
 Verb = Literal[
     "viewers", "kill", "pause", "resume", "restart", "cut", "mend", "isolate", "rejoin", "loss", "hand_over",
-    "drain", "undrain", "guarantee", "apply", "throttle",
+    "drain", "undrain", "guarantee", "apply", "throttle", "notice",
 ]  # fmt: skip
-ORDERS: tuple[Verb, ...] = ("drain", "undrain", "guarantee", "apply")
+ORDERS: tuple[Verb, ...] = ("drain", "undrain", "guarantee", "apply", "notice")
 """They reach the controllers and the store. None is a failure."""
 Cause = Literal["crash", "stall", "outside"]
 """Of an event that nobody ordered. The first two are the node's own fault."""
@@ -48,6 +49,7 @@ FIELDS: dict[Verb, tuple[str, ...]] = {
     "undrain": ("relays",),
     "guarantee": ("ap", "least_mbps"),
     "apply": ("mesh", "may_strand"),
+    "notice": ("text", "seconds", "aps"),
 }
 """What each verb takes."""
 
@@ -86,6 +88,10 @@ class Event(Struct, frozen=True, omit_defaults=True):
     """Backhaul links, named as `links` are. A `loss` that names only these leaves the air as it is."""
     mbps: Annotated[float, Meta(gt=0, le=1e6)] | None = None
     """What throttled links really carry. Without it they carry what the mesh file says again."""
+    text: dict[str, str] | Literal[""] | None = None
+    """A notice, by language tag. An empty one withdraws it."""
+    seconds: Annotated[float, Meta(ge=0, le=notices.MAX_SECONDS)] | None = None
+    aps: tuple[str, ...] | None = None
 
 
 class Scenario(Struct, frozen=True):
@@ -222,15 +228,29 @@ def _missing_or_extra(event: Event) -> Iterator[str]:
     elif event.do in ("cut", "mend", "isolate", "rejoin"):
         if not set(given) & set(takes):
             yield f"{event.do} needs {takes[0]!r} or {takes[1]!r}"
+    elif event.do == "notice":
+        yield from _notice_problems(event)
     else:
         needs = takes[:1] if event.do in ("loss", "throttle") else (n for n in takes if n != "may_strand")
         yield from (f"{event.do} needs {name!r}" for name in needs if name not in given)
 
 
+def _notice_problems(event: Event) -> Iterator[str]:
+    if event.text is None:
+        yield """notice needs 'text', such as {"en": "The east gate is closed."}"""
+    yield from notices.text_problems(event.text or {})
+    if notices.texts_of(event.text or {}) and not event.seconds:
+        yield "notice needs 'seconds', above 0"
+    if event.aps == ():
+        yield "'aps' names no access point; leave it out for a notice that is shown everywhere"
+
+
 def unknown_names(event: Event, mesh: Mesh, controllers: int) -> Iterator[str]:
     index = mesh.relay_index
-    if event.ap is not None and event.ap not in mesh.access_point_index:
-        yield f"access point {event.ap!r} is not in mesh {mesh.name!r}"
+    is_withdrawal = not notices.texts_of(event.text or {})  # It may name one that has been removed.
+    for name in (event.ap, *(() if is_withdrawal else event.aps or ())):
+        if name is not None and name not in mesh.access_point_index:
+            yield f"access point {name!r} is not in mesh {mesh.name!r}"
     for name in event.relays or ():
         if name not in index and name not in ("busiest", "all"):
             yield f"relay {name!r} is not in mesh {mesh.name!r}"

@@ -15,6 +15,7 @@ from msgspec import Struct, structs
 
 from lanterncast.model.alteration import Alteration, altered
 from lanterncast.model.mesh import Mesh
+from lanterncast.model.notices import Notices
 
 KEPT_RECEIPTS = 4
 """The last of each of so many senders."""
@@ -76,6 +77,7 @@ class StandingOrders(Struct, frozen=True, omit_defaults=True):
     restarts, since a `Choice` goes straight to those that run."""
     addresses: Addresses = ()
     """Without the emulator, those of the backhaul of the roofs that `apply` has added."""
+    notices: Notices = ()
 
     def __post_init__(self) -> None:
         if self.goal:  # Stores from before 0.5.0 have no phase.
@@ -105,8 +107,9 @@ class StandingOrders(Struct, frozen=True, omit_defaults=True):
         )
 
     def only_confirms(self, stored: "StandingOrders") -> bool:
-        """Whether it makes a stored `apply` final, and changes nothing that a plan must obey."""
-        return bool(stored.fallback) and not self.fallback and self.contents == stored.contents
+        """Whether it makes a stored `apply` final, or has other notices, and leaves the plan as it is."""
+        is_news = (bool(stored.fallback) and not self.fallback) or self.notices != stored.notices
+        return is_news and self.contents == stored.contents
 
     def undated_in(self, mesh: Mesh) -> list[str]:
         """The access points whose filed guarantee is lowered by an order from before 0.4.0.

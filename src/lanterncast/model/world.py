@@ -4,6 +4,7 @@ The launcher and the simulator use it to carry out a scenario, and `audit` to re
 """
 
 import copy
+import time
 from collections.abc import Callable, Collection, Iterable, Sequence
 from enum import Enum
 
@@ -11,6 +12,7 @@ from lanterncast.model.actions import TRANSITIONS, Action, Cable, State
 from lanterncast.model.backhaul import USABLE_BASES, Backhaul, backhaul_link
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import USABLE_LOSS, WEAK_LOSS, Link, Mesh, Way, link
+from lanterncast.model.notices import Notices
 
 __all__ = ["Action", "Cable", "State", "Why", "World", "asks_of"]
 
@@ -71,6 +73,9 @@ class World:
         """By access point, the guarantees in force."""
         self.guaranteed: set[str] = set()
         """The ids of those that were ordered. Only a mesh file with a new, higher rate replaces one."""
+        self.notices: Notices = ()
+        self.clock: Callable[[], float] = time.time
+        """Notices end by it."""
         self.cut: set[Link] = set()
         """Like every set of links here, it has both kinds (`model.backhaul`)."""
         self._taken_down: set[Link] = set()
@@ -138,6 +143,9 @@ class World:
                 self.viewers[action.access_point] = action.counts
                 return
             case "hand_over":
+                return
+            case "notice":
+                self.notices = action.notices
                 return
             case "apply":
                 self._take_mesh(action.mesh or self.mesh)

@@ -18,6 +18,16 @@ def asked_place(headers: Mapping[str, str]) -> str:
     return f"{host}:{port}" if host and unusual and not re.search(r":[0-9]+$", host) else host
 
 
+def visitor(headers: Mapping[str, str], peer: str) -> str:
+    """Returns the client's address, without any port."""
+    said = _forwarded(headers, "for")
+    return (
+        said.rpartition("]")[0].lstrip("[")
+        or (said if said.count(":") > 1 else said.partition(":")[0])
+        or peer
+    )
+
+
 def asked_scheme(headers: Mapping[str, str]) -> str:
     """It is http unless a proxy says otherwise, as phones would not trust our own TLS."""
     return _forwarded(headers, "proto").lower() or "http"

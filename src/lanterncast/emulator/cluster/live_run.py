@@ -39,6 +39,7 @@ from lanterncast.emulator.machines.keeper_messages import (
 from lanterncast.model.errors import UserError
 from lanterncast.model.lineage import descends_from
 from lanterncast.model.mesh import Link, Mesh, Way
+from lanterncast.model.notices import Notices
 from lanterncast.model.plan import Plan, padded
 from lanterncast.model.reason import Reason
 from lanterncast.model.scenario import Cause, Event, Verb
@@ -46,7 +47,7 @@ from lanterncast.model.world import Action, State
 from lanterncast.nodes.controller.installation import Installation, install
 from lanterncast.nodes.controller.recovery import delay_warning, recovery_warning
 from lanterncast.nodes.hosting.roles import Role
-from lanterncast.protocol.messages.cable import Commit, is_rescue
+from lanterncast.protocol.messages.cable import Commit, Typed, is_rescue
 from lanterncast.protocol.messages.store import Awaited
 from lanterncast.protocol.net.bulletins import Bulletin, subscribe
 from lanterncast.protocol.net.config import Cluster
@@ -61,6 +62,7 @@ from lanterncast.protocol.net.reporting import (
     Recording,
     Sourced,
 )
+from lanterncast.protocol.net.request_line import RequestLine
 from lanterncast.protocol.net.ticks import Pictures
 from lanterncast.record.record import RecordWriter
 from lanterncast.record.shows import SourceState
@@ -88,6 +90,7 @@ class LiveRun:
     """Set by `begin`."""
 
     def __init__(self, cluster: Cluster, mesh: Mesh) -> None:
+        self._to_captioners = RequestLine()
         self.hub = HubLine(cluster, self._hear_hub)
         self.attendance = Attendance(
             cluster, self, self._hear_keeper, self._follow_role, self._record_server_death
@@ -224,7 +227,17 @@ class LiveRun:
 
     async def send_requests(self) -> None:
         cluster = structs.replace(self._cluster, run_id=self._run_id)
-        await self.faults.requests.run(cluster, (place.cable for place in cluster.controllers))
+        await first_of(
+            self.faults.requests.run(cluster, (place.cable for place in cluster.controllers)),
+            self._to_captioners.run(cluster, cluster.head_ends),
+        )
+
+    @property
+    def notices(self) -> Notices:
+        return self.faults.stored_orders.notices
+
+    def caption(self, line: Typed) -> None:
+        self._to_captioners.send(line)
 
     def ailments(self) -> list[Ailment]:
         found = self._ailments.look(self.frame, store_waits=self.store_waits is not None)

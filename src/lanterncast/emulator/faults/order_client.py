@@ -241,6 +241,7 @@ class OrderClient:
         least = {name: (mbps, filed) for name, (mbps, filed) in least.items() if mbps or filed}
         return StandingOrders(
             drained=self._wanted.drained,
+            notices=self._wanted.notices,
             least_mbps=tuple((name, mbps) for name, (mbps, _) in least.items()),
             alteration=alteration(mesh, mesh) if mesh.installed else None,
             withdrawn_mbps=tuple((name, filed) for name, (_, filed) in least.items()),

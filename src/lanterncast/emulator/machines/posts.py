@@ -46,7 +46,7 @@ def viewer_servers(
             for position, relay in enumerate(relays)
         ]
         key = public_key(video_key(b"", cluster.secret))
-        await run_viewers(posts, mesh.layers, cluster.secret, key, socket_store)
+        await run_viewers(posts, mesh.layers, cluster.secret, key, socket_store, cluster.settings.signage)
 
     servers = math.ceil(len(addresses) / RELAYS_PER_SERVER)
     for first in range(servers):

@@ -90,6 +90,7 @@ class Simulation:
         if self._options.keep_plan:
             self.installation = replace(self.installation, rescue=None, rescue_lease_frames=0)
         self.world.admit = self.installation.admit
+        self.world.clock = lambda: self.frame * mesh.radio.frame_ms / 1000
         self.installer = Installer(self.world)
         self.order_client = OrderClient(self.world, lambda request: self.controllers.send(request))
         self._unjudged: deque[Event] = deque()

@@ -14,6 +14,7 @@ from lanterncast.emulator.simulation.absences import with_absence
 from lanterncast.emulator.simulation.backhaul import with_backhaul
 from lanterncast.emulator.simulation.growth import with_growth
 from lanterncast.emulator.simulation.maintenance import with_maintenance
+from lanterncast.emulator.simulation.notices import NoticeJudge, with_notices
 from lanterncast.emulator.simulation.random_runs import draw_run
 from lanterncast.emulator.simulation.simulation import Options, Simulation
 from lanterncast.model.errors import UserError
@@ -56,12 +57,14 @@ def run_seed(
     maintenance: bool = False,
     growth: bool = False,
     backhaul: bool = False,
+    notices: bool = False,
 ) -> Outcome:
     """With `keep_in`, leaves the record there, and in it the scenario that was drawn."""
     mesh, scenario, planner = draw_run(seed, most_relays, lossy=lossy, head_ends=head_ends)
     mesh, scenario = with_backhaul(mesh, scenario, lossy=lossy) if backhaul else (mesh, scenario)
     scenario = with_maintenance(mesh, scenario) if maintenance else scenario
     scenario = with_growth(mesh, scenario) if growth else scenario
+    scenario = with_notices(mesh, scenario) if notices else scenario
     scenario, skip = with_absence(mesh, scenario) if absences else (scenario, None)
     scenario = structs.replace(scenario, seconds=scenario.seconds + DELAY_S)  # Viewers see the end too.
     outcome = partial(Outcome, seed, len(mesh.relays), scenario.seconds)
@@ -72,8 +75,10 @@ def run_seed(
         ) as record:
             (directory / "scenario.jsonl").write_bytes(scenario_jsonl(scenario))
             simulation = Simulation(mesh, scenario, record, Options(planner=planner))
+            judge = NoticeJudge(simulation, DELAY_S)
             try:
-                simulation.play(skip=skip)
+                simulation.play(judge.look if notices else lambda _: None, skip)
+                judge.check_the_store()
             except Exception as error:
                 if isinstance(error, UserError) and not simulation.commits:
                     return outcome(unplannable=True)
@@ -84,7 +89,7 @@ def run_seed(
         save_report(directory, audit.report)
     unshown = [f"not shown: {audit.report.not_shown}"] if audit.report.not_shown else []
     return outcome(
-        problems=(*map(str, audit.report.breaches), *unshown),
+        problems=(*map(str, audit.report.breaches), *unshown, *judge.problems),
         longest_outage_s=max(audit.report.longest_outage_s, audit.report.longest_starvation_s or 0),
         dark_ap_s=audit.report.dark_ap_s,
         unjudged_ap_s=audit.report.unjudged_ap_s,
@@ -103,6 +108,7 @@ def run_seeds(
     maintenance: bool = False,
     growth: bool = False,
     backhaul: bool = False,
+    notices: bool = False,
 ) -> Iterator[Outcome]:
     """In the order of `seeds`."""
     pool = ProcessPoolExecutor(workers, multiprocessing.get_context("spawn"))
@@ -117,6 +123,7 @@ def run_seeds(
                 maintenance=maintenance,
                 growth=growth,
                 backhaul=backhaul,
+                notices=notices,
             ),
             seeds,
         )

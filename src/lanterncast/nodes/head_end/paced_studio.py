@@ -6,6 +6,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Ladder
+from lanterncast.nodes.head_end.captioner import Captioner
 from lanterncast.protocol.net.reporting import Sourced, new_choices, tell_conductor
 from lanterncast.record.shows import MAX_SOURCES, SOURCE_DOWN_S, Places
 from lanterncast.video.encoding.clip import Clip
@@ -20,7 +21,7 @@ MAX_PICTURES_BEHIND = 7
 class PacedStudio:
     def __init__(self, mesh: Mesh, video: Video, clip: Clip | None = None) -> None:
         """With a clip it replays that."""
-        self._radio = mesh.radio
+        self._radio, self.captioner = mesh.radio, Captioner(mesh)
         self._thread = ThreadPoolExecutor(1, "studio")
         self._studio = self._thread.submit(
             open_studio, mesh.radio, mesh.layers, video, clip or False, SOURCE_DOWN_S
@@ -87,7 +88,11 @@ class PacedStudio:
         pictures = []
         while self._shots and (self._is_done(self._shots[0]) or len(self._shots) > MAX_PICTURES_BEHIND):
             shot = await asyncio.wrap_future(await asyncio.wrap_future(self._shots.popleft()))
-            pictures.append(EncodedPicture(self._number, frame, *shot))
+            base = self.captioner.add_to(shot.layers[0], shot.subtitles, keyframe=shot.keyframe)
+            layers = [base, *shot.layers[1:]]
+            pictures.append(
+                EncodedPicture(self._number, frame, shot.keyframe, layers, shot.ladder, shot.shows)
+            )
             self._number += 1
             self._started = True
         return pictures

@@ -3,6 +3,8 @@
 import asyncio
 import secrets
 import signal
+import time
+from collections import deque
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -28,6 +30,7 @@ from lanterncast.protocol.messages.cable import (
     Message,
     Report,
     Rise,
+    Typed,
 )
 from lanterncast.protocol.messages.signing import is_signed, signature_of, signed, signing_key, video_key
 from lanterncast.protocol.net.cables import Cables
@@ -44,6 +47,8 @@ from lanterncast.video.stream.sizes import picture_size
 RETIRING_S = 3 * PATIENCE_S
 """The longest that SIGTERM waits for a hand-over."""
 STILL_AIR_S = 0.5
+SKEW_S, KEPT_LINES = 5, 4096
+"""A captioner's clock may be so far behind. It remembers more lines than a page takes meanwhile."""
 
 
 async def run_head_end(
@@ -86,7 +91,8 @@ class _Shell:
         self._recording = Recording(Path(file), picture_size(mesh.layers)) if file else None
         self._studio = PacedStudio(mesh, videos_of(cluster, head_end_index), clip)
         self._cables = Cables(cluster, HEAD_END, head_end_index, self._hear)
-        self._cables.hear_operator = self._hear_operator
+        self._cables.hear_operator, self._cables.hear_captioner = self._hear_operator, self._hear_captioner
+        self._last_typed: deque[int] = deque(maxlen=KEPT_LINES)
         self._signing_key, self._chosen_at_ns = signing_key(cluster.plan_key, mesh), 0
         self._hub, self._lines = PictureLine(), LineWatch(mesh, head_end_index)
         self._tasks = asyncio.TaskGroup()
@@ -116,6 +122,13 @@ class _Shell:
     def _hear_operator(self, message: Request | Choice) -> None:
         if isinstance(message, Choice) and is_signed(message, self._signing_key):
             self._choose(message.source, message.at_ns)
+
+    def _hear_captioner(self, line: Typed) -> None:
+        """A page sends its last line again whenever it connects."""
+        is_new = line.at_ns not in self._last_typed and time.time() < line.at_ns / 1e9 + line.seconds + SKEW_S
+        if is_new and is_signed(line, self._signing_key) and self._station and self._station.ladder:
+            self._last_typed.append(line.at_ns)
+            self._studio.captioner.post(line.lines, line.seconds)
 
     def _choose(self, source: int | None, at_ns: int) -> None:
         if at_ns > self._chosen_at_ns:
@@ -153,7 +166,7 @@ class _Shell:
             plan_key=self._signing_key,
             watch=self._watch,
         )
-        key = video_key(self._signing_key, cluster.secret)
+        key = station.announcer.key = video_key(self._signing_key, cluster.secret)
         station.signer = Signer(lambda words: signature_of(words, key))
         return station
 
@@ -171,6 +184,7 @@ class _Shell:
         else:
             studio.idle(frame, station.others_places(frame))
         station.places = studio.places
+        station.frame_0_s = time.time() - frame * self._mesh.radio.frame_ms / 1000
         mail = station.tick(frame, pictures)
         if self._own or self._hub.is_open:  # Under the emulator no packet is sent unrecorded.
             if (rows := station.take_rows()) and not self._own:

@@ -14,8 +14,10 @@ from pathlib import Path
 
 from msgspec import Struct
 
+from lanterncast.nodes.head_end.caption_files import CaptionFiles
 from lanterncast.system.durable import sync
 from lanterncast.video.stream import slices
+from lanterncast.video.stream.captions import captions_in
 from lanterncast.video.stream.picture import PICTURES_PER_S
 from lanterncast.video.stream.sizes import Size
 from lanterncast.video.stream.slices import Playable
@@ -40,6 +42,7 @@ class RecordingFiles:
     def __init__(self, name: Path, size: Size) -> None:
         self._name, self._path, self._size = name, name, size
         self._file: WebmFile | None = None
+        self._captions = CaptionFiles(name)
         self._trouble: str | None = None
         self._group: list[Playable] = []
         self._group_at = Place(0, 0)
@@ -60,7 +63,9 @@ class RecordingFiles:
             if keyframe:
                 self._prepare()
             if self._file and not self._trouble:
-                self._write(self._file, slices.playable(layers))
+                self._write(self._file, picture := slices.playable(layers))
+                at_ms = self._file.length_ms - slices.sound_span_ms(layers[0])[1] + picture.time_ms
+                self._captions.add(captions_in(layers[0]), picture.time_ms, at_ms)
         except OSError as error:
             self.end_file()
             self._trouble = error.strerror
@@ -118,11 +123,14 @@ class RecordingFiles:
             if syncing:
                 syncing.result()
             os.fsync(file.descriptor)
+            self._captions.sync()
         except OSError as error:
             self._tell_of_loss(error.strerror or "")
             raise
         finally:
             os.close(file.descriptor)
+            self._captions.close()
+            self._captions = CaptionFiles(self._path)
 
     def _tell_of_loss(self, loss: str) -> None:
         self._loss, self._loss_told_until = loss, self._taken + LOSS_TOLD_S * PICTURES_PER_S
@@ -147,6 +155,7 @@ class RecordingFiles:
             with suppress(FileExistsError):
                 descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o666)
                 self._file, self._path = WebmFile(descriptor, self._size, datetime.now(UTC)), path
+                self._captions.recording = path
                 self._syncer.submit(sync, name.parent)
                 for at, picture in enumerate(self._group):
                     self._file.add(picture, not at)
@@ -155,4 +164,5 @@ class RecordingFiles:
     def _sync(self, descriptor: int, pictures: int) -> None:
         """In a thread, so that pictures still reach the system's cache, which outlasts a kill."""
         os.fsync(descriptor)
+        self._captions.sync()
         self._settled = pictures

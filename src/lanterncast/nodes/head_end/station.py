@@ -18,6 +18,7 @@ from collections.abc import Iterable, Iterator
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Ladder
 from lanterncast.nodes.head_end.alarm import DarknessAlarm, DarknessWatch
+from lanterncast.nodes.head_end.announcer import Announcer
 from lanterncast.nodes.head_end.head_end import HeadEnd
 from lanterncast.nodes.head_end.lines import Lines, Mail
 from lanterncast.nodes.head_end.peer import Peer
@@ -80,6 +81,8 @@ class Station:
         """A simulation has none, since it has no viewers, and its pictures' sizes include the signatures."""
         self.choice: tuple[int | None, int] | None = None
         """The source that the newest commit says was chosen, and when."""
+        self.announcer, self.frame_0_s = Announcer(mesh), 0.0
+        """The second is when air time began, by the clock that notices end by."""
         self._darkness_alarm = DarknessAlarm(mesh, first_frame, watch)
         self._lines = Lines(mesh, restarted=first_frame > 0)
         self._newest_mesh, self._newest_epoch = mesh, 0
@@ -151,7 +154,14 @@ class Station:
             return
         if head_end.commit and (alarm := self._darkness_alarm.alarm(head_end.commit, head_end.status)):
             head_end.hear(alarm)
-        for picture in pictures:
+        if head_end.commit:
+            self.announcer.follow(
+                frame, head_end.commit.orders.serial, head_end.commit.orders.notices, self.frame_0_s
+            )
+        else:
+            self.announcer.forget()
+        head_end.has_notices = bool(self.announcer.board)
+        for picture in map(self.announcer.add_to, pictures):
             head_end.add_picture(self.signer.signed(picture) if self.signer else picture)
         head_end.lags = self._lines.lags(frame)
         if feed := head_end.tick(frame):

@@ -24,6 +24,10 @@ class AccessPoints:
     def pictures(self) -> Reassembler:
         return self._relay.pictures
 
+    @property
+    def air_ms(self) -> int:
+        return round(self._relay.frame * self._relay.config.radio.frame_ms)
+
     def ask_state(self, access_point: int) -> str:
         number = self._numbers.get(access_point)
         return "refused" if number is None else self._relay.ask_state(number)

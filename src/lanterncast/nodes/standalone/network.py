@@ -14,6 +14,7 @@ from lanterncast.model.files import decode_json, read_text
 from lanterncast.model.lineage import founding
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.scenario import MAX_CONTROLLERS, MAX_HEAD_ENDS
+from lanterncast.model.signage import Signage
 from lanterncast.model.standing_orders import Addresses
 from lanterncast.nodes.relay.config import RelayConfig
 from lanterncast.protocol.messages.facts import SITE_DIGESTS
@@ -153,6 +154,7 @@ class SiteFile(Struct, frozen=True, forbid_unknown_fields=True):
     """For a gateway, the hops to each other one that links lead to."""
     far_ends: tuple[FarEnd, ...] = ()
     backhaul_port: int = 0
+    signage: Signage = Signage()
 
     @property
     def digest(self) -> int:
@@ -163,7 +165,8 @@ class SiteFile(Struct, frozen=True, forbid_unknown_fields=True):
         """What files from before 0.4.0 lack counts only where it is set, so that their checksums hold."""
         config = {name: value for name, value in vars(self.config).items() if value or name not in _NEWER}
         links = [(far.relay, far.link) for far in self.far_ends]
-        parts = self.access_points, config, self.began_s, self.keys, *filter(None, [self.peers, links])
+        more = self.peers, links, self.signage != Signage() and self.signage
+        parts = self.access_points, config, self.began_s, self.keys, *filter(None, more)
         fixed = msgspec.json.encode(parts)
         return msgspec.structs.replace(self, checksum=hashlib.sha256(fixed).hexdigest()[:16])
 

@@ -85,6 +85,7 @@ def run_rooftop(site: SiteFile, interface_name: str | None, state: Path, drift_p
                 cluster.secret,
                 config.plan_key,
                 socket_store,
+                site.signage,
             )
         )
 

@@ -135,10 +135,12 @@ def site_files(network: Network, mesh: Mesh, keys: Keys, births: Sequence[int] =
         own = installation.site(relay, (0, *births)[len(revisions_until(mesh, relay))])
         config = RelayConfig.of(mesh, own, delay_s=float(network.settings.delay_s))
         config = replace(config, gateway=site.gateway)
+        points = tuple(mesh.access_points[point].id for point in mesh.access_points_at[relay])
         yield SiteFile(
             id=site.id,
             viewers=network.viewers[site.id],
-            access_points=tuple(mesh.access_points[point].id for point in mesh.access_points_at[relay]),
+            access_points=points,
+            signage=network.settings.signage.only_at(points),
             config=replace(config, lateness_ns=late_ns, salt=network.salt, plan_key=plan_key),
             began_s=keys.began_s,
             keys=keys.radio,

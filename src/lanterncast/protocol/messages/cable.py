@@ -296,6 +296,16 @@ class Choice(Struct, frozen=True, tag=True):
     signature: bytes = b""
 
 
+class Typed(Struct, frozen=True, tag=True):
+    """An operator's service to every head-end: a captioner's line, in one language or several."""
+
+    lines: tuple[tuple[str, str], ...]
+    seconds: float
+    at_ns: int
+    """By the sender's wall clock. A head-end takes each once, and none whose time is over."""
+    signature: bytes = b""
+
+
 class Committed(Struct, frozen=True, tag=True, omit_defaults=True):
     """Leader to head-end."""
 

@@ -15,14 +15,15 @@ from msgspec.structs import replace
 
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.standing_orders import Request, StandingOrders
-from lanterncast.protocol.messages.cable import Choice, Commit, Committed, HeadEndStatus
+from lanterncast.protocol.messages.cable import Choice, Commit, Committed, HeadEndStatus, Typed
 from lanterncast.video.stream.signatures import SIGNATURE_BYTES as SIGNATURE_BYTES
 
 CHUNK_USE, COMMIT_USE = b"lanterncast chunk 1", b"lanterncast commit 1"
 REQUEST_USE, CHOICE_USE, COPY_USE = b"lanterncast request 1", b"lanterncast choice 1", b"lanterncast orders 1"
+TYPED_USE, BOARD_USE = b"lanterncast caption 1", b"lanterncast notices 1"
 """What is signed begins with one of these, so that none can pass for another."""
 
-Signed = TypeVar("Signed", bound=Committed | Request | Choice | HeadEndStatus)
+Signed = TypeVar("Signed", bound=Committed | Request | Choice | Typed | HeadEndStatus)
 
 
 def signing_key(plan_key: bytes, mesh: Mesh) -> bytes:
@@ -70,7 +71,7 @@ def is_signed(message: Signed, private: bytes | None) -> bool:
     return not private or is_genuine(_words(message), message.signature, public_key(private))
 
 
-def _words(message: Committed | Request | Choice | HeadEndStatus) -> bytes:
+def _words(message: Committed | Request | Choice | Typed | HeadEndStatus) -> bytes:
     match message:
         case Committed(commit, nonce):
             return COMMIT_USE + _canonical((commit, nonce), tuple[Commit, int])
@@ -78,6 +79,8 @@ def _words(message: Committed | Request | Choice | HeadEndStatus) -> bytes:
             return REQUEST_USE + _canonical(replace(message, signature=b""), Request)
         case Choice(source, at_ns):
             return CHOICE_USE + _canonical((source, at_ns), tuple[int | None, int])
+        case Typed():
+            return TYPED_USE + _canonical(replace(message, signature=b""), Typed)
         case HeadEndStatus(serial=serial, orders=orders):
             return COPY_USE + _canonical((serial, orders), tuple[int, StandingOrders | None])
 

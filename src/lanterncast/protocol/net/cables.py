@@ -30,6 +30,7 @@ from lanterncast.protocol.messages.cable import (
     Message,
     Report,
     Rise,
+    Typed,
     is_among,
     kind_of,
 )
@@ -39,7 +40,7 @@ from lanterncast.protocol.net.connections import REDIAL_S, dial, listen, serve
 from lanterncast.protocol.net.fec_channel import FecChannel
 from lanterncast.protocol.net.releases import STATED_EVERY_S, Release, Statement, WrongRelease, own_release
 from lanterncast.protocol.net.reporting import Cabled, last_notes, tell_conductor
-from lanterncast.protocol.net.request_line import OPERATOR, listen_to_operator
+from lanterncast.protocol.net.request_line import OPERATOR, FromOperator, listen_to_operator
 from lanterncast.protocol.net.routes import BEAT_S, MISSED_BEATS, Beat, Route, Routed, Routes
 from lanterncast.protocol.net.transport import Channel, packed
 
@@ -68,6 +69,7 @@ class Cables:
         self.survey: Callable[[], Awaitable[Survey]] | None = None
         """For a controller's bulletins."""
         self.hear_operator: Callable[[Request | Choice], None] = lambda _: None
+        self.hear_captioner: Callable[[Typed], None] = lambda _: None
         self.hear_release: Callable[[str, Release], None] = lambda name, release: None
         """Takes what a peer has stated, or has greeted with before it was refused."""
         self._cluster = cluster
@@ -180,7 +182,7 @@ class Cables:
 
     async def _admit(self, caller_name: str, connection: socket.socket) -> None:
         if (name := self._cluster.name_in_run(caller_name)) == OPERATOR:
-            await listen_to_operator(connection, self.hear_operator)
+            await listen_to_operator(connection, self._hand_on)
         elif name:
             await self._carry(name, connection)
         elif caller_name == OBSERVER:
@@ -188,6 +190,12 @@ class Cables:
         else:
             self._strangers |= {caller_name.partition("@")[0]} - {OPERATOR}
             connection.close()
+
+    def _hand_on(self, message: FromOperator) -> None:
+        if isinstance(message, Typed):
+            self.hear_captioner(message)
+        else:
+            self.hear_operator(message)
 
     async def _bulletin(self) -> Bulletin | None:
         survey = await self.survey() if self.survey else None

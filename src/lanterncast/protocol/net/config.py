@@ -16,6 +16,7 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.files import decode_json, read_text
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.scenario import MAX_CONTROLLERS
+from lanterncast.model.signage import Signage
 from lanterncast.planner.methods import Method
 from lanterncast.video.stream.picture import DELAY_S, LEAST_DELAY_S, MOST_DELAY_S
 
@@ -93,6 +94,7 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True):
     """Anybody who reaches the operator's page may see where the roofs stand."""
     fault_buttons: bool = False
     """The operator's page has buttons that make faults."""
+    signage: Signage = Signage()
 
     @property
     def planned_with(self) -> str:

@@ -9,7 +9,7 @@ import socket
 from collections.abc import Callable, Iterable
 
 from lanterncast.model.standing_orders import Request
-from lanterncast.protocol.messages.cable import Choice
+from lanterncast.protocol.messages.cable import Choice, Typed
 from lanterncast.protocol.net.config import Address, Cluster
 from lanterncast.protocol.net.connections import REDIAL_S, dial
 from lanterncast.protocol.net.processes import first_of
@@ -18,13 +18,15 @@ from lanterncast.protocol.net.transport import Channel, packed
 OPERATOR = "operator"
 """What it dials as."""
 
+FromOperator = Request | Choice | Typed
+
 
 class RequestLine:
     def __init__(self) -> None:
         self._newest = b""
         self._channels: set[Channel[None]] = set()
 
-    def send(self, message: Request | Choice) -> None:
+    def send(self, message: FromOperator) -> None:
         self._newest = packed(message)
         for channel in self._channels:
             channel.send_packed(self._newest)
@@ -47,7 +49,7 @@ class RequestLine:
         await first_of(*map(keep_open, nodes))
 
 
-async def listen_to_operator(connection: socket.socket, hear: Callable[[Request | Choice], None]) -> None:
+async def listen_to_operator(connection: socket.socket, hear: Callable[[FromOperator], None]) -> None:
     """Until it has gone."""
-    await (channel := Channel[Request | Choice](Request | Choice, hear)).open(connection)
+    await (channel := Channel[FromOperator](FromOperator, hear)).open(connection)
     await channel.until_closed()

@@ -205,7 +205,7 @@ class Events:
                     self._timed = frame, event.at
                 if event.do == "viewers":
                     _note_viewers(self._scripted, frame, resolve(idle, event))
-                else:
+                elif event.do != "notice":  # It changes no plan, so it excuses nothing.
                     events.append((frame, event))
         for frame, event in _events(extent.lines("viewers.jsonl", self._places[1]), mesh, do="viewers"):
             _note_viewers(self._real, frame, resolve(idle, event))

@@ -9,6 +9,7 @@ from lanterncast.video.stream.packets import BUSY_SLOTS, OF_SLOTS, PREFIX_BYTES,
 from lanterncast.video.stream.picture import PICTURES_PER_S, TARGET_SHARE, budget_bytes_per_s
 
 MAX_QUEUE_S = 0.3
+SIDE_SHARE = 0.02
 MOST_OF_DRAIN = 0.98
 """Under 60 kbps the records' headers leave less than `TARGET_SHARE`, yet its queue must drain."""
 BASE_KEYFRAME_SHARE, KEYFRAME_SHARE = 0.2, 0.27
@@ -23,6 +24,12 @@ MAX_OWED_PICTURES = 8
 """A still picture leaves bytes unspent, and no more than these are made up for later."""
 
 
+def side_bytes_per_s(radio: Radio, base: Layer) -> float:
+    """Returns what notices may add to the base layer, and captions too. Its queue must drain with both."""
+    (budget := Budget(radio, 0)).resize(base.slots)
+    return min(SIDE_SHARE * budget_bytes_per_s(radio, base), 0.4 * budget.spare_bytes * PICTURES_PER_S)
+
+
 class Budget:
     def __init__(self, radio: Radio, index: int, other_bytes: float = 0) -> None:
         """`other_bytes` travel in this layer with every picture."""
@@ -34,6 +41,11 @@ class Budget:
         self._even = self._drain = 0.0
         """Bytes a tick: those aimed for, and those that leave a queue."""
         self._queue = self._debt = 0.0
+
+    @property
+    def spare_bytes(self) -> float:
+        """So many more a tick could leave its queue."""
+        return self._drain - RECORD.size - self._even
 
     def resize(self, slots: int) -> None:
         if slots != self.slots:

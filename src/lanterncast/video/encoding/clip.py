@@ -30,6 +30,7 @@ from lanterncast.video.sources.film import FileSource
 from lanterncast.video.sources.media import Moment, Sound, Source
 from lanterncast.video.sources.pattern import Picture
 from lanterncast.video.sources.sources import open_source
+from lanterncast.video.stream.captions import Lines
 from lanterncast.video.stream.picture import PICTURES_PER_S
 from lanterncast.video.stream.sizes import Size, picture_size
 
@@ -43,7 +44,7 @@ MAX_CACHED_LADDERS = 16
 log = logging.getLogger(__name__)
 
 Rows = list[list[bytes]]
-"""One for each picture: its layers or, in the master, the picture, its sound and what it shows."""
+"""One for each picture: its layers or, in the master, the picture, sound, `Shows` and subtitles."""
 
 
 class Group(NamedTuple):
@@ -76,6 +77,9 @@ class Clip:
 
     def shows(self, position: int) -> Shows:
         return Shows(self._master[position][2][0])
+
+    def subtitles(self, position: int) -> Lines:
+        return msgspec.msgpack.decode(self._master[position][3], type=Lines)
 
     def job(self, ladder: Ladder, group: Group, offset: int) -> Job:
         """The base is never thinned, so one draft serves every ladder."""
@@ -127,9 +131,10 @@ def _make_master(video: str | None, size: Size) -> Rows:
         part = f"the first {seconds} s of " if length_s > seconds else f"{seconds} s of "
         log.info("encoding %s%s once, to replay it in a loop", part, video or "the built-in picture")
         rows = []
-        for picture, sound, shows, _ in _laps(source, lap_ticks, seconds * PICTURES_PER_S):
+        for picture, sound, shows, _, subtitles in _laps(source, lap_ticks, seconds * PICTURES_PER_S):
             (packet,) = coder.encode(av.VideoFrame.from_ndarray(picture, "yuv420p"))
-            rows.append([bytes(packet), b"" if sound is None else sound.tobytes(), bytes([shows])])
+            samples = b"" if sound is None else sound.tobytes()
+            rows.append([bytes(packet), samples, bytes([shows]), msgspec.msgpack.encode(subtitles)])
         return rows
 
 

@@ -29,6 +29,7 @@ from lanterncast.video.sources.media import Moment, Sound
 from lanterncast.video.sources.sources import check_source, check_sources, open_source
 from lanterncast.video.sources.switcher import Switcher
 from lanterncast.video.stream import slices
+from lanterncast.video.stream.captions import Lines
 from lanterncast.video.stream.keyframes import KeyframeRequest, KeyframeSchedule
 from lanterncast.video.stream.picture import GAP_S, PICTURES_PER_S
 from lanterncast.video.stream.signatures import ADDED_BYTES
@@ -56,6 +57,7 @@ class Shot(NamedTuple):
     layers: list[bytes]
     ladder: Ladder
     shows: Shows
+    subtitles: Lines = ()
 
 
 class Studio(ABC):
@@ -115,13 +117,14 @@ class Studio(ABC):
         layers: list[Future[Coded]],
         sound: Sound | None,
         shows: Shows,
+        subtitles: Lines,
     ) -> Future[Shot]:
         packets = self._sound.encode(sound, tick) if self._sound else []
 
         def finish() -> Shot:
             base, *upper = (layer.result().data for layer in layers)
             shown = self._count(tick, shows, repeated=base == slices.pack_repeat(1))
-            return Shot(keyframe, [slices.pack_base(tick, packets, base), *upper], ladder, shown)
+            return Shot(keyframe, [slices.pack_base(tick, packets, base), *upper], ladder, shown, subtitles)
 
         return self._finisher.submit(finish)
 
@@ -202,7 +205,8 @@ class _Live(Studio):
             draft.cancel()
             draft = None
         job = Job(moment.picture, keyframe, until, ladder, draft=draft)
-        shot = self._shot(tick, keyframe, ladder, self._encode(job, tick, behind), moment.sound, moment.shows)
+        layers = self._encode(job, tick, behind)
+        shot = self._shot(tick, keyframe, ladder, layers, moment.sound, moment.shows, moment.subtitles)
         self._look_ahead(tick)
         return shot
 
@@ -267,7 +271,7 @@ class _Replay(Studio):
             self._ladder, self._stored, self._made = thinner, [], []
         layers, position = self._layers(tick, keyframe, ticks, behind), self._group.start + self._offset
         sound, shows = self._clip.sound(position), self._clip.shows(position)
-        return self._shot(tick, keyframe, self._ladder, layers, sound, shows)
+        return self._shot(tick, keyframe, self._ladder, layers, sound, shows, self._clip.subtitles(position))
 
     def request_keyframe(self, request: KeyframeRequest) -> None:
         self._requests.append(request)

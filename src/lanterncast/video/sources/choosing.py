@@ -8,7 +8,20 @@ import av
 from av.audio.stream import AudioStream
 from av.container import InputContainer
 from av.stream import Discard, Disposition, Stream
+from av.subtitles.stream import SubtitleStream
 from av.video.stream import VideoStream
+
+from lanterncast.model.notices import language_problems
+from lanterncast.video.stream.captions import MAX_LANGUAGES
+
+TEXT_CODECS = ("subrip", "srt", "ass", "ssa", "webvtt", "mov_text", "text")
+_TAG_PAIRS = (
+    "ara:ar ben:bn bul:bg cat:ca ces:cs cze:cs chi:zh zho:zh dan:da deu:de ger:de dut:nl nld:nl ell:el "
+    "gre:el eng:en fas:fa per:fa fin:fi fra:fr fre:fr heb:he hin:hi hun:hu ind:id ita:it jpn:ja kor:ko "
+    "nor:no pol:pl por:pt ron:ro rum:ro rus:ru spa:es swa:sw swe:sv tha:th tur:tr ukr:uk urd:ur vie:vi"
+)
+_SHORT_TAGS = dict(pair.split(":") for pair in _TAG_PAIRS.split())
+"""Containers name languages by three letters, and browsers by two."""
 
 Track = TypeVar("Track", VideoStream, AudioStream)
 
@@ -48,6 +61,20 @@ def choose(container: InputContainer) -> Choice:
     return choice
 
 
+def text_tracks(container: InputContainer) -> dict[str, SubtitleStream]:
+    """Returns one for each language. A forced track has only a few of the lines, so any other goes first.
+
+    FFmpeg fetches HLS's subtitles apart from its pictures, and could wait for them.
+    """
+    tracks: dict[str, SubtitleStream] = {}
+    streams = () if container.format.name == "hls" else container.streams.subtitles
+    for stream in sorted(streams, key=lambda each: bool(each.disposition & Disposition.forced)):
+        if stream.codec_context and stream.codec_context.name in TEXT_CODECS and len(tracks) < MAX_LANGUAGES:
+            tag = (stream.language or "").lower()
+            tracks.setdefault("und" if any(language_problems([tag])) else _SHORT_TAGS.get(tag, tag), stream)
+    return tracks
+
+
 def is_sound(packet: "av.Packet[Any]") -> bool:
     return isinstance(packet.stream, AudioStream)
 
@@ -67,8 +94,10 @@ def left_out(container: InputContainer, choice: Choice) -> Iterator[str]:
         if others := [each for each in streams if each not in played]:
             instead = f"only {_named(played[:1])} is played" if played else "none can be played"
             yield f"of its {kind} tracks {instead}; left out: {_named(others)}"
-    if container.streams.subtitles:
-        yield f"subtitles are not sent; left out: {_named(container.streams.subtitles)}"
+    sent = text_tracks(container).values()
+    if unsent := [each for each in container.streams.subtitles if each not in sent]:
+        why = "only one text track in each language is sent as captions, and none of HLS"
+        yield f"{why}; left out: {_named(unsent)}"
 
 
 def _named(streams: Sequence[Stream]) -> str:

@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 
 from lanterncast.record.shows import Shows
 from lanterncast.video.sources.pattern import Picture
+from lanterncast.video.stream.captions import Lines
 from lanterncast.video.stream.picture import PICTURES_PER_S
 from lanterncast.video.stream.slices import SAMPLES_PER_S
 
@@ -22,6 +23,7 @@ class Moment(NamedTuple):
     shows: Shows = Shows.NEW
     stamp_s: float | None = None
     """The time that its source's own timestamps give it."""
+    subtitles: Lines = ()
 
 
 class Source(Protocol):

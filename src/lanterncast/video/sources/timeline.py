@@ -10,11 +10,13 @@ the next picture.
 
 import math
 from collections import deque
+from collections.abc import Callable
 from typing import NamedTuple
 
 from lanterncast.record.shows import Shows
 from lanterncast.video.sources.media import SAMPLES_PER_TICK, Moment, Sound, silence
 from lanterncast.video.sources.pattern import Picture
+from lanterncast.video.stream.captions import Lines
 from lanterncast.video.stream.picture import PICTURES_PER_S
 from lanterncast.video.stream.slices import SAMPLES_PER_S
 
@@ -56,7 +58,8 @@ class _Track:
 
 
 class Timeline:
-    def __init__(self, traits: SourceTraits) -> None:
+    def __init__(self, traits: SourceTraits, subtitles_at: Callable[[float], Lines] = lambda _: ()) -> None:
+        self._subtitles_at = subtitles_at
         self.ended = False
         """Set it when no more will come."""
         self.picture_lag_s = traits.picture_lag_s
@@ -168,7 +171,8 @@ class Timeline:
             return sound
         shows = Shows.HELD if self._has_failed() else shows
         stamp_s = tick / PICTURES_PER_S + self._shown_origin_s
-        return Moment(self._shown, sound if self._traits.has_sound else None, shows, stamp_s)
+        subtitles = self._subtitles_at(stamp_s + 0.5 / PICTURES_PER_S)
+        return Moment(self._shown, sound if self._traits.has_sound else None, shows, stamp_s, subtitles)
 
     def _has_failed(self) -> bool:
         """A picture that stands is a slide, unless its packets go on, or the sound stopped with it."""

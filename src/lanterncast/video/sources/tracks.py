@@ -29,6 +29,7 @@ from lanterncast.video.sources.scouting import Scout, uses_alpha
 from lanterncast.video.sources.seeking import Start, packets_from
 from lanterncast.video.sources.splices import SPLICE_S, in_step, may_be_spliced, with_overlaps
 from lanterncast.video.sources.strays import Strays
+from lanterncast.video.sources.subtitles import Subtitles
 from lanterncast.video.sources.timeline import CUSHION_S, MAX_SKEW_S, SourceTraits, Timeline
 from lanterncast.video.sources.web_file import is_finite, to_its_stated_end, web_file_of
 from lanterncast.video.sources.workload import within_means
@@ -131,7 +132,8 @@ class Tracks:
             max_step_s=MAX_SKEW_S if self._is_live else SPLICE_S if spliced else LONGEST_PAUSE_S,
             picture_lag_s=PICTURE_LAG_S[0],
         )
-        self.timeline = Timeline(self.traits)
+        self._subtitles = Subtitles(container)
+        self.timeline = Timeline(self.traits, self._subtitles.at)
         self.has_had_picture = False
         self.damaged = 0
         """How many packets and frames have come with holes in them."""
@@ -238,7 +240,7 @@ class Tracks:
         return fetched(read) if self._is_hls or self._headway else read  # HLS's requests wait for each other.
 
     def _packets(self) -> Packets:
-        read = packets_from(self._container, self.streams, self._start, partial(packets, self._container))
+        read = packets_from(self._container, self.streams, self._start, self._subtitles.packets)
         return to_its_stated_end(read, self._container)
 
     def _apart(self, stack: ExitStack) -> Iterator[Packets]:

@@ -29,8 +29,8 @@ keyframe's record starts in it. Then the offset of the first record that starts 
 PREFIX_BYTES = PREFIX.size
 BEGINS_KEYFRAME, NO_RECORD = 0x8000, 0xFFFF
 RECORD = struct.Struct("<IIIBH")
-"""Size, picture number, frame, `KEYFRAME` plus the picture's number of layers, and this layer's slots."""
-KEYFRAME = 0x80
+"""Size, picture number, frame, two flags plus the picture's number of layers, and this layer's slots."""
+KEYFRAME, HAS_BOARD, LAYER_COUNT = 0x80, 0x40, 0x3F
 
 SEQ_GRAIN = 4096
 """A head-end begins at a multiple of this, so a radio that missed its first packets knows which to ask for.
@@ -183,9 +183,8 @@ class _Queue:
         first_seq = self._seq + len(self._full)
         if not self._open:
             self._open_frame = picture.frame
-        self._open += RECORD.pack(
-            len(data), picture.number, picture.frame, KEYFRAME * picture.keyframe | layer_count, slots
-        )
+        flags = KEYFRAME * picture.keyframe | HAS_BOARD * (picture.has_board and self._layer == 1)
+        self._open += RECORD.pack(len(data), picture.number, picture.frame, flags | layer_count, slots)
         self._open += data
         keyframe = self._open_born & BEGINS_KEYFRAME | BEGINS_KEYFRAME * picture.keyframe
         self._open_born = picture.frame % BEGINS_KEYFRAME | keyframe

@@ -26,6 +26,8 @@ class EncodedPicture(NamedTuple):
     ladder: Ladder | None = None
     """The slots that each layer was encoded for; None if all are whole."""
     shows: Shows = Shows.NEW
+    has_board: bool = False
+    """Its base's first side record has the notices."""
 
 
 def budget_bytes_per_s(radio: Radio, layer: Layer) -> float:

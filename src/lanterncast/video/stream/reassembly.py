@@ -11,11 +11,12 @@ from collections.abc import Callable
 
 from lanterncast.model.mesh import Radio
 from lanterncast.model.plan import Ladder
-from lanterncast.video.stream.packets import KEYFRAME
+from lanterncast.video.stream.packets import KEYFRAME, LAYER_COUNT
 from lanterncast.video.stream.picture import GAP_S, PICTURES_PER_S
 from lanterncast.video.stream.playout import Playout
 from lanterncast.video.stream.records import Record, Scanner
 from lanterncast.video.stream.signatures import GROUP_PICTURES
+from lanterncast.video.stream.slices import sides
 
 BASE_MARGIN_S, UPPER_MARGIN_S = 0.05, 0.15
 """The least buffer with which a relay starts to play the base layer alone, and with others or after a
@@ -77,7 +78,8 @@ class Reassembler:
         self.playout = Playout(radio, delay_s)
         most_records = math.ceil((delay_s + 1) * PICTURES_PER_S)
         self._scanners = [Scanner(radio.payload_bytes, most_records) for _ in range(layer_count)]
-        self._base = self._scanners[0].whole
+        self.base_scanner = self._scanners[0]
+        self._base = self.base_scanner.whole
         self._shown: list[Record] = []
         """The base of the last keyframe that was handed over, and of each picture since."""
         self.payload_bytes, self._frame_ms, self._lag_ms = radio.payload_bytes, radio.frame_ms, 0
@@ -120,6 +122,11 @@ class Reassembler:
     def since_keyframe(self) -> list[WholePicture]:
         """What a viewer who comes now needs, to start at once: the base of the pictures that it missed."""
         return [WholePicture([base], self.payload_bytes, self._lag_ms) for base in self._shown if self.layers]
+
+    def board(self) -> bytes:
+        """Returns the notices as they last came, though their picture may not be due yet."""
+        record = self.base_scanner.with_board
+        return next(sides(record.joined(self.payload_bytes)), (0, b""))[1] if record is not None else b""
 
     def ahead(self) -> list[WholePicture]:
         """Returns the bases that come next, as far as the signature of those handed over may be."""
@@ -165,13 +172,19 @@ class Reassembler:
         """Hands over the oldest picture, unless it is worth waiting for more of its layers."""
         base, count = self._base[0], 0
         number, encoded_frame, flags = base.number, base.frame, base.flags
-        most = min(flags & ~KEYFRAME, max(self.layers, self.timely)) if flags & KEYFRAME else self._decodable
+        most = (
+            min(flags & LAYER_COUNT, max(self.layers, self.timely)) if flags & KEYFRAME else self._decodable
+        )
         while count < min(most, self.allowed):
             whole = self._scanners[count].whole
             while whole and whole[0].number < number:
                 whole.pop(0)
             if not (whole and whole[0].number == number):
-                if may_wait and not whole and count < min(flags & ~KEYFRAME, max(self.layers, self.expected)):
+                if (
+                    may_wait
+                    and not whole
+                    and count < min(flags & LAYER_COUNT, max(self.layers, self.expected))
+                ):
                     return False
                 break
             count += 1

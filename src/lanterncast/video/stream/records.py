@@ -4,7 +4,7 @@ This runs in every relay on every wake, so payloads are only counted, and kept b
 are taken out by whoever plays them.
 """
 
-from lanterncast.video.stream.packets import PREFIX, PREFIX_BYTES, RECORD
+from lanterncast.video.stream.packets import HAS_BOARD, PREFIX, PREFIX_BYTES, RECORD
 
 MAX_RECORD_BYTES = 8 << 20
 
@@ -61,6 +61,8 @@ class Scanner:
     def __init__(self, payload_bytes: int, most_records: int) -> None:
         self.whole: list[Record] = []
         """The oldest first. The caller drains it."""
+        self.with_board: Record | None = None
+        """The newest that had the notices."""
         self._stride, self._most_records = payload_bytes, most_records
         self._open = Record(-1, 0, 0, 0, 0)
         self._missing_bytes = self._next_seq = 0
@@ -106,3 +108,5 @@ class Scanner:
         if len(self.whole) == self._most_records:
             self.whole.pop(0)
         self.whole.append(record)
+        if record.flags & HAS_BOARD:
+            self.with_board = record

@@ -78,6 +78,15 @@ def blocks(picture: Playable, keyframe: bool, cluster_ms: int, repeats: int = 0)
     return b"".join(parts)
 
 
+def sound_alone(picture: Playable) -> bytes:
+    """Returns its time and its sound's blocks, for a page. They are in no cluster."""
+    parts = [elements(Timestamp=picture.sound_time_ms)]
+    for at, data in enumerate(picture.sound):
+        size = _SIZE | 4 + len(data)
+        parts += [_BLOCK.pack(IDS["SimpleBlock"], size, 0x80 | _SOUND, at * SOUND_PACKET_MS, _KEYFRAME), data]
+    return b"".join(parts)
+
+
 def note(number: int) -> bytes:
     """An element that players pass over."""
     return elements(Void=number)

@@ -1,102 +1,99 @@
-"""One relay's HLS: its players, and the last segments, which one transcoder makes for them all.
+"""One relay's HLS: its players, and the seconds from which their segments are made.
 
-Invariant: the transcoder runs only while somebody asks, and each player counts as a viewer of every layer at
-its access point until it has stopped asking. A server's successor goes on with the same playlist.
+Invariant: seconds are kept only while somebody asks, and each player counts as a viewer of its quality's
+layers at its access point until it has stopped asking. A server's successor goes on with the same playlist.
 """
 
 import asyncio
-import logging
-import math
-import os
 import secrets
-import socket
 import time
 from collections import OrderedDict
-from collections.abc import Container
+from collections.abc import Container, Sequence
 from contextlib import suppress
 
 from aiohttp import hdrs, web
 
+from lanterncast.model.mesh import Layer
 from lanterncast.nodes.relay.hls import playlists
-from lanterncast.nodes.relay.hls.transcoder import Transcoder, most_transcoders, take_permit
+from lanterncast.nodes.relay.hls.playlists import File, Quality
+from lanterncast.nodes.relay.hls.reel import Reel, Second, Shot
+from lanterncast.nodes.relay.hls.transcoder import Transcoders
 from lanterncast.nodes.relay.hls.window import Player, Segment, Window
 from lanterncast.nodes.relay.viewers import pages
 from lanterncast.nodes.relay.viewers.audience import Audience
 from lanterncast.nodes.relay.viewers.door import MAX_CONNECTIONS, REQUEST_S, Connection
 from lanterncast.nodes.relay.viewers.links import ANY_SITE
-from lanterncast.nodes.relay.viewers.showing import Muxer
+from lanterncast.nodes.relay.viewers.picture_cache import Picture
 from lanterncast.nodes.relay.viewers.socket_store import Memory
-from lanterncast.protocol.net.config import Address
+from lanterncast.nodes.relay.viewers.texts import Texts
+from lanterncast.video.stream import slices
+from lanterncast.video.stream.picture import PICTURES_PER_S
 
 FIRST_SEGMENTS = 3
 """Players begin three from the end."""
 GONE_S = 10
 """A player that has not asked for its playlist for so long has left."""
+WATCHED_S = 2.5
+"""For so long after a player has taken a segment, the next ones in that quality are made unasked."""
 STARTING_S = REQUEST_S - 1
-TEND_EVERY_S = 0.2
+LANGUAGES_S = 1.5
+"""The longest that the index waits for pictures, from which it learns the captions' languages."""
+TEND_EVERY_S = 0.1
 TOKEN_BYTES = 8
-
-_SEGMENT_HEAD = (
-    b"HTTP/1.1 200 OK\r\nContent-Type: video/mp2t\r\nContent-Length: %d\r\nCache-Control: no-store\r\n"
-    b"Access-Control-Allow-Origin: *\r\nConnection: close\r\n\r\n"
-)
-
-log = logging.getLogger(__name__)
 
 
 class HlsChannel:
     def __init__(
-        self, audience: Audience, muxer: Muxer, front: Address | None, memory: Memory | None
+        self,
+        audience: Audience,
+        texts: Texts,
+        layers: Sequence[Layer],
+        transcoders: Transcoders,
+        memory: Memory | None,
     ) -> None:
-        """Those with the same `front` share the limit on a machine's transcoders."""
-        self._loop, self._cluster = asyncio.get_running_loop(), str(front or os.getpid())
-        self._audience, self._muxer = audience, muxer
-        self._players: OrderedDict[Player, float] = OrderedDict()
-        """When each last asked, the longest ago first."""
+        self._loop, self._audience, self._texts = asyncio.get_running_loop(), audience, texts
+        self._transcoders, self._qualities = transcoders, playlists.qualities(layers)
+        self._players: OrderedDict[Player, tuple[float, int]] = OrderedDict()
+        """When each last asked, the longest ago first, and for how many layers."""
+        self._taken_s: dict[Quality, float] = {}
         self._window = Window(memory, GONE_S)
-        self._next_number, self._asked_s = 0, 0.0
-        self._era, self._last_era = 0, -1
-        """The present transcoder's, and the newest segment's."""
-        self._has_enough, self._is_wanted = asyncio.Event(), asyncio.Event()
-        self._permit: socket.socket | None = None
-        self._transcoder: Transcoder | None = None
+        self._reel: Reel | None = None
+        self._next_number, self._most_layers = 0, len(layers)
+        self._has_enough, self._has_pictures, self._is_wanted = (asyncio.Event() for _ in range(3))
         self._has_ended = False
 
     async def keep_tending(self) -> None:
-        try:
-            self._resume()
-            while await self._is_wanted.wait():
-                await asyncio.sleep(TEND_EVERY_S)
-                self._tend()
-        finally:
-            self._stop()
+        self._resume()
+        while await self._is_wanted.wait():
+            await asyncio.sleep(TEND_EVERY_S)
+            self._tend()
 
-    def begin_again(self) -> None:
-        """For a new run, whose pictures are numbered afresh."""
-        if self._transcoder:
-            self._transcoder.close()
+    def show(self, pictures: Sequence[Picture], now_s: float) -> None:
+        """A relay that plays sooner than the delay eases back, and a player cannot slow down for that."""
+        for picture in pictures if self._reel else ():
+            assert self._reel
+            shot = Shot(slices.tick_of(picture.layers[0]), picture.keyframe, picture.layers)
+            self._reel.add(picture.number, shot, now_s + picture.early_ms / 1000, self._next_number)
+            if not picture.keyframe:
+                self._has_pictures.set()
 
     def end(self) -> None:
         """The show is over, so the playlist is given its end."""
-        self._stop()
-        self._has_ended = True
+        self._reel, self._has_ended = None, True
         self._has_enough.set()
 
     def forget(self, access_points: Container[int]) -> None:
-        """They have moved, and their new relay may need this one's place among the transcoders."""
+        """They have moved."""
         for player in [player for player in self._players if player[0] in access_points]:
             self._drop(player)
-            if not self._players:
-                self._stop()
-                self._window.retire()
 
     def is_new(self, request: web.BaseRequest, access_point: int, file: str) -> bool:
-        is_known = _player(request, access_point) in self._players
-        return file == playlists.INDEX or (file == playlists.LIVE and not is_known)
+        return file.endswith(".m3u8") and _player(request, access_point) not in self._players
 
     async def answer(
-        self, request: web.BaseRequest, connection: Connection, access_point: int, file: str
+        self, request: web.BaseRequest, connection: Connection, access_point: tuple[int, str], file: str
     ) -> web.Response:
+        """The access point is given by its position and its id."""
         response = await self._answer(request, connection, access_point, file)
         response.headers.update(ANY_SITE)
         if response.content_type == playlists.PLAYLIST_TYPE:
@@ -106,46 +103,70 @@ class HlsChannel:
         return response
 
     async def _answer(
-        self, request: web.BaseRequest, connection: Connection, access_point: int, file: str
+        self, request: web.BaseRequest, connection: Connection, access_point: tuple[int, str], name: str
     ) -> web.Response:
         if not request.rel_url.raw_path.lower().endswith(
-            file
-        ):  # The addresses in a playlist are relative to its own.
+            name
+        ):  # A playlist's addresses are relative to its own.
             whole = f"{request.rel_url.raw_path.rstrip('/')}/{playlists.INDEX}"
             return web.Response(status=307, headers={hdrs.LOCATION: whole})
-        if file not in (playlists.INDEX, playlists.LIVE):
-            return await self._segment(request, connection, file)
-        if self._has_ended:
-            return self._live_playlist() if file == playlists.LIVE else pages.ended()
-        if not (self._could_start() if request.method == hdrs.METH_HEAD else self._start()):
-            full = f"This machine already makes HLS for as many relays as it can ({most_transcoders()})."
-            return pages.plain(503, f"{full} Try again later, or watch in a browser that plays VP9.")
-        if request.method == hdrs.METH_HEAD:
-            return pages.response(200, b"", playlists.PLAYLIST_TYPE)
-        if file == playlists.INDEX:
-            text = playlists.index(self._muxer.size, secrets.token_hex(TOKEN_BYTES))
-            return pages.response(200, text.encode(), playlists.PLAYLIST_TYPE)
-        self._see(_player(request, access_point))
-        with suppress(TimeoutError):
-            await asyncio.wait_for(self._has_enough.wait(), STARTING_S)
-        return self._live_playlist()
+        file, is_head = playlists.parse_file(name), request.method == hdrs.METH_HEAD
+        if name == playlists.INDEX:
+            return pages.ended() if self._has_ended else await self._index(access_point[0], is_head=is_head)
+        if not (file and (file.rendition in self._qualities or playlists.is_subtitles(file.rendition))):
+            return _no_such_file()
+        if file.number is None:
+            return await self._playlist(
+                None if is_head else _player(request, access_point[0]), file.rendition
+            )
+        if not (second := next((s.second for s in self._window.kept if s.number == file.number), None)):
+            return _no_such_file()
+        if playlists.is_subtitles(file.rendition):
+            return self._subtitles(second, file, access_point[1])
+        if is_head:
+            return pages.response(200, b"", "video/mp2t")
+        return await self._segment(connection, second, self._qualities[file.rendition])
 
-    def _live_playlist(self) -> web.Response:
-        if not (listed := self._window.listed):
-            busy = "This machine is too busy to make HLS. Try again."
-            return pages.ended() if self._has_ended else pages.plain(503, busy)
-        text = playlists.live(listed[0].number, [each.era for each in listed], has_ended=self._has_ended)
+    async def _index(self, access_point: int, *, is_head: bool) -> web.Response:
+        token = secrets.token_hex(TOKEN_BYTES)
+        if not is_head:
+            self._see((access_point, token), self._most_layers)
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._has_pictures.wait(), LANGUAGES_S)
+        text = playlists.index(self._qualities.values(), self._texts.languages, token)
         return pages.response(200, text.encode(), playlists.PLAYLIST_TYPE)
 
-    async def _segment(self, request: web.BaseRequest, connection: Connection, file: str) -> web.Response:
+    async def _playlist(self, player: Player | None, rendition: str) -> web.Response:
+        if not (player or self._has_ended):
+            return pages.response(200, b"", playlists.PLAYLIST_TYPE)
+        if player and not self._has_ended:
+            quality = self._qualities.get(rendition)
+            self._see(player, quality.layers if quality else self._players.get(player, (0, 1))[1])
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._has_enough.wait(), STARTING_S)
+        if not (numbers := [segment.number for segment in self._window.listed]):
+            return pages.ended() if self._has_ended else _too_busy()
+        text = playlists.live(rendition, numbers, has_ended=self._has_ended)
+        return pages.response(200, text.encode(), playlists.PLAYLIST_TYPE)
+
+    def _subtitles(self, second: Second, file: File, access_point: str) -> web.Response:
+        """The notices are those in force now, since players are some seconds behind."""
+        language = (
+            None if file.rendition == playlists.NOTICES else file.rendition.removeprefix(playlists.TEXT)
+        )
+        from_ms = second.first_tick * 1000 // PICTURES_PER_S
+        captions = self._texts.captions_within(language or "", from_ms, from_ms + 1000)
+        text = playlists.subtitles(second.number, self._texts.notice_lines(access_point, language), captions)
+        return pages.response(200, text.encode(), "text/vtt")
+
+    async def _segment(self, connection: Connection, second: Second, quality: Quality) -> web.Response:
         """It goes through the outlet, so that a slow player costs no copy of it."""
-        names = {f"{each.number}{playlists.SEGMENT_SUFFIX}": each.answer for each in self._window.kept}
-        if file not in names:
-            return pages.plain(404, f"No such file. The stream is {playlists.INDEX}.")
-        if request.method == hdrs.METH_HEAD:
-            return pages.response(200, b"", "video/mp2t")
+        self._taken_s[quality] = self._loop.time()
+        await asyncio.wait([making := self._transcoders.segment(second, quality)], timeout=STARTING_S)
+        if not (answer := making.result() if making.done() else None):
+            return _too_busy()
         outlet, until_s = connection.become_stream(), self._loop.time() + REQUEST_S
-        outlet.write(names[file])
+        outlet.write(answer)
         while outlet.backlog and self._loop.time() < until_s:
             await asyncio.wait([connection.lost], timeout=TEND_EVERY_S)
         connection.cut()
@@ -153,78 +174,57 @@ class HlsChannel:
 
     def _resume(self) -> None:
         """Without waiting for the last server's players to ask again. Its relay sends only to a viewer."""
-        if self._window.segments:
-            self._note(newest := self._window.segments[-1])
-            if self._start() and newest.player:
-                self._see(newest.player)
-
-    def _could_start(self) -> bool:
-        if not self._permit and (permit := take_permit(self._cluster)):
-            permit.close()
-            return True
-        return self._permit is not None
-
-    def _start(self) -> bool:
-        if not self._permit and (permit := take_permit(self._cluster)):
-            self._permit = permit
-            if not self._window.segments:
-                self._next_number = max(self._next_number, int(time.time()))
-            self._replace_transcoder()
-        self._asked_s = self._loop.time()
-        self._is_wanted.set()
-        return self._permit is not None
-
-    def _stop(self) -> None:
-        if self._permit:
-            self._permit.close()
-        self.begin_again()
-        self._permit = self._transcoder = None
-        self._has_enough.clear()
-
-    def _replace_transcoder(self) -> None:
-        self.begin_again()
-        self._era = self._last_era + 1
-        last_s = self._window.segments[-1].made_s if self._window.segments else math.inf
-        try:
-            self._transcoder = Transcoder(self._audience, self._muxer, self._next_number, last_s, self._keep)
-        except OSError as error:
-            log.warning("cannot start a transcoder for HLS: %s", error.strerror)
-
-    def _keep(self, data: bytes) -> None:
-        answer, player = _SEGMENT_HEAD % len(data) + data, next(reversed(self._players), None)
-        segment = Segment(self._next_number, self._era, answer, time.monotonic(), player)
-        self._window.add(segment)
-        self._note(segment)
+        if self._window.segments and (newest := self._window.segments[-1]).player:
+            self._reel = Reel(self._transcoders.shift, newest.made_s, newest.number + 1, newest.second)
+            self._note(newest)
+            self._see(newest.player, self._most_layers)
 
     def _note(self, newest: Segment) -> None:
-        self._next_number, self._last_era = newest.number + 1, newest.era
+        self._next_number = newest.number + 1
         if len(self._window.segments) >= FIRST_SEGMENTS:
             self._has_enough.set()
 
-    def _see(self, player: Player) -> None:
-        if self._players.pop(player, None) is None:
-            if len(self._players) >= MAX_CONNECTIONS:
-                return
-            self._audience.count(player[0], self._muxer.layer_count, 1)
-        self._players[player] = self._loop.time()
+    def _see(self, player: Player, layers: int) -> None:
+        if not self._reel:
+            now_s, number = self._loop.time(), max(self._next_number, int(time.time()))
+            self._reel = Reel(self._transcoders.shift, now_s, number)
+            self.show(self._audience.since_keyframe(now_s), now_s)
+            self._transcoders.warm_up()
+        self._is_wanted.set()
+        if player in self._players:
+            self._drop(player)
+        if len(self._players) < MAX_CONNECTIONS:
+            self._players[player] = self._loop.time(), layers
+            self._audience.count(player[0], layers, 1)
 
     def _drop(self, player: Player) -> None:
-        del self._players[player]
-        self._audience.count(player[0], self._muxer.layer_count, -1)
+        self._audience.count(player[0], self._players.pop(player)[1], -1)
 
     def _tend(self) -> None:
-        gone_s = self._loop.time() - GONE_S
+        now_s = self._loop.time()
         self._window.expire()
-        while self._players and next(iter(self._players.values())) < gone_s:
+        while self._players and next(iter(self._players.values()))[0] < now_s - GONE_S:
             self._drop(next(iter(self._players)))
-        if self._asked_s < gone_s:
-            self._stop()
+        if not (self._players or self._has_ended):
+            self._reel = None
             self._window.retire()
-            if not (self._players or self._window.kept):
-                self._is_wanted.clear()
-        elif self._permit and not (self._transcoder and self._transcoder.works):
-            self._replace_transcoder()
+            for event in (self._has_enough, self._has_pictures, *[self._is_wanted] * (not self._window.kept)):
+                event.clear()
+        for second in self._reel.close(now_s) if self._reel else ():
+            self._window.add(segment := Segment(second, now_s, next(reversed(self._players))))
+            self._note(segment)
+            for quality, taken_s in self._taken_s.items():
+                if now_s < taken_s + WATCHED_S and not self._transcoders.is_behind:
+                    self._transcoders.segment(second, quality)
 
 
 def _player(request: web.BaseRequest, access_point: int) -> Player:
     return access_point, request.query.get("viewer", "")[: 2 * TOKEN_BYTES]
+
+
+def _no_such_file() -> web.Response:
+    return pages.plain(404, f"No such file. The stream is {playlists.INDEX}.")
+
+
+def _too_busy() -> web.Response:
+    return pages.plain(503, "This machine is too busy to make HLS. Try again.")

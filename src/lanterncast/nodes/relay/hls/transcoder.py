@@ -1,108 +1,145 @@
-"""One relay's transcoder, as its viewer server sees it: one more viewer, which gives segments back.
+"""The transcoders of one viewer server, and the segments that they have made for all its relays.
 
-Invariant: the server never waits for it. One that falls behind gets fewer layers, like any slow viewer.
+Invariant: the server never waits for one. A segment is made only for a player, and once for all the relays
+that received the same. A transcoder that dies or hangs costs a second try, and nothing else.
 """
 
 import asyncio
+import logging
 import os
 import socket
 import subprocess
 import sys
 import threading
-from collections.abc import Callable
+from contextlib import suppress
 
-import msgspec
 import psutil
 
-from lanterncast.model.errors import UserError
-from lanterncast.nodes.relay.viewers.audience import Audience, Viewer
-from lanterncast.nodes.relay.viewers.outlet import Outlet, Outlets
-from lanterncast.nodes.relay.viewers.showing import Muxer, Place
-from lanterncast.protocol.net.config import Address
-from lanterncast.protocol.net.connections import claim
-from lanterncast.protocol.net.transport import Deframer
+from lanterncast.nodes.relay.hls.playlists import Quality
+from lanterncast.nodes.relay.hls.reel import Second, SharedShift
+from lanterncast.nodes.relay.hls.window import KEPT_S, LISTED_SEGMENTS
+from lanterncast.protocol.net.transport import Channel
 
-CORES_EACH = 2
-"""A transcoder uses up to one, and the rest are the cluster's."""
+CORES_EACH, MOST_TRANSCODERS = 2, 8
+"""A transcoder uses up to one core, and the rest are the cluster's."""
 STUCK_S = 10
-"""With no segment for so long, it is replaced. One that a signal has stopped is not waited for."""
+"""With no answer for so long, it is replaced. One that a signal has stopped is not waited for."""
+IDLE_S = 10
+"""With nothing to do for so long, it ends."""
+STALE_S = 8
+"""A segment that has waited so long for its turn is given up, since its player has."""
+LOOK_S, TRIES = 0.2, 2
+
+_SEGMENT_HEAD = (
+    b"HTTP/1.1 200 OK\r\nContent-Type: video/mp2t\r\nContent-Length: %d\r\nCache-Control: no-store\r\n"
+    b"Access-Control-Allow-Origin: *\r\nConnection: close\r\n\r\n"
+)
+
+log = logging.getLogger(__name__)
 
 
-def most_transcoders() -> int:
-    return max(len(os.sched_getaffinity(0)) // CORES_EACH, 1)
+class Transcoders:
+    def __init__(self) -> None:
+        self.shift = SharedShift()
+        self._loop = asyncio.get_running_loop()
+        self._turns = asyncio.Semaphore(
+            min(max(len(os.sched_getaffinity(0)) // CORES_EACH, 1), MOST_TRANSCODERS)
+        )
+        self._idle: dict[_Transcoder, asyncio.TimerHandle] = {}
+        self._made: dict[object, asyncio.Task[bytes | None]] = {}
+        self._waiting = 0
 
+    @property
+    def is_behind(self) -> bool:
+        """Whether a segment that no player has asked for yet had better not be begun."""
+        return self._waiting > MOST_TRANSCODERS
 
-def take_permit(cluster: str) -> socket.socket | None:
-    """One of the places that a cluster's viewer servers on this machine share. Closing it gives it back."""
-    for number in range(most_transcoders()):
+    def segment(self, second: Second, quality: Quality) -> asyncio.Task[bytes | None]:
+        """Gives it with its HTTP head, or None if it cannot be made now."""
+        second = second.within(quality.layers)
+        key = second.number, second.first_tick, quality, *((s.tick, len(s.layers)) for s in second.shots)
+        if (task := self._made.get(key)) is None or (task.done() and not task.result()):
+            task = self._made[key] = self._loop.create_task(self._make(second, quality))
+            self._loop.call_later(LISTED_SEGMENTS + KEPT_S, self._made.pop, key, None)
+        return task
+
+    def warm_up(self) -> None:
+        if not (self._idle or self._turns.locked()):
+            with suppress(OSError):
+                self._rest(_Transcoder())
+
+    def close(self) -> None:
+        for task in self._made.values():
+            task.cancel()
+        for transcoder in list(self._idle):
+            self._retire(transcoder)
+
+    async def _make(self, second: Second, quality: Quality) -> bytes | None:
+        stale_s, self._waiting = self._loop.time() + STALE_S, self._waiting + 1
+        async with self._turns:
+            self._waiting -= 1
+            for _ in range(TRIES * (self._loop.time() < stale_s)):
+                if data := await self._try(second, quality):
+                    return _SEGMENT_HEAD % len(data) + data
+        return None
+
+    async def _try(self, second: Second, quality: Quality) -> bytes | None:
+        if self._idle:
+            transcoder, retiring = self._idle.popitem()
+            retiring.cancel()
+        else:
+            try:
+                transcoder = _Transcoder()
+            except OSError as error:
+                log.warning("cannot start a transcoder for HLS: %s", error.strerror)
+                return None
+        data = None
         try:
-            return claim(Address("127.0.0.1", number), cluster, "a transcoder")
-        except UserError:
-            continue
-    return None
+            data = await transcoder.transcode(second, quality)
+        finally:
+            self._rest(transcoder) if data else transcoder.close()
+        return data
+
+    def _rest(self, transcoder: "_Transcoder") -> None:
+        self._idle[transcoder] = self._loop.call_later(IDLE_S, self._retire, transcoder)
+
+    def _retire(self, transcoder: "_Transcoder") -> None:
+        self._idle.pop(transcoder).cancel()
+        transcoder.close()
 
 
-class Transcoder:
-    def __init__(
-        self,
-        audience: Audience,
-        muxer: Muxer,
-        first_number: int,
-        last_segment_s: float,
-        give: Callable[[bytes], None],
-    ) -> None:
-        self._loop, self._audience, self._give = asyncio.get_running_loop(), audience, give
-        self._line, theirs = socket.socketpair()
+class _Transcoder:
+    def __init__(self) -> None:
+        self._socket, theirs = socket.socketpair()
         with theirs:
             self._process = subprocess.Popen(
-                [
-                    sys.executable,
-                    "-P",
-                    "-m",
-                    f"{__package__}.transcoding",
-                    *map(str, (*muxer.size, first_number, last_segment_s)),
-                ],
+                [sys.executable, "-P", "-m", f"{__package__}.transcoding"],
                 stdin=theirs.fileno(),
                 env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
                 process_group=0,  # Ctrl-C is for the run, which closes the line.
             )
-        self._line.setblocking(False)
-        self._outlets, self._deframer, self._heard_s = Outlets(), Deframer(), self._loop.time()
-        place, layers = Place(websocket=False, is_player=True, has_sound=True), muxer.layer_count
-        self._viewer = Viewer(Outlet(self._line, self._outlets), 0, layers, place, layers)
-        self._loop.add_reader(self._outlets, self._outlets.flush)
-        self._loop.add_reader(self._line, self._read)
-        self._is_closed = False
+        self._answers = asyncio.Queue[bytes]()
+        self._line: Channel[bytes] | None = None
 
-    @property
-    def works(self) -> bool:
-        if self._is_closed or self._loop.time() - self._heard_s >= STUCK_S:
-            return False
-        try:
-            return bool(psutil.Process(self._process.pid).status() != psutil.STATUS_STOPPED)
-        except psutil.NoSuchProcess:
-            return False
-        except (OSError, psutil.AccessDenied):  # A crowd may have taken every descriptor.
-            return True
+    async def transcode(self, second: Second, quality: Quality) -> bytes | None:
+        if self._line is None:
+            self._line = Channel[bytes](bytes, self._answers.put_nowait)
+            await self._line.open(self._socket)
+        self._line.send((second, quality))
+        for _ in range(round(STUCK_S / LOOK_S)):
+            with suppress(TimeoutError):
+                return await asyncio.wait_for(self._answers.get(), LOOK_S)
+            if not self._line.is_open or self._is_stopped():
+                break
+        return None
 
     def close(self) -> None:
-        if not self._is_closed:
-            self._is_closed = True
-            self._audience.viewers.discard(self._viewer)
-            self._loop.remove_reader(self._line)
-            self._loop.remove_reader(self._outlets)
-            self._outlets.close()
-            self._line.close()
-            self._process.kill()
-            threading.Thread(target=self._process.wait, daemon=True).start()
+        (self._line or self._socket).close()
+        self._process.kill()
+        threading.Thread(target=self._process.wait, daemon=True).start()
 
-    def _read(self) -> None:
+    def _is_stopped(self) -> bool:
         try:
-            for message in self._deframer.read(self._line):
-                self._heard_s = self._loop.time()
-                if segment := msgspec.msgpack.decode(message, type=bytes):
-                    self._give(segment)
-                else:
-                    self._audience.admit(self._viewer, self._heard_s)
-        except OSError:
-            self.close()
+            return bool(psutil.Process(self._process.pid).status() == psutil.STATUS_STOPPED)
+        except (OSError, psutil.Error):  # A crowd may have taken every descriptor.
+            return False

@@ -1,8 +1,8 @@
 """The last segments of one relay's HLS.
 
 Invariant: a segment that has left the playlist can still be had for its own length and the playlist's (RFC
-8216, 6.2.2). Segments are also in memory that outlives the viewer server. So its successor answers at once,
-with a playlist that continues the last one. A copy that a kill has torn is passed over.
+8216, 6.2.2). Each one's base layer is also in memory that outlives the viewer server. So its successor
+answers at once, with a playlist that continues the last one. A copy that a kill has torn is passed over.
 """
 
 import os
@@ -14,13 +14,14 @@ from typing import NamedTuple
 
 import msgspec
 
+from lanterncast.nodes.relay.hls.reel import Second
 from lanterncast.nodes.relay.viewers.socket_store import Memory
 
 LISTED_SEGMENTS = 12
 KEPT_S = LISTED_SEGMENTS + 2
 """After it has left the list. Each lasts a second, and one more is allowed for a request on its way."""
 COPIES, COPY_BYTES = 40, 1 << 22
-"""Enough for a transcoder that makes up for 10 s at once. Only what is written takes memory."""
+"""Enough for a server that makes up for 10 s at once. Only what is written takes memory."""
 
 _HEAD = struct.Struct("II")
 """A copy's length and checksum."""
@@ -30,14 +31,15 @@ Player = tuple[int, str]
 
 
 class Segment(NamedTuple):
-    number: int
-    era: int
-    """It rises by one with each transcoder."""
-    answer: bytes
-    """With its HTTP head."""
+    second: Second
+    """From which its renditions are made."""
     made_s: float
     player: Player | None
     """The last who had asked."""
+
+    @property
+    def number(self) -> int:
+        return self.second.number
 
 
 class Window:
@@ -63,7 +65,7 @@ class Window:
         displacing = self.segments[LISTED_SEGMENTS:]
         del self.segments[: sum(each.made_s < segment.made_s - KEPT_S for each in displacing)]
         if self._memory:
-            data = msgspec.msgpack.encode(segment)
+            data = msgspec.msgpack.encode(segment._replace(second=segment.second.within(1)))
             with suppress(OSError):  # Then the next server begins afresh.
                 copy = _HEAD.pack(len(data), zlib.crc32(data)) + data
                 os.pwrite(self._memory.open(), copy, segment.number % COPIES * COPY_BYTES)

@@ -32,6 +32,8 @@ class Viewer:
     place: Place
     ceiling: int
     """The most layers that its link is trusted with."""
+    takes_text: bool = False
+    """Its page has asked for notices and captions."""
     clear_at_s: float = 0.0
     """When its socket last had nothing queued."""
     stepped_at_s: float = 0.0
@@ -84,15 +86,14 @@ class Audience:
 
     def join(self, viewer: Viewer, now_s: float) -> None:
         self._count(viewer, 1)
-        self.admit(viewer, now_s)
-
-    def admit(self, viewer: Viewer, now_s: float) -> None:
-        """Without counting it."""
         viewer.clear_at_s = now_s
         self.viewers.add(viewer)
         if now_s <= self._fresh_until_s:
             self._welcome = self._welcome or Showing(self._fresh, self._muxer, now_s)
             viewer.send(self._welcome, viewer.wants if len(self._fresh) <= FRESH_PICTURES else 1)
+
+    def since_keyframe(self, now_s: float) -> Sequence[Picture]:
+        return self._fresh if now_s <= self._fresh_until_s else ()
 
     def leave(self, viewer: Viewer) -> None:
         self.viewers.remove(viewer)

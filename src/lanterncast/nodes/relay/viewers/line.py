@@ -14,6 +14,7 @@ import msgspec
 from lanterncast.nodes.relay.viewers.news import MAX_WAITING_PICTURES, NEWS_EVERY_S, Counts, Label, News
 from lanterncast.protocol.net.transport import LENGTH, Deframer
 from lanterncast.video.stream.reassembly import Reassembler, WholePicture
+from lanterncast.video.stream.records import Record
 
 GATHER_S = 0.1
 """The longest time between two messages while pictures come, unless the relay sleeps for longer."""
@@ -29,6 +30,9 @@ class Upstream(Protocol):
 
     @property
     def pictures(self) -> Reassembler: ...
+
+    @property
+    def air_ms(self) -> int: ...
 
     def ask_state(self, access_point: int) -> str: ...
 
@@ -62,6 +66,9 @@ class ViewerLine:
         self._tended_s = self._told_s = 0.0
         self._told_layers = 0
         """Kept up to date even with nobody watching, for the first who comes."""
+        self._base_scanner = relay.pictures.base_scanner
+        self._with_board: Record | None = None
+        self._board, self._owes_board = b"", False
 
     @property
     def works(self) -> bool:
@@ -73,7 +80,10 @@ class ViewerLine:
 
     def tend(self) -> None:
         """Call each time the radio has had its answer."""
-        if self._connection is not None and not self._watched and self._pictures.layers == self._told_layers:
+        if self._base_scanner.with_board is not self._with_board:
+            self._read_board()
+        is_told = self._pictures.layers == self._told_layers and not self._unsent
+        if is_told and self._connection is not None and not self._watched:
             return
         now_s = time.monotonic()
         asleep_s, self._tended_s = now_s - self._tended_s, now_s
@@ -85,7 +95,9 @@ class ViewerLine:
                 self._open()
         elif self._unsent:
             self._send(self._unsent)
-        elif now_s + asleep_s - self._told_s > (GATHER_S if self._waiting else NEWS_EVERY_S):
+        elif self._owes_board or now_s + asleep_s - self._told_s > (
+            GATHER_S if self._waiting else NEWS_EVERY_S
+        ):
             self._told_s = now_s  # the next call would be too late
             self._tell()
 
@@ -104,8 +116,14 @@ class ViewerLine:
         self._connection, self._deframer, self._unsent = None, Deframer(), []
         self._count({position: (0,) * len(counts) for position, counts in self._watched.items()})
 
+    def _read_board(self) -> None:
+        """Only a change is passed on, and that whether or not anybody watches."""
+        self._with_board = self._base_scanner.with_board
+        if (board := self._pictures.board()) != self._board:
+            self._board, self._owes_board, self._told_layers = board, True, -1
+
     def _open(self) -> None:
-        self._connection = self._connect()
+        self._connection, self._owes_board = self._connect(), bool(self._board)
         if self._connection:
             self._poller.register(self._connection)
             self._tell()
@@ -148,8 +166,10 @@ class ViewerLine:
                 self._point_ids,
                 source.payload_bytes,
                 len(ahead),
+                (self._board, self._relay.air_ms) if self._owes_board else None,
             )
         )
+        self._owes_board = False
         pieces.insert(
             0, memoryview(LENGTH.pack(LENGTH.size + len(news) + size) + LENGTH.pack(len(news)) + news)
         )

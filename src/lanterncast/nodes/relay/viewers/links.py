@@ -6,10 +6,12 @@ import hashlib
 import unicodedata
 from collections.abc import Iterable
 from html import escape
+from typing import NamedTuple
 from urllib.parse import quote
 
 from aiohttp import web
 
+from lanterncast.model.signage import BUILT_IN, Words, built_in_words, filled
 from lanterncast.protocol.net.config import Address
 from lanterncast.system.hosts import EVERY_HOST, is_loopback
 
@@ -26,6 +28,8 @@ _STYLE = (
     "h1{color:#ffc757;font-size:1.3em}"
     "a{display:block;margin:8px 0;padding:12px;border:1px solid #39445f;border-radius:8px;"
     "background:#1b2336;color:inherit;text-decoration:none}"
+    "ul{padding:0;list-style:none}input,button{margin:4px 4px 0 0;padding:10px;font:inherit}"
+    "label{display:block}"
 )
 _RETRY = (
     "setInterval(() => fetch(location.href, {method: 'HEAD', redirect: 'manual'})"
@@ -36,25 +40,39 @@ _RETRY_HASH = base64.b64encode(hashlib.sha256(_RETRY.encode()).digest()).decode(
 _POLICY = f"default-src 'self'; img-src data:; style-src 'unsafe-inline'; script-src 'sha256-{_RETRY_HASH}'"
 
 
+_RIGHT_TO_LEFT = ("ar", "ckb", "dv", "fa", "he", "ps", "sd", "ug", "ur", "yi")
+
+
+class Language(NamedTuple):
+    tag: str
+    words: Words
+
+    def html(self, key: str, **values: object) -> str:
+        return escape(filled(self.words[key], **values))
+
+
+ENGLISH = Language(BUILT_IN[0], built_in_words(BUILT_IN[0]))
+
+
 class Names:
     """The access points' names. Capitals and trailing punctuation count only where they tell two apart."""
 
     def __init__(self, names: Iterable[str]) -> None:
         self._alike: dict[str, list[str]] = {}
         for name in names:
-            self._alike.setdefault(_loosely(name), []).append(name)
+            self._alike.setdefault(loosely(name), []).append(name)
 
     def find(self, typed: str) -> str | None:
-        alike = self._alike.get(_loosely(typed), [])
+        alike = self._alike.get(loosely(typed), [])
         exact = (name for name in (typed, typed.removesuffix("!")) if name in alike)
         return next(exact, alike[0] if len(alike) == 1 else None)
 
     def nearest(self, typed: str) -> list[str]:
-        close = difflib.get_close_matches(_loosely(typed)[:LONGEST_GUESS], self._alike, cutoff=0.5)
+        close = difflib.get_close_matches(loosely(typed)[:LONGEST_GUESS], self._alike, cutoff=0.5)
         return [name for loose in close for name in self._alike[loose]]
 
 
-def _loosely(name: str) -> str:
+def loosely(name: str) -> str:
     return unicodedata.normalize("NFKC", name).casefold().rstrip(TRAILING).strip()
 
 
@@ -63,11 +81,14 @@ def path_to(door: str, name: str) -> str:
     return f"/{door}/{quote(name, safe='')}{'!' * (name in ('.', '..'))}"
 
 
-def wrong_link(typed: str, nearest: Iterable[str]) -> web.Response:
-    missing = f"There is no access point called “{escape(typed[:LONGEST_GUESS])}”. " if typed else ""
-    offers = "".join(f'<a href="{path_to("view", name)}">Watch at {escape(name)}</a>' for name in nearest)
-    advice = "Did you mean one of these?" if offers else "Check the link, or scan the code again."
-    return _page(404, "This link is not quite right", f"<p>{missing}{advice}</p>{offers}")
+def wrong_link(typed: str, nearest: Iterable[str], language: Language = ENGLISH) -> web.Response:
+    say = language.html
+    missing = f"{say('no_such_place', name=typed[:LONGEST_GUESS])} " if typed else ""
+    offers = "".join(
+        f'<a href="{path_to("view", name)}">{say("watch_at", name=name)}</a>' for name in nearest
+    )
+    advice = say("did_you_mean" if offers else "check_link")
+    return small_page(404, say("wrong_link"), f"<p>{missing}{advice}</p>{offers}", language)
 
 
 def elsewhere(front: Address | None, asked_host: str, path: str) -> web.Response | None:
@@ -85,8 +106,8 @@ def front_url(front: Address | None, asked_host: str) -> str:
 
 
 def preflight(request: web.BaseRequest) -> web.Response | None:
-    """The answer, if a browser asks whether another site's page may read HLS. Nothing else is granted."""
-    if request.method != "OPTIONS" or not request.rel_url.raw_path.lower().startswith("/hls/"):
+    """The answer, if a browser asks whether another site's page may read HLS or notices, and only those."""
+    if request.method != "OPTIONS" or not request.rel_url.raw_path.lower().startswith(("/hls/", "/notices/")):
         return None
     allowed = {"Allow-Methods": "GET, HEAD", "Allow-Headers": "*, Authorization", "Max-Age": "7200"}
     response = web.Response(
@@ -96,9 +117,9 @@ def preflight(request: web.BaseRequest) -> web.Response | None:
     return response
 
 
-def relay_down() -> web.Response:
-    words = "<p>This access point's relay is not running. The picture will start when it is back.</p>"
-    response = _page(503, "No picture yet", f"{words}<script>{_RETRY}</script>")
+def relay_down(language: Language = ENGLISH) -> web.Response:
+    body = f"<p>{language.html('relay_down')}</p><script>{_RETRY}</script>"
+    response = small_page(503, language.html("no_picture_yet"), body, language)
     response.headers["Retry-After"] = "1"
     return response
 
@@ -108,14 +129,17 @@ def no_address() -> web.Response:
         "<p>This access point's roof serves its viewers itself, and this page has not been told its address. "
         "The operator can name it under <code>viewers</code> in <code>network.json</code>.</p>"
     )
-    return _page(404, "Watch from the access point's own network", words)
+    return small_page(404, "Watch from the access point's own network", words)
 
 
-def _page(status: int, title: str, body: str) -> web.Response:
-    """Any site may frame it, as it may the viewer's page."""
+def small_page(status: int, title: str, body: str, language: Language = ENGLISH) -> web.Response:
+    """Both texts are HTML. Any site may frame it, as it may the viewer's page."""
+    direction = "rtl" if language.tag.partition("-")[0] in _RIGHT_TO_LEFT else "ltr"
     text = (
-        '<!doctype html><html lang="en"><meta name="viewport" content="width=device-width, initial-scale=1">'
-        f'<link rel="icon" href="data:,"><title>{title}</title><style>{_STYLE}</style><h1>{title}</h1>{body}'
+        f'<!doctype html><html lang="{escape(language.tag)}" dir="{direction}">'
+        '<meta name="viewport" content="width=device-width, initial-scale=1">'
+        f'<link rel="icon" href="data:,"><title>{title}</title><style>{_STYLE}</style>'
+        f"<main><h1>{title}</h1>{body}</main>"
     )
     headers = {"Content-Security-Policy": _POLICY, "Cache-Control": "no-store"} | ANY_SITE
     return web.Response(status=status, text=text, content_type="text/html", headers=headers)

@@ -41,6 +41,8 @@ class News(Struct, array_like=True, gc=False):
     payload_bytes: Annotated[int, Meta(ge=PREFIX_BYTES)] = PREFIX_BYTES
     ahead: int = 0
     """The last so many pictures are only the bases of those that come next, for their signature."""
+    board: tuple[bytes, int] | None = None
+    """The notices and the air time in ms, if this server has yet to be given them."""
 
 
 Counts = dict[int, tuple[int, ...]]

@@ -5,11 +5,14 @@ from functools import cache
 from html import escape
 from importlib.resources import files
 
+import msgspec
 from aiohttp import web
 
+from lanterncast.model.signage import BUILT_IN, Signage
 from lanterncast.nodes.relay.viewers.links import ANY_SITE
 
-STATIC = {"viewer.html": "text/html", "viewer.css": "text/css", "viewer.js": "text/javascript"}
+STATIC = {"viewer.css": "text/css", "viewer.js": "text/javascript"}
+STATIC |= {f"words-{tag}.json": "application/json" for tag in BUILT_IN}
 _HEADERS = {
     "Cache-Control": "no-store",
     "X-Content-Type-Options": "nosniff",
@@ -25,12 +28,13 @@ def static(name: str) -> web.Response:
     return answer
 
 
-def view(front_url: str) -> web.Response:
+def view(front_url: str, signage: Signage, access_point: str) -> web.Response:
     """The page that an access point's last relay served may ask whether this one is there."""
-    answer = static("viewer.html")
-    answer.body = read("viewer.html").replace(
-        b'data-front=""', f'data-front="{escape(front_url)}"'.encode(errors="replace")
-    )
+    shown = {"title": signage.title, "place": signage.name_of(access_point), "words": signage.all_words()}
+    data = f'data-front="{escape(front_url)}" data-signage="{escape(msgspec.json.encode(shown).decode())}"'
+    page = read("viewer.html").replace(b'data-front="" data-signage=""', data.encode(errors="replace"))
+    answer = response(200, page, "text/html")
+    answer.enable_compression()
     answer.headers.update(ANY_SITE)
     return answer
 

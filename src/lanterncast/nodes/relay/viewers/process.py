@@ -16,10 +16,13 @@ from typing import NamedTuple
 
 from lanterncast.model.errors import Unavailable
 from lanterncast.model.mesh import Layer
+from lanterncast.model.signage import Signage
+from lanterncast.nodes.relay.hls.transcoder import Transcoders
 from lanterncast.nodes.relay.viewers.door import Door
 from lanterncast.nodes.relay.viewers.news import Service
+from lanterncast.nodes.relay.viewers.poster import Poster
 from lanterncast.nodes.relay.viewers.relay_lines import RelayLines
-from lanterncast.nodes.relay.viewers.server import ViewerServer
+from lanterncast.nodes.relay.viewers.server import Shared, ViewerServer
 from lanterncast.nodes.relay.viewers.showing import Muxer
 from lanterncast.nodes.relay.viewers.socket_store import Memory, SocketStore
 from lanterncast.protocol.net.config import Address
@@ -49,6 +52,7 @@ async def run_viewers(
     secret: str,
     video_key: bytes | None,
     socket_store: SocketStore | None = None,
+    signage: Signage | None = None,
 ) -> None:
     """`video_key` is the public half of the key with which the head-ends sign."""
     claims = [_claim(post.address) for post in posts]
@@ -59,7 +63,14 @@ async def run_viewers(
     collect_in_short_pauses()
     try:
         await serve_viewers(
-            posts, listeners, layers, secret, video_key, socket_store, partial(_until_the_end, socket_store)
+            posts,
+            listeners,
+            layers,
+            secret,
+            video_key,
+            socket_store,
+            partial(_until_the_end, socket_store),
+            signage,
         )
     finally:
         for each in claims:
@@ -91,16 +102,20 @@ async def serve_viewers(
     video_key: bytes | None,
     socket_store: SocketStore | None = None,
     until_the_end: Callable[[], Awaitable[object]] = _never,
+    signage: Signage | None = None,
 ) -> None:
     """Until viewers have been told of the show's end, or until cancelled, which only cuts them off.
 
     A post with no listener waits for its port. Its relay finds no server meanwhile, and reports that.
     """
-    door, muxer, board = Door(len(posts)), Muxer(layers), RelayLines(video_key)
+    door, lines, transcoders = Door(len(posts)), RelayLines(video_key), Transcoders()
     servers: dict[int, ViewerServer] = {}
 
     def services() -> dict[int, Service]:
         return {port: server.service() for port, server in servers.items()}
+
+    poster = Poster(signage or Signage())
+    shared = Shared(layers, video_key, Muxer(layers), transcoders, poster, door.connections, services)
 
     async def serve(post: Post, listener: socket.socket | None) -> None:
         if not listener:
@@ -111,11 +126,9 @@ async def serve_viewers(
         if socket_store:
             socket_store.keep(listener)
         memory = Memory(socket_store, post.address.port) if socket_store else None
-        server = ViewerServer(
-            post.access_points, layers, muxer, door.connections, post.front, services, memory
-        )
+        server = ViewerServer(post.access_points, shared, post.front, memory)
         servers[post.address.port] = server
-        relay = serve_near(post.address, secret, partial(server.follow, board))
+        relay = serve_near(post.address, secret, partial(server.follow, lines))
         chores = server.keep_telling(), server.hls.keep_tending()
         await first_of(door.admit(listener, server.http, post.on_full), relay, *chores)
 
@@ -128,7 +141,7 @@ async def serve_viewers(
         await until_the_end()
         await asyncio.gather(*(server.end_show() for server in servers.values()))
 
-    with door, closing(board):
+    with door, closing(lines), closing(transcoders):
         await first_of(serve_all(), end_show())
 
 

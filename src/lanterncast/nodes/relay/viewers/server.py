@@ -11,7 +11,7 @@ import socket
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import cache, lru_cache
-from typing import cast
+from typing import NamedTuple, cast
 from urllib.parse import unquote
 
 import msgspec
@@ -20,14 +20,17 @@ from aiohttp import WSMsgType, hdrs, web
 from lanterncast.model.mesh import Layer, Mesh, Radio
 from lanterncast.nodes.relay.hls.channel import HlsChannel
 from lanterncast.nodes.relay.hls.playlists import INDEX, split_file
+from lanterncast.nodes.relay.hls.transcoder import Transcoders
 from lanterncast.nodes.relay.viewers import pages
 from lanterncast.nodes.relay.viewers.audience import Audience, Viewer
 from lanterncast.nodes.relay.viewers.door import Connection
 from lanterncast.nodes.relay.viewers.links import (
+    ANY_SITE,
     TRAILING,
     Names,
     elsewhere,
     front_url,
+    path_to,
     preflight,
     relay_down,
     wrong_link,
@@ -35,9 +38,11 @@ from lanterncast.nodes.relay.viewers.links import (
 from lanterncast.nodes.relay.viewers.news import MAX_WAITING_PICTURES, SERVED_PATH, Counts, News, Service
 from lanterncast.nodes.relay.viewers.pacer import Pacer
 from lanterncast.nodes.relay.viewers.picture_cache import Picture
+from lanterncast.nodes.relay.viewers.poster import Poster, is_posters_link
 from lanterncast.nodes.relay.viewers.relay_lines import RelayLine, RelayLines, nearest_beat_s
 from lanterncast.nodes.relay.viewers.showing import BINARY, PADDING, PONG, TEXT, Muxer, Place, message
 from lanterncast.nodes.relay.viewers.socket_store import Memory
+from lanterncast.nodes.relay.viewers.texts import Texts
 from lanterncast.protocol.net.config import Address
 from lanterncast.protocol.net.processes import first_of
 from lanterncast.protocol.net.transport import Channel
@@ -68,6 +73,7 @@ MAX_PADDING_KB = 64
 FORMAT_KEYS = ("codec", "codecs", "vcodec", "acodec", "format", "container")
 """Any other unknown key is passed over, since links pick some up as they are shared."""
 
+_PUBLIC_DOORS = ("view", "watch", "hls", "notices")
 _WEBM_RESPONSE = (
     b"HTTP/1.1 200 OK\r\nContent-Type: video/webm\r\nCache-Control: no-store\r\nConnection: close\r\n\r\n"
 )
@@ -76,26 +82,33 @@ _http_log = logging.getLogger(f"{__name__}.http")
 _http_log.disabled = True  # it would let anyone fill the log with tracebacks
 
 
+class Shared(NamedTuple):
+    """What all the servers of one process have in common."""
+
+    layers: Sequence[Layer]
+    video_key: bytes | None
+    muxer: Muxer
+    transcoders: Transcoders
+    poster: Poster
+    crowd: Callable[[], int]
+    """Gives the number of connections."""
+    services: Callable[[], dict[int, Service]]
+    """Gives each port's."""
+
+
 class ViewerServer:
     def __init__(
-        self,
-        access_points: Sequence[str],
-        layers: Sequence[Layer],
-        muxer: Muxer,
-        crowd: Callable[[], int],
-        front: Address | None,
-        services: Callable[[], dict[int, Service]] = dict,
-        memory: Memory | None = None,
+        self, access_points: Sequence[str], shared: Shared, front: Address | None, memory: Memory | None
     ) -> None:
-        """For the whole process, `crowd` gives the number of connections, and `services` each port's."""
-        self._services = services
+        layers, video_key, muxer, transcoders, self._poster, crowd, self._services = shared
         self.http = web.Server(self._answer, access_log=None, logger=_http_log)
         self._loop, self._layers = asyncio.get_running_loop(), layers
         self._installed, self._front = tuple(access_points), front
         self._positions: dict[str, int] = {}
         self._connections: dict[Viewer, Connection] = {}
-        self._muxer, self._audience = muxer, Audience(muxer, self._count)
-        self.hls = HlsChannel(self._audience, muxer, front, memory)
+        self._audience = Audience(muxer, self._count)
+        self._texts = Texts(video_key, self._poster.languages)
+        self.hls = HlsChannel(self._audience, self._texts, layers, transcoders, memory)
         self._set_point_ids(self._installed)
         self._ladder: Sequence[int] = ()
         """The slots of each layer in the latest picture."""
@@ -112,17 +125,17 @@ class ViewerServer:
         self._has_ended, self._polled_s = asyncio.Event(), -math.inf
         """The second is when it last heard from an HLS player, or from one who waits for the relay."""
 
-    async def follow(self, board: RelayLines, connection: socket.socket) -> None:
+    async def follow(self, lines: RelayLines, connection: socket.socket) -> None:
         """For one life of the relay."""
         self._line.close()
-        self._line = line = RelayLine(board.picture_cache, board.proofs, self._hear)
+        self._line = line = RelayLine(lines.picture_cache, lines.proofs, self._hear)
         await line.open(connection)
         self._relay_is_here.set()
         for held in self._connections.values():
             held.stay()
         self._told = {}
         self._tell_counts()
-        await board.serve(line, connection)
+        await lines.serve(line, connection)
         if self._line is line:
             self._relay_is_here.clear()
             self._left_s = self._loop.time()
@@ -178,7 +191,7 @@ class ViewerServer:
         if news.run_id != self._news.run_id or (latest and pictures and _is_set_back(latest, pictures[-1])):
             self._pacer = Pacer()
             self._audience.forget_pictures()
-            self.hls.begin_again()
+            self._texts.begin_again()
             for viewer, connection in self._connections.items():
                 if viewer.place.number >= 0:
                     connection.dismiss(self._parting_s(viewer))
@@ -186,12 +199,25 @@ class ViewerServer:
             self._set_point_ids(news.point_ids or self._installed)
         self._news, self._heard_s = news, self._loop.time()
         self._has_news.set()
+        if news.board and self._texts.hear_board(*news.board):
+            self._tell_notices(self._readers())
+        if captions := self._texts.hear_pictures(pictures):
+            _write_all(self._readers(), {"captions": captions})
+        self.hls.show(pictures, self._heard_s)
         if news.missed:
             self._audience.show(pictures[: news.missed], self._heard_s)
         for picture in pictures[news.missed :]:
             self._pacer.add(picture, self._heard_s)
         if not self._writing:
             self._keep_writing()
+
+    def _readers(self) -> list[Viewer]:
+        return [viewer for viewer in self._connections if viewer.takes_text]
+
+    def _tell_notices(self, viewers: Sequence[Viewer]) -> None:
+        for name, position in self._positions.items():
+            here = [viewer for viewer in viewers if viewer.access_point == position]
+            _write_all(here, {"notices": self._texts.notices_at(name)})
 
     def _set_point_ids(self, point_ids: Sequence[str | None]) -> None:
         """The viewers of an access point that has left come back through the front port."""
@@ -248,19 +274,24 @@ class ViewerServer:
         if self._names.find(typed) is None:
             await self._learn_names()
         name = self._names.find(typed)
-        if door not in ("view", "watch", "socket", "hls") or name is None:
-            onward = self._front if door in ("view", "watch", "hls") else None
-            response = elsewhere(onward, host_name(asked_host(request.headers)), request.rel_url.raw_path_qs)
-            if response is None:
-                response = wrong_link("", self._names.nearest(typed) or self._positions)
+        if door not in (*_PUBLIC_DOORS, "socket") or name is None:
+            response = self._lead_on(request, door, typed)
             response.force_close()
+            return response
+        if door == "notices":
+            await self._learn_names()
+            response = pages.response(
+                200, msgspec.json.encode(self._texts.notices_at(name)), "application/json"
+            )
+            response.headers.update(ANY_SITE)
             return response
         if door == "hls":
             return await self._hls(request, name, file.removeprefix("/").lower())
         if self._is_abandoned() and not await self._comes_back(name):
-            return relay_down()
+            return relay_down(self._poster.language(request.headers))
         if door == "view":
-            return pages.view(front_url(self._front, host_name(asked_host(request.headers))))
+            front = front_url(self._front, host_name(asked_host(request.headers)))
+            return pages.view(front, self._poster.signage, name)
         wants = self._parse_layers(request.query.get("layers", str(len(self._layers))).rstrip(TRAILING))
         if not wants:
             return pages.plain(400, "layers must be a whole number from 1 up")
@@ -272,6 +303,24 @@ class ViewerServer:
             return pages.response(200, b"", "video/webm")
         return await (self._stream if door == "watch" else self._socket)(
             request, self._positions[name], wants
+        )
+
+    def _lead_on(self, request: web.BaseRequest, door: str, typed: str) -> web.Response:
+        """Answers a request that names none of its access points. A front port knows them all."""
+        onward, language = (
+            self._front if door in _PUBLIC_DOORS else None,
+            self._poster.language(request.headers),
+        )
+        away = elsewhere(onward, host_name(asked_host(request.headers)), request.rel_url.raw_path_qs)
+        if away is not None:
+            return away
+        if not (is_posters_link(door, typed) or request.rel_url.raw_path == "/"):
+            return wrong_link("", self._names.nearest(typed) or self._positions, language)
+        if (name := self._poster.lead(request, self._positions)) is None:
+            return self._poster.chooser(self._positions, language, request.query.get("q", ""))
+        query = request.rel_url.raw_query_string
+        return web.Response(
+            status=307, headers={hdrs.LOCATION: f"{path_to('view', name)}{query and '?'}{query}"}
         )
 
     async def _learn_names(self) -> None:
@@ -296,7 +345,7 @@ class ViewerServer:
         waits = is_away and self.hls.is_new(request, self._positions[name], file)
         if waits and (request.method == hdrs.METH_HEAD or not await self._comes_back(name)):
             return relay_down()
-        response = await self.hls.answer(request, _connection(request), self._positions[name], file)
+        response = await self.hls.answer(request, _connection(request), (self._positions[name], name), file)
         response.headers["Lanterncast-Layers"] = str(self.service().layers)
         return response
 
@@ -320,8 +369,13 @@ class ViewerServer:
         ladder = [{"mbps": layer.mbps, **picture_size(self._layers)._asdict()} for layer in self._layers]
         hello = {"access_point": name, "ladder": ladder}
         connection.become_stream().write(message(TEXT, msgspec.json.encode(hello)))
-        with self._watching(connection, position, wants, Place(websocket=True)) as viewer:
+        place = Place(websocket=True, has_picture=request.query.get("picture") != "0")
+        with self._watching(connection, position, wants, place) as viewer:
             self._tell([viewer])
+            if request.query.get("text") == "1":
+                viewer.takes_text = True
+                self._tell_notices([viewer])
+                _write_all([viewer], {"captions": self._texts.last_captions()})
             async for sent in channel:
                 if sent.type == WSMsgType.PING:
                     _reply(viewer, message(PONG, bytes(sent.data)))
@@ -388,6 +442,12 @@ def first_place(user_agent: str) -> Place:
         return Place(websocket=False, is_player=True, has_sound=True)
     is_player = user_agent.startswith(("Lavf", "VLC"))
     return Place(websocket=False, is_player=is_player, closes_gaps=user_agent.startswith("VLC"))
+
+
+def _write_all(viewers: Sequence[Viewer], words: object) -> None:
+    data = message(TEXT, msgspec.json.encode(words)) if viewers else b""
+    for viewer in viewers:
+        viewer.outlet.write(data)
 
 
 def _reply(viewer: Viewer, data: bytes) -> None:

@@ -20,7 +20,7 @@ from lanterncast.video.stream import slices, webm
 from lanterncast.video.stream.sizes import picture_size
 
 TEXT, BINARY, PONG = 0x81, 0x82, 0x8A
-HEADER, PADDING = b"\x00", b"\xff"
+HEADER, SOUND, PADDING = b"\x00", b"\xfe", b"\xff"
 """What a binary message opens with, in place of a picture's number of layers."""
 LONGEST_STRETCH_MS = 100
 """Stamps that gain more in one picture show a stall, which is left silent."""
@@ -48,6 +48,8 @@ class Place(NamedTuple):
     """How far its stamps are behind air time."""
     end_ms: int = 0
     """The stamp at which its last picture's sound ends."""
+    has_picture: bool = True
+    """A page on a thin line takes the sound alone."""
 
 
 class Muxer:
@@ -107,8 +109,11 @@ def _step(
         was_early_ms,
         behind_ms,
         end_ms,
+        has_picture,
     ) = place
     passed_over = place._replace(layers=0, number=picture.number), b"", b""
+    if not has_picture:
+        return (most and _sound_step(picture, muxer, place, note_bytes)) or passed_over
     most = most if picture.keyframe else min(most, layers * (picture.number == number + 1))
     if not (shown := tuple(picture.layers[:most])):
         return passed_over
@@ -135,6 +140,21 @@ def _step(
         before += _opening(BINARY, 1 + note_bytes + len(data)) + bytes([len(shown)])
     stamps = is_player, closes_gaps, early_ms, behind_ms, until_ms - behind_ms
     return Place(websocket, len(shown), picture.number, cluster_ms, has_sound, *stamps), before, data
+
+
+def _sound_step(
+    picture: Picture, muxer: Muxer, place: Place, note_bytes: int
+) -> tuple[Place, bytes, bytes] | None:
+    """It needs no keyframe."""
+    try:
+        playable = slices.playable(picture.layers[:1])
+    except ValueError:
+        return None
+    data, before = webm.sound_alone(playable), b""
+    if place.cluster_ms is None:
+        before = message(BINARY, HEADER + webm.header(muxer.size, bool(playable.sound)))
+    before += _opening(BINARY, 1 + note_bytes + len(data)) + SOUND
+    return place._replace(layers=1, number=picture.number, cluster_ms=0), before, data
 
 
 def message(kind: int, body: bytes) -> bytes:

@@ -13,7 +13,7 @@ import time
 from collections import defaultdict, deque
 from collections.abc import Callable
 from contextlib import closing, suppress
-from functools import lru_cache
+from functools import lru_cache, partial
 
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
@@ -29,7 +29,7 @@ from lanterncast.tools.web.front.quotas import Quota
 from lanterncast.tools.web.front.snapshots import Snapshots
 from lanterncast.tools.web.operator.guard import MAX_ACTION_BYTES, PROXY_HEADERS, add_headers, is_public
 
-OWN_QUOTAS = ("/status", "/metrics", "/actions", "/source", "/restore", "/page/state")
+OWN_QUOTAS = ("/status", "/metrics", "/actions", "/source", "/captions", "/restore", "/page/state")
 """Each is a kind of request. So is TLS, and all the rest are one more. Past its quota a request gets a
 snapshot if there is one, and otherwise 503."""
 MAX_OPEN = 2000
@@ -45,7 +45,8 @@ _STRANGERS_FAULTS = (HttpProcessingError, ConnectionError)
 """Logging them would let anyone fill the log with tracebacks."""
 _TLS_HELLO = b"\x16"
 _REQUEST = re.compile(r"([A-Z]+) (/[!-\"$->@-~]*)(?:\?([!-~]*))? HTTP/1\.[01]\r\n")
-_HOSTS = re.compile(rf"\r\n({'|'.join(HOST_HEADERS)}):([\t -~]*)(?=\r\n)", re.IGNORECASE)
+_READ = (*HOST_HEADERS, "x-forwarded-for", "accept-language")
+_HEADERS = re.compile(rf"\r\n({'|'.join(_READ)}):([\t -~]*)(?=\r\n)", re.IGNORECASE)
 _PROXIED = re.compile(rf"\n({'|'.join(PROXY_HEADERS)})\s*:", re.IGNORECASE)
 
 _http_log = logging.getLogger(f"{__name__}.http")
@@ -128,7 +129,7 @@ class Door:
         return await self._entrance.lost(request)
 
     def _answer_at_once(self, peer: socket.socket, head: bytes) -> bool:
-        if (answer := self._quick_answer(head.decode("latin-1"))) is None:
+        if (answer := self._quick_answer(head.decode("latin-1"), peer)) is None:
             return False
         with peer, suppress(OSError):
             peer.recv(MAX_HEAD_BYTES, socket.MSG_DONTWAIT)  # a request left unread would reset the answer
@@ -137,15 +138,16 @@ class Door:
             peer.send(answer, socket.MSG_DONTWAIT | socket.MSG_MORE)  # in one packet with the close
         return True
 
-    def _quick_answer(self, head: str) -> bytes | None:
+    def _quick_answer(self, head: str, peer: socket.socket) -> bytes | None:
         """None for a request that the HTTP server should have."""
         request = _REQUEST.match(head)
-        named = {name.lower(): value.strip() for name, value in reversed(_HOSTS.findall(head))}
+        named = {name.lower(): value.strip() for name, value in reversed(_HEADERS.findall(head))}
         method, path, query = request.groups("") if request else ("", "", "")
         host = _host_if_allowed(named.get("host", ""), self._on_loopback)
         asked = host and _host_if_allowed(asked_host(named), on_loopback=False)
         plain = method in ("GET", "HEAD") and head.endswith("\r\n\r\n")
-        if plain and asked and (answer := self._entrance.quick_answer(path, query, asked)):
+        address = partial(_address_of, peer)
+        if plain and asked and (answer := self._entrance.quick_answer(path, query, asked, named, address)):
             return answer
         kind = "tls" if head.startswith(_TLS_HELLO.decode()) else path if path in OWN_QUOTAS else ""
         if self._quotas[kind].take(time.monotonic()):
@@ -179,6 +181,13 @@ def _peek(peer: socket.socket) -> bytes:
         return peer.recv(MAX_HEAD_BYTES, socket.MSG_PEEK | socket.MSG_DONTWAIT)
     except OSError:
         return b""
+
+
+def _address_of(peer: socket.socket) -> str:
+    try:
+        return str(peer.getpeername()[0])
+    except OSError:
+        return ""
 
 
 @lru_cache(64)

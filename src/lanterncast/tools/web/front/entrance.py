@@ -4,8 +4,8 @@ import asyncio
 import re
 import socket
 import time
-from collections.abc import Callable, Iterator
-from urllib.parse import unquote
+from collections.abc import Callable, Iterator, Mapping
+from urllib.parse import parse_qs, unquote
 
 import psutil
 from aiohttp import web
@@ -14,12 +14,14 @@ from msgspec import Struct
 from lanterncast.model.errors import UserError
 from lanterncast.model.lineage import founding, handed_down
 from lanterncast.model.mesh import Mesh
+from lanterncast.model.signage import Signage
 from lanterncast.model.world import State
 from lanterncast.nodes.relay.hls.playlists import split_file
 from lanterncast.nodes.relay.viewers.links import Names, no_address, path_to, relay_down, wrong_link
+from lanterncast.nodes.relay.viewers.poster import Poster, is_posters_link
 from lanterncast.protocol.net.config import Address, Cluster
 from lanterncast.system.hosts import EVERY_HOST, host_name, is_loopback
-from lanterncast.system.proxies import asked_place, asked_scheme
+from lanterncast.system.proxies import asked_place, asked_scheme, visitor
 from lanterncast.tools.web import link_sheet
 from lanterncast.tools.web.front.answers import as_bytes, busy
 from lanterncast.tools.web.front.quotas import Quota
@@ -30,12 +32,12 @@ GUESS_EVERY_S = 0.02
 MAX_SHEETS = 4
 """That are being drawn or wait to be."""
 
-_PATH = re.compile(r"/(watch|view|hls)(?:/|$)(.*)", re.IGNORECASE | re.DOTALL)
+_PATH = re.compile(r"/(watch|view|hls|notices)(?:/|$)(.*)", re.IGNORECASE | re.DOTALL)
 _REDIRECT = (
     b"HTTP/1.1 307 Temporary Redirect\r\nLocation: %b\r\nCache-Control: no-store\r\n"
     b"Access-Control-Allow-Origin: *\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"
 )
-_RELAY_DOWN, _NO_ADDRESS = as_bytes(relay_down()), as_bytes(no_address())
+_NO_ADDRESS = as_bytes(no_address())
 
 
 class Ways(Struct, frozen=True, array_like=True):
@@ -90,12 +92,22 @@ class Ways(Struct, frozen=True, array_like=True):
 
 class Entrance:
     def __init__(
-        self, mesh: Mesh, ways: Callable[[], Ways], host: str, *, has_real_roofs: bool = False
+        self,
+        mesh: Mesh,
+        ways: Callable[[], Ways],
+        host: str,
+        signage: Signage | None = None,
+        *,
+        has_real_roofs: bool = False,
     ) -> None:
         """Real roofs serve their viewers with no front port, at addresses that this one may not know."""
         self._has_real_roofs = has_real_roofs
         self._installed, self._ways, self._host = _homes(mesh), ways, host
         self._named = self._installed, Names(self._installed)
+        self._poster = poster = Poster(signage or Signage())
+        self._relay_down = {tag: as_bytes(relay_down(each)) for tag, each in poster.languages.items()}
+        self._choosers: tuple[object, dict[str, bytes]] = None, {}
+        """By language, after the homes that they list."""
         self._guess_at_s = 0.0
         self._refusals = Quota()
         """A player that is refused asks again at once. So a crowd is sent to wait at its relays' servers."""
@@ -113,37 +125,59 @@ class Entrance:
 
     def routes(self) -> list[web.RouteDef]:
         return [
-            web.get(r"/{door:(?i:watch|view|hls)}{slash:/|$}{id:[\s\S]*}", self._to_relay),
+            web.get(r"/{door:(?i:watch|view|hls|notices)}{slash:/|$}{id:[\s\S]*}", self._to_relay),
             web.get("/links", self._sheet),
         ]
 
-    def quick_answer(self, path: str, query: str, host: str) -> bytes | None:
-        """For a link to an access point, what the routes would answer."""
+    def quick_answer(
+        self, path: str, query: str, host: str, headers: Mapping[str, str], peer: Callable[[], str]
+    ) -> bytes | None:
+        """For a link to an access point, and for the poster's, what the routes would answer."""
         if not (link := _PATH.match(path)):
             return None
         typed, file = split_file(link[1], link[2])
         if (name := self._names.find(unquote(typed))) is None:
-            return None
+            if not is_posters_link(link[1], unquote(typed)) or "q" in parse_qs(query, keep_blank_values=True):
+                return None
+            if (name := self._poster.access_point_of(visitor(headers, peer()), self._homes)) is None:
+                return self._chooser(headers)
         if self._has_no_address(name):
             return _NO_ADDRESS
         location = self._location(link[1], name, file, query, host)
-        return _REDIRECT % location.encode() if location else _RELAY_DOWN
+        return (
+            _REDIRECT % location.encode()
+            if location
+            else self._relay_down[self._poster.language(headers).tag]
+        )
+
+    def _chooser(self, headers: Mapping[str, str]) -> bytes:
+        if self._choosers[0] is not self._homes:
+            self._choosers = self._homes, {}
+        language, pages = self._poster.language(headers), self._choosers[1]
+        if language.tag not in pages:
+            pages[language.tag] = as_bytes(self._poster.chooser(self._homes, language))
+        return pages[language.tag]
 
     async def lost(self, request: web.Request) -> web.Response:
         """For a path that nothing serves. Its last word may still be a name, as in /veiw/ap17."""
-        return wrong_link("", self._guess(request.path.rstrip("/").rpartition("/")[2]))
+        nearest = self._guess(request.path.rstrip("/").rpartition("/")[2])
+        return wrong_link("", nearest, self._poster.language(request.headers))
 
     async def _to_relay(self, request: web.Request) -> web.Response:
         door = request.match_info["door"]
         typed, file = split_file(door, request.rel_url.raw_path[1:].partition("/")[2])
+        language = self._poster.language(request.headers)
         if (name := self._names.find(typed := unquote(typed))) is None:
-            return wrong_link(typed, self._guess(typed))
+            if not is_posters_link(door, typed):
+                return wrong_link(typed, self._guess(typed), language)
+            if (name := self._poster.lead(request, self._homes)) is None:
+                return self._poster.chooser(self._homes, language, request.query.get("q", ""))
         if self._has_no_address(name):
             return no_address()
         host = host_name(_reached_as(request))
         location = self._location(door, name, file, request.rel_url.raw_query_string, host)
         headers = {"Location": location or "", "Access-Control-Allow-Origin": "*"}
-        return web.Response(status=307, headers=headers) if location else relay_down()
+        return web.Response(status=307, headers=headers) if location else relay_down(language)
 
     def _has_no_address(self, name: str) -> bool:
         return self._has_real_roofs and self._homes[name] not in self._ways().addresses

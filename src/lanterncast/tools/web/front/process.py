@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
+from lanterncast.model.signage import Signage
 from lanterncast.protocol.net.config import Address, Cluster
 from lanterncast.protocol.net.connections import REDIAL_S, dial, dial_once, listen
 from lanterncast.protocol.net.ledger import Ledger, follow_ledgers
@@ -45,9 +46,11 @@ def door_to(
     *,
     is_published: bool = False,
     has_real_roofs: bool = False,
+    signage: Signage | None = None,
 ) -> Door:
     """Beyond loopback, actions need `credential`, and so does the map unless it `is_published`."""
-    on_loopback, entrance = is_loopback(host), Entrance(mesh, ways, host, has_real_roofs=has_real_roofs)
+    on_loopback = is_loopback(host)
+    entrance = Entrance(mesh, ways, host, signage, has_real_roofs=has_real_roofs)
     snapshots = dial_page and Snapshots(dial_page, HEADERS, len(mesh.access_points))
     check = guard(
         on_loopback=on_loopback, credential=credential, is_published=is_published, lost=entrance.lost
@@ -79,6 +82,7 @@ async def run_front(cluster: Cluster, mesh: Mesh, kept: RestartMemory[bytes]) ->
         cluster.page_credential,
         certificate,
         is_published=cluster.settings.publish_map,
+        signage=cluster.settings.signage,
     )
     say_how_to_unlock(listener, host, certificate)
     stopping = asyncio.Event()
@@ -96,7 +100,7 @@ async def run_front(cluster: Cluster, mesh: Mesh, kept: RestartMemory[bytes]) ->
 async def run_side_front(cluster: Cluster, mesh: Mesh, host: str, kept: RestartMemory[bytes]) -> None:
     """On a relay machine, with the front port's number, for viewers only."""
     line, address = _Line(cluster, mesh, host, kept), Address(host, cluster.front.port)
-    door = door_to(mesh, lambda: line.ways, None, host, "")
+    door = door_to(mesh, lambda: line.ways, None, host, "", signage=cluster.settings.signage)
 
     async def serve_when_free() -> None:
         warned = False

@@ -30,7 +30,7 @@ HEADERS = {
     "Cache-Control": "no-store",
 }
 _PUBLIC = re.compile(
-    r"/(status|metrics|alerts\.yml|links|static/\w[\w.-]*)?|/(?i:watch|view|hls)(/.*)?", re.DOTALL
+    r"/(status|metrics|alerts\.yml|links|static/\w[\w.-]*)?|/(?i:watch|view|hls|notices)(/.*)?", re.DOTALL
 )
 """None of these says where a roof stands. The operator's page is an empty frame until it has read `/page`."""
 _OPERATORS = re.compile(r"/(mesh|drain|page)(/.*)?", re.DOTALL)

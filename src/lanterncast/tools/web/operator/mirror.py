@@ -9,6 +9,7 @@ from collections.abc import Sequence
 
 from lanterncast.model.scenario import Cause, Event
 from lanterncast.model.world import Action
+from lanterncast.protocol.messages.cable import Typed
 from lanterncast.record.shows import SourceState
 from lanterncast.tools.web.operator.run import Ailment, RunView
 from lanterncast.tools.web.operator.threads import ask
@@ -21,7 +22,7 @@ class _Look:
         self.frame, self.first_frame, self.ending = run.frame, run.first_frame, run.ending
         self.real_time_factor, self.longest_still_s = run.real_time_factor, run.longest_still_s
         self.commits, self.running_epoch, self.rescue = list(run.commits), run.running_epoch, run.rescue
-        self.reasons = list(run.reasons)
+        self.reasons, self.notices = list(run.reasons), run.notices
         self.leader, self.active_head_end, self.store_waits = run.leader, run.active_head_end, run.store_waits
         self.misconfigured, self.out_of_reach = set(run.misconfigured), dict(run.out_of_reach)
         self.unasked, self.collisions, self.restarts = dict(run.unasked), run.collisions, list(run.restarts)
@@ -62,6 +63,12 @@ class Mirror(_Look):
 
     async def perform(self, event: Event) -> Action:
         return await ask(self._loop, self._run.perform(event))
+
+    async def caption(self, line: Typed) -> None:
+        async def send() -> None:
+            self._run.caption(line)
+
+        await ask(self._loop, send())
 
     async def choose_source(self, source: int | None) -> None:
         async def choose() -> None:

@@ -22,6 +22,7 @@ from lanterncast.tools.audit.quality import WORST_WINDOW_S
 from lanterncast.tools.audit.timing import MIN_REAL_TIME
 from lanterncast.tools.web.operator.darkness import AIR_STOPPED, STARTING, WHYS, DarkGroup, Darkness
 from lanterncast.tools.web.operator.moves import Moves
+from lanterncast.tools.web.operator.notices import NoticeWatch
 from lanterncast.tools.web.operator.outages import Outages, SureOutages, past_no_long_bursts
 from lanterncast.tools.web.operator.plan_costs import PlanCosts
 from lanterncast.tools.web.operator.run import Ailment, RunState, has_majority, outside_store
@@ -85,6 +86,7 @@ class Monitor:
         self.lowest_access_point: int | None = None
         self.lowest_count = 0
         self.plan_costs, self.shares = PlanCosts(), Shares(len(self.homes))
+        self.notices = NoticeWatch()
         self._pathless = _without_path(mesh)
         """For each relay, whether the mesh gives it no usable path, and it has had none since."""
         self.uncounted = len(self.homes)
@@ -258,6 +260,7 @@ class Monitor:
         if run.first_frame is not None:
             self.counted_s = min(passed_s, self.seconds(max(0, self.frame - run.first_frame)))
         self.source, self.ailments, self.belief = run.source_state(), run.ailments(), run.belief
+        self.notices.sample(run, is_in_touch=self.majority)
         if self.source.lineup and len(run.world.working_head_ends()) < len(run.world.head_ends):
             self.source = self.source._replace(standby_lineup=None)  # Its last word outlasts a lost one.
         since_s = self.source_failed_s

@@ -21,7 +21,7 @@ from lanterncast.model.scenario import Event
 from lanterncast.model.standing_orders import NOT_STORED_YET, STORED_S, Addresses, Request, StandingOrders
 from lanterncast.model.world import Action, World
 from lanterncast.nodes.controller.installation import install
-from lanterncast.protocol.messages.cable import Choice
+from lanterncast.protocol.messages.cable import Choice, Typed
 from lanterncast.protocol.messages.formats import SPOKEN
 from lanterncast.protocol.messages.signing import signed, signing_key
 from lanterncast.protocol.net.config import Cluster
@@ -29,7 +29,7 @@ from lanterncast.protocol.net.processes import first_of
 from lanterncast.protocol.net.request_line import RequestLine
 from lanterncast.tools.web.operator.issuing import Issuing
 
-VERBS = ("drain", "undrain", "guarantee", "apply")
+VERBS = ("drain", "undrain", "guarantee", "apply", "notice")
 
 
 class _Wish(NamedTuple):
@@ -45,6 +45,7 @@ class Ordering:
         self._world, mesh = world, world.mesh
         world.admit = lambda grown: install(mesh, spares_masts=cluster.spares_masts).admit(grown)
         self.to_controllers, self.to_head_ends = RequestLine(), RequestLine()
+        self.to_captioners = RequestLine()
         self.issuing: Issuing | None = None
         self._cluster, self._key = cluster, signing_key(cluster.plan_key, mesh)
         self._sender, self._number = secrets.randbits(62), 0
@@ -60,6 +61,7 @@ class Ordering:
             await first_of(
                 self.to_controllers.run(cluster, (place.cable for place in cluster.controllers)),
                 self.to_head_ends.run(cluster, cluster.head_ends),
+                self.to_captioners.run(cluster, cluster.head_ends),
                 *([self.issuing.run()] if self.issuing else []),
             )
         finally:
@@ -86,6 +88,9 @@ class Ordering:
             return _Wish(stored.intent if is_overtaken else replace(stored.intent, choice=(source, at_ns)))
 
         self._begin(wish)
+
+    def caption(self, line: Typed) -> None:
+        self.to_captioners.send(signed(line, self._key))
 
     async def use_format(self, number: int) -> None:
         """Returns once it is stored. The leader refuses it unless every node speaks that format."""

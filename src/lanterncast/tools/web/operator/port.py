@@ -20,6 +20,7 @@ from lanterncast.model.alteration import alteration
 from lanterncast.model.errors import UserError
 from lanterncast.model.files import decode_json
 from lanterncast.model.lineage import file_for_setup, founding
+from lanterncast.model.notices import MAX_CHARACTERS
 from lanterncast.model.plan import Conditions, Plan, relays_below
 from lanterncast.model.scenario import parse_action
 from lanterncast.model.score import reachable, received_layers
@@ -28,7 +29,7 @@ from lanterncast.model.terms import TERMS
 from lanterncast.model.world import Action
 from lanterncast.protocol.net.config import Settings
 from lanterncast.tools.maps.roles import roles
-from lanterncast.tools.web.operator import lossy_links, metrics, orders, restoring
+from lanterncast.tools.web.operator import captions, lossy_links, metrics, orders, restoring
 from lanterncast.tools.web.operator.down import sentence
 from lanterncast.tools.web.operator.guard import MAX_ACTION_BYTES
 from lanterncast.tools.web.operator.log import Log
@@ -107,6 +108,7 @@ def operator_app(run: Mirror, settings: Settings, *, takes_orders: bool) -> web.
             web.get("/drain", front.cost_of_drain),
             web.post("/actions", front.act),
             web.post("/restore", front.restore),
+            web.post("/captions", front.caption),
             web.post("/source", front.choose_source),
             web.post("/format", front.use_format),
             web.get("/page/mesh", front.mesh_for_page),
@@ -261,6 +263,16 @@ class _Front:
             raise web.HTTPBadRequest(text=f"{error}\n") if isinstance(error, UserError) else error
         return _json([each.named(self._run.world.mesh) for each in outcomes if isinstance(each, Action)])
 
+    async def caption(self, request: web.Request) -> web.Response:
+        try:
+            line = captions.read_line((await request.read()).decode(errors="replace"))
+            if not self._run.world.working_head_ends():
+                raise UserError("no head-end is running, so nobody would see this line")
+            await self._run.caption(line)
+        except UserError as error:
+            raise web.HTTPBadRequest(text=f"{error}\n") from error
+        return _json({"text": dict(line.lines), "seconds": line.seconds})
+
     async def choose_source(self, request: web.Request) -> web.Response:
         try:
             source = read_choice((await request.read()).decode(errors="replace"), self._run.source_state())
@@ -297,6 +309,10 @@ class _Front:
                 "retired": mesh.retired,
                 "retired_links": [position for position, ends in enumerate(mesh.links) if ends in gone],
                 "backhaul": [each.ends for each in backhaul if mesh.retired.isdisjoint(each.ends)],
+                "languages": [
+                    (tag, words["language"]) for tag, words in self._settings.signage.all_words().items()
+                ],
+                "notice_characters": MAX_CHARACTERS,
                 "fault_buttons": self._fault_buttons,
                 "takes_orders": self._takes_orders,
                 "terms": {word: TERMS[word] for word in _PAGE_TERMS},

@@ -58,6 +58,7 @@ class Page:
             cluster.page_credential,
             certificate,
             is_published=cluster.settings.publish_map,
+            signage=cluster.settings.signage,
             has_real_roofs=not self._has_hub,
         )
         say_how_to_unlock(listener, host, certificate)

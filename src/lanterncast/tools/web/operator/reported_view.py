@@ -11,6 +11,7 @@ from collections.abc import Mapping, Sequence, Set
 from lanterncast.model.backhaul import ACROSS
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Link, Mesh, Way, link_to
+from lanterncast.model.notices import Notices
 from lanterncast.model.plan import Plan, padded
 from lanterncast.model.reason import Reason
 from lanterncast.model.scenario import Cause, Event
@@ -18,7 +19,7 @@ from lanterncast.model.score import heard_layers
 from lanterncast.model.world import Action, Cable, State, World
 from lanterncast.nodes.controller.installation import install
 from lanterncast.nodes.relay.viewers.news import Service
-from lanterncast.protocol.messages.cable import CONTROLLER, HEAD_END, Commit
+from lanterncast.protocol.messages.cable import CONTROLLER, HEAD_END, Commit, Typed
 from lanterncast.protocol.messages.store import Awaited
 from lanterncast.protocol.net.bulletins import EVERY_S, Bulletin, Survey
 from lanterncast.protocol.net.config import Cluster
@@ -127,6 +128,15 @@ class ReportedView:
     def viewer_address(self, relay: int) -> tuple[str, int] | None:
         return self.addresses.get(relay)
 
+    @property
+    def notices(self) -> Notices:
+        return self.world.notices
+
+    def caption(self, line: Typed) -> None:
+        if not self.ordering:
+            raise UserError("this page only looks, so it cannot send captions")
+        self.ordering.caption(line)
+
     def choose_source(self, source: int | None) -> None:
         if not self.ordering:
             raise UserError("this page only looks, so it cannot choose a source")
@@ -166,6 +176,7 @@ class ReportedView:
                 world.apply(Action("drain", drains=tuple(drained), is_works=True))
                 world.apply(Action("drain", drains=tuple(ordered)))
             self._believed.belief = self._believed.belief._replace(format=commit.orders.format)
+            world.notices = commit.orders.notices
             world.guaranteed = {name for name, mbps in commit.orders.least_mbps if mbps}
             if self.ordering:
                 self.ordering.hear_commit(commit.orders, commit.plan)

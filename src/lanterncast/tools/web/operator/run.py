@@ -6,11 +6,12 @@ from typing import Literal, NamedTuple, Protocol
 from msgspec.structs import replace
 
 from lanterncast.model.mesh import Link, Way
+from lanterncast.model.notices import Notices
 from lanterncast.model.plan import Plan
 from lanterncast.model.reason import Reason
 from lanterncast.model.scenario import Cause, Event
 from lanterncast.model.world import Action, World
-from lanterncast.protocol.messages.cable import is_rescue
+from lanterncast.protocol.messages.cable import Typed, is_rescue
 from lanterncast.protocol.messages.store import NO_MAJORITY, Awaited
 from lanterncast.record.shows import SourceState
 from lanterncast.tools.web.operator.believed import Belief
@@ -89,6 +90,10 @@ class RunState(Protocol):
     @property
     def reasons(self) -> Sequence[tuple[int, Reason]]:
         """Their epochs, each with what the leader made it for."""
+
+    @property
+    def notices(self) -> Notices:
+        """Those of the newest commit. The emulator's `world` shows an order before it is stored."""
 
     @property
     def rescue(self) -> Plan | None:
@@ -171,6 +176,9 @@ class RunView(RunState, Protocol):
 
     def choose_source(self, source: int | None) -> None:
         """Puts the source at this position before the others, at every head-end. None undoes that."""
+
+    def caption(self, line: Typed) -> None:
+        """Sends it to every head-end."""
 
     def viewer_address(self, relay: int) -> tuple[str, int] | None:
         """The host and port on which a relay's viewers are served, or None while its machine is away."""

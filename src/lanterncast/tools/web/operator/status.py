@@ -177,6 +177,7 @@ def status(monitor: Monitor, log: Log, most_named: int | None = None) -> dict[st
         "stranded_by_drains": orders.stranded_by(run.world, run.world.drained),
         "left_out": orders.left_out(monitor),
         "guarantees": orders.guaranteed(monitor),
+        "notices": monitor.notices.spreads(run),
         "lossy_links": list(lossy_links.costed(monitor, most_named).values()),
         "short": monitor.short(),
         "viewers": int(monitor.viewers.sum()),

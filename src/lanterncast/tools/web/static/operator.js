@@ -4,6 +4,7 @@ import { showAdding, tapped } from "./operator-adding.js";
 import { CityMap } from "./operator-map.js";
 import { showHealth, showPulse } from "./operator-health.js";
 import { showLossyLinks } from "./operator-loss.js";
+import { showNotices } from "./operator-notices.js";
 import { showGuarantee, showOrders } from "./operator-orders.js";
 import { showHint, showMesh, showSelection, showVitals, showWatched } from "./operator-panels.js";
 import { Locked, get, post, unlock } from "./operator-requests.js";
@@ -85,9 +86,9 @@ function render() {
   const { state } = scene;
   showPulse(state?.ended ? ENDED : isLocked ? LOCKED : lost || !state ? LOST : state.health);
   byId("locked").hidden = !isLocked;
-  const notice = lost && !isLocked ? "The run does not answer: it has ended, or cannot be reached. " : "";
-  write("notice", state?.ended ? "The run has ended. This is how it stood; its report has the final figures."
-    : notice + (lost && state ? "This is how it last stood." : ""));
+  const silence = lost && !isLocked ? "The run does not answer: it has ended, or cannot be reached. " : "";
+  write("staleness", state?.ended ? "The run has ended. This is how it stood; its report has the final figures."
+    : silence + (lost && state ? "This is how it last stood." : ""));
   document.body.classList.toggle("stale", Boolean(lost || state?.ended));
   if (!state) return;
   document.body.classList.toggle("by-belief", !state.emulated);
@@ -100,6 +101,7 @@ function render() {
   showSelection(scene, commands);
   showLossyLinks(scene, commands);
   showOrders(scene, commands);
+  showNotices(scene, commands);
   showAdding(scene, commands);
   showGuarantee(scene, commands);
   map.show(scene);

@@ -13,7 +13,7 @@ export class CodecsPlayer {
   }
 
   constructor(canvas, events) {
-    Object.assign(this, { canvas, events, decoder: null, speaker: null, waiting: [], blocked: false });
+    Object.assign(this, { canvas, events, decoder: null, speaker: null, waiting: [], blocked: false, shownMs: NaN });
   }
 
   start() {
@@ -84,6 +84,7 @@ export class CodecsPlayer {
     const { width, height } = frame.visibleRect;
     if (this.canvas.width !== width) Object.assign(this.canvas, { width, height });
     this.canvas.getContext("2d").drawImage(frame, 0, 0, width, height);
+    this.shownMs = frame.timestamp / 1000;
     frame.close();
     this.events.shown();
   }

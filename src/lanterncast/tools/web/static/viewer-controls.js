@@ -1,61 +1,42 @@
-// The page's buttons, and what it remembers of them. The scripts keep to ES2019, for televisions.
+// The page's buttons.
 
-const REMEMBER_S = 365 * 24 * 3600;
+import { element, remembered, write } from "./viewer-dom.js";
+import { onLanguage, say } from "./viewer-language.js";
 
-export const element = (id) => document.getElementById(id);
-export const embedded = !/^(null|0+|false|no|off)$/i.test(new URLSearchParams(location.search).get("embed"));
-
-export function write(id, text) {
-  if (element(id).textContent !== text) element(id).textContent = text;
-}
-
-export function fill(parent, children) {
-  parent.textContent = "";
-  parent.append(...children);
-}
-
-// A cookie, unlike storage, is shared by all the ports of a host, and so by its relays. It throws in a sandbox.
-// An embed neither takes the viewer's choices nor changes them.
-export function remembered(name, value) {
-  try {
-    if (embedded) return 0;
-    if (value !== undefined) {
-      document.cookie = `lanterncast-${name}=${Number(value)}; path=/view; max-age=${REMEMBER_S}; samesite=lax`;
-    }
-    const found = document.cookie.match(`(?:^|; )lanterncast-${name}=(\\d+)`);
-    return found ? Number(found[1]) : 0;
-  } catch (error) {
-    return 0;
-  }
-}
-
-// The address carries a choice to a relay on another host, when the viewer edits the access point's name in it.
-export function keepInAddress(name, value) {
-  const address = new URL(location.href);
-  if (value) address.searchParams.set(name, value);
-  else address.searchParams.delete(name);
-  history.replaceState(null, "", address.href);
+// Says why nothing plays, or with no `key` that something does. What asks for a tap takes a key's press too.
+export function showStatus(key) {
+  const status = element("status");
+  write("status", key ? say(key) : "");
+  status.hidden = !key;
+  status.setAttribute("role", key === "tap" ? "button" : "status");
+  if (key === "tap") status.tabIndex = 0;
+  else status.removeAttribute("tabindex");
+  status.onkeydown = (event) => {
+    if (["Enter", " "].includes(event.key)) status.click();
+  };
 }
 
 // Returns what to call when the browser will not start sound without a tap. The next tap then starts it.
 export function offerSound(playback) {
   const buttons = [element("sound"), element("stage-sound")];
   let owed = false;
+  const label = () => buttons.forEach((button) => write(button.id, say(playback.sound ? "sound_off" : "sound_on")));
   const turn = (on) => {
-    buttons.forEach((button) => write(button.id, on ? "Turn sound off" : "Turn sound on"));
     playback.setSound(on);
+    label();
   };
   document.body.addEventListener("click", ({ target }) => {
     if (buttons.includes(target)) {
       turn(!playback.sound);
-      remembered("sound", playback.sound);
+      remembered("sound", Number(playback.sound));
     } else if (owed) {
       turn(true);
     }
     owed = false;
     playback.wake();
   });
-  turn(Boolean(remembered("sound")));
+  turn(remembered("sound") === "1");
+  onLanguage(label);
   return () => {
     owed = true;
     turn(false);

@@ -1,28 +1,40 @@
 // For a browser that does not play VP9: the access point's HLS, in the browser's own player.
 
-import { element, offerFullScreen, offerSound, write } from "./viewer-controls.js";
+import { offerFullScreen, offerSound, showStatus } from "./viewer-controls.js";
+import { accessPointInPath, element, write } from "./viewer-dom.js";
+import { onLanguage, say } from "./viewer-language.js";
 import { followMove } from "./viewer-moves.js";
-import { ENDED, NOT_REACHING } from "./viewer-words.js";
+import { hearNotices } from "./viewer-notices.js";
 
 const HLS_RETRY_MS = 2000;
 const GONE = 410;
 const HLS_STUCK_MS = 15000; // longer than the relay takes to make its first segments
 
+// A browser's own player may not show the stream's subtitles, and it has them later.
+async function keepAskingForNotices() {
+  const notices = await fetch(`/notices/${accessPointInPath()}`).then((answer) => answer.json()).catch(() => null);
+  if (notices) hearNotices(notices);
+  setTimeout(keepAskingForNotices, HLS_RETRY_MS);
+}
+
 export function playHls() {
   const video = element("video");
+  element("choice").hidden = true;
+  keepAskingForNotices();
   if (!video.canPlayType("application/vnd.apple.mpegurl")) {
-    return write("notice", "This browser plays neither VP9 nor HLS. Try a newer one.");
+    element("sound").hidden = element("full").hidden = true;
+    return onLanguage(() => showStatus("no_player"));
   }
-  const address = `/hls/${location.pathname.slice("/view/".length).replace(/\/+$/, "")}/index.m3u8`;
+  const address = `/hls/${accessPointInPath()}/index.m3u8`;
+  let trouble = "connecting";
   let retry = 0;
   let darkLooks = 0;
   let silenced = null;
   let hasEnded = false;
-  const tell = (trouble) => {
-    const notice = trouble && hasEnded ? ENDED : trouble;
-    write("notice", notice);
-    element("notice").hidden = !notice;
-    write("quality", notice ? "No picture" : "H.264, some seconds behind");
+  const tell = (key) => {
+    trouble = key;
+    showStatus(trouble && hasEnded ? "ended" : trouble);
+    write("quality", say(trouble ? "no_picture" : "hls"));
   };
   const retryIn = (ms) => {
     clearTimeout(retry);
@@ -30,7 +42,7 @@ export function playHls() {
   };
   const wake = () => video.play().catch(({ name }) => {
     if (name !== "NotAllowedError") return;
-    if (video.muted) tell("Tap to play.");
+    if (video.muted) tell("tap");
     else silenced();
   });
   async function start() {
@@ -40,8 +52,7 @@ export function playHls() {
       video.src = address;
       return wake();
     }
-    const isPlain = answer && (answer.headers.get("Content-Type") || "").startsWith("text/plain");
-    tell(isPlain ? await answer.text() : "Reconnecting…");
+    tell(answer && answer.status === GONE ? "ended" : "reconnecting");
     retryIn(HLS_RETRY_MS);
   }
   // The stream itself shows neither a move nor an outage, through which it holds its last picture.
@@ -50,18 +61,18 @@ export function playHls() {
     const layers = answer && answer.headers.get("Lanterncast-Layers");
     if (!layers) followMove();
     if (answer && (answer.ok || answer.status === GONE)) hasEnded = !answer.ok;
-    if (hasEnded && !element("notice").hidden) tell(ENDED);
+    if (hasEnded) tell(trouble);
     darkLooks = Number(layers) ? 0 : darkLooks + 1;
     setTimeout(keepLooking, HLS_RETRY_MS);
   }
   Object.assign(video, {
     hidden: false,
-    ontimeupdate: () => !video.paused && video.currentTime > 0 && (tell(darkLooks > 1 ? NOT_REACHING : ""), retryIn(HLS_STUCK_MS)),
-    onwaiting: () => tell("Waiting for the picture…"),
-    onended: () => (tell("Reconnecting…"), retryIn(HLS_RETRY_MS)),
-    onerror: () => (tell("Reconnecting…"), retryIn(HLS_RETRY_MS)),
+    ontimeupdate: () => !video.paused && video.currentTime > 0 && (tell(darkLooks > 1 ? "not_reaching" : ""), retryIn(HLS_STUCK_MS)),
+    onwaiting: () => tell("waiting"),
+    onended: () => (tell("reconnecting"), retryIn(HLS_RETRY_MS)),
+    onerror: () => (tell("reconnecting"), retryIn(HLS_RETRY_MS)),
   });
-  element("choice").hidden = true;
+  onLanguage(() => tell(trouble));
   document.body.classList.remove("silent");
   const player = {
     get sound() {

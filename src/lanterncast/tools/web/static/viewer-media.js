@@ -37,6 +37,10 @@ export class MediaPlayer {
     video.onpause = () => this.heedPause();
   }
 
+  get shownMs() {
+    return this.decoded ? this.originMs + 1000 * this.video.currentTime : NaN;
+  }
+
   start(header, hasSound) {
     const source = new Source();
     const open = () => {

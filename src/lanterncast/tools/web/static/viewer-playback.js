@@ -5,6 +5,7 @@
 
 import { CodecsPlayer } from "./viewer-codecs.js";
 import { MediaPlayer } from "./viewer-media.js";
+import { SoundPlayer } from "./viewer-sound.js";
 
 const MARGIN_MS = 400;
 const REMEMBER_MS = 4000; // pictures are due after the latest of those that came in this time, plus the margin
@@ -31,6 +32,7 @@ export class Playback {
       if (supported) playback.ways.push({ player: new Player(surface, own), layers: Infinity });
     }
     playback.way = playback.ways[0];
+    playback.soundWay = { player: new SoundPlayer(own), layers: Infinity };
     return playback.way ? playback : null;
   }
 
@@ -44,6 +46,19 @@ export class Playback {
 
   get blocked() {
     return this.way.player.blocked;
+  }
+
+  get shownMs() {
+    return this.way.player.shownMs;
+  }
+
+  // Each change restarts the stream, which also drops what has queued on a slow link.
+  setSoundOnly(on) {
+    if (on !== (this.way === this.soundWay)) this.use(on ? this.soundWay : this.bestWay());
+  }
+
+  bestWay() {
+    return this.ways.reduce((best, way) => (way.layers > best.layers ? way : best));
   }
 
   start(header, hasSound) {
@@ -102,9 +117,9 @@ export class Playback {
   }
 
   fail() {
-    if (!this.recent.length) return; // the same failure, told twice
+    if (!this.recent.length || this.way === this.soundWay) return; // the same failure, told twice
     this.distrust([this.way]);
-    this.use(this.ways.reduce((best, way) => (way.layers > best.layers ? way : best)));
+    this.use(this.bestWay());
   }
 
   distrust(ways) {

@@ -27,7 +27,7 @@ export function readPicture(bytes, clusterMs) {
     if (body[0] === VIDEO_TRACK) Object.assign(picture, block, { keyframe: body[3] >= 0x80 });
     else picture.sound.push(block);
   }
-  return picture;
+  return { timeMs: picture.clusterMs, ...picture }; // sound alone has no time but that
 }
 
 export function joinBytes(parts) {

@@ -1,7 +1,10 @@
 // What the page asks for, and what it says about it. Both come from one list of limits, so the reason is the true one.
 //
 // `view` has the relay's `ladder` and last `status`, whether the show `hasEnded`, the `layers` being shown, and
-// `limits`: the most layers that each of `chosen`, `saver`, `screen`, `device` and `link` allows.
+// `limits`: the most layers that each of `chosen`, `saver`, `screen`, `device` and `link` allows. It `isSoundOnly` while
+// the page takes no picture.
+
+import { say } from "./viewer-language.js";
 
 export const mbpsAt = ({ ladder, status }, layers) => (status ? status.mbps[layers - 1] : ladder[layers - 1].mbps);
 
@@ -14,39 +17,36 @@ export function usefulLayers({ ladder, limits: { chosen, saver, screen, device }
 
 export const wantedLayers = (view) => Math.min(usefulLayers(view), view.limits.link);
 
-export const NOT_REACHING = "The stream is not reaching this access point.";
-export const ENDED = "The show has ended.";
-const TOO_SLOW = "Your connection is too slow even for the lowest quality.";
-
 function limit(view) {
-  if (view.linkIsBelowBase) return TOO_SLOW;
   const { chosen, saver, device } = view.limits;
   const wanted = wantedLayers(view);
-  const goal = chosen ? `the ${describe(view, chosen)} that you chose` : "more";
+  const rate = describe(view, wanted);
+  const ofGoal = (forChosen, forMore) => (chosen ? say(forChosen, { rate: describe(view, chosen) }) : say(forMore));
   if (view.layers < wanted && view.status.available < wanted) {
-    if (view.status.ask !== "refused") return `Asking the mesh for ${describe(view, wanted)}.`;
-    return chosen ? `The mesh has no room here for ${goal}.` : "The best that reaches this access point just now.";
+    return view.status.ask === "refused" ? ofGoal("no_room", "best_here") : say("asking", { rate });
   }
-  if (wanted < usefulLayers(view) && !view.linkIsFull) return "Measuring your connection…";
-  if (view.layers !== wanted) return `Changing to ${describe(view, wanted)}.`;
-  if (wanted < usefulLayers(view)) return `Your connection is too slow for ${goal}.`;
-  if (wanted === chosen) return "As you chose.";
-  if (wanted === view.ladder.length) return "The best that is broadcast.";
-  if (wanted === device) return `This device cannot decode ${goal}.`;
-  return wanted === saver ? "Kept low because Data Saver is on." : "Chosen to suit your screen.";
+  if (wanted < usefulLayers(view) && !view.linkIsFull) return say("measuring");
+  if (view.layers !== wanted) return say("changing", { rate });
+  if (wanted < usefulLayers(view)) return ofGoal("slow_for_chosen", "slow_for_more");
+  if (wanted === chosen) return say("as_chosen");
+  if (wanted === view.ladder.length) return say("best");
+  if (wanted === device) return ofGoal("device_for_chosen", "device_for_more");
+  return say(wanted === saver ? "saver" : "screen");
 }
 
 export function reason(view) {
   const whole = view.ladder[view.layers - 1].mbps;
   const thinned = mbpsAt(view, view.layers) < whole - 1e-6;
-  return limit(view) + (thinned ? ` Thinned from ${whole} Mbps to reach everyone.` : "");
+  return limit(view) + (thinned ? ` ${say("thinned", { rate: `${whole} Mbps` })}` : "");
 }
 
-export function notice(view) {
-  if (view.hasEnded) return ENDED;
-  if (!view.limits.device) return "This device could not decode the picture. It will try again.";
-  if (!view.status) return view.ladder.length ? "Reconnecting…" : "Connecting…";
-  if (view.blocked) return "Tap to play";
-  if (!view.status.available) return NOT_REACHING;
-  return view.linkIsBelowBase ? TOO_SLOW : "Waiting for a picture…";
+// The key of the phrase that says why there is no picture.
+export function whyNoPicture(view) {
+  if (view.hasEnded) return "ended";
+  if (!view.limits.device) return "undecoded";
+  if (!view.status) return view.ladder.length ? "reconnecting" : "connecting";
+  if (view.blocked) return "tap";
+  if (!view.status.available) return "not_reaching";
+  if (view.isSoundOnly) return view.choseSoundOnly ? "sound_only" : "too_slow";
+  return "waiting";
 }

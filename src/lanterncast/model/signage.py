@@ -1,0 +1,110 @@
+"""What the operator has viewers' pages say: the event's name, the places' names, and more languages."""
+
+import ipaddress
+import json
+import re
+from collections.abc import Collection, Iterable, Mapping
+from functools import cache
+from importlib.resources import files
+from pathlib import Path
+from typing import Annotated
+
+from msgspec import Meta, Struct, structs
+
+from lanterncast.model.errors import UserError
+from lanterncast.model.files import decode_json, read_text
+from lanterncast.model.notices import language_problems
+
+BUILT_IN = ("en", "es")
+MAX_NAME_CHARACTERS, MAX_LANGUAGES = 120, 16
+
+Name = Annotated[str, Meta(max_length=MAX_NAME_CHARACTERS)]
+Words = dict[str, Annotated[str, Meta(min_length=1, max_length=300)]]
+"""One language's phrases, by key. A phrase may have blanks, such as {name}."""
+
+_BLANK = re.compile(r"\{(\w+)\}")
+
+
+class Place(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """An access point, as the public knows it."""
+
+    name: Name = ""
+    addresses: tuple[str, ...] = ()
+    """The ranges, such as 10.17.0.0/16, from which its visitors come."""
+
+
+class Signage(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    title: Name = ""
+    places: dict[str, Place] = {}
+    """By the access point's id."""
+    languages: dict[str, Words] = {}
+    """By language tag, in lower case."""
+
+    def name_of(self, access_point: str) -> str:
+        return self.places.get(access_point, Place()).name or access_point
+
+    def only_at(self, access_points: Collection[str]) -> "Signage":
+        return structs.replace(
+            self, places={at: self.places[at] for at in access_points if at in self.places}
+        )
+
+    def all_words(self) -> dict[str, Words]:
+        """English comes first, and stands in for any phrase that a language lacks."""
+        return {
+            tag: built_in_words(tag) | self.languages.get(tag, {}) for tag in (*BUILT_IN, *self.languages)
+        }
+
+
+@cache
+def built_in_words(tag: str) -> Words:
+    """Returns English, named by that tag, for a language that is not built in."""
+    if (main := tag.partition("-")[0]) != tag or tag not in BUILT_IN:
+        return built_in_words(main if main in BUILT_IN else BUILT_IN[0]) | {"language": tag}
+    return dict(json.loads((files("lanterncast") / "tools/web/static" / f"words-{tag}.json").read_bytes()))
+
+
+def filled(phrase: str, **values: object) -> str:
+    return _BLANK.sub(lambda blank: str(values.get(blank[1], blank[0])), phrase)
+
+
+def best_language(wanted: Iterable[str], offered: Collection[str]) -> str | None:
+    """Returns the first that is wanted, or another form of it, as es-MX is of es."""
+    for tag in map(str.lower, wanted):
+        exact = [each for each in offered if each.lower() == tag]
+        for each in exact or [o for o in offered if o.lower().partition("-")[0] == tag.partition("-")[0]]:
+            return each
+    return None
+
+
+def load_places(path: Path, access_points: Collection[str]) -> dict[str, Place]:
+    places, owners = decode_json(read_text(path), dict[str, Place], path), dict[object, str]()
+    for name, place in places.items():
+        if name not in access_points:
+            raise UserError(f"{path}: access point {name!r} is not in the mesh")
+        for text in place.addresses:
+            try:
+                owner = owners.setdefault(ipaddress.ip_network(text, strict=False), name)
+            except ValueError:
+                raise UserError(f"{path}: {text!r} is not a range such as 10.17.0.0/16") from None
+            if owner != name:
+                raise UserError(f"{path}: both {owner!r} and {name!r} have the range {text}")
+    return places
+
+
+def load_languages(paths: Collection[Path]) -> dict[str, Words]:
+    """Each file is named for its language, as fr.json is."""
+    if len(paths) > MAX_LANGUAGES:
+        raise UserError(f"at most {MAX_LANGUAGES} languages can be added")
+    for problem in language_problems(path.stem for path in paths):
+        raise UserError(f"a language's file is named for it, as fr.json is, but {problem}")
+    return {path.stem.lower(): _checked(decode_json(read_text(path), Words, path), path) for path in paths}
+
+
+def _checked(words: Mapping[str, str], path: Path) -> Words:
+    english = built_in_words(BUILT_IN[0])
+    for key, phrase in words.items():
+        if key not in english:
+            raise UserError(f"{path}: there is no phrase {key!r}; /static/words-en.json has them all")
+        if set(_BLANK.findall(phrase)) != set(_BLANK.findall(english[key])):
+            raise UserError(f"{path}: {key!r} must have the same blanks as {english[key]!r}")
+    return dict(words)

@@ -1,0 +1,98 @@
+"""Putting the source's subtitles and a captioner's lines into the base layer, as captions.
+
+A captioner's line goes with the picture that next leaves the encoder, and hides the source's while it lasts.
+
+Invariant: captions keep to `side_bytes_per_s`, but for a burst of one second's worth. Past that, new ones
+wait in order, and repeats give way.
+"""
+
+from collections import deque
+
+from msgspec import structs
+
+from lanterncast.model.mesh import Mesh
+from lanterncast.video.encoding.budget import side_bytes_per_s
+from lanterncast.video.stream import slices
+from lanterncast.video.stream.captions import (
+    MAX_CHARACTERS,
+    MAX_LANGUAGES,
+    MAX_SECONDS,
+    Caption,
+    Lines,
+    pack_caption,
+)
+from lanterncast.video.stream.picture import PICTURES_PER_S
+
+MOST_WAITING = 64
+FORGET_MS = 600_000
+"""A language that has been silent for so long is no longer offered, unless the source has it."""
+
+
+class Captioner:
+    def __init__(self, mesh: Mesh) -> None:
+        self._bytes_a_tick = side_bytes_per_s(mesh.radio, mesh.layers[0]) / PICTURES_PER_S
+        self._allowance = 0.0
+        self._waiting: deque[tuple[str, str, float]] = deque(maxlen=MOST_WAITING)
+        """The captioner's lines, each between its language and its seconds."""
+        self._showing: dict[str, Caption] = {}
+        self._live_until_ms: dict[str, int] = {}
+        self._to_repeat: list[str] = []
+
+    def post(self, lines: Lines, seconds: float) -> None:
+        self._waiting += ((language.lower(), text, seconds) for language, text in lines)
+
+    def add_to(self, base: bytes, subtitles: Lines, *, keyframe: bool) -> bytes:
+        """Call for each picture. The repeats follow a keyframe, with which a newcomer begins."""
+        now_ms = slices.time_ms(base)
+        self._allowance = min(self._allowance + self._bytes_a_tick, PICTURES_PER_S * self._bytes_a_tick)
+        if keyframe:
+            self._showing = {
+                tag: last
+                for tag, last in self._showing.items()
+                if now_ms < last.until_ms + FORGET_MS or tag in dict(subtitles)
+            }
+            self._to_repeat = list(dict.fromkeys([*self._to_repeat, *self._showing]))
+            return base
+        while self._allowance > 0 and (caption := self._next(now_ms, dict(subtitles))):
+            data = pack_caption(caption, now_ms)
+            base, self._allowance = (
+                slices.with_side(base, slices.CAPTION, data),
+                self._allowance - len(data) - slices.SIDE_BYTES,
+            )
+        return base
+
+    def _next(self, now_ms: int, subtitles: dict[str, str]) -> Caption | None:
+        if self._waiting and self._may_change(self._waiting[0][0], now_ms):
+            tag, text, seconds = self._waiting.popleft()
+            self._live_until_ms[tag] = until_ms = now_ms + round(1000 * seconds)
+            return self._show(Caption(tag, text, now_ms, until_ms))
+        for tag in dict.fromkeys([*subtitles, *self._showing]):
+            last, text = self._showing.get(tag), _within_the_limit(subtitles.get(tag, ""))
+            is_same = last is not None and text == _at(last, now_ms).text
+            if not is_same and now_ms >= self._live_until_ms.get(tag, 0) and self._may_change(tag, now_ms):
+                return self._show(Caption(tag, text, now_ms, now_ms + 1000 * MAX_SECONDS * bool(text)))
+        while self._to_repeat:
+            if last := self._showing.get(self._to_repeat.pop(0)):
+                return _at(last, now_ms)
+        return None
+
+    def _may_change(self, tag: str, now_ms: int) -> bool:
+        """Each line gets at least one picture."""
+        return tag not in self._showing or self._showing[tag].from_ms != now_ms
+
+    def _show(self, caption: Caption) -> Caption:
+        if caption.language not in self._showing and len(self._showing) >= 2 * MAX_LANGUAGES:
+            oldest = min(self._showing.values(), key=lambda each: each.until_ms).language
+            del self._showing[oldest]
+            self._live_until_ms.pop(oldest, None)
+        self._showing[caption.language] = caption
+        self._to_repeat = [tag for tag in self._to_repeat if tag != caption.language]
+        return caption
+
+
+def _at(caption: Caption, now_ms: int) -> Caption:
+    return caption if now_ms < caption.until_ms else structs.replace(caption, text="")
+
+
+def _within_the_limit(text: str) -> str:
+    return text if len(text) <= MAX_CHARACTERS else f"{text[: MAX_CHARACTERS - 1]}…"

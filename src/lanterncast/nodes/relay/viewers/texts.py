@@ -1,0 +1,97 @@
+"""The notices and captions that one relay has received, as its viewers are given them.
+
+Invariant: only notices that the head-end signed are shown, and never older ones after newer. They end by
+this machine's steady clock, so they also do while the relay is dark or dead.
+"""
+
+import math
+import time
+from collections import deque
+from collections.abc import Collection, Iterable, Iterator
+from itertools import zip_longest
+
+from msgspec import Struct
+
+from lanterncast.model.signage import best_language
+from lanterncast.nodes.relay.viewers.picture_cache import Picture
+from lanterncast.protocol.messages.board import Board, read_board
+from lanterncast.video.stream.captions import MAX_LANGUAGES, Caption, captions_in, is_news
+
+KEPT_CAPTIONS = 400
+"""In each language, for HLS's segments."""
+
+
+class Shown(Struct, frozen=True):
+    """A notice in force."""
+
+    text: dict[str, str]
+    seconds: float
+    """That it has left."""
+
+
+class Texts:
+    def __init__(self, key: bytes | None, page_languages: Collection[str]) -> None:
+        """`key` is public."""
+        self._key, self._page_languages = key, page_languages
+        self._board, self._air_began_s = Board(0, 0, ()), -math.inf
+        self._captions: dict[str, deque[Caption]] = {}
+
+    @property
+    def languages(self) -> list[str]:
+        """Those of the captions, and then the page's."""
+        return list(dict.fromkeys([*self._captions, *self._page_languages]))
+
+    def begin_again(self) -> None:
+        """Air time has. The notices stand until they end, or until any others come."""
+        self._board, self._captions = Board(0, self._board.end_ms, self._board.notices), {}
+
+    def hear_board(self, data: bytes, air_ms: int) -> bool:
+        """Returns whether it was taken. `air_ms` is the relay's time."""
+        board, now_s = read_board(data, self._key), time.monotonic()
+        has_ended = now_s >= self._air_began_s + self._board.end_ms / 1000
+        if board is None or not (has_ended or board.serial >= self._board.serial):
+            return False
+        self._board, self._air_began_s = board, now_s - air_ms / 1000
+        return True
+
+    def notices_at(self, access_point: str) -> list[Shown]:
+        """The oldest comes first."""
+        air_s = time.monotonic() - self._air_began_s
+        here = (each for each in self._board.notices if each.aps is None or access_point in each.aps)
+        return [
+            Shown(dict(each.text), round(left_s, 1))
+            for each in here
+            if (left_s := each.end_ms / 1000 - air_s) > 0
+        ]
+
+    def notice_lines(self, access_point: str, language: str | None) -> list[str]:
+        """With no language, or one that a notice lacks, it is given in all of its own."""
+        lines: list[str] = []
+        for text in (notice.text for notice in reversed(self.notices_at(access_point))):
+            best = best_language([language or ""], text)
+            lines += [text[best]] if best else text.values()
+        return lines
+
+    def hear_pictures(self, pictures: Iterable[Picture]) -> list[Caption]:
+        """Returns the captions that are new."""
+        new = []
+        for caption in (each for picture in pictures for each in captions_in(picture.layers[0])):
+            if caption.language not in self._captions and len(self._captions) >= 2 * MAX_LANGUAGES:
+                del self._captions[min(self._captions, key=lambda tag: self._captions[tag][-1].until_ms)]
+            earlier = self._captions.setdefault(caption.language, deque(maxlen=KEPT_CAPTIONS))
+            if is_news(caption, earlier[-1] if earlier else None):
+                earlier.append(caption)
+                new.append(caption)
+        return new
+
+    def last_captions(self) -> list[Caption]:
+        return [captions[-1] for captions in self._captions.values()]
+
+    def captions_within(self, language: str, from_ms: int, until_ms: int) -> Iterator[tuple[int, int, str]]:
+        """Gives the part of each that lies in that span, in ms from its start."""
+        captions = list(self._captions.get(language, ()))
+        for caption, after in zip_longest(captions, captions[1:]):
+            start = max(caption.from_ms, from_ms)
+            end = min(caption.until_ms, until_ms, after.from_ms if after else until_ms)
+            if caption.text and start < end:
+                yield start - from_ms, end - from_ms, caption.text

@@ -1,0 +1,47 @@
+// Captions, by the time of the picture that is on the screen. In one language, each replaces the one before.
+
+import { element, fill, inAddress, remembered, write } from "./viewer-dom.js";
+import { bestLanguage, languageName, onLanguage, say } from "./viewer-language.js";
+
+const CAPTIONS_LOOK_MS = 50;
+const KEPT_CAPTIONS = 30;
+const OFF = "off";
+
+const captionsByLanguage = new Map();
+let chosenCaptions = inAddress("captions") || remembered("captions");
+
+export function hearCaptions(captions) {
+  for (const caption of captions) {
+    const earlier = captionsByLanguage.get(caption.language);
+    captionsByLanguage.set(caption.language, [...(earlier || []).slice(-KEPT_CAPTIONS), caption]);
+    if (!earlier) listCaptions();
+  }
+}
+
+// The next stream may have other times.
+export function forgetCaptions() {
+  captionsByLanguage.forEach((captions) => captions.splice(0));
+}
+
+function captionsLanguage() {
+  if (chosenCaptions === OFF || captionsByLanguage.has(chosenCaptions)) return chosenCaptions;
+  return bestLanguage([...captionsByLanguage.keys()]);
+}
+
+function listCaptions() {
+  const options = [...captionsByLanguage.keys()].map((tag) => new Option(say("captions_in", { language: languageName(tag) }), tag));
+  fill(element("captions"), [new Option(say("captions_off"), OFF), ...options]);
+  Object.assign(element("captions"), { value: captionsLanguage(), hidden: !options.length });
+}
+
+// `shownMs` gives the stream's time at the screen, or NaN while nothing plays.
+export function offerCaptions(shownMs) {
+  onLanguage(listCaptions);
+  element("captions").onchange = ({ target }) => remembered("captions", (chosenCaptions = target.value));
+  setInterval(() => {
+    const atMs = shownMs();
+    const last = (captionsByLanguage.get(captionsLanguage()) || []).filter((each) => each.from_ms <= atMs).pop();
+    if (last) element("caption").lang = last.language;
+    write("caption", last && atMs < last.until_ms ? last.text : "");
+  }, CAPTIONS_LOOK_MS);
+}

@@ -1,0 +1,143 @@
+"""Seconds that keep to the clock, and segments that are made apart and join without a seam."""
+
+import asyncio
+import io
+from itertools import pairwise
+
+import av
+import numpy as np
+import pytest
+
+from lanterncast.nodes.relay.hls import transcoder
+from lanterncast.nodes.relay.hls.playlists import qualities
+from lanterncast.nodes.relay.hls.reel import LATE_S, Reel, SharedShift, Shot
+from lanterncast.nodes.relay.hls.transcoding import transcode
+from lanterncast.video.sources.pattern import read_tick
+from lanterncast.video.stream import slices
+from tests.encoding.clips import SMALL_LAYERS
+from tests.viewers.rooftop import shoot_in_a_loop
+
+QUALITIES = qualities(SMALL_LAYERS)
+FIRST = 1_800_000_000
+
+
+def play(arrivals, until_s, shared=None, shoot=lambda tick: (tick % 30 == 0, [b"1", b"2"]), start_s=0):
+    """`arrivals` are ticks after their times. Returns each second after the time at which it was closed."""
+    reel, waiting, closed = Reel(shared or SharedShift(), start_s, FIRST + start_s), list(arrivals), []
+    for now_s in np.arange(start_s, until_s, 0.01):
+        while waiting and waiting[0][0] <= now_s:
+            tick = waiting.pop(0)[1]
+            reel.add(tick, Shot(tick, *shoot(tick)), now_s)
+        closed += [(now_s, second) for second in reel.close(now_s)]
+    return closed
+
+
+def on_time(ticks, later_s=0):
+    return [(tick / 30 + later_s, tick) for tick in ticks]
+
+
+def own_ticks(second):
+    return [shot.tick for shot in second.shots if shot.tick >= second.first_tick]
+
+
+STORIES = {
+    "steady": on_time(range(600)),
+    "no picture at first": on_time(range(240, 600)),
+    "an outage": on_time([*range(100), *range(305, 600)]),
+    "the air stands still": on_time(range(100)) + on_time(range(100, 450), 5),
+    "another run": on_time(range(9000, 9100), -300) + on_time(range(450), 5),
+    "air time jumps ahead": on_time(range(100)) + on_time(range(90_000, 90_480), 4 - 3000),
+}
+
+
+@pytest.mark.parametrize("story", STORIES)
+def test_a_second_closes_every_second_whatever_the_pictures_do_and_they_come_back_whole(story):
+    times_s, seconds = zip(*play(STORIES[story], 19.9), strict=True)
+    assert [second.number for second in seconds] == list(range(FIRST, FIRST + len(seconds)))
+    assert max(np.diff(times_s)) < 1.1 + LATE_S and 17 <= len(seconds) <= 20
+    assert all(len(own_ticks(second)) == 30 for second in seconds[-3:])
+
+
+def test_no_picture_is_given_that_follows_a_gap_and_no_keyframe():
+    ticks = [tick for _, second in play(STORIES["an outage"], 19.9) for tick in own_ticks(second)]
+    assert ticks == [*range(100), *range(330, 570)]
+
+
+def test_relays_that_play_apart_and_begin_apart_make_the_same_seconds():
+    shared = SharedShift()
+    first = [second for _, second in play(on_time(range(600)), 20, shared)]
+    later = [second for _, second in play(on_time(range(150, 600), 2.4), 20, shared, start_s=7)]
+    assert len(later) > 10 and all(second in first for second in later[2:])
+
+
+@pytest.fixture(scope="module")
+def seconds():
+    def shoot(tick):
+        keyframe, layers = shoot_in_a_loop(tick)
+        return keyframe, layers[: 1 if 45 <= tick < 60 else 3]
+
+    return [second for _, second in play(on_time(range(120)), 6, shoot=shoot)]
+
+
+def decoded(data, kind):
+    with av.open(io.BytesIO(data)) as stream:
+        return list(stream.decode(**{kind: 0}))
+
+
+@pytest.mark.parametrize("name", QUALITIES)
+def test_the_counters_and_the_sounds_stamps_run_on_from_segment_to_segment(seconds, name):
+    data = b"".join(transcode(second.within(QUALITIES[name].layers), QUALITIES[name]) for second in seconds)
+    counts = {}
+    for packet in (data[at : at + 188] for at in range(0, len(data), 188)):
+        assert packet[0] == 0x47 and len(packet) == 188
+        counts.setdefault(int.from_bytes(packet[1:3]) & 0x1FFF, []).extend(
+            [packet[3] & 15] * bool(packet[3] & 16)
+        )
+    assert {(b - a) % 16 for some in counts.values() for a, b in pairwise(some)} == {1}
+    assert {b.pts - a.pts for a, b in pairwise(decoded(data, "audio"))} == {1920}
+
+
+def test_the_sound_has_no_click_at_a_seam(seconds):
+    """The clip's own loop has a seam too, so it is compared with the stream's sound decoded in one piece."""
+    data = b"".join(transcode(second.within(1), QUALITIES["sound"]) for second in seconds[:4])
+    heard = np.concatenate([frame.to_ndarray()[0] for frame in decoded(data, "audio")])
+    opus = av.AudioCodecContext.create("opus", "r")
+    opus.sample_rate, opus.layout = 48_000, "stereo"
+    packets = (each for tick in range(120) for each in slices.playable(shoot_in_a_loop(tick)[1]).sound)
+    sent = np.concatenate(
+        [frame.to_ndarray()[0] for each in packets for frame in opus.decode(av.Packet(each))]
+    )
+    lead = FIRST * 48_000 % 1024 + 2048 + 4 * 48_000 - len(sent)  # Opus's decoder holds a little back.
+    errors = abs(heard[lead:] - sent[: len(heard) - lead])[4800:]
+    assert errors.max() < 0.1 * abs(sent).max()
+
+
+def test_a_fall_of_layers_costs_no_picture_and_an_outage_holds_the_last(seconds):
+    data = b"".join(transcode(second.within(3), QUALITIES["live"]) for second in seconds)
+    shown = [read_tick(frame.to_ndarray(format="gray")) for frame in decoded(data, "video")]
+    assert shown == [tick % 30 for tick in range(120)] + [29] * 30
+
+
+def test_t261_a_picture_that_cannot_be_decoded_is_passed_over(seconds):
+    spoilt = [
+        shot._replace(layers=[shot.layers[0][:20]]) if shot.tick == 7 else shot for shot in seconds[0].shots
+    ]
+    assert len(decoded(transcode(seconds[0]._replace(shots=spoilt), QUALITIES["live"]), "video")) == 30
+
+
+def test_a_segment_is_made_once_for_all_relays_that_received_the_same(seconds, monkeypatch):
+    made = []
+
+    async def make(self, second, quality):
+        made.append((quality.name, len(second.shots[-1].layers)))
+        return b"x"
+
+    async def story():
+        transcoders = transcoder.Transcoders()
+        for layers in (3, 3, 2, 3, 1):
+            for name in ("live", "low"):
+                await transcoders.segment(seconds[0].within(layers), QUALITIES[name])
+
+    monkeypatch.setattr(transcoder.Transcoders, "_try", make)
+    asyncio.run(story())
+    assert made == [("live", 3), ("low", 1), ("live", 2), ("live", 1)]

@@ -135,13 +135,17 @@ class _Step:
         frame = cluster.get("/status")["frame"]
         self._restart()
 
+        def is_refused(status: Status) -> bool:
+            release = _release_of(status, roof)
+            return bool(release and release["refused"]) and status["joined"].get(roof, -1) >= frame
+
         def missing(status: Status) -> set[str]:
             if status["joined"].get(roof, -1) < frame or roof in status["believed"]["dead"]:
                 return {"it has not been heard since"}
             return set() if was_away else _troubles(status, roof) - _troubles(before, roof)
 
-        status = cluster.wait_until(lambda status: not missing(status), self._patience_s)
-        if (release := _release_of(status, roof)) and release["refused"]:
+        status = cluster.wait_until(lambda status: is_refused(status) or not missing(status), self._patience_s)
+        if (release := _release_of(status, roof)) and is_refused(status):
             raise UserError(f"it runs {release['release']}, which cannot read format {status['format']}")
         if not release or missing(status):
             raise UserError(f"not back after {self._patience_s:g} s: {', '.join(sorted(missing(status)))}")

@@ -120,16 +120,16 @@ def test_a_head_end_takes_the_stored_source_from_no_commit_that_it_cannot_read(s
 
 def test_the_page_lists_the_releases_and_names_who_is_refused():
     (city := City()).after(4)
-    stated = Stated("controller 0", NEW), Stated("relay 1", OLD, city.survey.frame), Stated("relay 9", OLD)
+    stated = Stated("controller 0", NEW), Stated("relay 3", OLD, city.survey.frame), Stated("relay 9", OLD)
     city.survey = replace(city.survey, releases=stated)
     seen = city.after(1)
     assert [(each["release"], each["nodes"]) for each in seen["releases"]] == [
-        ("0.5.0", ["relay hill"]),
+        ("0.5.0", ["relay lane"]),
         ("0.6.0", ["controller 0"]),
     ]
-    assert seen["health"]["text"] == "Live" and seen["joined"] == {"hill": seen["frame"] - 100}
+    assert seen["health"]["text"] == "Live" and seen["joined"] == {"lane": seen["frame"] - 100}
     believed = city.reported_view._believed
     believed.belief = believed.belief._replace(format=2)
     seen = city.after(1)
-    assert seen["health"]["text"] == "Refused for its release: relay hill"
-    assert "relay hill refused, because it runs 0.5.0, which cannot read format 2" in seen["down"][0]["text"]
+    assert seen["health"]["text"] == "Refused for its release: relay lane"
+    assert "relay lane refused, because it runs 0.5.0, which cannot read format 2" in seen["down"][0]["text"]

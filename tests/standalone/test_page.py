@@ -5,16 +5,23 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
+from lanterncast.model.alteration import Alteration
+from lanterncast.model.mesh import AccessPoint, Revision, Site
+from lanterncast.model.plan import padded
+from lanterncast.model.standing_orders import StandingOrders
 from lanterncast.nodes.controller.beliefs import Beliefs
 from lanterncast.nodes.controller.releases import Releases
 from lanterncast.nodes.controller.survey import Surveyor
-from lanterncast.protocol.messages.cable import Report
+from lanterncast.protocol.messages.cable import Commit, Report
+from lanterncast.protocol.net.bulletins import Stated
+from lanterncast.protocol.net.releases import Release
 from lanterncast.protocol.net.reporting import Cabled
 from lanterncast.tools.web.operator.ailments import Node
 from lanterncast.tools.web.operator.believed import Believed
 from tests.controller.facts import page
 from tests.simulation.stories import sketch
-from tests.web.test_reported_view import CABLED, City
+from tests.web.test_operator_monitor import BY_HILL, MESH
+from tests.web.test_reported_view import CABLED, NOTHING, City
 
 OTHER = 2
 TWO = sketch("gab").with_gateways({0, OTHER})
@@ -79,3 +86,36 @@ def test_a_gateway_that_still_reports_through_another_has_lost_its_cable():
     city = TwoGateways()
     city.hear(30, [0])
     assert city.hear(100, [0], [page(TWO, OTHER, city.frame)]) == (set(), set(), {OTHER})
+
+
+def stating(city, *relays, formats=(1, 1)):
+    said = tuple(Stated(f"relay {relay}", Release("0.5.0", *formats)) for relay in relays)
+    city.survey = replace(city.survey, releases=city.survey.releases + said)
+
+
+def test_no_link_is_blamed_for_a_drained_roof_that_restarts_or_a_refused_one():
+    (city := City(has_hub=False)).after(4)
+    plan = replace(BY_HILL, epoch=9, rows=(*BY_HILL.rows[:3], replace(BY_HILL.rows[3], drained=True)))
+    city.reported_view.hear_commit(Commit(plan, MESH.fingerprint, 0, 0, orders=StandingOrders(1, ("lane",))))
+    stating(city, 1, formats=(2, 2))
+    city.verdicts = replace(city.verdicts, cut=frozenset(MESH.links_at({1, 3})))
+    assert {group["kind"] for group in city.after(2)["down"]} == {"role", "relay"}
+
+
+def test_an_added_roof_is_starting_until_it_has_stated_its_release():
+    (city := City(has_hub=False)).after(4)
+    stating(city, *range(len(MESH.relays)))
+    city.after(1)
+    tent, roof = AccessPoint("tent", 4, 1), Revision((Site("barn", 1, 1),), ((2, 4),))
+    orders = StandingOrders(
+        1, alteration=Alteration(MESH.digest, NOTHING, NOTHING, NOTHING, (tent,), (roof,))
+    )
+    grown = orders.mesh_in(MESH)
+    city.reported_view.hear_commit(
+        Commit(padded(replace(BY_HILL, epoch=9), grown), grown.fingerprint, 0, 0, orders=orders)
+    )
+    city.verdicts = replace(city.verdicts, cut=frozenset([(2, 4)]), losses=[0] * 2 * len(grown.links))
+    seen = city.after(10)
+    assert (seen["health"]["text"], seen["down"]) == ("1 starting on a new roof", [])
+    stating(city, 4)
+    assert [group["kind"] for group in city.after(1)["down"]] == ["link"]

@@ -144,7 +144,9 @@ class _Step:
                 return {"it has not been heard since"}
             return set() if was_away else _troubles(status, roof) - _troubles(before, roof)
 
-        status = cluster.wait_until(lambda status: is_refused(status) or not missing(status), self._patience_s)
+        status = cluster.wait_until(
+            lambda status: is_refused(status) or not missing(status), self._patience_s
+        )
         if (release := _release_of(status, roof)) and is_refused(status):
             raise UserError(f"it runs {release['release']}, which cannot read format {status['format']}")
         if not release or missing(status):

@@ -40,6 +40,12 @@ class Stated(Struct, frozen=True, array_like=True):
     site_digest: int | None = None
     """Of a relay's site file."""
 
+    @property
+    def relay(self) -> int | None:
+        """Its number, if the node is a relay."""
+        kind, _, number = self.node.partition(" ")
+        return int(number) if kind == RELAY and number.isdecimal() else None
+
 
 class Verdicts(Struct, frozen=True, array_like=True):
     """What only a leader works out."""

@@ -3,7 +3,7 @@
 Invariant: only a leader gives verdicts, and the last one's stand until there is another.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -11,6 +11,7 @@ import numpy as np
 from lanterncast.model.mesh import Link, Mesh, Way, link_to
 from lanterncast.protocol.messages.formats import FIRST
 from lanterncast.protocol.net.bulletins import LOSS_STEPS, Stated, Survey, backhaul_ways, ways_of
+from lanterncast.protocol.net.releases import Release
 
 
 class Belief(NamedTuple):
@@ -36,10 +37,16 @@ class Believed:
         self.way_losses: Mapping[Way, float] = {}
         """By `ways_of` each link."""
         self._ways: list[Way] = []
+        self._relays = len(mesh.relays)
+        self._unstarted: set[int] = set()
+        """Real roofs that have been added, and have yet to state their releases."""
         self.take_mesh(mesh)
 
     def take_mesh(self, mesh: Mesh) -> None:
         """A new link is taken to lose what the file says."""
+        if _by_relay(self.belief.releases):
+            self._unstarted.update(range(self._relays, len(mesh.relays)))
+            self.belief = self.belief._replace(dead=self.belief.dead | self._unstarted)
         known, self._relays = set(self._ways), len(mesh.relays)
         self._ways = [way for ends in sorted(mesh.links) for way in ways_of(ends)] + backhaul_ways(mesh)
         filed = dict(mesh.way_loss)
@@ -59,8 +66,16 @@ class Believed:
             return  # An `apply` has reached only one of us so far.
         self.belief = self.belief._replace(dark=survey.dark)
         if verdicts:
-            cut = frozenset(ends for ends in verdicts.cut if verdicts.dead.isdisjoint(ends))
-            self.belief = self.belief._replace(dead=verdicts.dead, cut=cut, unfed=verdicts.unfed)
+            stated = _by_relay(survey.releases)
+            self._unstarted -= stated.keys()
+            refused = (
+                r
+                for r, release in stated.items()
+                if r < self._relays and not release.speaks(self.belief.format)
+            )
+            dead = verdicts.dead.union(self._unstarted, refused)
+            cut = frozenset(ends for ends in verdicts.cut if dead.isdisjoint(ends))
+            self.belief = self.belief._replace(dead=dead, cut=cut, unfed=verdicts.unfed)
             self._follow_losses(np.array(steps) / LOSS_STEPS)
 
     def _follow_losses(self, rates: np.ndarray) -> None:
@@ -72,6 +87,10 @@ class Believed:
                 _put(each, way, rate)
                 _put(worse, link_to(way[1], way[0]), max(rate, float(rates[at ^ 1])))
             self.way_losses, self.losses = each, worse
+
+
+def _by_relay(words: Iterable[Stated]) -> dict[int, Release]:
+    return {word.relay: word.release for word in words if word.relay is not None}
 
 
 def _put(losses: dict[Way, float], way: Way, rate: float) -> None:

@@ -15,7 +15,7 @@ from lanterncast.model.mesh import Mesh
 from lanterncast.model.standing_orders import Phase, StandingOrders
 from lanterncast.nodes.standalone.setup import site_name
 from lanterncast.nodes.standalone.site_folder import SiteFolder
-from lanterncast.protocol.net.bulletins import EVERY_S, RELAY, Stated
+from lanterncast.protocol.net.bulletins import EVERY_S, Stated
 
 log = logging.getLogger(__name__)
 
@@ -70,8 +70,12 @@ class Issuing:
         """Returns how the last `apply` stands."""
         orders, epoch = self._newest or (StandingOrders(), 0)
         sites, digests = orders.mesh_in(self._mesh).relays, self._digests
-        names = {f"{RELAY} {relay}": site.id for relay, site in enumerate(sites) if site.id in digests}
-        runs = {names[w.node]: w.site_digest for w in stated if w.node in names and w.site_digest is not None}
+        names: dict[int | None, str] = {
+            relay: site.id for relay, site in enumerate(sites) if site.id in digests
+        }
+        runs = {
+            names[w.relay]: w.site_digest for w in stated if w.relay in names and w.site_digest is not None
+        }
         self._unfetched -= {name for name, digest in runs.items() if digest == digests[name]}
         due = (self._unfetched & digests.keys()) | {n for n, digest in runs.items() if digest != digests[n]}
         return {

@@ -42,8 +42,7 @@ def refusals(belief: Belief, mesh: Mesh) -> dict[str, str]:
 def _standing(belief: Belief, mesh: Mesh) -> Iterator[tuple[str, Stated]]:
     """Yields each word after its node's name, in which a relay has its id."""
     for word in belief.releases:
-        kind, _, number = word.node.partition(" ")
-        if kind != RELAY:
+        if (relay := word.relay) is None:
             yield word.node, word
-        elif number.isdecimal() and int(number) < len(mesh.relays) and int(number) not in mesh.retired:
-            yield f"{RELAY} {mesh.relays[int(number)].id}", word
+        elif relay < len(mesh.relays) and relay not in mesh.retired:
+            yield f"{RELAY} {mesh.relays[relay].id}", word

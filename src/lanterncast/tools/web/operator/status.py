@@ -119,7 +119,10 @@ def _believed(monitor: Monitor, most_named: int | None) -> dict[str, Any]:
     }
 
 
-def status(monitor: Monitor, log: Log, most_named: int | None = None) -> dict[str, Any]:
+def status(
+    monitor: Monitor, log: Log, most_named: int | None = None, applying: object = None
+) -> dict[str, Any]:
+    """`applying` is how an `apply` on real roofs stands."""
     run, mesh, darkness, ladder = monitor.run, monitor.mesh, monitor.darkness, monitor.ladder
 
     def id_of(point: int | None) -> str | None:
@@ -176,6 +179,7 @@ def status(monitor: Monitor, log: Log, most_named: int | None = None) -> dict[st
         "drained": orders.drained(monitor),
         "stranded_by_drains": orders.stranded_by(run.world, run.world.drained),
         "left_out": orders.left_out(monitor),
+        "applying": applying,
         "guarantees": orders.guaranteed(monitor),
         "notices": monitor.notices.spreads(run),
         "lossy_links": list(lossy_links.costed(monitor, most_named).values()),

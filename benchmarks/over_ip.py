@@ -1,8 +1,8 @@
 """Standalone relays with only backhaul, in network namespaces, with a real viewer at each. It needs root.
 
 Links carry 2 to 100 Mbps and lose 5%. It prints the layers that viewers get, what a relay costs, and the
-longest freeze after each failure. `--chain` puts the relays in a line of 20 Mbps links, with no failures.
-`--srt` sends 6 Mbps down that line through `srt-live-transmit` instead.
+longest freeze after each failure. `--tree N` gives each relay N children on 20 Mbps links, with no failures.
+`--srt` sends 6 Mbps down a line of such links through `srt-live-transmit` instead.
 """
 
 import argparse
@@ -35,12 +35,12 @@ from lanterncast.nodes.standalone.backhaul_socket import OVERHEAD_BYTES
 from lanterncast.system.scratch import scratch_folder
 from lanterncast.tools.maps.importing.backhaul import IP_RADIO
 
-LOSS, CHAIN_MBPS, CALM_S, FAILURES, FAILURE_S = 0.05, 20, 20, 6, 8
+LOSS, TREE_MBPS, CALM_S, FAILURES, FAILURE_S = 0.05, 20, 20, 6, 8
 SRT_BYTES, SRT_MBPS, SRT_LATENCY_MS = 1316, 6, 400
 
 
-def city(relays: int, seed: int, *, chain: bool) -> Mesh:
-    """Each roof is linked to the two nearest that were built before it."""
+def city(relays: int, seed: int, tree: int = 0) -> Mesh:
+    """Each roof is linked to the two nearest that were built before it, unless it is a tree."""
     dice = random.Random(seed)
     places = np.array(
         [(0, 0), *((dice.uniform(-3e3, 3e3), dice.uniform(-3e3, 3e3)) for _ in range(relays - 1))]
@@ -48,8 +48,8 @@ def city(relays: int, seed: int, *, chain: bool) -> Mesh:
     links = []
     for relay in range(1, relays):
         nearest = KDTree(places[:relay]).query(places[relay], [1, 2][:relay])[1].tolist()
-        for other in [relay - 1] if chain else nearest:
-            mbps = CHAIN_MBPS if chain else 100 if relay < 3 else round(2 * 50 ** dice.random(), 1)
+        for other in [1 + (relay - 2) // tree] if tree else nearest:
+            mbps = TREE_MBPS if tree else 100 if relay < 3 else round(2 * 50 ** dice.random(), 1)
             links.append(Backhaul((other, relay), mbps, LOSS, LOSS))
     sites = tuple(Site(f"r{n}", x, y, n == 0) for n, (x, y) in enumerate(places.tolist()))
     points = tuple(AccessPoint(f"ap{n}", n, len(DEFAULT_LAYERS)) for n in range(relays))
@@ -161,7 +161,7 @@ class Show(Course):
 def through_srt(relays: int) -> None:
     """Runs inside the namespaces. Numbered datagrams go in at one end, and are counted at the other."""
     end_with_outside()
-    Wiring(city(relays, 0, chain=True))
+    Wiring(city(relays, 0, tree=1))
     subprocess.run(["ip", "address", "add", "10.1.0.254/24", "dev", "backhaul"], check=True)
     hops, latency = [], f"latency={SRT_LATENCY_MS}"
     for relay in range(relays):
@@ -195,7 +195,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--relays", type=int, default=200)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--chain", action="store_true")
+    parser.add_argument("--tree", type=int, default=0, metavar="N")
     parser.add_argument("--srt", action="store_true")
     parser.add_argument("--out", type=Path, help="a new folder, to keep the logs")
     args = parser.parse_args()
@@ -205,7 +205,7 @@ def main() -> None:
         return
     with scratch_folder() as scratch:
         (out := args.out or scratch).mkdir(exist_ok=True)
-        (out / "mesh.json").write_bytes(mesh_json(city(args.relays, args.seed, chain=args.chain)))
+        (out / "mesh.json").write_bytes(mesh_json(city(args.relays, args.seed, args.tree)))
         outcome = run_trial(Wishes(str(out.resolve()), 0, ["--whole-layers"]), "benchmarks.over_ip")
     print(outcome.trouble or f"{outcome.over_rate_packets} packets passed a link's rate")
 

@@ -1,7 +1,7 @@
 """Standalone relays with only backhaul, in network namespaces, with a real viewer at each. It needs root.
 
 Links carry 2 to 100 Mbps and lose 5%. It prints the layers that viewers get, what a relay costs, and the
-longest freeze after each failure. `--tree N` gives each relay N children on 20 Mbps links, with no failures.
+longest freeze after each failure. `--tree N` gives each relay N children on 20 Mbps links, and only restarts the first.
 `--srt` sends 6 Mbps down a line of such links through `srt-live-transmit` instead.
 """
 
@@ -36,6 +36,7 @@ from lanterncast.system.scratch import scratch_folder
 from lanterncast.tools.maps.importing.backhaul import IP_RADIO
 
 LOSS, TREE_MBPS, CALM_S, FAILURES, FAILURE_S = 0.05, 20, 20, 6, 8
+RESTARTS, BACK_BYTES = 3, 10_000
 SRT_BYTES, SRT_MBPS, SRT_LATENCY_MS = 1316, 6, 400
 
 
@@ -93,7 +94,10 @@ class Show(Course):
         await self.play_for(15)
         await self._calm(tally)
         dead, cut = set[int](), set[tuple[int, int]]()
-        for failure in range(FAILURES * (len(mesh.backhaul) >= len(mesh.relays))):
+        is_tree = len(mesh.backhaul) < len(mesh.relays)
+        for _ in range(RESTARTS * is_tree):
+            await self._restart(Wiring.of_relay(1))
+        for failure in range(FAILURES * (not is_tree)):
             assert self._plan
             below, began_s = relays_below(self._plan), time.time()
             spare = (
@@ -125,6 +129,24 @@ class Show(Course):
             "faults in viewers' bytes: %s; epochs: %s", dict(tally.faults) or "none", self.status["epoch"]
         )
 
+    async def _restart(self, name: str) -> None:
+        """It is back once it has sent more than headers could come to."""
+        counters = Path(f"/proc/{self.nodes.running[Wiring.of_relay(2)].pid}/net/dev")
+
+        def heard_bytes() -> int:
+            return int(counters.read_text().split("ip0:")[1].split()[0])
+
+        self.nodes.kill(name)
+        await self.play_for(0.1)
+        before, began_s = heard_bytes(), time.monotonic()
+        self.nodes.start(name)
+        while heard_bytes() < before + BACK_BYTES:
+            await asyncio.sleep(0.01)
+        took_s, keeper = time.monotonic() - began_s, psutil.Process(self.nodes.running[name].pid)
+        words = "a relay sent video again %.2f s after its start, of which loading took %.2f core-seconds"
+        log.info(words, took_s, cpu_s([keeper]))
+        await self.play_for(FAILURE_S)
+
     async def _calm(self, tally: Tally) -> None:
         keepers = [psutil.Process(self.nodes.running[f"relay{n}"].pid) for n in range(len(self.mesh.relays))]
         families = [[keeper, *keeper.children(recursive=True)] for keeper in keepers]
@@ -149,13 +171,10 @@ class Show(Course):
                 fed = sum(layers == len(DEFAULT_LAYERS) for _, layers in row.backhaul)
                 costs[fed].append(((cpu_s(radios[relay]) - spent_s[relay]) / took_s, relay))
         for fed, each in sorted(costs.items()):
-            words = (
-                "%d relays send every layer to %d: %.3f cores less its viewers, at most %.3f; %.0f MB in all"
-            )
-            cores = [c for c, _ in each]
-            log.info(
-                words, len(each), fed, statistics.median(cores), max(cores), alone_mb(families[each[0][1]])
-            )
+            cores, one = [c for c, _ in each], each[0][1]
+            figures = statistics.median(cores), max(cores), alone_mb(radios[one]), alone_mb(families[one])
+            words = "%d send every layer to %d: %.3f cores, at most %.3f, and %.0f MB; with viewers, %.0f MB"
+            log.info(words, len(each), fed, *figures)
 
 
 def through_srt(relays: int) -> None:

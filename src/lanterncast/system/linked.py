@@ -2,8 +2,9 @@
 
 A module lists its `ENTRIES`, which are `native_borrowing`, and gives an `example()` of their *state*: named
 tuples of whole numbers and contiguous arrays. An entry takes the state, then perhaps `data` as an array of
-bytes, and then whole numbers. It returns a whole number. Another process makes an object file of them
-(`linking`), which is kept on disk.
+bytes, and then whole numbers. It returns a whole number. Another process makes one file of them
+(`linking`), which is kept on disk. That is a shared library if the machine has a linker. If not, it is an
+object file, and LLVM loads it, which takes 50 MB more.
 
 Invariant: code is loaded only if it is whole, and was compiled from the present text of its module and of all
 that the module imports from its package. Anything else is compiled again.
@@ -12,6 +13,7 @@ that the module imports from its package. Anything else is compiled again.
 import ctypes
 import hashlib
 import logging
+import os
 import platform
 import subprocess
 import sys
@@ -23,7 +25,6 @@ from pathlib import Path
 from types import ModuleType
 from typing import Any
 
-import llvmlite.binding as llvm
 import numpy as np
 
 from lanterncast.model.errors import UserError
@@ -34,6 +35,7 @@ from lanterncast.system.source_digest import source_digest
 RAISED = -1 << 63
 """What an entry's wrapper returns if the entry raises."""
 _SUM_BYTES = hashlib.sha256().digest_size
+_ELF_KIND, _SHARED_LIBRARY = slice(16, 18), 3
 _LINKING = Path(__file__).with_name("linking.py")
 
 log = logging.getLogger(__name__)
@@ -91,33 +93,52 @@ def _words(value: Any) -> Iterator[int]:
 def version_of(module: ModuleType) -> str:
     """It ends each entry's symbol too, since the source may be replaced while it is being compiled."""
     source = Path(str(module.__file__))
-    digest = source_digest([source, _LINKING], source.parents[module.__name__.count(".")])
-    return f"{platform.machine()}_{digest[:24]}"
+    own = source_digest([source], source.parents[module.__name__.count(".")])
+    return f"{platform.machine()}_{own[:24]}{source_digest([_LINKING], _LINKING.parents[2])[:8]}"
 
 
-def target_machine() -> Any:
+def target_machine(*, is_for_llvm: bool) -> Any:
     """Its code runs on any processor of this family, so an image of one roof's disk serves the others."""
+    import llvmlite.binding as llvm
+
     llvm.initialize_native_target()
     llvm.initialize_native_asmprinter()
-    return llvm.Target.from_triple(llvm.get_process_triple()).create_target_machine(opt=3, jit=True)
+    target = llvm.Target.from_triple(llvm.get_process_triple())
+    options = {"jit": True} if is_for_llvm else {"reloc": "pic", "codemodel": "small"}
+    return target.create_target_machine(opt=3, **options)
 
 
 @cache
 def load(module: ModuleType) -> Callable[[str], int]:
     """Returns a function that gives an entry's address. It compiles them first if need be."""
     version = version_of(module)
-    engine = llvm.create_mcjit_compiler(llvm.parse_assembly(""), target_machine())
-    engine.add_object_file(
-        llvm.ObjectFileRef.from_data(_object_code(module, f"{module.__name__}.{version}.o"))
-    )
-    engine.finalize_object()
+    code = _object_code(module, f"{module.__name__}.{version}.o")
+    is_library = int.from_bytes(code[_ELF_KIND], sys.byteorder) == _SHARED_LIBRARY
+    address_of = _load_library(code) if is_library else _load_object(code)
 
     def find(name: str) -> int:
-        if not (address := engine.get_function_address(f"{name}_{version}")):
+        if not (address := address_of(f"{name}_{version}")):
             raise UserError("lanterncast was replaced while this process started; start it again")
-        return int(address)
+        return address
 
     return find
+
+
+def _load_library(code: bytes) -> Callable[[str], int | None]:
+    """It is loaded from memory, since those are the bytes that were checked."""
+    with open(held := os.memfd_create("lanterncast"), "wb", closefd=False) as file:
+        file.write(code)
+    library = ctypes.CDLL(f"/proc/self/fd/{held}")
+    return lambda symbol: ctypes.cast(getattr(library, symbol, 0), ctypes.c_void_p).value
+
+
+def _load_object(code: bytes) -> Callable[[str], int | None]:
+    import llvmlite.binding as llvm
+
+    engine = llvm.create_mcjit_compiler(llvm.parse_assembly(""), target_machine(is_for_llvm=True))
+    engine.add_object_file(llvm.ObjectFileRef.from_data(code))
+    engine.finalize_object()
+    return lambda symbol: int(engine.get_function_address(symbol))
 
 
 def _object_code(module: ModuleType, name: str) -> bytes:
@@ -127,7 +148,7 @@ def _object_code(module: ModuleType, name: str) -> bytes:
             content = (folder / name).read_bytes()
             if content[-_SUM_BYTES:] == hashlib.sha256(code := content[:-_SUM_BYTES]).digest():
                 return code
-    log.info("compiling %s, which `lanterncast prepare` does beforehand", module.__name__)
+    log.info("compiling %s; `lanterncast prepare` does this once, so that no node has to", module.__name__)
     command = sys.executable, "-m", "lanterncast.system.linking", module.__name__
     if (made := subprocess.run(command, capture_output=True)).returncode:
         raise UserError(

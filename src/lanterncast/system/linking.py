@@ -1,13 +1,18 @@
-"""Writes the object file of a module's entries (`linked`) to standard output.
+"""Writes the machine code of a module's entries (`linked`) to standard output.
 
 Each entry gets a wrapper with C's calling convention, which reads the state from an array of words.
 """
 # mypy: allow-untyped-calls
 
+import shutil
+import subprocess
 import sys
 from collections.abc import Iterator
+from contextlib import suppress
 from importlib import import_module
 from itertools import count
+from pathlib import Path
+from tempfile import TemporaryDirectory
 from types import ModuleType
 from typing import Any
 
@@ -36,13 +41,25 @@ def object_code(module: ModuleType) -> bytes:
     for value in (*whole.functions, *whole.global_variables):
         if not value.is_declaration and value.name not in symbols:
             value.linkage = "internal"
-    machine, passes = target_machine(), llvm.create_new_module_pass_manager()
+    machine, passes = target_machine(is_for_llvm=True), llvm.create_new_module_pass_manager()
     passes.add_global_dead_code_eliminate_pass()
     passes.run(whole, llvm.create_pass_builder(machine, llvm.create_pipeline_tuning_options()))
     needed = {value.name for value in (*whole.functions, *whole.global_variables) if value.is_declaration}
     if lacking := {name for name in needed - _OF_ANY_C_LIBRARY if not name.startswith("llvm.")}:
         raise TypeError(f"the entries need {sorted(lacking)}, which only numba or Python has")
-    return bytes(machine.emit_object(whole))
+    return _shared_library(whole) or bytes(machine.emit_object(whole))
+
+
+def _shared_library(whole: Any) -> bytes | None:
+    if not (linker := shutil.which("ld")):
+        return None
+    with suppress(OSError, subprocess.CalledProcessError), TemporaryDirectory() as folder:
+        Path(folder, "in.o").write_bytes(target_machine(is_for_llvm=False).emit_object(whole.clone()))
+        subprocess.run(
+            [linker, "-shared", "-o", "out.so", "in.o"], cwd=folder, capture_output=True, check=True
+        )
+        return Path(folder, "out.so").read_bytes()
+    return None
 
 
 def _wrap(context: Any, wrappers: Any, symbol: str, entry: Any, state: Any) -> Any:

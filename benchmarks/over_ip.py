@@ -1,8 +1,8 @@
 """Standalone relays with only backhaul, in network namespaces, with a real viewer at each. It needs root.
 
 Links carry 2 to 100 Mbps and lose 5%. It prints the layers that viewers get, what a relay costs, and the
-longest freeze after each failure. `--tree N` gives each relay N children on 20 Mbps links, and only restarts the first.
-`--srt` sends 6 Mbps down a line of such links through `srt-live-transmit` instead.
+longest freeze after each failure. `--tree N` gives each relay N children on 20 Mbps links, and only restarts
+the first. `--srt` sends 6 Mbps down a line of such links through `srt-live-transmit` instead.
 """
 
 import argparse

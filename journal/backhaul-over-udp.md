@@ -27,4 +27,4 @@ A relay's own loop was timed on a virtual network, on one core of a busy machine
 | With a record's fields read in one call, no XOR of a single packet, and the key and the last stamp's bytes kept | 0.125 |
 
 Those four were not timed apart. What is left is spread evenly: each call into compiled code takes about 8 µs to check its arguments, and the codec's dictionaries take as much again.
-The compiled work itself is under 1 µs a packet. Getting near that needs a codec in compiled code, and one call for a frame's packets.
+The compiled work itself is under 1 µs a packet. Getting near that took a codec in compiled code (relay-without-a-compiler.md).

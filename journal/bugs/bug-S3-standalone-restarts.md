@@ -8,9 +8,9 @@ In the village of twelve, 4.7 and 5.0 s became 3.6 and 3.8 s. The tests are `tes
 
 With no mark it still waits, and that expected failure is in `tests/standalone/test_precedence.py`. Taking the time from the air would end the wait, but would add an error that no relay's bound allows for.
 
-**Many relays, open.** The time goes in loading. A relay needs 1.1 core-seconds for imports, 0.3 for its compiled radio and 0.2 for its viewer server, and in a trial all share the cores.
+**Many relays, fixed.** The time went in loading. A relay needed 1.1 core-seconds for imports, 0.3 for its compiled radio and 0.2 for its viewer server, and in a trial all share the cores.
 Restarting eleven commands cost 9.7 s. Killing only their relay processes, which the keepers fork again, cost 0.8 s, and 1.15 s with no state files.
 The loading now counts toward a restarted relay's wait for its buffer, but one roof's restart still took 2.8 to 3.35 s.
-Numba and SciPy take 0.5 s of the imports. The radio's compiled code is loaded by Numba, so doing without it needs another way to build the radio, which was not tried. The expected failure is in `tests/standalone/test_loading.py`.
+It now loads neither Numba nor SciPy, and a prepared relay loads in 0.4 core-seconds (../relay-without-a-compiler.md). That was timed over UDP, and the restart of eleven on the air was not run again. The test is in `tests/standalone/test_loading.py`.
 
 **A change of key** cost 1.2 to 1.4 s at its moment. The rest is the restarts that hand out the new files.

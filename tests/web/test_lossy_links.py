@@ -166,3 +166,12 @@ def test_w1380_lossy_backhaul_is_named_and_costed_everywhere(monkeypatch):
     )
     assert seen["health"]["text"] == "Backhaul link gate to hill loses 15% one way"
     assert 'lanterncast_link_loss_ratio{link="1-0 backhaul"} 0.15' in metrics_text(watching).splitlines()
+
+
+def test_w1500_backhaul_that_comes_back_to_its_filed_loss_is_no_failure():
+    mesh = replace(MESH, backhaul=(Backhaul((0, 2), 100, 0.05, 0.05),))
+    wait(watching := Monitor(staged := StagedRun(mesh, BY_HILL)), 2, story := Log(watching))
+    for rate in (0.02, 0.05):
+        staged.do("loss", rate=rate, backhaul=[("gate", "far")])
+        wait(watching, 1, story)
+    assert told(story) == ["Less loss", "Loss is as in the mesh file"]

@@ -14,6 +14,7 @@ from lanterncast.model.plan import Plan, ladder_of, padded
 from lanterncast.model.scenario import ORDERS, Cause
 from lanterncast.model.world import World
 from lanterncast.tools.web import causes
+from lanterncast.tools.web.operator import lossy_links
 from lanterncast.tools.web.operator.costs import NO_KNOWN_CAUSE, WINDOW_S, Cost, Failure, Ledger
 from lanterncast.tools.web.operator.down import Fault, ailments_of, faults_in, faults_of, in_words, sentence
 from lanterncast.tools.web.operator.monitor import Monitor
@@ -57,7 +58,8 @@ def _worse_in_words(losses: dict[Link, float]) -> list[str]:
 def _eased_in_words(world: World) -> str:
     if not world.loss:
         return "loss ended"
-    return "loss is as in the mesh file" if world.way_loss == world.mesh.way_loss else "less loss"
+    is_as_filed = world.way_loss == world.mesh.way_loss and world.loss == lossy_links.filed(world.mesh)
+    return "loss is as in the mesh file" if is_as_filed else "less loss"
 
 
 class Log:
@@ -133,7 +135,7 @@ class Log:
         over = [f.remedied() for f in before if f not in self.down_since_s and (f.kind, f.name) not in still]
         # A link that is restored to the mesh file's loss may lose more than it did, which is no failure.
         risen = {ends: rate for ends, rate in loss.items() if rate > self._loss.get(ends, 0)}
-        filed = dict(self._monitor.mesh.link_loss) if risen else {}
+        filed = lossy_links.filed(self._monitor.mesh) if risen else {}
         worse = {ends: rate for ends, rate in risen.items() if rate > filed.get(ends, 0)}
         eased = [_eased_in_words(self._run.world)] if not worse and loss != self._loss else []
         self._loss = loss

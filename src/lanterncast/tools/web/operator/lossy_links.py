@@ -57,9 +57,14 @@ def lossy(monitor: Monitor) -> dict[Link, float]:
     return {ends: loss for ends, loss in found.items() if ends not in failed}
 
 
+def filed(mesh: Mesh) -> dict[Link, float]:
+    """Returns what the mesh file says of each link of either kind that loses anything, the worse way."""
+    return dict(mesh.link_loss) | {each.name: each.worse_loss for each in mesh.backhaul if each.worse_loss}
+
+
 def worsened(monitor: Monitor) -> dict[Link, float]:
     """Those that lose at least twice what the mesh file says."""
-    surveyed = dict(monitor.mesh.link_loss) | {each.name: each.worse_loss for each in monitor.mesh.backhaul}
+    surveyed = filed(monitor.mesh)
     return {ends: loss for ends, loss in lossy(monitor).items() if loss >= 2 * surveyed.get(ends, 0)}
 
 

@@ -17,6 +17,7 @@ import pytest
 from lanterncast.nodes.relay.hls import channel, transcoder, window
 from lanterncast.nodes.relay.hls.playlists import segment_name
 from lanterncast.nodes.relay.viewers import door
+from lanterncast.nodes.relay.viewers.server import ViewerServer
 from lanterncast.protocol.net.config import Address
 from lanterncast.video.sources.pattern import read_tick
 from tests.encoding.clips import TONE_HZ, free_port, loudest_hz
@@ -132,6 +133,15 @@ def test_players_share_a_transcoder_and_count_for_their_quality_until_they_leave
     eventually(lambda: not transcoders() and roof.ask(0) == roof.ask(1) == 0)
     with urlopen(roof.url("/hls/ap0")) as answer:
         assert answer.url == roof.url("/hls/ap0/index.m3u8") and answer.read().startswith(b"#EXTM3U")
+
+
+def test_e1550_a_lone_player_is_counted_without_a_break_so_it_misses_no_picture(roof, monkeypatch):
+    told = []
+    monkeypatch.setattr(ViewerServer, "_count", lambda self, at, counts: told.append(counts))
+    roof.stop()
+    roof.start()
+    Player(roof, quality="sound").listed()
+    assert told == [(0, 0, 1), (1, 0, 1), (1, 0, 0)]
 
 
 def test_each_quality_keeps_within_the_bandwidth_that_the_index_states(roof):

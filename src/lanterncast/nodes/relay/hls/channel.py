@@ -191,11 +191,13 @@ class HlsChannel:
             self.show(self._audience.since_keyframe(now_s), now_s)
             self._transcoders.warm_up()
         self._is_wanted.set()
-        if player in self._players:
-            self._drop(player)
+        _, before = self._players.pop(player, (0, 0))
         if len(self._players) < MAX_CONNECTIONS:
             self._players[player] = self._loop.time(), layers
-            self._audience.count(player[0], layers, 1)
+            if layers != before:  # The relay sends nothing while it counts nobody, so this comes first.
+                self._audience.count(player[0], layers, 1)
+            if before and layers != before:
+                self._audience.count(player[0], before, -1)
 
     def _drop(self, player: Player) -> None:
         self._audience.count(player[0], self._players.pop(player)[1], -1)

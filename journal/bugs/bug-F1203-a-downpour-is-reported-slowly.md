@@ -1,11 +1,10 @@
-# F1203: a downpour is reported too slowly (open)
+# F1203: a downpour is reported too slowly
 
-**Found by** `python -m benchmarks.disasters`: `downpour` 7300012, a ring of 500, starves relays for 3.03 s. Seed 7300005 takes 2.98 s.
+**Found by** `python -m benchmarks.disasters`: `downpour` 7300012, a ring of 500, starved relays for 3.03 s. Seed 7300005 took 2.98 s.
 
-**Cause.** After 1.7 s the leader knows of 29 unusable links, and a downpour needs 50 or more. Only two relays have said that they are dark, and both are leaves, though 273 have no video. The rescue is called after 2.0 s, and takes a second to light the ring.
+**Cause.** After 1.7 s the leader knew of 29 unusable links, and a downpour needs 50 or more. Only two relays had said that they were dark, though 273 had no video. Lowering the count from 50 to 25 changed neither run.
+The reports were there, but waited for next hops that the same downpour had spoilt.
 
-**Tried.** Lowering the least count of heavy links from 50 to 25 changed neither run.
+**Fix.** That of [F1401](bug-F1401-words-wait-for-a-bad-next-hop.md), which was measured here only together with F1400's, F1402's and F1403's. The two runs take 1.79 and 1.73 s.
 
-**Not tried.** A downpour must now be spread over a third of the city, so 1% of the links might do once somebody is dark. That needs rough nights to show that no brownout then calls the rescue.
-
-**Test.** `test_f1203_...` in tests/simulation/test_known_breaches.py is an expected failure.
+**Test.** `test_f1203_...` in tests/simulation/test_known_breaches.py.

@@ -4,7 +4,7 @@ import pytest
 
 from lanterncast.protocol.mac.radio import ALERT, FACT, FACT_HEAD, FOREMOST, NOBODY, item
 from lanterncast.protocol.messages.facts import head
-from tests.air.rig import Tree, line, order, play
+from tests.air.rig import Tree, line, linked, order, play
 
 
 def fact(origin, frame=0, says=b"news", **flags):
@@ -105,3 +105,30 @@ def test_f61_news_of_a_link_overtakes_alerts_that_fill_every_radio_on_its_way(la
 def test_f61_a_fact_outlasts_a_loop_of_next_hops(frames):
     looped = lambda relay, frame: 2 if relay == 1 and frame < frames else max(0, relay - 1)  # noqa: E731
     assert carry(line(4), 3, frames + 10, {0: [item(ALERT, 0, 0, fact(3))]}, looped) == [fact(3)]
+
+
+def test_f1400_a_mast_passes_facts_on_however_many_it_must_acknowledge():
+    """It has only its turn, and then every eighth frame, as when the base layer fills its only slot."""
+    roofs, heard = range(2, 82), []
+    air = linked([(0, 1), *((1, roof) for roof in roofs)])
+    for frame in range(160):
+        sends = frame % (16 if frame < 64 else 8) == 0
+        orders = {0: order(air, [0], next_hop=0), 1: order(air, [1] * sends, next_hop=0)}
+        for roof in roofs:
+            said = [item(FACT, 0, 0, fact(origin)) for origin in (roof, 100 + roof)] * (frame == 0)
+            orders[roof] = order(air, [roof] * (frame % 16 == roof % 16), *said, next_hop=1)
+        heard += map(as_said, play(air, orders)[0].notes)
+    assert set(heard) == {fact(origin) for roof in roofs for origin in (roof, 100 + roof)}
+
+
+@pytest.mark.parametrize(("others_hop", "arrives"), [(0, True), (NOBODY, False)])
+def test_f1401_a_fact_that_its_next_hop_does_not_answer_goes_by_any_other_way_up(others_hop, arrives):
+    air, heard = linked([(0, 1), (0, 2), (1, 2)]), []
+    air.set_loss(1, [(0, 2)])
+    for frame in range(60):
+        said = [item(ALERT, 0, 0, fact(2))] * (frame == 0)
+        hop = others_hop if frame < 50 else 0
+        orders = {0: order(air, [0], next_hop=0), 1: order(air, [4], next_hop=hop)}
+        orders[2] = order(air, [8] * (frame < 50), *said, next_hop=0)
+        heard += map(as_said, play(air, orders)[0].notes)
+    assert heard == [fact(2)] * arrives

@@ -99,11 +99,9 @@ def test_f810_a_failure_just_after_most_relays_have_rebooted():
     assert play(("blip", 7300012, False))["breaches"] == []
 
 
-@open_bug("F1203")
 @pytest.mark.long
 def test_f1203_a_downpour_whose_first_reports_are_slow():
-    run = play(("downpour", 7300012, False))
-    raise_if_late(run["breaches"], max(run["outage_s"], run["starvation_s"]), at_most_s=3.5)
+    assert play(("downpour", 7300012, False))["breaches"] == []
 
 
 @open_bug("F1170", strict=True)

@@ -3,9 +3,12 @@
 A radio holds only the latest fact on each subject, and one that is full acknowledges no more. So a crowd of
 facts waits where it arose, and never outgrows the number of subjects.
 
+While the next hop does not answer, facts are for *everyone*: any neighbour with another way up takes them. So
+word from a relay that is starving behind a bad link gets out by whichever link works.
+
 A crowd can take seconds to pass, so facts have three ranks. A higher is sent first, and has room of its own.
 
-Invariant: a fact leaves a radio only when the next hop has it, or a later one on its subject, at no lower a
+Invariant: a fact leaves a radio only when a neighbour has it, or a later one on its subject, at no lower a
 rank. Only a radio's death, a loop of just `PASSES` hops or a wait so long that its date could be misread
 loses one, and its relay says it again by and by.
 """
@@ -27,6 +30,7 @@ from lanterncast.protocol.mac.radio import (
     ACK,
     ACK_BYTES,
     ALERT,
+    EVERYONE,
     FOREMOST,
     MOST_NOTES,
     NOBODY,
@@ -34,7 +38,7 @@ from lanterncast.protocol.mac.radio import (
     PASSES,
     SUBJECT_SHIFT,
 )
-from lanterncast.protocol.mac.shunning import note_answered, note_asked
+from lanterncast.protocol.mac.shunning import is_unanswered, note_answered, note_asked
 from lanterncast.protocol.mac.state import (
     FEW_NOTES,
     MOST_FACTS,
@@ -42,6 +46,7 @@ from lanterncast.protocol.mac.state import (
     Radios,
     new_item,
     next_row,
+    pop,
     push,
     store_item,
 )
@@ -53,6 +58,9 @@ ROOM_PER_RANK = MOST_FACTS // 4
 is for its own relay's."""
 FIRST_WAIT_FRAMES, MOST_DOUBLINGS = 3, 2
 """For an acknowledgement. The wait doubles with each try."""
+MOST_ACKS = MOST_NOTES // 2
+"""Only the newest so many wait. More would leave a packet no room for the facts that they acknowledge, and
+the oldest would come after their facts had been sent again, too late to count."""
 OLDEST_FRAMES, AHEAD_FRAMES = 0x7000, 0x400
 """How far a fact's date may lie before and after the last frame that a radio has heard."""
 
@@ -144,6 +152,15 @@ def add_facts(radios: Radios, packet: np.void, route: int, room: int) -> int:
 
 
 @native_borrowing
+def is_addressed(radios: Radios, relay: int, packet: np.void) -> bool:
+    """Whether a packet's facts are for this radio. Those for everyone are not if it would pass them back."""
+    if packet["order"]["next_hop"] != EVERYONE:
+        return bool(packet["order"]["next_hop"] == radios.numbers[relay])
+    onward = radios.each[uplink_of(radios, relay)]["order"]["next_hop"]
+    return bool(onward != NOBODY and onward != packet["relay"])
+
+
+@native_borrowing
 def take_fact(radios: Radios, relay: int, sender: int, data: Octets) -> tuple[bool, bool]:
     """Says whether the next hop may acknowledge it, and whether that is a gateway to which it is news.
 
@@ -171,6 +188,8 @@ def acknowledge(radios: Radios, relay: int, packet: np.void, notes: int) -> None
     address = new_item(radios, ACK, 0, wide(packet["relay"]), ACK_BYTES)
     at = address % len(radios.store) + ITEM_BYTES
     radios.store[at], radios.store[at + 1] = packet["count"], notes
+    if radios.each[relay]["queues"][ACK, 1] >= MOST_ACKS:
+        pop(radios.queues, radios.each[relay], ACK)
     push(radios.queues, radios.each[relay], relay, ACK, address, 1)
 
 
@@ -180,9 +199,8 @@ def hear_ack(radios: Radios, relay: int, sender: int, body: Octets) -> None:
     note_answered(radio, sender)
     for place in range(radio["facts"]):
         fact = held[place]
-        if not (
-            fact["tries"] and fact["hop"] == sender and fact["packet"] == body[0] and fact["place"] < body[1]
-        ):
+        was_offered = fact["tries"] and (fact["hop"] == sender or is_unanswered(radio))
+        if not (was_offered and fact["packet"] == body[0] and fact["place"] < body[1]):
             held[kept] = fact
             kept += 1
     radio["facts"] = kept

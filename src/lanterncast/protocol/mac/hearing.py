@@ -4,7 +4,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lanterncast.protocol.mac.buffer import has_place, take
-from lanterncast.protocol.mac.facts import acknowledge, hear_ack, take_fact
+from lanterncast.protocol.mac.facts import acknowledge, hear_ack, is_addressed, take_fact
 from lanterncast.protocol.mac.fields import ITEM_BYTES, nearest, wide
 from lanterncast.protocol.mac.filters import is_new_flood
 from lanterncast.protocol.mac.floods import hear_next_piece, is_for
@@ -60,7 +60,7 @@ def hear(radios: Radios, inboxes: Inboxes, packet: np.void, receptions: NDArray[
         if packet["notes"][place] >= radios.span[OLDEST]:
             _hear_note(radios, inboxes, packet, packet["notes"][place], receptions)
     for reception in receptions[: len(receptions) * (packet["note_count"] > 0)]:
-        if radios.numbers[reception["relay"]] == packet["order"]["next_hop"]:
+        if is_addressed(radios, reception["relay"], packet):
             _hear_facts(radios, inboxes, packet, reception["relay"])
     for reception in receptions[: len(receptions) * (radios.outlet_count > 0)]:
         if radios.each[reception["relay"]]["sibling"]:

@@ -21,6 +21,7 @@ from lanterncast.protocol.mac.pool import choose, commit
 from lanterncast.protocol.mac.radio import (
     ACK,
     ALERT,
+    EVERYONE,
     FACT,
     FILL,
     FLOOD,
@@ -34,6 +35,7 @@ from lanterncast.protocol.mac.radio import (
     TABLE,
     VIDEO,
 )
+from lanterncast.protocol.mac.shunning import is_unanswered
 from lanterncast.protocol.mac.state import (
     COPY_BITS,
     FEW_NOTES,
@@ -97,6 +99,8 @@ def fill_packet(radios: Radios, packet: np.void) -> int:
     radio["sent_frame"] = packet["frame"]
     radio["packets"] += 1
     packet["order"], packet["count"], packet["boot"] = radio["order"], radio["packets"], radio["boot"]
+    if is_unanswered(radio):
+        packet["order"]["next_hop"] = EVERYONE
     return int(radios.slot_bytes - room)
 
 

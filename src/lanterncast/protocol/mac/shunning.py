@@ -35,6 +35,14 @@ def note_asked(radio: np.void, frame: int) -> None:
 
 
 @native_borrowing
+def is_unanswered(radio: np.void) -> bool:
+    """Whether its next hop on the air is halfway to being shunned."""
+    is_long = radio["heard_frame"] - radio["asked_frame"] >= DEAF_FRAMES // 2
+    is_same = radio["asked_hop"] == radio["order"]["next_hop"] and not radio["far"]
+    return bool(radio["asked_packets"] > DEAF_PACKETS // 2 and is_long and is_same)
+
+
+@native_borrowing
 def note_answered(radio: np.void, sender: int) -> None:
     if sender == radio["asked_hop"]:
         radio["asked_packets"] = 0

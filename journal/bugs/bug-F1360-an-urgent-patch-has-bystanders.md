@@ -6,4 +6,6 @@
 
 **Not tried.** The patch could stop buying dear slots once the relay hears two or three senders with paths of their own. That would need new seeds of the disasters, since promise 4 comes first.
 
-**Test.** `test_f1360_...` in tests/simulation/test_rescue_on_the_air.py is an expected failure.
+**Test.** `test_f1360_...` in tests/planner/test_patch.py is a strict expected failure, on a plan made by hand. Whether a simulated town shows it turns on where the search left free slots.
+
+**Why it stays.** In rough night 3104 a relay went on believing in two dead neighbours for 2.6 s, since silence from a listener on a lossy link is slow to count. So two senders that seem to be heard are no proof, and the dear slots are what then keeps promise 4.

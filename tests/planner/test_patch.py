@@ -1,3 +1,4 @@
+import dataclasses
 import math
 import random
 from functools import cache
@@ -6,7 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from lanterncast.model.mesh import Layer, Radio
-from lanterncast.model.plan import Conditions
+from lanterncast.model.plan import Conditions, Plan
+from lanterncast.model.row import Row
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import heard_layers, stranded
 from lanterncast.planner.local.repair import repair
@@ -14,6 +16,7 @@ from lanterncast.planner.patch import patch
 from lanterncast.planner.search.first_plan import find_plan
 from lanterncast.planner.turns import Turns
 from lanterncast.tools.maps.generate import SHAPES, generate_city
+from tests.simulation.stories import sketch
 
 
 @cache
@@ -75,3 +78,47 @@ def test_a_base_layer_wider_than_the_next_is_taken_from_nobody(seed):
     mesh = generate_city(60, seed, "grid", radio=Radio(slots=70, interference_m=100_000), layers=layers)
     plan = find_plan(mesh, steps=5, reserve=False)
     assert not stranded(mesh, patch(mesh, plan, Conditions.of(mesh), set(range(60)), urgent=True), ())
+
+
+def returning_mast():
+    """Mast m has 20 roofs with one link and 20 with two. While it was away, the others took its slots."""
+    lone, paired = ([chr(first + number) for number in range(20)] for first in (0x100, 0x200))
+    lit = [f"{mast}{chr(first + n)}" for mast, first in (("g", 0x300), ("n", 0x400)) for n in range(40)]
+    dark = [f"m{roof}" for roof in lone] + [
+        f"m{a}{b}m" for a, b in zip(paired[::2], paired[1::2], strict=True)
+    ]
+    mesh = sketch("gmng", *lit, *dark, asks=4, radio=Radio(slots=32))
+    mesh = mesh.with_way_loss({(mesh.relay_index[a], mesh.relay_index[b]): 0.15 for a, b in lit})
+    district = {mesh.relay_index[name] for name in ("m", *lone, *paired)}
+    away = replace(Conditions.of(mesh), down_links=frozenset(mesh.links_at(district)))
+    plan = find_plan(mesh, away, steps=10, reserve=False)
+    return mesh, plan, patch(mesh, plan, Conditions.of(mesh), district, unheard=district)
+
+
+def test_f1402_a_dark_mast_keeps_slots_for_repairs_which_its_own_roofs_would_take():
+    mesh, plan, patched = returning_mast()
+    assert broken_rules(mesh, patched) == []
+    assert sum(map(len, patched.rows[1].slots)) == 3
+    assert all(
+        now >= then for now, then in zip(*(heard_layers(mesh, p, ()) for p in (patched, plan)), strict=True)
+    )
+
+
+def test_f1402_nor_do_they_take_what_a_lit_mast_holds_for_its_roofs_losses():
+    _, plan, patched = returning_mast()
+    had, has = (sum(len(slots) for mast in (0, 2) for slots in p.rows[mast].slots) for p in (plan, patched))
+    assert has >= had - 3
+
+
+@pytest.mark.parametrize(
+    "urgent",
+    [False, pytest.param(True, marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="F1360"))],
+)
+def test_f1360_a_patch_for_a_relay_that_hears_two_senders_costs_nobody_else_a_layer(urgent):
+    """The frame is full, and relay b's third neighbour only listens."""
+    mesh = sketch("gabg", "gcb", "ae", asks=2, radio=Radio(slots=7))
+    mesh = dataclasses.replace(mesh, layers=mesh.layers[:2])
+    slots = ((0,), (1, 2)), ((3,), (4, 5)), (), (), ()
+    plan = Plan(1, 5, tuple(Row(p, slots[r], ((r, 6),)) for r, p in enumerate((None, 0, 0, 0, 1))))
+    patched = patch(mesh, plan, Conditions.of(mesh), {2}, urgent=urgent)
+    assert [heard_layers(mesh, patched, ())[relay] for relay in (1, 3, 4)] == [2, 2, 2]

@@ -172,15 +172,6 @@ def test_a_relay_that_nothing_can_light_calls_for_none(tmp_path, monkeypatch):
         assert len(set().union(*short)) <= 3 and not any(short[24:])
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, reason="F1360")
-def test_f1360_nor_does_its_patch_cost_anybody_else_a_layer(tmp_path, monkeypatch):
-    with unaudited(TOWN, tmp_path) as city:
-        bystanders = set().union(*bystanders_of_a_blind_relay(city, monkeypatch, 8)[1])
-    assert len(bystanders) <= 3
-    if bystanders:
-        pytest.fail(f"relays {sorted(bystanders)} lost a layer")
-
-
 @pytest.mark.parametrize("seed", [60033, 84039, 85072, 86088, 87121])
 def test_disasters_that_repairs_alone_were_too_slow_for(seed):
     """Bug F2."""

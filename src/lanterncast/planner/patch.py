@@ -10,12 +10,13 @@ from collections.abc import Set
 from typing import NamedTuple
 
 import numpy as np
+from scipy.sparse import csr_array
 
 from lanterncast.model.mesh import Layer, Mesh, Radio, Site
 from lanterncast.model.plan import Conditions, Plan
 from lanterncast.model.row import Row
 from lanterncast.planner.drains import as_leaves, silenced
-from lanterncast.planner.graphs import Flags, Ints
+from lanterncast.planner.graphs import Flags, Floats, Ints
 from lanterncast.planner.local.airtime import TURN, Airtime, put
 from lanterncast.planner.local.dependence import dependants
 from lanterncast.planner.local.draft import Draft
@@ -24,9 +25,11 @@ from lanterncast.planner.local.table import without
 from lanterncast.system.native import native
 
 SPARE, HEADROOM, LIT_RELAY = 0.01, 0.1, 10
-"""The price of a slot that its sender does not need, or needs only for loss, and of a lit relay that would
-lose a layer. A dark one costs 1."""
-MAST_ROOFS = 8
+"""The price of a slot that its sender does not need, or needs only for one listener's loss, and of a lit
+relay that would lose a layer. A dark one costs 1."""
+MOST_BASES, LISTENERS_FACTOR = 3, 3
+"""A dark sender gets up to so many times the base layer's slots, for its listeners' repairs, tables and
+reports. Each time beyond the first takes so many times more listeners, and is worth as much less."""
 PRICES = 3.0, 30.0, 100.0, np.inf
 """Limits for a slot. The next is tried only while somebody would stay dark, or is overdue."""
 
@@ -40,6 +43,10 @@ class _City(NamedTuple):
     """The slots that a sender of so many layers must hold."""
     worth: Ints
     """By layer and relay."""
+    due: Ints
+    """By relay and number of layers: the slots that its listeners' losses call for."""
+    slack: Floats
+    """By relay: the price of one of those."""
 
 
 def patch(
@@ -65,25 +72,42 @@ def patch(
     worth = np.where(unlit, 1, LIT_RELAY) * (draft.heard() >= np.arange(draft.top + 1)[:, None])
     sure = without(draft.links, frozenset(mesh.links_at(unheard)))
     may_wait = np.isin(np.arange(len(mesh.relays)), list(unheard))
-    city = _City(draft.air, sure, draft.level, draft.live, np.cumsum(draft.ladder), worth)
-    # A dark mast must also carry the tables, reports and repairs of all the roofs that hear only it.
-    lone_roofs = mesh.adjacency @ (np.diff(mesh.adjacency.indptr) == 1).astype(int)
-    _widen(city, zone[unlit[zone] & (lone_roofs[zone] >= MAST_ROOFS)], 3 * base, PRICES[1])
+    sends, stakes = (draft.level > 0) | np.isin(np.arange(len(unlit)), zone), np.where(may_wait, 1, LIT_RELAY)
+    everyone, crowd, stake = _listeners(draft.network.links, sends, draft.live, unlit, unlit * stakes)
+    due, slack = draft.air.need.cumsum(axis=1), HEADROOM * np.maximum(1, everyone)
+    city = _City(draft.air, sure, draft.level, draft.live, np.cumsum(draft.ladder), worth, due, slack)
+    _serve_crowds(city, zone, crowd, stake)
     for most in PRICES:
-        _widen(city, zone, base, most)
+        _widen(city, zone, base, np.full(len(unlit), most))
         lit = draft.heard() > 0
         beside = flood(draft.network.links, lit.astype(draft.level.dtype), 1) > 0
         if not urgent and (lit | (may_wait & beside))[draft.live].all():
             break
-    _widen(city, zone, base + 1, 1.0)  # For the table, the reports and what the dark have missed.
+    _widen(city, zone, base + 1, np.ones(len(unlit)))  # For tables, reports and what the dark have missed.
     draft.grow_tree()
     return silenced(mesh, draft.finish(), conditions.drained)
 
 
+def _listeners(links: Links, sends: Flags, *weights: Ints | Flags) -> list[Floats]:
+    """For each sender, those sums over its listeners. A listener is shared among all that it hears."""
+    matrix = csr_array((np.ones(len(links.to)), links.to, links.start), shape=(len(sends), len(sends)))
+    heard = np.maximum(1, matrix @ sends)
+    return [matrix @ (each / heard) for each in weights]
+
+
+def _serve_crowds(city: _City, zone: Ints, crowd: Floats, stake: Floats) -> None:
+    """Those with a `crowd` of dark listeners choose first. They pay, and then ask, what is at `stake`."""
+    zone, base = zone[np.argsort(-crowd[zone], kind="stable")], city.ends[1]
+    for extra in range(1, MOST_BASES):
+        busy, slots = zone[crowd[zone] >= LISTENERS_FACTOR**extra], (1 + extra) * base
+        _widen(city, busy, slots, stake / LISTENERS_FACTOR ** (extra - 1))
+        city.due[busy], city.slack[busy] = np.maximum(city.due[busy], slots), stake[busy]
+
+
 @native
-def _widen(city: _City, relays: Ints, slots: int, most: float) -> None:
-    """Brings each relay up to so many slots, if enough of them cost less than `most` each."""
-    air, links, level, live, ends, worth = city
+def _widen(city: _City, relays: Ints, slots: int, most: Floats) -> None:
+    """Brings each relay up to so many slots, if enough of them cost less than its `most` each."""
+    air, links, level, live, ends, worth, due, slack = city
     harm, senders = np.full(worth.shape, np.inf), np.full(len(worth), -1)
     for relay in relays:
         lacking, near = slots - air.held[relay], air.to[air.start[relay] : air.start[relay + 1]]
@@ -93,16 +117,15 @@ def _widen(city: _City, relays: Ints, slots: int, most: float) -> None:
             sends = level >= layer
             if sends.sum() != senders[layer]:
                 senders[layer] = sends.sum()
-                harm[layer] = HEADROOM + dependants(links, sends, live, worth[layer])
+                harm[layer] = dependants(links, sends, live, worth[layer])
         prices = np.where((air.blocked[relay] >= TURN) | (air.layer[relay] > 0), np.inf, 0.0)
         for other in near[air.held[near] > 0]:
             left = air.held[other] - lacking
             price = harm[(ends <= left).sum() : level[other] + 1, other].sum()
-            if left >= ends[level[other]]:
-                price = SPARE if left >= air.need[other, : level[other] + 1].sum() else HEADROOM
+            price += slack[other] if left < due[other, level[other]] else SPARE
             prices += np.where(air.layer[other] > 0, price if live[other] else SPARE, 0.0)
         taken = np.argsort(prices, kind="mergesort")[:lacking]
-        if prices[taken[-1]] < most:
+        if prices[taken[-1]] < most[relay]:
             level[relay], air.touched[relay] = max(1, level[relay]), True
             for slot in taken:
                 for other in near:

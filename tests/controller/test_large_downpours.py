@@ -6,6 +6,7 @@ import pytest
 
 from lanterncast.nodes.controller.downpour import Downpour
 from lanterncast.tools.maps.generate import generate_city
+from lanterncast.tools.maps.nights.nights import generate_night
 
 
 @pytest.mark.parametrize(
@@ -46,3 +47,13 @@ def test_f1225_reports_that_trail_a_downpours_rescue_call_for_no_other():
         assert downpour.is_wide() == is_wide
         if not frame:
             downpour.note_rescue(100)
+
+
+def test_f1405_a_squall_round_a_few_masts_is_no_downpour_however_many_roofs_they_have():
+    downpour = Downpour(mesh := generate_night("rough", 3).mesh)
+    masts = sorted(range(9), key=lambda mast: -len(mesh.neighbours[mast]))[:3]
+    assert sum(len(mesh.neighbours[mast]) for mast in masts) > len(mesh.relays) / 3
+    for mast in masts:
+        for roof in mesh.neighbours[mast][-12:]:
+            downpour.note_unusable((roof, mast), 0.6)
+    assert downpour.is_on and not downpour.is_wide()

@@ -103,3 +103,16 @@ def test_f1202_one_that_is_overdue_does_not_wait_for_words_about_a_blow_to_most_
     insist(watch, houses_of(16), 0.2, Light.LIT)
     strike(watch, 16)
     assert len(watch.starts) == 1
+
+
+def test_f1403_darkness_that_nothing_explains_is_patched_before_it_is_overdue():
+    watch, house = town(), houses_of(1)[:1]
+    insist(watch, house, 0.2, Light.DARK)
+    assert watch.darkness.to_patch == set(house) and not watch.darkness.is_urgent
+
+
+def test_f1403_but_one_known_failure_is_left_to_its_repair():
+    watch, house = town(), houses_of(1)[0]
+    watch.after(50, watch.page(house, lost=[sender_of(0)]))
+    watch.after(5, watch.page(house, Light.DARK, lost=[sender_of(0)]))
+    assert not watch.darkness.to_patch

@@ -3,10 +3,11 @@
 from dataclasses import replace
 
 import pytest
+from msgspec import structs
 
 from lanterncast.emulator.simulation.random_runs import draw_run
 from lanterncast.emulator.simulation.swarm import run_seed
-from lanterncast.model.mesh import DEFAULT_LAYERS
+from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
 from lanterncast.nodes.controller.recovery import recovery_warning
 from lanterncast.planner.search.first_plan import find_plan
 from lanterncast.tools.maps.generate import generate_city
@@ -148,3 +149,16 @@ def test_f49_an_unusable_side_link_holds_no_layer_back_after_failures(tmp_path):
             city.wait(seconds)
         city.wait(3)
         assert min(layers_at(city, name) for name in "gabcd") > 1
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_f1404_a_sender_of_the_base_alone_gets_a_slot_for_loss_that_has_drifted_up(seed, tmp_path):
+    mesh = sketch("gab", "gxy", asks=4, radio=Radio(slots=20))
+    points = structs.replace(mesh.access_points[2], asks=1), mesh.access_points[4]
+    mesh = replace(mesh, access_points=points).with_way_loss({(1, 2): 0.05})
+    with running(mesh, tmp_path, seed=seed) as city:
+        assert sum(map(len, city.plan.rows[1].slots)) == 1
+        city.do("loss", rate=0.2, links=[["a", "b"]])
+        city.wait(14)
+        assert sum(map(len, city.plan.rows[1].slots)) == 2
+    assert city.report.longest_outage_s == 0

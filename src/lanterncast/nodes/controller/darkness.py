@@ -2,7 +2,7 @@
 
 A *repair* routes round the failures that are known. After several, more has failed than is known, since a
 dark district reports slowly. So whoever has lost its path gets a *patch*, and so does a relay that is
-overdue. The *rescue* takes the upper layers from the whole city. Where a leader can patch, it is only for
+overdue, or dark for no known reason. The *rescue* takes the upper layers from the whole city. Where a leader can patch, it is only for
 trouble that takes in a tenth of the city: at the last moment at which it can help, or at once if a patch
 would be nearly as large. Where none can, it is for any relay that is overdue.
 
@@ -146,7 +146,8 @@ class Darkness:
         It holds up the leader's improvements, so it is not kept for a relay that it has failed to light.
         """
         dark, reach, patched_at, frames = self._dark, self._reach, self._patched_at, self._frames
-        self._uncured = struck | dark if struck or len(dark) >= self.many else overdue
+        unexplained = dark - self._cut_off_at.keys() - reach.stranded
+        self._uncured = struck | dark if struck or len(dark) >= self.many else overdue | unexplained
         said_at = self._beliefs.word_at
         self.is_urgent = bool(
             any(said_at[r] >= patched_at[r] + frames(DARK_S) if r in patched_at else True for r in overdue)

@@ -7,6 +7,7 @@ relay sends, which both brings the base layer and measures every link.
 Invariant: a link counts once each time that it turns unusable, so loss that lasts calls for one rescue.
 """
 
+import math
 from collections.abc import Collection
 
 from lanterncast.model.mesh import Mesh, Way
@@ -67,13 +68,15 @@ class Downpour:
     def is_wide(self, silent: Collection[Way] = ()) -> bool:
         """Whether it has come since the last rescue, and all over the city. The `silent` count as its worst.
 
-        The trouble of one roof or district says nothing of other links.
+        The trouble of one roof or district says nothing of other links. Nor does a link to a mast speak for
+        all its roofs, so a listener counts for at most twice the mean number of neighbours.
         """
         new = [way for way, at in self._recent.items() if at > self._rescued_at]
         if not self._are_many(new, len(silent)) or set.intersection(*map(set, (*new, *silent))):
             return False
         listeners, neighbours = {listener for _, listener in (*new, *silent)}, self.mesh.neighbours
-        around = listeners.union(*(neighbours[relay] for relay in listeners))
+        most = math.ceil(2 * 2 * len(self.mesh.links) / len(neighbours))
+        around = listeners.union(*(neighbours[relay][:most] for relay in listeners))
         return len(around) >= WIDE_SHARE * len(neighbours)
 
     def _are_many(self, ways: Collection[Way], silent: int = 0) -> bool:

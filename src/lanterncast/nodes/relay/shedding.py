@@ -39,6 +39,8 @@ class Shedding:
         self._stop_frames, self._longest_frames = radio.frames(STOP_S), radio.frames(LONGEST_STOP_S)
         self._recurs_frames = radio.frames(RECURS_S)
         self._until, self._hold_frames, self._slots = -self._recurs_frames, self._stop_frames, 0
+        self._drained_frame = 0
+        """When the base layer's queue was last short. One that stands is skipped before it grows old."""
 
     def bear(
         self,
@@ -53,7 +55,7 @@ class Shedding:
         With no `lossy` link, a queue is probably what a break has left, and drains by itself.
         """
         if sum(slots) > self._slots:  # The plan has answered.
-            self._until = frame - self._recurs_frames
+            self._until, self._drained_frame = frame - self._recurs_frames, frame
         self._slots, recurs = sum(slots), frame < self._until + self._recurs_frames
         age = strained_age = max(ages) if sum(waiting) > self._queued_frames * self._slots > 0 else 0
         for count, oldest, held in zip(waiting, ages, slots, strict=False):
@@ -67,4 +69,7 @@ class Shedding:
             self._hold_frames = doubled if recurs else self._stop_frames
             self._until = frame + self._hold_frames
             self.most = max(1, max(layer for layer, count in enumerate(waiting) if count))
-        self.is_strained = frame < self._until or strained_age > self._strained_frames
+        if not waiting[0] > self._queued_frames * self._slots > 0:
+            self._drained_frame = frame
+        stands = frame - self._drained_frame > self._strained_frames
+        self.is_strained = frame < self._until or strained_age > self._strained_frames or stands

@@ -3,6 +3,7 @@
 import pytest
 
 from lanterncast.nodes.controller.links import Links
+from lanterncast.protocol.messages.cable import DARK_S
 from lanterncast.video.stream.picture import DELAY_S
 from tests.simulation.stories import running, sketch
 from tests.simulation.test_rescue_on_the_air import TOWN
@@ -19,7 +20,8 @@ def test_f11_the_far_side_of_town_is_spared(tmp_path, monkeypatch):
         for _ in range(round(10 * (2.5 + DELAY_S))):
             city.wait(0.1)
             assert layers_at(city, "z") == 3
-    assert city.report.longest_starvation_s > 1
+    assert any(change.kind == "darkness" for commit in city.commits.values() for change in commit.reason)
+    assert city.report.longest_starvation_s > 2 * DARK_S
 
 
 @pytest.mark.parametrize("loss", [0, 0.05])

@@ -9,7 +9,7 @@ from lanterncast.model.mesh import Radio
 from lanterncast.nodes.controller.links import Links
 from lanterncast.tools.maps.generate import generate_city
 from lanterncast.video.stream.picture import DELAY_S
-from tests.simulation.stories import running, sketch, unaudited
+from tests.simulation.stories import running, sketch
 from tests.simulation.watching import dark, held, held_at, layers_of, longest_break_s, play_out, watched
 
 TOWN = generate_city(120, seed=3)

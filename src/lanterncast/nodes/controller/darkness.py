@@ -2,9 +2,9 @@
 
 A *repair* routes round the failures that are known. After several, more has failed than is known, since a
 dark district reports slowly. So whoever has lost its path gets a *patch*, and so does a relay that is
-overdue, or dark for no known reason. The *rescue* takes the upper layers from the whole city. Where a leader can patch, it is only for
-trouble that takes in a tenth of the city: at the last moment at which it can help, or at once if a patch
-would be nearly as large. Where none can, it is for any relay that is overdue.
+overdue, or dark for no known reason. The *rescue* takes the upper layers from the whole city. Where a leader
+can patch, it is only for trouble that takes in a tenth of the city: at the last moment at which it can help,
+or at once if a patch would be nearly as large. Where none can, it is for any relay that is overdue.
 
 Invariant: every cure is a committed plan, so a wrong guess costs time or quality and nothing else.
 """

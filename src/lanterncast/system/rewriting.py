@@ -8,18 +8,21 @@ never freed if it is part of a cycle.
 import ast
 import math
 import re
+from collections.abc import Container
 from struct import Struct, calcsize
 from types import ModuleType
 from typing import NamedTuple
+
+from lanterncast.system.binding import bind
 
 _KINDS = {"B": "u8", "b": "i8", "H": "u16", "h": "i16", "I": "u32", "i": "i32", "q": "i64", "d": "f64"}
 _ENDS = {"<": "_le", ">": "_be", "!": "_be"}
 
 
-def rewritten(text: bytes, module: ModuleType) -> str:
-    """`module` is what the text made when it was imported."""
+def rewritten(text: bytes, module: ModuleType, compiled: Container[str] = ()) -> str:
+    """`module` is what the text made when it was imported. `compiled` names those that go with it."""
     rewriter = _Rewriter(module)
-    body = ast.unparse(rewriter.visit(ast.parse(text)))
+    body = ast.unparse(bind(rewriter.visit(ast.parse(text)), module, compiled))
     return "\n".join(["import librt.strings", "import mypy_extensions", *rewriter.helpers.values(), body])
 
 

@@ -43,7 +43,7 @@ for extension in extensions:
     extension.extra_compile_args.append("-ffp-contract=off")  # so that it rounds as Python does
 setup(ext_modules=extensions, packages=[], script_args=["--quiet", "build_ext", "--build-lib", "made"])
 """
-_REWRITING = Path(__file__).with_name("rewriting.py").read_bytes()
+_REWRITING = [Path(__file__).with_name(name).read_bytes() for name in ("rewriting.py", "binding.py")]
 
 log = logging.getLogger(__name__)
 
@@ -102,7 +102,7 @@ class Translation:
             self._package, workshop / self._package.name, ignore=shutil.ignore_patterns("__pycache__")
         )
         for name, file in zip(self._names, self._files, strict=True):
-            text = rewritten((workshop / file).read_bytes(), importlib.import_module(name))
+            text = rewritten((workshop / file).read_bytes(), importlib.import_module(name), self._names)
             (workshop / file).write_text(text, "utf-8")
         log.info("compiling the relay; later runs will not need to")
         command = [sys.executable, "-c", _BUILD, *map(str, self._files)]

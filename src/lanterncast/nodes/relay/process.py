@@ -16,10 +16,6 @@ from lanterncast.nodes.relay.viewers.line import Poller
 from lanterncast.protocol.net.config import Address, Cluster, GroupPlace
 from lanterncast.protocol.net.connections import REDIAL_S, connect_near, dial_blocking
 from lanterncast.protocol.net.processes import first_of, run_loop
-from lanterncast.system.garbage import release_free_memory
-
-TRIM_EVERY_WAKES = 64
-"""A relay that has once caught up on seconds of video would keep megabytes for good."""
 
 
 def run_relay(
@@ -66,7 +62,7 @@ class _Sockets:
         )
         self._shell = shell = make_shell(Poller(self._watch, poller.unregister))
         self.relay, self._dial_radio = shell.relay, partial(dial_radio, shell)
-        self._radio, self._wakes = self._dial_radio(), os.getpid()  # Relays then trim at different times.
+        self._radio = self._dial_radio()
         shell.read_scripted(line)
         self._watch(line)
         self._watch(self._radio)
@@ -76,10 +72,10 @@ class _Sockets:
         for fd, _ in self.poller.poll(timeout_s, 1):
             if fd == self._radio.fileno():
                 try:
-                    self._shell.answer(self._radio)
-                    self._wakes += 1
-                    if self._wakes % TRIM_EVERY_WAKES == 0:
-                        release_free_memory()
+                    if timeout_s is None:
+                        self._shell.answer_while_alone(self._radio, self.poller)
+                    else:
+                        self._shell.answer(self._radio)
                     return True
                 except OSError:
                     self.poller.unregister(self._radio)

@@ -1,8 +1,10 @@
 """A `Relay` in its process: what it tells its viewers' server and the conductor at each wake."""
 
+import select
 import signal
 import socket
 from collections.abc import Callable, Sequence
+from typing import Final
 
 import msgspec
 
@@ -22,11 +24,15 @@ from lanterncast.protocol.net.reporting import (
     tell_conductor,
 )
 from lanterncast.protocol.net.transport import LENGTH, MAX_MESSAGE_BYTES
+from lanterncast.system.garbage import release_free_memory
 
 WOKEN = " woken"
 """Ends the name under which it dials its radio, once it has been told the time."""
-POWER_CUT = b""
+POWER_CUT: Final = b""
 """In place of an inbox: the radio's clock has been lost, so this process must not go on."""
+
+TRIM_EVERY_WAKES = 256
+"""A relay that has once caught up on seconds of video would keep megabytes for good."""
 
 _decode_scripted = msgspec.msgpack.Decoder(Scripted | Housed | Piece).decode
 
@@ -47,20 +53,38 @@ class Shell:
         self.has_woken = self._complained = False
         self._pieces: list[bytes] = []
         self._serving: bool | None = None
+        self._wakes = config.index * 37  # Relays then trim at different times.
 
     def answer(self, radio: socket.socket) -> None:
         """Call when the radio's line, which blocks, is readable. Raises `OSError` once the radio has gone."""
-        size = LENGTH.unpack_from(_receive(radio, LENGTH.size))[0]
+        self._answer(radio.recv, radio.sendall)
+        if hasattr(radio, "pending") and radio.pending():  # TLS has read on, which no poller can see.
+            self.answer(radio)
+
+    def answer_while_alone(self, radio: socket.socket, poller: select.epoll) -> None:
+        """As `answer`, and then again for as long as only the radio has anything to say.
+
+        Nothing is looked up by name here, and nothing is interpreted once this is compiled.
+        """
+        self.answer(radio)
+        poll, receive, send, fd = poller.poll, radio.recv, radio.sendall, radio.fileno()
+        is_plain = not hasattr(radio, "pending")
+        while is_plain and not self.relay.is_gateway and poll(None, 1)[0][0] == fd:
+            self._answer(receive, send)
+
+    def _answer(self, receive: Callable[[int], bytes], send: Callable[[bytes], None]) -> None:
+        size = LENGTH.unpack_from(_receive(receive, LENGTH.size))[0]
         if size > MAX_MESSAGE_BYTES:
             raise ConnectionError(f"an inbox of {size} bytes is past the limit")
         if size == len(POWER_CUT):
             signal.raise_signal(signal.SIGKILL)
         self.has_woken = True
-        order = self.step(_receive(radio, size))
-        radio.sendall(LENGTH.pack(len(order)) + order)
+        order = self.step(_receive(receive, size))
+        send(LENGTH.pack(len(order)) + order)
         self.tend()
-        if hasattr(radio, "pending") and radio.pending():  # TLS has read on, which no poller can see.
-            self.answer(radio)
+        self._wakes += 1
+        if self._wakes % TRIM_EVERY_WAKES == 0:
+            release_free_memory()
 
     def step(self, inbox: bytes) -> bytes:
         order = self.relay.step(inbox)
@@ -101,11 +125,11 @@ class Shell:
         tell_conductor(Watching(self._index, position, tuple(counts)))
 
 
-def _receive(connection: socket.socket, size: int) -> bytes:
+def _receive(receive: Callable[[int], bytes], size: int) -> bytes:
     """Nearly always in one piece, which is then never copied."""
     data = b""
     while len(data) < size:
-        if not (piece := connection.recv(size - len(data))):
+        if not (piece := receive(size - len(data))):
             raise ConnectionResetError
         data = data + piece if data else piece
     return data

@@ -11,7 +11,7 @@ import io
 from bisect import bisect_right
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import partial
-from itertools import chain, starmap
+from itertools import accumulate, chain, starmap
 from typing import Any
 
 import numpy as np
@@ -106,7 +106,7 @@ class Air:
         """The answers to the last `wakes`, less any malformed. Who has not answered is woken again."""
         data = np.frombuffer(b"".join([order for _, order in orders]), np.uint8)
         relays = np.array([relay for relay, _ in orders], np.int64)
-        ends = np.cumsum([len(order) for _, order in orders], dtype=np.int64)
+        ends = np.array(list(accumulate(len(order) for _, order in orders)), np.int64)
         batch = np.empty(len(data) + ENVELOPE_BYTES * len(orders), np.uint8)
         batch = batch[: make_batch(self._radios, data, relays, ends, batch)]
         for district in self._districts.values():

@@ -82,11 +82,17 @@ class ChangedEdges:
 
     def age(self, edges: NDArray[np.void]) -> None:
         """Call at the end of each frame."""
-        if places := slice(None) if self._frames_of_all else list(chain.from_iterable(self._places)):
-            whole = edges.view(f"V{EDGE.itemsize}")
-            whole[1:, places] = whole[:-1, places]
+        changed = set(chain.from_iterable(self._places))
+        _age(edges, np.arange(edges.shape[1]) if self._frames_of_all else np.fromiter(changed, np.int64))
         self._frames_of_all = max(self._frames_of_all - 1, 0)
         self._places.append([])
+
+
+@native_borrowing
+def _age(edges: NDArray[np.void], places: NDArray[np.int64]) -> None:
+    for place in places:
+        for age in range(FRAMES_KEPT - 1, 0, -1):
+            edges[age, place] = edges[age - 1, place]
 
 
 def new_channel(mesh: Mesh, seed: int, clocks: Clocks) -> Channel:

@@ -9,12 +9,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lanterncast.model.mesh import Mesh
+from lanterncast.system.native import native_borrowing
 
 WANDER_PER_ROOT_SECOND = 0.05e-6
 NOISE_NS = 100
 NOISE_CUT_OFF = 4
 SKIP_STEPS = 1000
 OSCILLATOR = np.dtype([("relay", "<i8"), ("life", "<i8"), ("offset_ns", "<f8"), ("rate", "<f8")])
+
+Floats = NDArray[np.float64]
 
 
 class Clocks:
@@ -76,6 +79,14 @@ class Clocks:
             self.advance(frames / SKIP_STEPS)
 
     def advance(self, frames: float = 1) -> None:
-        self.offset_ns += self.rate * (self._frame_ns * frames)
-        self.rate += self._wander * math.sqrt(frames) * self._random.standard_normal(len(self.rate))
-        np.clip(self.rate, -self._drift, self._drift, out=self.rate)
+        draws, span_ns = self._random.standard_normal(len(self.rate)), float(self._frame_ns * frames)
+        _advance(self.offset_ns, self.rate, self._wander, draws, span_ns, math.sqrt(frames), self._drift)
+
+
+@native_borrowing
+def _advance(
+    offset_ns: Floats, rate: Floats, wander: Floats, draws: Floats, span_ns: float, root: float, most: float
+) -> None:
+    for relay in range(len(rate)):
+        offset_ns[relay] += rate[relay] * span_ns
+        rate[relay] = min(max(rate[relay] + wander[relay] * root * draws[relay], -most), most)

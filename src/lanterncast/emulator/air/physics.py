@@ -11,18 +11,18 @@ is decided by the state of links and radios in their own frame. So it is for a p
 which is handed over as the next frame begins, with its true time of arrival.
 """
 
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from lanterncast.emulator.air.channel import Channel
 from lanterncast.model.mesh import Mesh
-from lanterncast.protocol.mac.fields import Octets, wide
+from lanterncast.protocol.mac.fields import Octets, prefetch, wide
 from lanterncast.protocol.mac.hearing import RECEPTION, hear
 from lanterncast.protocol.mac.inboxes import Inboxes
 from lanterncast.protocol.mac.sending import fill_packet
-from lanterncast.protocol.mac.state import Radios
+from lanterncast.protocol.mac.state import RADIO, Radios
 from lanterncast.record.tables import COVER_LAYERS, MAX_COVERS
 from lanterncast.system.native import native_borrowing
 
@@ -44,6 +44,9 @@ _RELAY_BITS, _PLACE_BITS = 16, 13
 TIME_SHIFT = _RELAY_BITS + _PLACE_BITS
 """A *key* stands for a slot in which a relay may send: its true time, the relay, and the slot's place."""
 _TURN, _RELAY_MASK = (1 << _PLACE_BITS) - 1, (1 << _RELAY_BITS) - 1
+_LINE_BYTES, _AHEAD = 64, 2
+"""A cache line, and by how many slots a sender's state is fetched before its turn."""
+_RADIO_TAIL = dict(RADIO.fields or ())["shunned_count"][1]
 
 
 class Vicinity(NamedTuple):
@@ -129,6 +132,7 @@ def play(
     Returns how many were sent, lost and collided, and up to where `packets` have now ended.
     """
     ended, sends, losses, collisions = 0, 0, 0, 0
+    _prefetch_hearers(channel, radios, inboxes)
     for packet in packets[late:begun]:
         packet["contested"] |= _is_contested(
             channel, vicinity, rival_keys, radios.rows[packet["relay"]], packet
@@ -146,6 +150,7 @@ def play(
             ended += 1
         if last:
             break
+        _prefetch_sender(radios, keys[min(position + _AHEAD, len(keys) - 1)] >> _PLACE_BITS & _RELAY_MASK)
         packet = packets[begun]
         relay, place = keys[position] >> _PLACE_BITS & _RELAY_MASK, keys[position] & _TURN
         if place == _TURN:
@@ -172,6 +177,35 @@ def play(
     for packet in packets[late:begun]:
         packet["start_ns"] -= channel.frame_ns
     return sends, losses, collisions, ended
+
+
+@native_borrowing
+def _prefetch(data: np.void | NDArray[Any], at: int, lines: int) -> None:
+    for line in range(lines):
+        prefetch(data, at + line * _LINE_BYTES)
+
+
+@native_borrowing
+def _prefetch_hearers(channel: Channel, radios: Radios, inboxes: Inboxes) -> None:
+    """Between two frames the relays push a district out of the caches. Many lines load in one's time."""
+    for radio in radios.each:
+        _prefetch(radio, 0, 3)
+        _prefetch(radio, _RADIO_TAIL, 2)
+    for inbox in inboxes.each:
+        _prefetch(inbox, 0, 2)
+    _prefetch(radios.tracks, 0, radios.tracks.nbytes // _LINE_BYTES)
+    lines = channel.noise_ns.nbytes // _LINE_BYTES
+    _prefetch(channel.noise_ns, 0, lines * (2 * len(inboxes.links) > lines))  # A small city reads few.
+
+
+@native_borrowing
+def _prefetch_sender(radios: Radios, relay: int) -> None:
+    _prefetch(radios.each[relay], 3 * _LINE_BYTES, 5)
+    _prefetch(radios.facts[relay, 0], 0, 1)
+    _prefetch(radios.repairs[relay, 0], 0, 1)
+    if radios.each[relay]["owes"]:
+        for link in range(radios.first_link[relay], radios.first_link[relay + 1]):
+            _prefetch(radios.children[link, 1], 0, 2)
 
 
 @native_borrowing
@@ -237,23 +271,18 @@ def _deliver(
         relay = radios.rows[number]
         if relay < 0 or edge["cut"] or not live[number]:
             continue
-        if packet["collided"] or (edge["loss"] and is_lost(channel, edge, place, salt, nominal_ns)):
-            loss = lost[losses]
-            loss["frame"], loss["slot"], loss["relay"], loss["sender"] = (
-                packet["frame"],
-                packet["slot"],
-                number,
-                sender,
-            )
-            losses += 1
-            continue
-        reception = receptions[count]
+        # Both rows are written and one is kept, since no processor can predict which.
+        loss, reception, row = lost[losses], receptions[count], inboxes.row[relay]
+        loss["frame"], loss["slot"] = packet["frame"], packet["slot"]
+        loss["relay"], loss["sender"] = number, sender
         reception["relay"] = relay
         reception["link"] = radios.first_link[relay] + edge["back"] - channel.first_edge[number]
-        count += 1
-        if inboxes.row[relay] >= 0:
+        if row >= 0:
+            _prefetch(inboxes.links[reception["link"]], 0, 3)
             noise_ns = channel.noise_ns[(mix(salt + place) >> 24 & 0xFFFFFF) * len(channel.noise_ns) >> 24]
             reception["arrival_ns"] = clock_reading(channel, number, frame, packet["start_ns"]) + noise_ns
+        is_gone = wide(packet["collided"] | is_lost(channel, edge, place, salt, nominal_ns))
+        losses, count = losses + is_gone, count + 1 - is_gone
     hear(radios, inboxes, packet, receptions[:count])
     return losses
 

@@ -26,7 +26,7 @@ from lanterncast.emulator.trial.nodes import PAGE, PROGRAM
 from lanterncast.emulator.trial.wiring import Wiring, backhaul_address
 from lanterncast.model.backhaul import Backhaul
 from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Mesh
-from lanterncast.model.mesh_file import load_mesh, mesh_json
+from lanterncast.model.mesh_file import mesh_json
 from lanterncast.model.plan import relays_below
 from lanterncast.protocol.net.processes import first_of
 from lanterncast.system.scratch import scratch_folder
@@ -38,7 +38,7 @@ RESULT_FILE = "waits.json"
 
 def planned_city(relays: int, seed: int, layers: int) -> Mesh:
     """It has one roof more, which the show adds."""
-    mesh = city(relays + 1, seed, chain=False).with_gateways({0, 1})
+    mesh = city(relays + 1, seed).with_gateways({0, 1})
     return replace(
         mesh,
         layers=DEFAULT_LAYERS[:layers],
@@ -57,7 +57,7 @@ def without(mesh: Mesh, roof: str) -> bytes:
 
 class Show(Course):
     async def tell_story(self) -> None:
-        self._tally, self._planned = Tally(), load_mesh(self._out / PLANNED_FILE)
+        self._tally = Tally()
         self._viewers: dict[int, asyncio.Task[None]] = {}
         self._steps: list[tuple[float, str]] = []
         self._restarts: list[tuple[float, set[str]]] = []
@@ -126,7 +126,7 @@ class Show(Course):
         (addresses := self._out / "added.txt").write_text(f"r{new} {backhaul_address(new)}\n")
         await self._order("apply", str(self._out / PLANNED_FILE), f"--addresses={addresses}")
         written = {name for name, at in self._site_times().items() if before.get(name) != at}
-        if written != {f"r{relay}" for relay in (new, *self._planned.backhaul_at[new])}:
+        if written != {f"r{relay}" for relay in (new, *self.wired.backhaul_at[new])}:
             raise GaveUp(f"the files of {sorted(written)} were written")
         await self.until(lambda: self.status["applying"]["files_due"].keys() == written, "no file is due")
         await self._roll("--due")
@@ -138,7 +138,7 @@ class Show(Course):
 
     async def _remove_roof(self, relay: int) -> None:
         before = self._site_times()
-        (file := self._out / "smaller.json").write_bytes(without(self._planned, f"r{relay}"))
+        (file := self._out / "smaller.json").write_bytes(without(self.wired, f"r{relay}"))
         self._viewers.pop(relay).cancel()
         await self._order("apply", str(file))
         if self._site_times() != before:
@@ -199,8 +199,8 @@ class Show(Course):
                 await self._restart(Wiring.of_relay(relay), self._program)
 
     def _only_through(self, relay: int) -> set[int]:
-        off = set(range(len(self._planned.relays))) - self._running | {relay}
-        return self._running - {relay} - self._planned.hops(down_relays=off).keys()
+        off = set(range(len(self.wired.relays))) - self._running | {relay}
+        return self._running - {relay} - self.wired.hops(down_relays=off).keys()
 
     async def _restart(self, name: str, program: tuple[str, ...]) -> None:
         if process := self.nodes.running.pop(name, None):

@@ -7,11 +7,13 @@ from dataclasses import replace
 import pytest
 
 from lanterncast.cli.main import main
+from lanterncast.model.alteration import alteration, altered, bridged
 from lanterncast.model.backhaul import Backhaul
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh_file import mesh_json, parse_mesh
+from lanterncast.model.mesh_file import load_mesh, mesh_json, parse_mesh
 from lanterncast.model.scenario import Event
-from lanterncast.model.standing_orders import Phase
+from lanterncast.model.standing_orders import Phase, StandingOrders
+from lanterncast.nodes.controller.installation import install
 from lanterncast.nodes.standalone.network import load_site
 from lanterncast.nodes.standalone.site_folder import SiteFolder
 from lanterncast.protocol.net.bulletins import Stated
@@ -21,7 +23,7 @@ from lanterncast.tools.web.operator import ordering
 from lanterncast.tools.web.operator.issuing import Issuing
 from tests.faults.test_order_client import story
 from tests.simulation.stories import sketch
-from tests.standalone.test_network_folder import contents
+from tests.standalone.test_network_folder import contents, set_up
 from tests.standalone.test_setup_again import key_at
 from tests.web.test_ordering import Network, drain
 
@@ -151,3 +153,15 @@ async def test_what_no_roof_could_be_given_is_refused_before_it_is_stored(tmp_pa
     with pytest.raises(UserError, match=words):
         await roofs.apply(addresses)
     assert contents(roofs.folder) == before and not roofs.room.newest.orders.serial
+
+
+def test_a_moved_cable_changes_the_new_gateways_file_once(tmp_path):
+    folder = tmp_path / "network"
+    assert not set_up(folder)
+    mesh = load_mesh(folder / "mesh.json")
+    goal = install(mesh).admit(altered(mesh, alteration(mesh, mesh.with_gateways({0}))))
+    sites = SiteFolder(folder, mesh)
+    for epoch, now, changed in ((3, bridged(goal, mesh), ["r0", "r1"]), (5, goal, ["r1"])):
+        assert sites.issue(StandingOrders(alteration=alteration(now, now)), epoch) == changed
+    new, old = (load_site(folder / f"sites/{roof}.json") for roof in ("r0", "r1"))
+    assert (new.config.gateway, new.peers, old.config.gateway, old.cables) == (True, {1: 1}, False, None)

@@ -1,10 +1,14 @@
 """S3: what a relay's command loads before it can listen."""
 
+import socket
 import subprocess
 import sys
+from contextlib import closing
 from pathlib import Path
 
 from lanterncast.cli.main import main
+from lanterncast.nodes.relay.viewers.socket_store import SocketStore
+from lanterncast.protocol.net.config import LOOPBACK, Address
 
 UNTIL_ITS_PROCESSES_START = """
 import subprocess, sys
@@ -26,3 +30,14 @@ def test_s3_a_prepared_relay_starts_without_compiling_or_loading_a_compiler_or_t
         [sys.executable, "-c", UNTIL_ITS_PROCESSES_START, *words], text=True
     ).split()
     assert "lanterncast.protocol.mac.alone" in loaded and not {"numba", "scipy"}.intersection(loaded)
+
+
+def test_a_viewer_who_comes_before_the_server_has_loaded_waits_and_is_not_refused():
+    with closing(SocketStore()) as store:
+        store.open(Address(LOOPBACK, 0))
+        store.open(Address("192.0.2.1", 0))  # No machine has that address.
+        [(port, listener)] = store.take_all().items()
+        with listener, socket.create_connection((LOOPBACK, port)) as viewer:
+            listener.setblocking(True)
+            with listener.accept()[0] as taken:
+                assert taken.getpeername() == viewer.getsockname()

@@ -3,6 +3,7 @@
 import argparse
 import json
 import sys
+from contextlib import closing
 from pathlib import Path
 
 from lanterncast.cli.arguments import between
@@ -32,11 +33,18 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(args: argparse.Namespace) -> int:
     if sys.argv[1:2] == ["relay"]:  # A program that only calls `main` may go on to plan or simulate.
         forgo_compiler()
+    from lanterncast.nodes.relay.viewers.socket_store import SocketStore
     from lanterncast.nodes.standalone.network import load_site
-    from lanterncast.nodes.standalone.rooftop import run_rooftop
 
-    site = load_site(args.site)
-    run_rooftop(site, args.interface, args.state or Path(f"{args.site}.state"), args.drift_ppm)
+    site, socket_store = load_site(args.site), SocketStore()
+    with closing(socket_store):
+        if site.access_points:  # Viewers who come back after a restart then wait for the rest to load.
+            socket_store.open(site.viewers)
+        from lanterncast.nodes.standalone.rooftop import run_rooftop
+
+        run_rooftop(
+            site, args.interface, args.state or Path(f"{args.site}.state"), args.drift_ppm, socket_store
+        )
     if args.json:
         print(json.dumps({"ended": site.id}))
     return 0

@@ -170,7 +170,7 @@ class _Step:
                 if NO_ROOM not in str(error):
                     self.has_drained = NOT_STORED_YET in str(error)
                     raise
-                self.say("is not drained, since the way round it does not fit in the frame")
+                self.say("is not drained, since the leader finds no plan without it that serves everybody")
                 return
             self.has_drained = True
 

@@ -89,11 +89,13 @@ class Course:
     def __init__(self, wishes: Wishes) -> None:
         self._wishes, self._out = wishes, Path(wishes.out)
         self.mesh = mesh = load_mesh(self._out / MESH_FILE)
-        wired = load_mesh(self._out / PLANNED_FILE) if (self._out / PLANNED_FILE).exists() else mesh
+        self.wired = wired = (
+            load_mesh(self._out / PLANNED_FILE) if (self._out / PLANNED_FILE).exists() else mesh
+        )
         self.nodes, self.player = Nodes(wired, self._out, wishes.settings, wishes.head_ends), Player()
         self.status: dict[str, Any] = {}
         self._capture = Capture([AIR], self._out / CAPTURE_FILE)
-        ports = [*map(Wiring.of_relay, with_radios(mesh))]
+        ports = [*map(Wiring.of_relay, with_radios(wired))]
         self._sent = Capture(ports, self._out / SENT_FILE, before_gates=True)
         self._cluster, hops = CabledNodes(self.nodes.folder, mesh).cluster, mesh.hops()
         self._far = max(mesh.access_points, key=lambda point: hops.get(point.relay, -1))
@@ -115,8 +117,8 @@ class Course:
         (self._out / "metrics.txt").write_bytes(self._metrics)
         sites, pause_s = self.mesh.relays, round(self.player.longest_pause_s, 2)
         return Outcome(
-            capture=find_overlaps(self.mesh, self._out / CAPTURE_FILE),
-            sent=find_overlaps(self.mesh, self._out / SENT_FILE),
+            capture=find_overlaps(self.wired, self._out / CAPTURE_FILE),
+            sent=find_overlaps(self.wired, self._out / SENT_FILE),
             access_point=self._far.id,
             pictures=self.player.pictures,
             longest_pause_s=pause_s,

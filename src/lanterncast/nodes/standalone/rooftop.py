@@ -51,7 +51,13 @@ VIEWERS = "lc viewers"
 log = logging.getLogger(__name__)
 
 
-def run_rooftop(site: SiteFile, interface_name: str | None, state: Path, drift_ppm: float = 0) -> None:
+def run_rooftop(
+    site: SiteFile,
+    interface_name: str | None,
+    state: Path,
+    drift_ppm: float = 0,
+    socket_store: SocketStore | None = None,
+) -> None:
     """Until SIGINT or SIGTERM."""
     config = site.config
     interface, udp = None, None
@@ -62,7 +68,7 @@ def run_rooftop(site: SiteFile, interface_name: str | None, state: Path, drift_p
     if site.far_ends or not interface:  # A relay with no link at all counts its frames as UDP does.
         udp = BackhaulSocket(site.backhaul_port, {far.relay: far.address for far in site.far_ends})
     cluster = site.cables or Cluster(NOWHERE, NOWHERE, NOWHERE, NOWHERE, (), (), secret=new_secret())
-    socket_store, mark = SocketStore(), ReplayMark(state, site)
+    socket_store, mark = socket_store or SocketStore(), ReplayMark(state, site)
     claim_file_descriptors(1)
     load_code()
     loading_s, loaded_ns = time.process_time(), steady_ns()

@@ -21,7 +21,7 @@ import msgspec
 
 from lanterncast.model.alteration import altered
 from lanterncast.model.errors import UserError
-from lanterncast.model.lineage import founding, revisions_until
+from lanterncast.model.lineage import founding, revised, revisions_until
 from lanterncast.model.mesh import Mesh, Radio
 from lanterncast.model.mesh_file import mesh_json
 from lanterncast.nodes.controller.installation import install
@@ -130,7 +130,6 @@ def site_files(network: Network, mesh: Mesh, keys: Keys, births: Sequence[int] =
     founders = founding(mesh)
     late_ns, installation = lateness_ns(founders), install(mesh, spares_masts=network.spares_masts)
     plan_key = public_key(signing_key(keys.plans, founders))
-    cabled = founders if mesh.gateways == founders.gateways else mesh
     for relay, site in ((r, site) for r, site in enumerate(mesh.relays) if r not in mesh.retired):
         own = installation.site(relay, (0, *births)[len(revisions_until(mesh, relay))])
         config = RelayConfig.of(mesh, own, delay_s=float(network.settings.delay_s))
@@ -145,7 +144,7 @@ def site_files(network: Network, mesh: Mesh, keys: Keys, births: Sequence[int] =
             began_s=keys.began_s,
             keys=keys.radio,
             cables=network.cables(founders, keys) if site.gateway else None,
-            peers=_hops_to_peers(cabled, relay) if site.gateway else {},
+            peers=_peers(mesh, relay) if site.gateway else {},
             far_ends=tuple(
                 FarEnd(far, network.addresses[mesh.relays[far].id], link)
                 for far, link in mesh.backhaul_at.get(relay, {}).items()
@@ -159,10 +158,23 @@ def _on_the_air(mesh: Mesh) -> Mesh:
     return replace(mesh, backhaul=()) if mesh.backhaul else mesh
 
 
+def _peers(mesh: Mesh, gateway: int) -> dict[int, int]:
+    """Returns them as they were when it last gained one, so that no other `apply` changes its file.
+
+    One that has been taken down stays, and counts for nothing while it is not on the cables.
+    """
+    peers = _hops_to_peers(revised(mesh, mesh.revisions), gateway)
+    for count in reversed(range(len(revisions_until(mesh, gateway)), len(mesh.revisions))):
+        if (earlier := _hops_to_peers(revised(mesh, mesh.revisions[:count]), gateway)).keys() != peers.keys():
+            break
+        peers = earlier
+    return peers
+
+
 def _hops_to_peers(mesh: Mesh, gateway: int) -> dict[int, int]:
     alone = (msgspec.structs.replace(site, gateway=at == gateway) for at, site in enumerate(mesh.relays))
     hops = replace(_on_the_air(mesh), relays=tuple(alone)).hops()
-    return {peer: hops[peer] for peer in mesh.gateways if hops.get(peer) and peer not in mesh.retired}
+    return {peer: hops[peer] for peer in mesh.gateways if hops.get(peer)}
 
 
 def write_folder(folder: Path, network: Network, mesh: Mesh, keys: Keys, units: Mapping[Path, str]) -> None:

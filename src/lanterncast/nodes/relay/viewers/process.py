@@ -24,9 +24,9 @@ from lanterncast.nodes.relay.viewers.poster import Poster
 from lanterncast.nodes.relay.viewers.relay_lines import RelayLines
 from lanterncast.nodes.relay.viewers.server import Shared, ViewerServer
 from lanterncast.nodes.relay.viewers.showing import Muxer
-from lanterncast.nodes.relay.viewers.socket_store import Memory, SocketStore
+from lanterncast.nodes.relay.viewers.socket_store import Memory, SocketStore, claim_port
 from lanterncast.protocol.net.config import Address
-from lanterncast.protocol.net.connections import claim, listen, serve_near
+from lanterncast.protocol.net.connections import listen, serve_near
 from lanterncast.protocol.net.processes import die_if_stuck, first_of, give_way
 from lanterncast.system.garbage import collect_in_short_pauses
 
@@ -55,7 +55,7 @@ async def run_viewers(
     signage: Signage | None = None,
 ) -> None:
     """`video_key` is the public half of the key with which the head-ends sign."""
-    claims = [_claim(post.address) for post in posts]
+    claims = [claim_port(post.address) for post in posts]
     left = socket_store.take_all() if socket_store else {}
     listeners = [left.get(post.address.port) or _listen_unless_taken(post.address) for post in posts]
     give_way()
@@ -143,11 +143,6 @@ async def serve_viewers(
 
     with door, closing(lines), closing(transcoders):
         await first_of(serve_all(), end_show())
-
-
-def _claim(address: Address) -> socket.socket:
-    """Against every cluster. Waiting for another's port would take it at that one's next restart."""
-    return claim(address, "", f"a viewer server on {address.host}")
 
 
 def _listen_unless_taken(address: Address) -> socket.socket | None:

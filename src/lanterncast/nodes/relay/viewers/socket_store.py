@@ -14,6 +14,15 @@ import os
 import socket
 from contextlib import suppress
 
+from lanterncast.model.errors import UserError
+from lanterncast.protocol.net.config import Address
+from lanterncast.protocol.net.connections import claim, listen
+
+
+def claim_port(address: Address) -> socket.socket:
+    """Against every cluster. Waiting for another's port would take it at that one's next restart."""
+    return claim(address, "", f"a viewer server on {address.host}")
+
 
 class SocketStore:
     """Made before the fork."""
@@ -31,6 +40,11 @@ class SocketStore:
 
     def end_show(self) -> None:
         self._has_ended[0] = True
+
+    def open(self, address: Address) -> None:
+        """Opens a port before its server has loaded. If that fails, the server tries again and says why."""
+        with suppress(UserError, OSError), claim_port(address), listen(address) as listener:
+            self.keep(listener)
 
     def keep(self, listener: socket.socket) -> None:
         with suppress(OSError):

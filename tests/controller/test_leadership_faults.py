@@ -2,7 +2,7 @@
 
 import pytest
 
-from lanterncast.nodes.controller.effects import Head, ReadStore, StoreRead, SwapStore
+from lanterncast.nodes.controller.effects import Head, ReadStore, StoreRead, StoreSwapped, SwapStore
 from lanterncast.nodes.controller.leadership import Leadership
 from lanterncast.protocol.messages.cable import HeadEndStatus, Heartbeat, Report
 from tests.controller.control_room import GRID, ControlRoom
@@ -34,6 +34,19 @@ def test_t742_a_follower_does_not_stand_while_it_waits_for_the_same_write_as_the
                 follower.answer(frame, StoreRead(7, Head("run", 1, 0, 0), None), cabled=True)
             )
     assert [400 < frame < 440 for frame in swaps] == [True]
+
+
+@pytest.mark.parametrize(("held_until", "last_beat"), [(0, 45), (40, 84)])
+def test_t1461_a_swap_is_overdue_only_by_its_time_with_the_store(held_until, last_beat):
+    leader = Leadership(0, 3, "run", GRID.radio)
+    leader.answer(0, StoreRead(0, None, None), cabled=True)
+    leader.answer(0, StoreSwapped(1), cabled=True)
+    leader.swap()
+    beats = []
+    for frame in range(200):
+        leader.store_idle_at = min(frame, held_until)
+        beats += [frame] * len(leader.tick(frame, cabled=True))
+    assert beats[-1] == last_beat
 
 
 @pytest.mark.parametrize("third_disk", ["kept", "empty"])

@@ -2,6 +2,7 @@
 
 import asyncio
 import threading
+from operator import sub
 
 import pytest
 
@@ -41,7 +42,22 @@ def test_a_leader_in_a_long_step_is_heard_until_it_counts_as_stopped():
 
         step_ends.set()
         await last
-        assert await thread.ask(lambda: stepped) == list(range(BUSY_FRAMES - 5, BUSY_FRAMES + 1))
+        assert await thread.ask(lambda: stepped) == [*range(9, 91, 9), *range(95, BUSY_FRAMES + 1)]
+
+    with_a_thread(story)
+
+
+def test_t1461_a_leader_that_stays_a_little_behind_is_heard_for_good():
+    async def story(thread, _):
+        backlog, heard_at = [], [0]
+        thread.do = backlog.append
+        thread.note_heartbeat(0, BEAT)
+        for frame in range(1, 3 * BUSY_FRAMES):
+            heard_at += [frame] * (thread.overdue_heartbeat(frame) == BEAT)
+            await thread.tick(frame, lambda frame=frame: thread.note_heartbeat(frame, BEAT))
+            if len(backlog) > 20:
+                backlog.pop(0)()
+        assert max(map(sub, [*heard_at[1:], frame], heard_at)) < suspicion_frames(Radio()) / 3
 
     with_a_thread(story)
 

@@ -96,6 +96,10 @@ class Controller:
         self._leadership.stretch, self._leadership.has_slow_disk = stretch, has_slow_disk
         self._leadership.reaches_majority = 2 * controllers > self._count
 
+    def note_idle_store(self, frame: int) -> None:
+        """No request was with the store in this frame, whatever had been asked for by then."""
+        self._leadership.store_idle_at = frame
+
     def hear_request(self, request: Request) -> None:
         """Every controller is told, so whichever leads will answer it."""
         self._inbox.hear_request(request)

@@ -50,6 +50,8 @@ class Leadership:
         """Nor does it then, since the leader may only be waiting for the same write."""
         self.stretch = 1.0
         """By how much longer a swap may take, between controllers that are far apart."""
+        self.store_idle_at = 0
+        """When the store last had nothing to answer. A request that a long step has held up is not its fault."""
         self._index, self._count, self._run_id = index, count, run_id
         self._heartbeat_frames, self._suspicion_frames = heartbeat_frames(radio), suspicion_frames(radio)
         self._reconnect_frames = radio.frames(RECONNECT_S)
@@ -128,7 +130,7 @@ class Leadership:
             self.leading = False
         if self._under_way is None:
             self._idle_at = frame
-        overdue_frame = self._idle_at + self._reconnect_frames * self.stretch
+        overdue_frame = max(self._idle_at, self.store_idle_at) + self._reconnect_frames * self.stretch
         if self.leading and self._next_heartbeat <= frame <= overdue_frame:
             self._next_heartbeat = frame + self._heartbeat_frames
             return [self._newest]

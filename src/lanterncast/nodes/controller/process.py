@@ -125,6 +125,7 @@ class _Shell:
         self._cables.survey, self._cables.hear_release = self._survey, self._hear_release
         self._controller.releases.cabled = [*places_of(cluster)]
         self._unread_format = 0
+        self._awaits_store, self._store_idle_at = False, 0
         self._thread, self._has_led = StepThread(mesh.radio), False
 
     async def run(self) -> None:
@@ -145,10 +146,12 @@ class _Shell:
     async def _tick(self, tick: Tick) -> None:
         def step() -> None:
             self._controller.note_reach(kin, stretch, has_slow_disk=has_slow_disk)
+            self._controller.note_idle_store(store_idle_at)
             self._think(tick.frame, None)
 
         self._frame = self._store.readers.frame = tick.frame
         self._isolate(self._index in tick.isolated)
+        store_idle_at = self._store_idle_at = self._store_idle_at if self._awaits_store else tick.frame
         kin, stretch, has_slow_disk = self._cables.kin, self._store.stretch, self._store.has_slow_disk
         if orders := self._orders.read():
             self._thread.do(partial(self._controller.hear_stored, orders))
@@ -227,6 +230,7 @@ class _Shell:
             case PlanJob():
                 self._workers["first" if effect.is_trial else effect.kind].submit(effect)
             case ReadStore() | SwapStore():
+                self._awaits_store = True
                 self._tasks.create_task(self._ask_store(effect))
 
     async def _ask_store(self, request: ReadStore | SwapStore) -> None:
@@ -234,6 +238,7 @@ class _Shell:
             answer
         ):
             await asyncio.sleep(TURNOVER_LOOK_S)
+        self._awaits_store = False
         self._step(answer)
 
     def _cannot_read(self, answer: Answer) -> bool:

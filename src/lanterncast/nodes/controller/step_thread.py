@@ -67,12 +67,14 @@ class StepThread:
     async def tick(self, frame: int, call: Callable[[], object]) -> None:
         """Waits while the thread is overrun, so that one which hangs is seen not to answer its ticks.
 
-        The thread catches up by leaving out the ticks that are long past.
+        The thread catches up by leaving out most of the ticks that are long past. If it left out all, a leader
+        that stayed a little behind would never make another heartbeat.
         """
 
         def take() -> None:
             self._ticks_done += 1
-            if self._ticks_given - self._ticks_done < 2 * self._heartbeat_frames:
+            is_recent = self._ticks_given - self._ticks_done < 2 * self._heartbeat_frames
+            if is_recent or frame >= self._done_frame + 3 * self._heartbeat_frames:
                 call()
                 self._done_frame = frame
 

@@ -8,7 +8,7 @@ import pytest
 from lanterncast.emulator.air import air_messages as air
 from lanterncast.emulator.air.losses import bundled
 from lanterncast.emulator.air.replica import Replica
-from lanterncast.emulator.cluster.live_run import LAG_S
+from lanterncast.emulator.cluster import live_run
 from lanterncast.emulator.faults.forecast import split_foreseeable
 from lanterncast.model.scenario import Event
 from lanterncast.model.world import Action
@@ -50,7 +50,7 @@ def test_the_air_may_run_far_ahead_through_weather_in_every_frame(ladder, monkey
     for message in run.told:
         allowed = max(allowed, message.frame) if isinstance(message, air.Allow) else allowed
         assert not isinstance(message, air.Weather) or message.frame > allowed
-    assert allowed == run.live.frame + run.mesh.radio.frames(LAG_S)
+    assert allowed == run.live.frame + run.mesh.radio.frames(live_run.LAG_S)
     assert [m.frame for m in run.told if isinstance(m, air.Weather)] == list(range(first, allowed + 1))
     assert [call.args[0] for call in run.live.record.event.mock_calls] == list(range(first, first + 100))
 
@@ -64,6 +64,23 @@ def test_an_operators_loss_that_reaches_the_air_after_the_weather_stands(ladder,
 
     assert [call.args[1].rate for call in run.live.record.event.mock_calls] == [0.1, 0.3]
     assert run.live.world.loss[run.link] == 0.3
+
+
+@pytest.mark.parametrize(("due_in", "waits"), [(None, 0), (60, 0), (12, 3), (49, 10)])
+def test_a_slow_page_lets_an_event_pass_that_is_nearly_due(ladder, monkeypatch, due_in, waits):
+    async def sleep(seconds):
+        slept.append(seconds)
+        run.run_for(run.mesh.radio.frames(seconds))
+        if run.live.frame >= due_in:
+            run.live.expect_event(None)
+
+    run, slept = Told(ladder, monkeypatch, []), []
+    monkeypatch.setattr(live_run, "PAGE_S_PER_LINK", 0.501 / len(run.mesh.links))
+    monkeypatch.setattr(asyncio, "sleep", sleep)
+    run.live.first_frame = 0
+    run.live.expect_event(due_in)
+    asyncio.run(run.live.until_calm())
+    assert len(slept) == waits
 
 
 @pytest.mark.parametrize("other", [Event(1, "apply"), Event(1, "loss", links=("busiest",), rate=0.5)])

@@ -105,7 +105,9 @@ class Conductor:
                 await self._conduct()
 
         page = AsyncExitStack()
-        server = operator_server(live, self._note_outage, settings=self._cluster.settings)
+        server = operator_server(
+            live, self._note_outage, settings=self._cluster.settings, give_way=live.until_calm
+        )
         serve_page = await page.enter_async_context(server)
         roles = serve(listen(cluster.conductor), cluster.secret, admit, live.attendance.note_refusal)
         await first_of(conduct(), roles, live.launchers.watch(), live.fronts.keep_told())

@@ -76,6 +76,8 @@ LAG_S = 0.5
 """How far the air may run ahead of the conductor."""
 LATE_S = 0.05
 """How far it may run past an event that is due, or one whose processes have yet to be signalled."""
+PAGE_S_PER_LINK = 25e-6
+"""The most that the page takes for a sample and an answer, on a busy machine."""
 RECORDER_S = 1.5
 """For which the air stands still for a recorder that does nothing. A busy one gets `STALL_S`."""
 
@@ -286,6 +288,16 @@ class LiveRun:
         if frame != self._due_frame:
             self._due_frame = frame
             self._allow_frames()
+
+    async def until_calm(self) -> None:
+        """Holds a large city's page back while an event is nearly due, for no longer than its sums take."""
+        busy_s = min(len(self._mesh.links) * PAGE_S_PER_LINK, 1)
+        busy_frames = self._mesh.radio.frames(busy_s)
+        for _ in range(int(busy_s / LATE_S) if self.first_frame is not None else 0):
+            is_due = self._due_frame is not None and self._due_frame < self.frame + busy_frames
+            if self.ending or not (is_due or self.faults.under_way):
+                return
+            await asyncio.sleep(LATE_S)
 
     def _allow_frames(self) -> None:
         allowed = self.frame + (self._late_frames if self.faults.under_way else self._lag_frames)

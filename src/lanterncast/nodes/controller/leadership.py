@@ -51,7 +51,7 @@ class Leadership:
         self.stretch = 1.0
         """By how much longer a swap may take, between controllers that are far apart."""
         self.store_idle_at = 0
-        """When the store last had nothing to answer. A request that a long step has held up is not its fault."""
+        """When the store last had nothing to answer. A long step may have held a request up until then."""
         self._index, self._count, self._run_id = index, count, run_id
         self._heartbeat_frames, self._suspicion_frames = heartbeat_frames(radio), suspicion_frames(radio)
         self._reconnect_frames = radio.frames(RECONNECT_S)

@@ -67,8 +67,8 @@ class StepThread:
     async def tick(self, frame: int, call: Callable[[], object]) -> None:
         """Waits while the thread is overrun, so that one which hangs is seen not to answer its ticks.
 
-        The thread catches up by leaving out most of the ticks that are long past. If it left out all, a leader
-        that stayed a little behind would never make another heartbeat.
+        The thread catches up by leaving out most of the ticks that are long past. If it left out all, a
+        leader that stayed a little behind would never make another heartbeat.
         """
 
         def take() -> None:

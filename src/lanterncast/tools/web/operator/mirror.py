@@ -5,7 +5,7 @@ out an action. Nothing is queued: a page that is slow just looks less often.
 """
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 
 from lanterncast.model.scenario import Cause, Event
 from lanterncast.model.world import Action
@@ -13,6 +13,9 @@ from lanterncast.protocol.messages.cable import Typed
 from lanterncast.record.shows import SourceState
 from lanterncast.tools.web.operator.run import Ailment, RunView
 from lanterncast.tools.web.operator.threads import ask
+
+GiveWay = Callable[[], Awaitable[None]]
+"""Awaited on the run's loop before each copy, since the sums that follow share its interpreter."""
 
 
 class _Look:
@@ -48,12 +51,15 @@ class _Look:
 class Mirror(_Look):
     """Made on the run's event loop, and then used on another."""
 
-    def __init__(self, run: RunView) -> None:
+    def __init__(self, run: RunView, give_way: GiveWay | None = None) -> None:
         super().__init__(run)
+        self._give_way = give_way
         self._run, self._loop = run, asyncio.get_running_loop()
 
     async def refresh(self) -> None:
         async def copy() -> _Look:
+            if self._give_way:
+                await self._give_way()
             return _Look(self._run)
 
         look = await ask(self._loop, copy())

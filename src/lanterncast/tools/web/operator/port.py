@@ -33,7 +33,7 @@ from lanterncast.tools.web.operator import captions, lossy_links, metrics, order
 from lanterncast.tools.web.operator.down import sentence
 from lanterncast.tools.web.operator.guard import MAX_ACTION_BYTES
 from lanterncast.tools.web.operator.log import Log
-from lanterncast.tools.web.operator.mirror import Mirror
+from lanterncast.tools.web.operator.mirror import GiveWay, Mirror
 from lanterncast.tools.web.operator.monitor import Monitor
 from lanterncast.tools.web.operator.ordering import Ordering
 from lanterncast.tools.web.operator.reasons import free_slots, interferers, verdict
@@ -64,13 +64,14 @@ async def operator_server(
     takes_orders: bool = True,
     ordering: Ordering | None = None,
     on_sample: Callable[[Monitor, Log], None] = lambda monitor, log: None,
+    give_way: GiveWay | None = None,
 ) -> AsyncIterator[Callable[[socket.socket], Awaitable[object]]]:
     """Serves `run` until the block ends. Yields what takes a connection, which must come from `Snapshots`.
 
     The air waits for the caller's event loop, so the page has a thread and a loop of its own.
     In the end it tells the longest outage that it is sure of. Only a page of real roofs has an `ordering`.
     """
-    app, is_open = operator_app(Mirror(run), settings, takes_orders=takes_orders), True
+    app, is_open = operator_app(Mirror(run, give_way), settings, takes_orders=takes_orders), True
     app[_FRONT].ordering, app[_FRONT].on_sample = ordering, on_sample
     runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.5)
 

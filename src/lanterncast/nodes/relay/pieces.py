@@ -22,22 +22,26 @@ class Pieces:
         self._low, self._high, self._size = low, high, 0
         self._chunks: dict[Name, dict[int, bytes]] = {}
         """Oldest first, and each by part."""
+        self._ranks: dict[Name, int] = {}
+        """The lowest is forgotten first: the oldest epoch's, and of those, one outside the keys."""
 
     def keep(self, piece: bytes) -> bool:
         """Says whether it is a new piece of the newest epoch's flood."""
         epoch, base, low, high, part, parts, _ = HEAD.unpack_from(piece, FLOOD_HEAD.size)
         if epoch > self.epoch:
             self.epoch = epoch
-            for name in [name for name in self._chunks if not _touches(name, self._low, self._high)]:
-                self._forget(name)
-        have = self._chunks.setdefault((epoch, base, low, high, parts), {})
+            for outside in [name for name, rank in self._ranks.items() if not rank % 2]:
+                self._forget(outside)
+        if (name := (epoch, base, low, high, parts)) not in self._chunks:
+            self._chunks[name], self._ranks[name] = {}, 2 * epoch + _touches(name, self._low, self._high)
+        have = self._chunks[name]
         flooded, before = not piece.startswith(UNFLOODED), have.get(part, b"")
         if piece == before or (before and not flooded):
             return False
         have[part] = piece
         self._size += len(piece) - len(before)
         while self._size > KEPT_BYTES:
-            self._forget(min(self._chunks, key=lambda name: (name[0], _touches(name, self._low, self._high))))
+            self._forget(min(self._ranks, key=self._ranks.__getitem__))
         return flooded and bool(epoch == self.epoch)
 
     def newest(self, low: int, high: int) -> list[Name]:
@@ -69,6 +73,7 @@ class Pieces:
         ]
 
     def _forget(self, name: Name) -> None:
+        del self._ranks[name]
         self._size -= sum(map(len, self._chunks.pop(name).values()))
 
 

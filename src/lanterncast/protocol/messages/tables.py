@@ -289,6 +289,8 @@ class Table:
         self._stretches, self.whole_epoch = merged, min(merged)[0]
 
     def _within(self, low: int, high: int) -> list[Stretch]:
+        if high <= self.low or low >= self.high:  # In a large city, most chunks are for other wards.
+            return []
         cut = [(held, max(low, first), min(high, end)) for held, first, end in self._stretches]
         return [stretch for stretch in cut if stretch[1] < stretch[2]]
 

@@ -46,7 +46,9 @@ def test_d223_it_tells_the_next_shard_that_it_has_a_clock_and_ends_if_that_is_lo
     with ours, theirs, on_this_machine(mesh, 1, Settings(), LOOPBACK, 0) as cluster:
         places = cluster.groups[0], Address(LOOPBACK, cluster.relays[mesh.relays[relay].id].viewer_port)
         pid = fork(
-            "relay", lambda: process.run_relay(cluster, config, 7, *places, theirs, Thoughtless), theirs
+            "relay",
+            lambda: process.RelayProcess(cluster, config, 7, *places, Thoughtless).run(theirs),
+            theirs,
         )
         assert os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]) == -signal.SIGKILL
     name = f"relay {relay} 7"

@@ -100,6 +100,10 @@ class Keeper:
         """One life of one node, in its own process."""
         raise NotImplementedError
 
+    def prepared(self, node: int, life: int, welcome: messages.Welcome) -> Callable[[socket.socket], None]:
+        """Returns its `main`, of which a part may have been done here already."""
+        return partial(self.main, node, life, welcome)
+
     def title(self, node: int) -> str:
         """What `ps` calls the node."""
         raise NotImplementedError
@@ -389,7 +393,7 @@ class Keeper:
 
     def _main_of(self, node: int, life: int) -> Callable[[socket.socket], None] | None:
         if self._welcome and not self._stopping.is_set():
-            return partial(self.main, node, life, self._welcome)
+            return self.prepared(node, life, self._welcome)
         return None
 
     def _kill(self, nodes: Collection[int]) -> None:

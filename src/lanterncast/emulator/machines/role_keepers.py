@@ -7,7 +7,7 @@ into every relay.
 import math
 import socket
 import time
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -65,11 +65,11 @@ async def run_relays(
 
 class _RelayKeeper(Keeper):
     def __init__(self, cluster: Cluster, mesh: Mesh, role: Role, viewers_at: Mapping[int, Address]) -> None:
-        from lanterncast.nodes.relay.process import run_relay
+        from lanterncast.nodes.relay.process import RelayProcess
 
         relays = role.nodes(cluster, mesh)
         super().__init__(cluster, mesh, str(role), relays)
-        self._run_relay = run_relay
+        self._process = RelayProcess
         self._group, self._place = role.number, cluster.groups[role.number]
         self._hops = mesh.hops()
         self._wanted_at: dict[int, float] = {}
@@ -119,14 +119,21 @@ class _RelayKeeper(Keeper):
         self._wanted_at |= (wanted := dict.fromkeys(nodes, time.monotonic()))
         # What is loaded or worked out before the forks is shared.
         shell_class(len(self.mesh.relays))
-        if self._welcome:
-            RelayConfig.of(self.mesh, SiteConfig.unpack(self._welcome.sites[self._nodes[0]]))
         for address in (self._place.shard, *(self._viewers_at[r] for r in wanted if r in self._viewers_at)):
             prepare_near(address, self.cluster.secret)
         release_free_memory()
         return sorted(wanted, key=lambda relay: self._hops.get(relay, math.inf))
 
     def main(self, node: int, life: int, welcome: Welcome, line: socket.socket) -> None:
+        self._made(node, life, welcome)(line)
+
+    def prepared(self, node: int, life: int, welcome: Welcome) -> Callable[[socket.socket], None]:
+        """One that cannot be made tries again in its own process, so that nothing else crashes with it."""
+        with suppress(Exception):
+            return self._made(node, life, welcome)
+        return super().prepared(node, life, welcome)
+
+    def _made(self, node: int, life: int, welcome: Welcome) -> Callable[[socket.socket], None]:
         def site_of(relay: int) -> SiteConfig:
             is_founder = relay < len(welcome.sites)
             return SiteConfig.unpack(welcome.sites[relay] if is_founder else sites.get(relay, sites[node]))
@@ -136,7 +143,7 @@ class _RelayKeeper(Keeper):
         discipline, waited_s = self.cluster.settings.discipline, time.monotonic() - self._wanted_at[node]
         config = RelayConfig.of(mesh, site, delay_s=welcome.delay_s, discipline=discipline, waited_s=waited_s)
         kind = shell_class(len(self.mesh.relays))
-        self._run_relay(self.cluster, config, life, self._place, self._viewers_at[node], line, kind)
+        return self._process(self.cluster, config, life, self._place, self._viewers_at[node], kind).run
 
 
 class _HeadEndKeeper(Keeper):

@@ -44,8 +44,9 @@ class Shell:
         run_id: str,
         dial_viewers: Callable[[], socket.socket | None],
         poller: Poller,
+        relay: Relay | None = None,
     ) -> None:
-        self.relay, self._index = Relay(config), config.index
+        self.relay, self._index = relay or Relay(config), config.index
         self._access_points = AccessPoints(self.relay)
         self.viewers = ViewerLine(
             self._access_points, run_id, len(config.asks), dial_viewers, poller, self._count_real
@@ -54,6 +55,11 @@ class Shell:
         self._pieces: list[bytes] = []
         self._serving: bool | None = None
         self._wakes = config.index * 37  # Relays then trim at different times.
+
+    @staticmethod
+    def new_relay(config: RelayConfig) -> Relay:
+        """Returns one for this kind of shell, plain or compiled."""
+        return Relay(config)
 
     def answer(self, radio: socket.socket) -> None:
         """Call when the radio's line, which blocks, is readable. Raises `OSError` once the radio has gone."""

@@ -15,6 +15,7 @@ hears it. One that it leaves out is carried on only if it is held for an epoch f
 means in any epoch after b, even one that never ran: an earlier head-end may have flooded its rows.
 """
 
+from bisect import bisect_left
 from collections import deque
 from collections.abc import Iterator, Sequence
 from itertools import accumulate
@@ -192,6 +193,8 @@ class Table:
         if len(chunk) <= HEAD.size:
             return False
         epoch, base, low, high, part, parts, hops = HEAD.unpack_from(chunk)
+        if not offered and self._is_elsewhere(low, high):
+            return False
         behind = [stretch for stretch in self._within(low, high) if stretch[0] < epoch]
         if epoch <= self.whole_epoch or part >= parts or not (behind or offered):
             return False
@@ -233,8 +236,14 @@ class Table:
         """Whether it starts from an epoch that some of its rows in this page have not reached."""
         if len(chunk) <= HEAD.size:
             return False
-        epoch, base, low, high, *_ = HEAD.unpack_from(chunk)
+        epoch, base, low, high, _, _, _ = HEAD.unpack_from(chunk)
+        if not base or self._is_elsewhere(low, high):
+            return False
         return any(held < base < epoch for held, _, _ in self._within(low, high))
+
+    def _is_elsewhere(self, low: int, high: int) -> bool:
+        """Most chunks that a large city's relay hears are for other wards."""
+        return high <= self.low or low >= self.high
 
     def _take_near(self, listed: dict[int, Raw], epoch: int, base: int, low: int, high: int) -> None:
         for relay, (known, before) in self._near.items():
@@ -281,7 +290,9 @@ class Table:
 
     def _take_stretch(self, listed: dict[int, Raw], epoch: int, base: int, low: int, high: int) -> None:
         if not base:
-            self._rows = {key: row for key, row in self._rows.items() if not low <= key < high}
+            keys = sorted(self._rows)
+            for stale in keys[bisect_left(keys, low) : bisect_left(keys, high)]:
+                del self._rows[stale]
         self._rows |= {key: row for key, row in listed.items() if low <= key < high}
         merged: list[Stretch] = []
         for held, first, end in (*self._within(0, low), (epoch, low, high), *self._within(high, self.high)):
@@ -289,8 +300,6 @@ class Table:
         self._stretches, self.whole_epoch = merged, min(merged)[0]
 
     def _within(self, low: int, high: int) -> list[Stretch]:
-        if high <= self.low or low >= self.high:  # In a large city, most chunks are for other wards.
-            return []
         cut = [(held, max(low, first), min(high, end)) for held, first, end in self._stretches]
         return [stretch for stretch in cut if stretch[1] < stretch[2]]
 

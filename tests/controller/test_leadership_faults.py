@@ -49,6 +49,19 @@ def test_t1461_a_swap_is_overdue_only_by_its_time_with_the_store(held_until, las
     assert beats[-1] == last_beat
 
 
+@pytest.mark.parametrize(("relays", "silent_frames"), [(900, 15), (4000, 30)])
+def test_t1461_a_large_citys_follower_bears_a_longer_silence(relays, silent_frames):
+    follower = Leadership(1, 3, "run", GRID.radio, relays)
+    for frame in range(500):
+        if frame <= 100:
+            follower.hear(frame, Heartbeat(controller=0, term=1, epoch=0))
+        if follower.tick(frame, cabled=True) and follower.answer(
+            frame, StoreRead(7, Head("run", 1, 0, 0), None), cabled=True
+        ):
+            break
+    assert frame == 100 + silent_frames
+
+
 @pytest.mark.parametrize("third_disk", ["kept", "empty"])
 def test_after_most_disks_are_lost_repairs_go_on_above_every_epoch_that_there_has_been(third_disk, caplog):
     """T6."""

@@ -61,7 +61,7 @@ class Controller:
         mesh = installation.mesh
         self.index, self._count, self._planned_with = index, count, planned_with
         self.beliefs = Beliefs(mesh)
-        self._leadership = Leadership(index, count, run_id, mesh.radio)
+        self._leadership = Leadership(index, count, run_id, mesh.radio, len(mesh.relays))
         self._installation, self._run_id = installation, run_id
         self._policy = Policy(installation, run_id, self.beliefs)
         self._inbox = Inbox()

@@ -25,6 +25,9 @@ from lanterncast.protocol.messages.cable import Commit, Heartbeat
 HEARTBEAT_S = 0.03
 """Each follower in line also waits this much longer than the one before, so that they seldom race."""
 MISSED_HEARTBEATS = 5
+RELAYS_PER_HEARTBEAT = 600
+"""Followers bear one more missed for each so many past the first. A large city's plan holds up its leader's
+whole process as it is packed, and a takeover there costs far more than this wait."""
 RECONNECT_S = 0.45
 """How long a cable or the store may take to find its way back. A controller that has been away waits so much
 longer to stand. A leader whose swap takes longer falls silent, in case only it cannot reach the store."""
@@ -40,7 +43,7 @@ def heartbeat_frames(radio: Radio) -> int:
 
 
 class Leadership:
-    def __init__(self, index: int, count: int, run_id: str, radio: Radio) -> None:
+    def __init__(self, index: int, count: int, run_id: str, radio: Radio, relays: int = 0) -> None:
         self.leading = False
         self.commit: Commit | None = None
         """The newest, while leading. A follower's may be stale."""
@@ -55,6 +58,7 @@ class Leadership:
         self._index, self._count, self._run_id = index, count, run_id
         self._heartbeat_frames, self._suspicion_frames = heartbeat_frames(radio), suspicion_frames(radio)
         self._reconnect_frames = radio.frames(RECONNECT_S)
+        self._spare_heartbeats = max(relays // RELAYS_PER_HEARTBEAT - 1, 0)
         self._revision = 0
         self._head: Head | None = None
         self._newest = Heartbeat(controller=0, term=0, epoch=0)
@@ -120,10 +124,11 @@ class Leadership:
         self._last_frame = frame
         if was_away:
             self._led_until = frame + self._reconnect_frames
+        spare_frames = self._spare_heartbeats * self._heartbeat_frames
         can_judge = self.reaches_majority and not self.has_slow_disk
         if was_away or not cabled:
             self._wait(frame + self._reconnect_frames)
-        elif not can_judge and self._patient_until < frame + 2 * self._suspicion_frames:
+        elif not can_judge and self._patient_until < frame + 2 * self._suspicion_frames + spare_frames:
             # A swap asked for now would lie in wait, and depose the leader as soon as the cut is mended.
             self._wait(frame + self._suspicion_frames)
         if self.leading and not cabled:
@@ -149,7 +154,8 @@ class Leadership:
 
     def _wait(self, frame: int) -> None:
         place_in_line = (self._index - self._newest.controller - 1) % self._count
-        self._patient_until = frame + self._suspicion_frames + place_in_line * self._heartbeat_frames
+        more_heartbeats = self._spare_heartbeats + place_in_line
+        self._patient_until = frame + self._suspicion_frames + more_heartbeats * self._heartbeat_frames
 
     def _vacant(self, frame: int) -> bool:
         head = self._head

@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 from lanterncast.nodes.relay.hls import transcoder
+from lanterncast.nodes.relay.hls.ceiling import Ceiling
 from lanterncast.nodes.relay.hls.playlists import qualities
 from lanterncast.nodes.relay.hls.reel import LATE_S, Reel, SharedShift, Shot
 from lanterncast.nodes.relay.hls.transcoding import transcode
@@ -123,6 +124,19 @@ def test_t261_a_picture_that_cannot_be_decoded_is_passed_over(seconds):
         shot._replace(layers=[shot.layers[0][:20]]) if shot.tick == 7 else shot for shot in seconds[0].shots
     ]
     assert len(decoded(transcode(seconds[0]._replace(shots=spoilt), QUALITIES["live"]), "video")) == 30
+
+
+@pytest.mark.parametrize(("mbps", "mostly"), [(0.6, "low"), (1.5, "medium"), (20, "live")])
+def test_a_player_that_never_adapts_is_given_what_its_line_carries(mbps, mostly):
+    """It begins three segments behind, and takes each as soon as it is there."""
+    ceiling, now_s, given, late_s = Ceiling(), 3.0, [], []
+    for number in range(600):
+        now_s = max(now_s, number + 1 + number % 3 / 2)
+        given.append(ceiling.quality_for("live", int(now_s) - 1 - number, now_s))
+        now_s += {"low": 0.4, "medium": 0.95, "live": 3.6}[given[-1]] / mbps
+        late_s.append(now_s - number)
+    assert given.count(mostly) > 550 and max(late_s) < 20
+    assert max(late_s[60:]) <= max(late_s[:60]) + 1, "it stalls again"
 
 
 def test_a_segment_is_made_once_for_all_relays_that_received_the_same(seconds, monkeypatch):

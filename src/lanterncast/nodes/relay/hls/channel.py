@@ -15,6 +15,7 @@ from aiohttp import hdrs, web
 
 from lanterncast.model.mesh import Layer
 from lanterncast.nodes.relay.hls import playlists
+from lanterncast.nodes.relay.hls.ceiling import Ceiling
 from lanterncast.nodes.relay.hls.playlists import File, Quality
 from lanterncast.nodes.relay.hls.reel import Reel, Second, Shot
 from lanterncast.nodes.relay.hls.transcoder import Transcoders
@@ -55,6 +56,7 @@ class HlsChannel:
         self._transcoders, self._qualities = transcoders, playlists.qualities(layers)
         self._players: OrderedDict[Player, tuple[float, int]] = OrderedDict()
         """When each last asked, the longest ago first, and for how many layers."""
+        self._ceilings: dict[Player, Ceiling] = {}
         self._taken_s: dict[Quality, float] = {}
         self._window = Window(memory, GONE_S)
         self._reel: Reel | None = None
@@ -110,9 +112,12 @@ class HlsChannel:
         ):  # A playlist's addresses are relative to its own.
             whole = f"{request.rel_url.raw_path.rstrip('/')}/{playlists.INDEX}"
             return web.Response(status=307, headers={hdrs.LOCATION: whole})
-        file, is_head = playlists.parse_file(name), request.method == hdrs.METH_HEAD
+        token, _, last = name.rpartition("/")
+        file, is_head = playlists.parse_file(last), request.method == hdrs.METH_HEAD
         if name == playlists.INDEX:
             return pages.ended() if self._has_ended else await self._index(access_point[0], is_head=is_head)
+        if token and file and file.number is None:
+            return _no_such_file()
         if not (file and (file.rendition in self._qualities or playlists.is_subtitles(file.rendition))):
             return _no_such_file()
         if file.number is None:
@@ -125,7 +130,11 @@ class HlsChannel:
             return self._subtitles(second, file, access_point[1])
         if is_head:
             return pages.response(200, b"", "video/mp2t")
-        return await self._segment(connection, second, self._qualities[file.rendition])
+        quality, behind = file.rendition, self._next_number - 1 - second.number
+        if (player := (access_point[0], token)) in self._players and token:
+            ceiling = self._ceilings.setdefault(player, Ceiling())
+            quality = ceiling.quality_for(quality, behind, self._loop.time())
+        return await self._segment(connection, second, self._qualities[quality])
 
     async def _index(self, access_point: int, *, is_head: bool) -> web.Response:
         token = secrets.token_hex(TOKEN_BYTES)
@@ -146,7 +155,7 @@ class HlsChannel:
                 await asyncio.wait_for(self._has_enough.wait(), STARTING_S)
         if not (numbers := [segment.number for segment in self._window.listed]):
             return pages.ended() if self._has_ended else _too_busy()
-        text = playlists.live(rendition, numbers, has_ended=self._has_ended)
+        text = playlists.live(rendition, numbers, player[1] if player else "", has_ended=self._has_ended)
         return pages.response(200, text.encode(), playlists.PLAYLIST_TYPE)
 
     def _subtitles(self, second: Second, file: File, access_point: str) -> web.Response:
@@ -200,6 +209,7 @@ class HlsChannel:
                 self._audience.count(player[0], before, -1)
 
     def _drop(self, player: Player) -> None:
+        self._ceilings.pop(player, None)
         self._audience.count(player[0], self._players.pop(player)[1], -1)
 
     def _tend(self) -> None:

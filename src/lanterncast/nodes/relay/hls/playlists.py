@@ -23,6 +23,7 @@ BUFFER_S = 0.5
 PACKAGING, PADDING_BITS = 1.05, 100_000
 """What MPEG-TS adds to a segment: a share, and packets that are not full."""
 
+_TOKEN = re.compile(r"[0-9a-f]{16}")
 _FILE = re.compile(r"(?:([0-9]{1,12})(?:-([a-z0-9-]+))?\.(ts|vtt))|([a-z0-9-]+)\.m3u8")
 
 
@@ -96,9 +97,11 @@ def index(offered: Iterable[Quality], languages: Iterable[str], viewer: str) -> 
     return "\n".join(lines) + "\n"
 
 
-def live(rendition: str, numbers: Sequence[int], *, has_ended: bool = False) -> str:
+def live(rendition: str, numbers: Sequence[int], viewer: str = "", *, has_ended: bool = False) -> str:
+    """A player's segments lie in a folder of its own, by which its pace is followed."""
+    folder = f"{viewer}/" if _TOKEN.fullmatch(viewer) else ""
     text = f"#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:1\n#EXT-X-MEDIA-SEQUENCE:{numbers[0]}\n"
-    text += "".join(f"#EXTINF:1.000,\n{segment_name(rendition, number)}\n" for number in numbers)
+    text += "".join(f"#EXTINF:1.000,\n{folder}{segment_name(rendition, number)}\n" for number in numbers)
     return text + "#EXT-X-ENDLIST\n" * has_ended
 
 

@@ -4,7 +4,7 @@
 // is trusted with most. Failures are forgiven after a time that doubles.
 
 import { CodecsPlayer } from "./viewer-codecs.js";
-import { MediaPlayer } from "./viewer-media.js";
+import { IS_WEBKIT, MediaPlayer } from "./viewer-media.js";
 import { SoundPlayer } from "./viewer-sound.js";
 
 const MARGIN_MS = 400;
@@ -110,6 +110,7 @@ export class Playback {
   // Call on a tap, which lets a browser start what it would not start by itself.
   wake() {
     this.way.player.wake();
+    if (IS_WEBKIT && this.sound) this.soundWay.player.standBy();
   }
 
   recentLayers() {

@@ -264,6 +264,7 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--out", type=Path, help="a new folder, to keep the logs")
     args = parser.parse_args()
+    subprocess.run([*PROGRAM, "prepare"], check=True)
     with scratch_folder() as scratch:
         (out := (args.out or scratch).resolve()).mkdir(exist_ok=True)
         planned = planned_city(args.relays, args.seed, args.layers)

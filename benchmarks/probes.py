@@ -24,7 +24,7 @@ PROBES = {
     "emulator.air.air": [("Air.compact", "batch", lambda air, orders: f"{air._order_frame} {len(orders)}")],
     "emulator.cluster.live_run": [("LiveRun._begin_frame", "conduct", lambda _, began: began.frame)],
     "emulator.cluster.conductor": [("Conductor._count", "count", lambda _, first_frame: first_frame)],
-    "nodes.head_end.process": [("_Shell._play", "tick", lambda _, tick: tick.frame)],
+    "nodes.head_end.process": [("_Shell._play", "tick", lambda _, frame: frame)],
     "nodes.controller.process": [
         ("_Shell._isolate", "follow", lambda shell, _: getattr(shell, "_frame", None)),
         ("_Shell._perform", "beat", lambda _, frame, effect: f"{frame} {type(effect).__name__}"),

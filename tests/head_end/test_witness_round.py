@@ -10,6 +10,7 @@ from lanterncast.nodes.head_end.witness import testify as answer
 from lanterncast.protocol.messages import store
 from lanterncast.protocol.messages.cable import HEAD_END, Rise
 from lanterncast.protocol.messages.store import Level
+from lanterncast.protocol.net.clocks import HubTime
 from lanterncast.protocol.net.config import LOOPBACK, Address, Cluster
 from lanterncast.protocol.net.watermark import Watermark
 from tests.net.test_routes import CONTROLLERS, HEAD, LEADER, NOTICED_BEATS, Wiring
@@ -26,7 +27,8 @@ def test_t37_a_controller_with_no_line_to_the_witness_is_answered_once_it_has_ri
     wiring.beat(NOTICED_BEATS)
     monkeypatch.setattr(process, "PacedStudio", lambda *_: None)
     monkeypatch.setattr(process, "Cables", lambda *_: wiring.nodes[HEAD])
-    head_end = process._Shell(Cluster(here, here, here, here, (), ()), sketch("ga"), 0, watermark, None)
+    hub = HubTime(cluster := Cluster(here, here, here, here, (), ()), HEAD_END, 0)
+    head_end = process._Shell(cluster, sketch("ga"), 0, watermark, None, hub, hub.filter)
 
     async def story():
         witnesses, asked = Witnesses(None, 1), asyncio.Queue()

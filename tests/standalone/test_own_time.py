@@ -68,10 +68,10 @@ def test_ticks_come_in_turn_and_skip_a_long_pause(machine):
     first = machine.frame
 
     async def frames():
-        ticks, seen = time.ticks(), []
+        ticks, seen = time.frames(), []
         for passed in (0, 3, 0, 0, 1000):
             machine.frame += passed
-            seen.append((await anext(ticks)).frame - first)
+            seen.append(await anext(ticks) - first)
         return seen
 
     assert asyncio.run(frames()) == [0, 1, 2, 3, 1003]

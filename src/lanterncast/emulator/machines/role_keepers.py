@@ -25,7 +25,9 @@ from lanterncast.model.standing_orders import StandingOrders
 from lanterncast.nodes.hosting.roles import Role, with_encoding
 from lanterncast.nodes.relay.compiled import shell_class
 from lanterncast.nodes.relay.config import RelayConfig
+from lanterncast.protocol.messages.cable import CONTROLLER, HEAD_END
 from lanterncast.protocol.messages.site import SiteConfig
+from lanterncast.protocol.net.clocks import HubTime
 from lanterncast.protocol.net.config import Address, Cluster
 from lanterncast.protocol.net.connections import claim, listens_at, prepare_near
 from lanterncast.protocol.net.ledger import Works
@@ -173,9 +175,10 @@ class _HeadEndKeeper(Keeper):
             )
 
     def main(self, node: int, life: int, welcome: Welcome, line: socket.socket) -> None:
+        hub = HubTime(self.cluster, HEAD_END, node, self._last_tick)
         run_loop(
             self._run_head_end(
-                self.cluster, self.mesh, node, self._watermark, self._clip, last_tick=self._last_tick
+                self.cluster, self.mesh, node, self._watermark, self._clip, hub, hub.filter, hub.pictures
             )
         )
 
@@ -197,7 +200,8 @@ class _ControllerKeeper(Keeper):
         return f"controller {node}"
 
     def main(self, node: int, life: int, welcome: Welcome, line: socket.socket) -> None:
-        run_loop(self._run_controller(self.cluster, self.mesh, node, self.folder.path, self._watermark))
+        hub, path = HubTime(self.cluster, CONTROLLER, node), self.folder.path
+        run_loop(self._run_controller(self.cluster, self.mesh, node, path, self._watermark, hub, hub.filter))
 
     def check_disk(self, disk: Disk) -> None:
         self.folder.check(disk)

@@ -39,12 +39,11 @@ from lanterncast.protocol.messages.signing import is_signed, signed, signing_key
 from lanterncast.protocol.messages.tenure import Bystander
 from lanterncast.protocol.net.bulletins import Survey
 from lanterncast.protocol.net.cables import Cables, places_of
+from lanterncast.protocol.net.clocks import CableFilter, Clock
 from lanterncast.protocol.net.config import Cluster
 from lanterncast.protocol.net.orders_line import OrdersLine
-from lanterncast.protocol.net.own_time import OwnTime
 from lanterncast.protocol.net.releases import Release
 from lanterncast.protocol.net.reporting import Leading, MemberState, StoreWaits, tell_conductor
-from lanterncast.protocol.net.ticks import Tick, ticks
 from lanterncast.protocol.net.watermark import Watermark
 from lanterncast.system.garbage import collect_in_short_pauses
 
@@ -70,14 +69,15 @@ async def run_controller(
     index: int,
     state_dir: Path,
     watermark: Watermark,
-    own: OwnTime | None = None,
+    clock: Clock,
+    cable_filter: CableFilter,
     turnover: Turnover | None = None,
 ) -> None:
     """Until killed, or a `UserError` says that no plan fits the mesh or that the store cannot be used."""
     collect_in_short_pauses(handles_plans=True)
     sys.setswitchinterval(SWITCH_S)
     store = Store(cluster, index, state_dir, watermark, find_etcd())
-    await _Shell(cluster, mesh, index, store, own, turnover).run()
+    await _Shell(cluster, mesh, index, store, clock, cable_filter, turnover).run()
 
 
 class _Shell:
@@ -87,10 +87,11 @@ class _Shell:
         mesh: Mesh,
         index: int,
         store: Store,
-        own: OwnTime | None,
+        clock: Clock,
+        cable_filter: CableFilter,
         turnover: Turnover | None = None,
     ) -> None:
-        self._cluster, self._own, self._turnover = cluster, own, turnover
+        self._clock, self._filter, self._turnover = clock, cable_filter, turnover
         self._index, self._signing_key = index, signing_key(cluster.plan_key, mesh)
         self._controller = Controller(
             index,
@@ -105,7 +106,7 @@ class _Shell:
         store.witnesses.send_round = lambda nonce, question: self._cables.send(
             HEAD_END, Rise(index, nonce, question)
         )
-        self._isolate(not own)  # Until the first tick says otherwise.
+        self._isolate(cable_filter.is_isolated)
         settings = cluster.settings
         options = jobs.PlannerOptions(
             method=settings.method,
@@ -139,25 +140,24 @@ class _Shell:
                 self._store.report_member(lambda why: tell_conductor(MemberState(why, is_disks(why))))
             )
             tasks.create_task(self._cables.run())
-            name = f"{CONTROLLER} {self._index}"
-            async for tick in self._own.ticks() if self._own else ticks(self._cluster, name):
-                await self._tick(tick)
+            async for frame in self._clock.frames():
+                await self._tick(frame)
 
-    async def _tick(self, tick: Tick) -> None:
+    async def _tick(self, frame: int) -> None:
         def step() -> None:
             self._controller.note_reach(kin, stretch, has_slow_disk=has_slow_disk)
             self._controller.note_idle_store(store_idle_at)
-            self._think(tick.frame, None)
+            self._think(frame, None)
 
-        self._frame = self._store.readers.frame = tick.frame
-        self._isolate(self._index in tick.isolated)
-        store_idle_at = self._store_idle_at = self._store_idle_at if self._awaits_store else tick.frame
+        self._frame = self._store.readers.frame = frame
+        self._isolate(self._filter.is_isolated)
+        store_idle_at = self._store_idle_at = self._store_idle_at if self._awaits_store else frame
         kin, stretch, has_slow_disk = self._cables.kin, self._store.stretch, self._store.has_slow_disk
         if orders := self._orders.read():
             self._thread.do(partial(self._controller.hear_stored, orders))
-        if heartbeat := self._thread.overdue_heartbeat(tick.frame):
+        if heartbeat := self._thread.overdue_heartbeat(frame):
             self._cables.send(CONTROLLER, heartbeat)  # The head-end is left to watch for darkness meanwhile.
-        await self._thread.tick(tick.frame, step)
+        await self._thread.tick(frame, step)
 
     async def _survey(self) -> Survey:
         return await self._thread.ask(partial(self._surveyor.survey, self._frame or 0))
@@ -170,11 +170,10 @@ class _Shell:
             self._thread.do(partial(self._controller.hear_request, message))
 
     def _hear_release(self, name: str, release: Release) -> None:
-        frame = self._own.frame if self._own else self._frame or 0
-        self._thread.do(partial(self._controller.releases.hear_cable, frame, name, release))
+        self._thread.do(partial(self._controller.releases.hear_cable, self._clock.frame, name, release))
 
     def _hear(self, message: Message) -> None:
-        if (self._own and not self._own.admits(message)) or self._frame is None:
+        if not self._clock.admits(message) or self._frame is None:
             return
         if isinstance(message, Rise):
             if message.answer:

@@ -34,10 +34,10 @@ from lanterncast.protocol.messages.cable import (
 )
 from lanterncast.protocol.messages.signing import is_signed, signature_of, signed, signing_key, video_key
 from lanterncast.protocol.net.cables import Cables
+from lanterncast.protocol.net.clocks import CableFilter, Clock
 from lanterncast.protocol.net.config import Cluster
-from lanterncast.protocol.net.own_time import OwnTime
 from lanterncast.protocol.net.reporting import Active, HeadEndWaits, Lined, tell_conductor
-from lanterncast.protocol.net.ticks import LastTick, PictureLine, Tick, ticks
+from lanterncast.protocol.net.ticks import PictureLine
 from lanterncast.protocol.net.watermark import Watermark
 from lanterncast.system.garbage import collect_in_short_pauses
 from lanterncast.video.encoding.clip import Clip
@@ -57,13 +57,14 @@ async def run_head_end(
     head_end_index: int,
     watermark: Watermark,
     clip: Clip | None,
-    own: OwnTime | None = None,
-    last_tick: LastTick | None = None,
+    clock: Clock,
+    cable_filter: CableFilter,
+    record: PictureLine | None = None,
     airing: Airing | None = None,
 ) -> None:
-    """With its `own` time it needs no hub, and keeps no record."""
+    """Only the emulator has a `record`, and only real roofs an `airing`."""
     collect_in_short_pauses()
-    await _Shell(cluster, mesh, head_end_index, watermark, clip, own, airing).run(last_tick)
+    await _Shell(cluster, mesh, head_end_index, watermark, clip, clock, cable_filter, record, airing).run()
 
 
 class _Shell:
@@ -74,11 +75,13 @@ class _Shell:
         head_end_index: int,
         watermark: Watermark,
         clip: Clip | None,
-        own: OwnTime | None = None,
+        clock: Clock,
+        cable_filter: CableFilter,
+        record: PictureLine | None = None,
         airing: Airing | None = None,
     ) -> None:
         self._airing = airing
-        self._own, self._off_air = own, set[int]()
+        self._clock, self._filter, self._record, self._off_air = clock, cable_filter, record, set[int]()
         self._cluster, self._mesh, self._head_end_index, self._watermark = (
             cluster,
             mesh,
@@ -94,17 +97,17 @@ class _Shell:
         self._cables.hear_operator, self._cables.hear_captioner = self._hear_operator, self._hear_captioner
         self._last_typed: deque[int] = deque(maxlen=KEPT_LINES)
         self._signing_key, self._chosen_at_ns = signing_key(cluster.plan_key, mesh), 0
-        self._hub, self._lines = PictureLine(), LineWatch(mesh, head_end_index)
+        self._lines = LineWatch(mesh, head_end_index)
         self._tasks = asyncio.TaskGroup()
         self._witnessing: asyncio.Task[None] | None = None
         self._station: Station | None = None
-        self._tick: Tick | None = None
+        self._hand_overs: int | None = None
         self._ticked = asyncio.Event()
         self._active: bool | None = None
         self._waits = WaitWatch(mesh, head_end_index, len(cluster.controllers), paired=bool(cluster.standby))
         self._told_wait: HeadEndWaits | None = None
 
-    async def run(self, last_tick: LastTick | None) -> None:
+    async def run(self) -> None:
         async with self._tasks as tasks:
             asyncio.get_running_loop().add_signal_handler(
                 signal.SIGTERM, lambda: tasks.create_task(self._retire())
@@ -115,9 +118,8 @@ class _Shell:
             if self._recording:
                 tasks.create_task(self._recording.run())
             self._cut(frozenset())
-            name, own = f"{HEAD_END} {self._head_end_index}", self._own
-            async for tick in own.ticks() if own else ticks(self._cluster, name, self._hub.use, last_tick):
-                await self._play(tick)
+            async for frame in self._clock.frames():
+                await self._play(frame)
 
     def _hear_operator(self, message: Request | Choice) -> None:
         if isinstance(message, Choice) and is_signed(message, self._signing_key):
@@ -136,9 +138,9 @@ class _Shell:
             self._studio.choose(source)
 
     def _hear(self, message: Message) -> None:
-        if self._own and not self._own.admits(message):
+        if not self._clock.admits(message):
             return
-        if self._own and isinstance(message, Report):
+        if self._airing and isinstance(message, Report):
             self._pass_on(message)
         if isinstance(message, Rise):
             answer = self._head_end_index, testify(self._watermark, message.question)
@@ -170,15 +172,15 @@ class _Shell:
         station.signer = Signer(lambda words: signature_of(words, key))
         return station
 
-    async def _play(self, tick: Tick) -> None:
-        studio, frame = self._studio, tick.frame
+    async def _play(self, frame: int) -> None:
+        studio, hand_overs = self._studio, self._filter.hand_overs
         station = self._station = self._station or self._open(frame)
-        self._cut(tick.cut[self._head_end_index] if tick.cut else frozenset())
-        if self._tick and tick.hand_overs > self._tick.hand_overs:
+        self._cut(self._filter.cut)
+        if self._hand_overs is not None and hand_overs > self._hand_overs:
             station.hand_over()
         if station.choice:
             self._choose(*station.choice)
-        self._tick, station.source_rank, pictures = tick, studio.source_rank, []
+        self._hand_overs, station.source_rank, pictures = hand_overs, studio.source_rank, []
         if ladder := station.ladder:
             pictures = await studio.pictures(frame, ladder)
         else:
@@ -186,9 +188,9 @@ class _Shell:
         station.places = studio.places
         station.frame_0_s = time.time() - frame * self._mesh.radio.frame_ms / 1000
         mail = station.tick(frame, pictures)
-        if self._own or self._hub.is_open:  # Under the emulator no packet is sent unrecorded.
-            if (rows := station.take_rows()) and not self._own:
-                self._hub.send(rows)
+        if not self._record or self._record.is_open:  # Under the emulator no packet is sent unrecorded.
+            if (rows := station.take_rows()) and self._record:
+                self._record.send(rows)
             self._post(mail)
         if self._recording:
             self._recording.add(pictures if ladder else None)

@@ -13,6 +13,7 @@ from lanterncast.nodes.standalone.keeping import keep, run_watched
 from lanterncast.nodes.standalone.network import KEYS_FILE, NETWORK_FILE, Keys, Network, load
 from lanterncast.protocol.messages.cable import GATEWAY
 from lanterncast.protocol.net import names
+from lanterncast.protocol.net.clocks import CableFilter
 from lanterncast.protocol.net.connections import claim
 from lanterncast.protocol.net.own_time import OwnTime
 from lanterncast.protocol.net.watermark import Watermark, handed_on
@@ -53,7 +54,14 @@ class CabledNodes:
         aired, set_up = state_dir / f"aired-{head_end_index}", f"{cluster.run_id} {self._network.turnovers}"
         return lambda: run_watched(
             run_head_end(
-                cluster, mesh, head_end_index, watermark, clip, self._time(), airing=Airing(aired, set_up)
+                cluster,
+                mesh,
+                head_end_index,
+                watermark,
+                clip,
+                self._time(),
+                CableFilter(),
+                airing=Airing(aired, set_up),
             )
         )
 
@@ -68,5 +76,7 @@ class CabledNodes:
         veterans = {name: site for name, site in ids.items() if site in self._network.former_gateways}
         turnover = Turnover(cluster.run_id, len(cluster.head_ends), veterans, self._network.has_moved)
         return lambda: run_watched(
-            run_controller(cluster, mesh, head_end_index, folder.path, watermark, self._time(), turnover)
+            run_controller(
+                cluster, mesh, head_end_index, folder.path, watermark, self._time(), CableFilter(), turnover
+            )
         )

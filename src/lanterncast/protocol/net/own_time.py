@@ -16,7 +16,7 @@ from collections.abc import AsyncIterator
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Radio
 from lanterncast.protocol.messages.cable import Claim, Feed, Inquiry, Message, Report
-from lanterncast.protocol.net.ticks import MAX_BACKLOG_TICKS, Tick
+from lanterncast.protocol.net.ticks import MAX_BACKLOG_TICKS
 
 TOLERANCE_S = 0.2
 """Between two clocks, with the delay of the line between them."""
@@ -98,7 +98,7 @@ class OwnTime:
         if self.is_sure and self.frame >= self._radio.frames(lifetime_s(self._radio)):
             raise UserError("this network has used up its frame numbers; run `setup` with a new folder")
 
-    async def ticks(self) -> AsyncIterator[Tick]:
+    async def frames(self) -> AsyncIterator[int]:
         """Every frame in turn, except those missed while this process was stopped or far behind."""
         frame = 0
         while True:
@@ -109,7 +109,7 @@ class OwnTime:
                 continue
             if frame < self._first_frame or self.frame - frame >= MAX_BACKLOG_TICKS:
                 frame = self.frame
-            yield Tick(frame)
+            yield frame
             frame += 1
             await asyncio.sleep(0)
 

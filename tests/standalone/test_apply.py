@@ -68,7 +68,7 @@ class Roofs(Network):
             raise answer
         await self.issuing.look()
         assert contents(self.folder / "sites") == before, "no plan for it is on the air yet"
-        self.issuing.running_epoch = self.room.newest.plan.epoch
+        self.issuing.hear_air(self.room.newest.plan.epoch, ())
         await self.issuing.look()
         return {
             path.stem for path, text in contents(self.folder / "sites").items() if text != before.get(path)
@@ -93,7 +93,8 @@ async def test_an_access_point_changes_one_file_which_is_due_until_its_roof_runs
     assert new.access_points == ("at-c", "tent") and new.config.salt == old.config.salt
     for site, due in ((old, {"c": "c.json"}), (new, {})):
         stated = Stated(f"relay {site.config.index}", own_release(), None, site.digest)
-        assert roofs.issuing.status([stated])["files_due"] == due
+        roofs.issuing.hear_air(roofs.room.newest.plan.epoch, [stated])
+        assert roofs.issuing.status()["files_due"] == due
     assert await roofs.apply() == set()
 
 
@@ -131,8 +132,9 @@ async def test_an_old_path_stands_for_as_long_as_the_new_roof_has_not_started(tm
     roofs.room.wait(1000)
     await roofs.until_answered(roofs.pages[0].perform(drain("a")))
     orders = roofs.room.newest.orders
+    assert orders.drained == ("a",)
     assert orders.phase is Phase.PROVING and not orders.mesh_in(MESH).retired_links
-    assert roofs.issuing.goal.retired_links and roofs.issuing.status([])["proving"]
+    assert roofs.issuing.goal.retired_links and roofs.issuing.status()["proving"]
 
 
 @pytest.mark.parametrize(
@@ -165,3 +167,42 @@ def test_a_moved_cable_changes_the_new_gateways_file_once(tmp_path):
         assert sites.issue(StandingOrders(alteration=alteration(now, now)), epoch) == changed
     new, old = (load_site(folder / f"sites/{roof}.json") for roof in ("r0", "r1"))
     assert (new.config.gateway, new.peers, old.config.gateway, old.cables) == (True, {1: 1}, False, None)
+
+
+@story
+async def test_while_old_paths_stand_a_drain_is_judged_by_both_the_old_mesh_and_the_new(tmp_path):
+    (roofs := Roofs(tmp_path)).add("e", "b", "d")
+    roofs.file["backhaul"] = [each for each in roofs.file["backhaul"] if set(each["ends"]) != {"c", "d"}]
+    await roofs.apply("e 10.1.0.9")
+    roofs.room.wait(1000)
+    [needed_later] = await roofs.until_answered(roofs.pages[0].perform(drain("b")))
+    [spare] = await roofs.until_answered(roofs.pages[0].perform(drain("a")))
+    assert "at-d" in str(needed_later) and spare.drains and roofs.room.newest.orders.drained == ("a",)
+
+
+@story
+async def test_a_page_that_starts_later_lists_what_is_due_and_writes_nothing_by_an_old_commit(tmp_path):
+    (roofs := Roofs(tmp_path)).add("e", "d")
+    first = roofs.room.newest
+    await roofs.apply("e 10.1.0.9")
+    last, before, later = (
+        roofs.room.newest,
+        contents(roofs.folder),
+        Issuing(SiteFolder(roofs.folder, MESH), MESH),
+    )
+    for commit in (first, last):
+        later.hear_commit(commit.orders, commit.plan.epoch)
+        later.hear_air(last.plan.epoch, ())
+        await later.look()
+        assert contents(roofs.folder) == before
+    assert later.status()["files_due"].keys() == {"d", "e"}
+
+
+@story
+async def test_a_new_address_is_due_at_the_far_end_too(tmp_path):
+    (roofs := Roofs(tmp_path)).add("e", "d")
+    await roofs.apply("e 10.1.0.9")
+    old = roofs.site("d")
+    assert await roofs.apply("e 10.1.0.10") == {"d"}
+    roofs.issuing.hear_air(roofs.room.newest.plan.epoch, [Stated("relay 3", own_release(), None, old.digest)])
+    assert old.config.index == 3 and "d" in roofs.issuing.status()["files_due"]

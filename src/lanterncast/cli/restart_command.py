@@ -70,8 +70,11 @@ def run(args: argparse.Namespace) -> int:
             step.take()
         except UserError as error:
             stopped, why = roof, str(error)
-            step.say(f"{why}; stopping here" + f", and `undrain {roof}` ends its drain" * step.has_drained)
+            step.say_why_it_stops(why)
             break
+        except KeyboardInterrupt:
+            step.say_why_it_stops("interrupted")
+            raise
         done.append(roof)
     if args.json:
         print(json.dumps({"order": order, "restarted": done, "stopped_at": stopped, "why": why or None}))
@@ -126,6 +129,9 @@ class _Step:
 
     def say(self, words: str) -> None:
         print(f"{self._label}: {words}", file=self._out, flush=True)
+
+    def say_why_it_stops(self, why: str) -> None:
+        self.say(f"{why}; stopping here" + f", and `undrain {self._roof}` ends its drain" * self.has_drained)
 
     def take(self) -> None:
         """Raises UserError with the reason to stop."""

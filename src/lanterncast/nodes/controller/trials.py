@@ -12,7 +12,7 @@ from lanterncast.model.alteration import new_links
 from lanterncast.model.mesh import Link, Mesh
 from lanterncast.model.plan import Conditions, padded
 from lanterncast.model.score import received_layers
-from lanterncast.model.standing_orders import StandingOrders
+from lanterncast.model.standing_orders import Phase, StandingOrders
 from lanterncast.nodes.controller.beliefs import Beliefs
 from lanterncast.nodes.controller.cables import cable, radio_links, unfed_gateways, video_hops
 from lanterncast.nodes.controller.effects import PlanDone, PlanJob
@@ -35,7 +35,13 @@ class Trial(NamedTuple):
 def of_request(
     frame: int, orders: StandingOrders, commit: Commit, beliefs: Beliefs, believed: Conditions
 ) -> Trial:
-    """What the orders add is taken to work. Everybody is owed video who has a path before them or after."""
+    """What the orders add is taken to work. Everybody is owed video who has a path before them or after.
+
+    Orders that leave an `apply` to be proven are judged with its old paths, which will still be in use.
+    """
+    stored = commit.orders
+    if stored.phase is Phase.PROVING and orders.goal_in(beliefs.mesh) is stored.goal_in(beliefs.mesh):
+        orders = structs.replace(orders, alteration=stored.alteration)
     before, goal = commit.orders.mesh_in(beliefs.mesh), orders.goal_in(beliefs.mesh)
     drained, plugged = orders.drained_in(goal), set(goal.gateways) - (set(before.gateways) - before.retired)
     hoped = {*new_links(before, goal), *map(cable, plugged)}

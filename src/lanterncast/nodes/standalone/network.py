@@ -3,6 +3,7 @@
 import hashlib
 from pathlib import Path
 from typing import Annotated, TypeVar
+from zlib import crc32
 
 import msgspec
 from msgspec import Meta, Struct
@@ -127,6 +128,8 @@ class Applied(Struct, frozen=True, forbid_unknown_fields=True):
     addresses: Addresses = ()
     births: tuple[int, ...] = ()
     """For each revision of the mesh, an epoch whose commit has it."""
+    changed: tuple[str, ...] = ()
+    """The roofs whose files were then written."""
 
 
 class FarEnd(Struct, frozen=True, forbid_unknown_fields=True):
@@ -158,8 +161,9 @@ class SiteFile(Struct, frozen=True, forbid_unknown_fields=True):
 
     @property
     def digest(self) -> int:
-        """The part of its checksum that its relay states, so that the page can tell an old file."""
-        return int(self.checksum or "0", 16) % SITE_DIGESTS
+        """What its relay states of it, so that the page can tell an old file."""
+        places = " ".join(str(far.address) for far in self.far_ends)
+        return crc32(f"{self.checksum} {self.backhaul_port} {places}".encode()) % SITE_DIGESTS
 
     def summed(self) -> "SiteFile":
         """What files from before 0.4.0 lack counts only where it is set, so that their checksums hold."""

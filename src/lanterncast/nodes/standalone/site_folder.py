@@ -4,8 +4,11 @@ Invariant: each is a function of the folder's set-up and of `Applied`, and is wr
 value has changed. `Applied` is saved last, so work that is cut short is done again.
 """
 
+import logging
 from contextlib import suppress
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from lanterncast.model.alteration import altered, named
 from lanterncast.model.backhaul import ACROSS
@@ -27,6 +30,8 @@ from lanterncast.nodes.standalone.network import (
     load_site,
 )
 from lanterncast.nodes.standalone.setup import file_text, site_files, site_path, write_private
+
+log = logging.getLogger(__name__)
 
 
 class SiteFolder:
@@ -57,11 +62,14 @@ class SiteFolder:
         return addresses
 
     def issue(self, orders: StandingOrders, epoch: int) -> list[str]:
-        """Brings the files up to date with the orders of that epoch. Returns the roofs that changed."""
+        """Brings the files up to date with the orders of that epoch.
+
+        Returns the roofs whose files the last change of the mesh has changed.
+        """
         last = applied_in(self._folder)
         before, after = altered(self._mesh, last.alteration), orders.mesh_in(self._mesh)
         if before is after and last.addresses == orders.addresses:
-            return []
+            return list(last.changed)
         births = last.births[: sum(a == b for a, b in zip(before.revisions, after.revisions, strict=False))]
         now = Applied(
             orders.alteration, orders.addresses, births + (epoch,) * (len(after.revisions) - len(births))
@@ -72,7 +80,8 @@ class SiteFolder:
         )
         changed = [name for name, site in new.items() if site != old.get(name)]
         files = {site_path(self._folder, name): file_text(new[name]) for name in changed}
-        write_private(files | {self._folder / APPLIED_FILE: file_text(now)})
+        write_private(files | {self._folder / APPLIED_FILE: file_text(replace(now, changed=tuple(changed)))})
+        log.info("wrote the site files of %s", named(changed) or "no roof")
         return changed
 
     def digests(self, mesh: Mesh) -> dict[str, int]:

@@ -9,7 +9,6 @@ import logging
 from collections.abc import Iterable
 from typing import Any
 
-from lanterncast.model.alteration import named
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.standing_orders import Phase, StandingOrders
@@ -22,14 +21,15 @@ log = logging.getLogger(__name__)
 
 class Issuing:
     def __init__(self, folder: SiteFolder, mesh: Mesh) -> None:
-        self.folder, self.running_epoch = folder, 0
+        self.folder = folder
         self._mesh, self._trouble = mesh, ""
         self._newest: tuple[StandingOrders, int] | None = None
         """The stored orders, and the first epoch that was seen to have their mesh and addresses."""
-        self._issued_epoch = 0
+        self._issued_epoch = self._read_epoch = self._running_epoch = 0
         self._digests: dict[str, int] = {}
-        self._unfetched: frozenset[str] = frozenset()
-        """The roofs whose files this page has written, until each is heard to run with its own."""
+        self._stated_digests: dict[str, int] = {}
+        self._due: frozenset[str] = frozenset()
+        """The roofs that run with another file than the folder's, or are unheard since that was written."""
 
     @property
     def goal(self) -> Mesh:
@@ -37,9 +37,18 @@ class Issuing:
         return self._newest[0].goal_in(self._mesh) if self._newest else self._mesh
 
     def hear_commit(self, orders: StandingOrders, epoch: int) -> None:
-        last, since = self._newest or (None, 0)
+        (last, since), self._read_epoch = self._newest or (None, 0), epoch
         is_same = last and last.mesh_in(self._mesh) is orders.mesh_in(self._mesh)
         self._newest = orders, since if last and is_same and last.addresses == orders.addresses else epoch
+
+    def hear_air(self, running_epoch: int, stated: Iterable[Stated]) -> None:
+        sites, self._running_epoch = self.goal.relays, running_epoch
+        self._stated_digests = {
+            sites[word.relay].id: word.site_digest
+            for word in stated
+            if word.relay is not None and word.relay < len(sites) and word.site_digest is not None
+        }
+        self._note_due()
 
     async def run(self) -> None:
         """Until cancelled."""
@@ -52,35 +61,35 @@ class Issuing:
             return
         orders, epoch = self._newest
         try:
-            is_due = self._issued_epoch < epoch <= self.running_epoch
+            # A page that starts reads the store's earlier commits first. Each commit brings two epochs.
+            is_due = self._issued_epoch < epoch <= self._running_epoch <= self._read_epoch + 1
             written = await asyncio.to_thread(self.folder.issue, orders, epoch) if is_due else []
         except (OSError, UserError) as error:
             if self._trouble != (trouble := f"the site files cannot be written: {error}"):
                 log.warning("%s", trouble)
             self._trouble = trouble
             return
-        if written:
-            log.info("wrote the site files of %s", named(written))
         self._digests = await asyncio.to_thread(self.folder.digests, orders.mesh_in(self._mesh))
-        self._unfetched = self._unfetched.union(written)
+        self._due = self._due.union(written)
+        self._note_due()
         if is_due:
             self._issued_epoch, self._trouble = epoch, ""
 
-    def status(self, stated: Iterable[Stated]) -> dict[str, Any]:
-        """Returns how the last `apply` stands."""
+    def _note_due(self) -> None:
+        digests = self._digests
+        runs = {name: digest for name, digest in self._stated_digests.items() if name in digests}
+        self._due = frozenset(
+            name
+            for name, digest in digests.items()
+            if (runs[name] != digest if name in runs else name in self._due)
+        )
+
+    def status(self) -> dict[str, Any]:
+        """Returns how the last `apply` stands. Any thread may ask."""
         orders, epoch = self._newest or (StandingOrders(), 0)
-        sites, digests = orders.mesh_in(self._mesh).relays, self._digests
-        names: dict[int | None, str] = {
-            relay: site.id for relay, site in enumerate(sites) if site.id in digests
-        }
-        runs = {
-            names[w.relay]: w.site_digest for w in stated if w.relay in names and w.site_digest is not None
-        }
-        self._unfetched -= {name for name, digest in runs.items() if digest == digests[name]}
-        due = (self._unfetched & digests.keys()) | {n for n, digest in runs.items() if digest != digests[n]}
         return {
             "files_written": self._issued_epoch == epoch > 0,
             "trouble": self._trouble or None,
             "proving": orders.phase is Phase.PROVING,
-            "files_due": {name: f"{site_name(name)}.json" for name in sorted(due)},
+            "files_due": {name: f"{site_name(name)}.json" for name in sorted(self._due)},
         }

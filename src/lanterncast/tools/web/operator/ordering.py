@@ -12,13 +12,23 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from lanterncast.model.alteration import named
 from lanterncast.model.errors import UserError
 from lanterncast.model.intent import intent_of
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Plan
 from lanterncast.model.resolving import resolve
 from lanterncast.model.scenario import Event
-from lanterncast.model.standing_orders import NOT_STORED_YET, STORED_S, Addresses, Request, StandingOrders
+from lanterncast.model.standing_orders import (
+    NO_ROOM,
+    NOT_STORED_YET,
+    STORED_S,
+    Addresses,
+    Phase,
+    Request,
+    StandingOrders,
+)
+from lanterncast.model.stranding import Failures, Hindrances
 from lanterncast.model.world import Action, World
 from lanterncast.nodes.controller.installation import install
 from lanterncast.protocol.messages.cable import Choice, Typed
@@ -37,6 +47,16 @@ class _Wish(NamedTuple):
 
     orders: StandingOrders
     may_darken: tuple[str, ...] | None = None
+
+
+def _check_goal(stored: StandingOrders, world: World, drain: Action, may_strand: tuple[str, ...]) -> None:
+    """The leader judges a drain by the old paths that still stand. It must do without those as well."""
+    at_best = Hindrances(frozenset(world.drained_by_order), Failures())
+    stranded = at_best.stranded_by_drain(stored.goal_in(world.mesh), drain.drains)
+    if others := [name for name in stranded if name not in may_strand]:
+        raise UserError(
+            f"{NO_ROOM} {named(others)} dark once the last `apply` is in force, so nothing was changed"
+        )
 
 
 class Ordering:
@@ -80,7 +100,8 @@ class Ordering:
 
         It is stored as well, for a head-end that restarts.
         """
-        at_ns = time.time_ns()
+        last = self._stored and self._stored.choice  # Another page's clock may have been ahead.
+        at_ns = max(time.time_ns(), last[1] + 1 if last else 0)
         self.to_head_ends.send(signed(Choice(source, at_ns), self._key))
 
         def wish(stored: StandingOrders) -> _Wish:
@@ -114,6 +135,8 @@ class Ordering:
                 wanted = replace(wanted, addresses=self._addresses(action.mesh, stored, addresses))
             else:  # While an `apply` is being proven, the world shows its old paths too.
                 wanted = replace(wanted, alteration=stored.intent.alteration)
+            if stored.phase is Phase.PROVING and event.do == "drain" and event.may_strand is not None:
+                _check_goal(stored, world, action, event.may_strand)
             return _Wish(wanted, event.may_strand if action.drains or action.mesh else None)
 
         await self._answer(wish)

@@ -170,7 +170,7 @@ class _Front:
 
     def _status(self, most_named: int | None = None) -> dict[str, Any]:
         issuing = self.ordering and self.ordering.issuing
-        applying = issuing.status(self._monitor.belief.releases) if issuing else None
+        applying = issuing.status() if issuing else None
         return status(self._monitor, self._log, most_named, applying)
 
     @contextlib.contextmanager

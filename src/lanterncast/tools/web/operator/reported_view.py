@@ -218,7 +218,7 @@ class ReportedView:
                 world.head_ends[self._standing.last_active] = State.LIVE
             self.out_of_reach = refusals(self.belief, self._mesh)
             if self.ordering and self.ordering.issuing:
-                self.ordering.issuing.running_epoch = self.running_epoch
+                self.ordering.issuing.hear_air(self.running_epoch, self.belief.releases)
             self._imagine()
             self._serve(self._survey, words)
             self._count_viewers(self._survey, words)

@@ -13,7 +13,6 @@ that the module imports from its package. Anything else is compiled again.
 import ctypes
 import hashlib
 import logging
-import os
 import platform
 import subprocess
 import sys
@@ -30,6 +29,7 @@ import numpy as np
 from lanterncast.model.errors import UserError
 from lanterncast.system.cache import cache_folder, keep, writable
 from lanterncast.system.durable import write_durably
+from lanterncast.system.memory_file import memory_file
 from lanterncast.system.source_digest import source_digest
 
 RAISED = -1 << 63
@@ -126,7 +126,7 @@ def load(module: ModuleType) -> Callable[[str], int]:
 
 def _load_library(code: bytes) -> Callable[[str], int | None]:
     """It is loaded from memory, since those are the bytes that were checked."""
-    with open(held := os.memfd_create("lanterncast"), "wb", closefd=False) as file:
+    with open(held := memory_file(), "wb", closefd=False) as file:
         file.write(code)
     library = ctypes.CDLL(f"/proc/self/fd/{held}")
     return lambda symbol: ctypes.cast(getattr(library, symbol, 0), ctypes.c_void_p).value

@@ -8,15 +8,14 @@ Invariant: a port stays open no longer than the socket store. A listener that co
 anew.
 """
 
-import ctypes
 import mmap
-import os
 import socket
 from contextlib import suppress
 
 from lanterncast.model.errors import UserError
 from lanterncast.protocol.net.config import Address
 from lanterncast.protocol.net.connections import claim, listen
+from lanterncast.system.memory_file import memory_file
 
 
 def claim_port(address: Address) -> socket.socket:
@@ -86,8 +85,5 @@ class Memory:
     def open(self) -> int:
         """Its descriptor, which stays open."""
         if not self.exists:
-            libc = ctypes.CDLL(None, use_errno=True)  # conda's Python lacks this call.
-            if (file := libc.memfd_create(b"lanterncast", 0)) < 0:
-                raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
-            self._socket_store.keep_file(self._port, file)
+            self._socket_store.keep_file(self._port, memory_file())
         return self._socket_store.files[self._port]

@@ -94,9 +94,8 @@ def test_the_example_ranks_no_scheduler_above_the_search_on_lossy_links(capsys):
     assert max(lowest.values()) == lowest["search"] < 6
 
 
-def test_a_stand_in_is_rated_by_the_backhaul_that_really_feeds_it(tmp_path, capsys):
+def test_a_relay_is_rated_by_the_backhaul_that_feeds_it(tmp_path, capsys):
     document = json.loads(mesh_json(replace(DRY, links=LINKS[:3] + LINKS[4:])))
-    document["relays"][4] |= {"gateway": True, "stand_in": True}
     mesh = parse_mesh(json.dumps(document | {"backhaul": [{"ends": ["r3", "r4"], "mbps": 2}]}))
     said, filed = by_the_command(tmp_path, capsys, mesh, "search")
     now, own = api.conditions(mesh), api.plan(mesh, steps=20)

@@ -62,10 +62,10 @@ def encode(encoder, picture, tick, layers, ladder=None):
 
 
 @cache
-def small_clip(ladder=None):
+def small_clip(ladder=None, added_bytes=ADDED_BYTES):
     """One second of the built-in picture, with a tone: a keyframe and 29 more."""
     pattern, sound = Pattern(picture_size(SMALL_LAYERS)), SoundEncoder(SLOW_RADIO, SMALL_LAYERS[0])
-    encoder, clip = Encoder(SLOW_RADIO, SMALL_LAYERS, sound.bytes_per_s, ADDED_BYTES), []
+    encoder, clip = Encoder(SLOW_RADIO, SMALL_LAYERS, sound.bytes_per_s, added_bytes), []
     for tick in range(30):
         base, *upper = encode(encoder, pattern.draw(tick), tick, SMALL_LAYERS, ladder)
         clip.append([pack_base(tick, sound.encode(tone(tick * 1600, 1600), tick), base), *upper])

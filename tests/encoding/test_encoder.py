@@ -104,7 +104,7 @@ def test_the_base_shows_a_fine_grid_that_a_quick_keyframe_cannot_hold(replay, tm
 def test_a_viewer_who_falls_at_any_picture_sees_about_as_much_as_one_who_had_no_more(
     codec, fall, high, low, ladder
 ):
-    clip, pattern = small_clip(ladder) * 2, Pattern(picture_size(SMALL_LAYERS))
+    clip, pattern = small_clip(ladder, added_bytes=(0, 0)) * 2, Pattern(picture_size(SMALL_LAYERS))
     fallen = decode([layers[: high if tick < fall else low] for tick, layers in enumerate(clip)], codec)
     steady = decode([layers[:low] for layers in clip])
     assert [read_tick(luma(frame)) for frame in fallen[:30]] == list(range(30))

@@ -9,6 +9,7 @@ from msgspec import structs
 from lanterncast.cli.main import main
 from lanterncast.emulator.simulation.backhaul import with_backhaul
 from lanterncast.emulator.simulation.maintenance import with_maintenance
+from lanterncast.emulator.simulation.notices import with_notices
 from lanterncast.emulator.simulation.random_runs import draw_run
 from lanterncast.emulator.simulation.swarm import run_seed
 from lanterncast.model.mesh_file import mesh_json
@@ -99,6 +100,7 @@ def test_the_swarm_draws_valid_scenarios_with_every_kind_of_event():
     for seed in range(100):
         mesh, scenario, _ = draw_run(seed, most_relays=10, head_ends=1 + seed % 2)
         scenario = with_maintenance(mesh, scenario) if seed % 3 == 0 else scenario
+        scenario = with_notices(mesh, scenario) if seed % 5 == 0 else scenario
         assert parse_scenario(scenario_jsonl(scenario).decode(), mesh) == scenario
         kinds |= {event.do for event in scenario.events} | {event.disk for event in scenario.events}
         mesh, scenario = with_backhaul(*draw_run(seed, most_relays=10)[:2])

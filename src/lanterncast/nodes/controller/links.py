@@ -197,10 +197,10 @@ class Links:
         self._silent_since = {g: self._silent_since.get(g, frame) for g in silent_gateways}
         doubts = (since + self._news_frames for since in self._silent_since.values())
         wary = self.is_wary(frame)
-        sure = {
-            pair: since + self._wait_frames(pair) if wary or self.losses.is_lossy(pair) else 0
-            for pair, since in self._reported_down.items()
-        }
+        sure = dict.fromkeys(self._reported_down, 0)
+        for pair in self.lost_since(frame - self._burst_frames):  # No link is waited for any longer.
+            if wary or self.losses.is_lossy(pair):
+                sure[pair] = self._reported_down[pair] + self._wait_frames(pair)
         self._flapping_until = {pair: at for pair, at in self._flapping_until.items() if at > frame}
         dues = (*verdicts.values(), *sure.values(), *doubts, *self._flapping_until.values())
         self._review_at = min((at for at in dues if at > frame), default=None)

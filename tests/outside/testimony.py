@@ -20,6 +20,7 @@ from .takeover import changing_head_end, overlong_freezes
 PAGE_LAG_S = 2
 STALL_DOUBT_S = 1  # the witness itself may be held up
 FRAMING_BYTES = 24  # between a picture's bytes on the air and in WebM
+TAG_BYTES, SIGNATURE_BYTES, SIGNED_EVERY = 10, 64, 3  # by docs/packets.md; viewers are not sent these
 REPEATS = {zlib.crc32(bytes([0x88 + buffer])) for buffer in range(8)}  # VP9's "show an existing picture"
 
 
@@ -31,7 +32,9 @@ def _watched(hearing: Hearing) -> tuple[np.ndarray, np.ndarray]:
     as many as that layer's chain.
     """
     keyframe = np.maximum.accumulate(np.arange(len(hearing.keyframe)) * hearing.keyframe)
-    sizes, slots = hearing.bytes.clip(0), hearing.slots[:, keyframe]
+    sizes, slots = (hearing.bytes - TAG_BYTES).clip(0), hearing.slots[:, keyframe]
+    is_signed = (np.arange(len(keyframe)) - keyframe) % SIGNED_EVERY == 0
+    sizes[0] -= 1 + SIGNATURE_BYTES * is_signed + TAG_BYTES * hearing.keyframe
     chain_slots, firsts = slots[0], np.zeros_like(sizes)
     for layer in range(1, len(sizes)):
         joins = (slots[layer] < 2 * slots[layer - 1]) | (slots[layer] < chain_slots)

@@ -18,13 +18,14 @@ from numpy.typing import NDArray
 
 from lanterncast.emulator.air.channel import Channel
 from lanterncast.model.mesh import Mesh
-from lanterncast.protocol.mac.fields import Octets, prefetch, wide
+from lanterncast.protocol.mac.fields import Octets, wide
 from lanterncast.protocol.mac.hearing import RECEPTION, hear
 from lanterncast.protocol.mac.inboxes import Inboxes
 from lanterncast.protocol.mac.sending import fill_packet
 from lanterncast.protocol.mac.state import RADIO, Radios
 from lanterncast.record.tables import COVER_LAYERS, MAX_COVERS
 from lanterncast.system.native import native_borrowing
+from lanterncast.system.prefetching import prefetch
 
 SENT = np.dtype(
     [

@@ -68,7 +68,3 @@ record_at = cast(Callable[[Octets, int, np.dtype[np.void]], np.void], _intrinsic
 
 copy = cast(Callable[[Octets, int, Octets, int, int], None], _intrinsic("copy"))
 """In compiled code, unchecked: to an offset of one byte array, from an offset of another, so many bytes."""
-
-
-prefetch = cast(Callable[[np.void | NDArray[Any], int], None], _intrinsic("prefetch"))
-"""In compiled code: begins to load the cache line that lies so many bytes into a record or an array."""

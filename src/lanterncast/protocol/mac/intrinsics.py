@@ -3,7 +3,6 @@
 from typing import Any
 
 import numba
-from llvmlite import ir
 from numba.core import cgutils
 from numba.cpython.unsafe.numbers import trailing_zeros
 from numba.extending import intrinsic
@@ -31,17 +30,3 @@ def copy(context: Any, target: Any, to: Any, source: Any, at: Any, size: Any) ->
         cgutils.raw_memmove(builder, into, out_of, arguments[4], 1)
 
     return numba.void(target, numba.int64, source, numba.int64, numba.int64), build
-
-
-@intrinsic
-def prefetch(context: Any, data: Any, at: Any) -> Any:
-    def build(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
-        is_array = isinstance(data, numba.types.Array)
-        first = context.make_array(data)(context, builder, arguments[0]).data if is_array else arguments[0]
-        place = builder.gep(builder.bitcast(first, cgutils.voidptr_t), [arguments[1]])
-        kind = ir.FunctionType(ir.VoidType(), [cgutils.voidptr_t, *[cgutils.int32_t] * 3])
-        to_read_data_into_every_cache = map(cgutils.int32_t, (0, 3, 1))
-        function = cgutils.get_or_insert_function(builder.module, kind, "llvm.prefetch.p0")
-        builder.call(function, [place, *to_read_data_into_every_cache])
-
-    return numba.void(data, numba.int64), build

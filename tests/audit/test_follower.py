@@ -56,3 +56,21 @@ def test_without_it_the_command_audits_the_record_itself(follower, record, monke
     with suppress(psutil.NoSuchProcess):
         while process.status() != psutil.STATUS_ZOMBIE:
             time.sleep(0.05)
+
+
+def rounds(again_s, new_s, show_s):
+    """Gives each pause. Reading takes the first in every round, and the second for each second of air."""
+    read_to_s, now_s = 0.0, 5.0
+    while now_s < show_s:
+        reading_s, read_to_s = again_s(now_s) + new_s(now_s) * (now_s - read_to_s), now_s
+        yield (pause_s := following.pause_after(reading_s, now_s))
+        now_s += reading_s + pause_s
+
+
+def test_t1480_a_city_with_many_events_is_followed_closely():
+    assert max(rounds(lambda _: 0.2, lambda age_s: 0.3 * (age_s > 20), 600)) <= 3
+
+
+def test_a_long_show_is_not_read_again_all_the_time():
+    again_s, show_s = (lambda age_s: age_s / 5000), 24 * 3600
+    assert sum(rounds(again_s, lambda _: 0.001, show_s)) > 0.8 * show_s

@@ -25,8 +25,8 @@ from lanterncast.protocol.net.processes import die_with_parent, name_process
 LEAST_BYTES = 2_000_000
 """Of transmissions. A smaller record takes less time to audit than a follower takes to start."""
 ROUND_S = 0.5
-READING_SHARE = 0.1
-"""At most so much of the time goes into reading the logs again, which takes longer as a show goes on."""
+READING_SHARE, LONGEST_PAUSE_SHARE = 0.1, 0.005
+"""So much of the time goes into reading logs, unless a pause would pass the second share of the show."""
 PATIENCE_S, LEAST_CPU_SHARE = 3.0, 0.1
 MOST_PAUSE_S = 60
 """Between followers that end at once."""
@@ -188,6 +188,15 @@ class _Watch:
             self._audit = 0
 
 
+def pause_after(reading_s: float, followed_s: float) -> float:
+    """Reading takes longer as a show goes on, and so is done less often.
+
+    A busy city's also takes longer the longer the last pause was. So without a limit each would be several
+    times the last, and most of the record would be left for the end.
+    """
+    return max(ROUND_S, min(reading_s / READING_SHARE, followed_s * LONGEST_PAUSE_SHARE))
+
+
 def _audit(directory: Path, is_capped: bool, ended: int) -> None:
     from msgspec import json
 
@@ -195,11 +204,11 @@ def _audit(directory: Path, is_capped: bool, ended: int) -> None:
     from lanterncast.tools.audit.following import Following
 
     collect_rarely()
-    following, pause_s = Following(directory, is_capped=is_capped), 0.0
+    following, pause_s, first_s = Following(directory, is_capped=is_capped), 0.0, time.monotonic()
     while not select.select([ended], [], [], pause_s)[0]:
         began_s = time.process_time()
         following.read()
-        pause_s = max(ROUND_S, (time.process_time() - began_s) / READING_SHARE)
+        pause_s = pause_after(time.process_time() - began_s, time.monotonic() - first_s)
         following.play()
     audit = following.finish()
     with suppress(OSError):

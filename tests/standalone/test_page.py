@@ -15,13 +15,14 @@ from lanterncast.nodes.controller.survey import Surveyor
 from lanterncast.protocol.messages.cable import Commit, Report
 from lanterncast.protocol.net.bulletins import Stated
 from lanterncast.protocol.net.releases import Release
-from lanterncast.protocol.net.reporting import Cabled
+from lanterncast.protocol.net.reporting import Cabled, Lined
+from lanterncast.record.lines import LineChange
 from lanterncast.tools.web.operator.ailments import Node
 from lanterncast.tools.web.operator.believed import Believed
 from tests.controller.facts import page
 from tests.simulation.stories import sketch
 from tests.web.test_operator_monitor import BY_HILL, MESH
-from tests.web.test_reported_view import CABLED, NOTHING, City
+from tests.web.test_reported_view import CABLED, FAR, NOTHING, City
 
 OTHER = 2
 TWO = sketch("gab").with_gateways({0, OTHER})
@@ -119,3 +120,20 @@ def test_an_added_roof_is_starting_until_it_has_stated_its_release():
     assert (seen["health"]["text"], seen["down"]) == ("1 starting on a new roof", [])
     stating(city, 4)
     assert [group["kind"] for group in city.after(1)["down"]] == ["link"]
+
+
+def test_w1584_a_restarted_head_ends_line_is_not_thin_because_its_predecessors_was():
+    (city := City()).after(4)
+    city.notes["head-end", 0].append(Lined(LineChange(0, 0, "thin", 20)))
+    assert city.after(4)["health"]["text"] == "A gateway's line is thin"
+    city.notes["head-end", 0].pop()
+    assert city.after(1)["health"]["text"] == "Live"
+
+
+@pytest.mark.parametrize(("cut_s", "dark_s"), [(0.5, 0), (1, 0), (4, 3)])
+def test_w1585_the_part_of_a_break_that_the_delay_hides_is_no_darkness(cut_s, dark_s):
+    (city := City()).after(4)
+    whole, city.verdicts = city.verdicts, replace(city.verdicts, cut=frozenset(MESH.links_at({FAR})))
+    city.after(cut_s)
+    city.verdicts = whole
+    assert city.after(2)["dark_ap_s"] == dark_s

@@ -1,6 +1,7 @@
 """`lanterncast restart`, against a page that is played by the test."""
 
 import json
+from collections import Counter
 from types import SimpleNamespace
 
 import pytest
@@ -21,7 +22,7 @@ class Page(remote.Remote):
     def __init__(self):
         self.done, self.drained, self.joined, self.cut = [], set(), {}, []
         self.runs = {site.id: "0.5.0" for site in MESH.relays}
-        self.frame, self.no_room, self.on_restart = 100, set(), self.come_back
+        self.frame, self.no_room, self.on_restart = 100, Counter(), self.come_back
 
     def come_back(self, roof):
         self.joined[roof], self.runs[roof] = self.frame, "0.6.0"
@@ -55,7 +56,8 @@ class Page(remote.Remote):
 
     def act(self, event, path=""):
         [roof] = event["relays"]
-        if roof in self.no_room:
+        if self.no_room[roof] > 0:
+            self.no_room[roof] -= 1
             raise UserError(f"{NO_ROOM} 1 of the access points dark")
         (self.drained.add if event["do"] == "drain" else self.drained.remove)(roof)
         self.done.append(f"{event['do']} {roof}")
@@ -67,6 +69,7 @@ def page(monkeypatch):
     monkeypatch.setattr(restart_command, "Remote", lambda args: page)
     fake = SimpleNamespace(run=page.restart, SubprocessError=ChildProcessError)
     monkeypatch.setattr(restart_command, "subprocess", fake)
+    monkeypatch.setattr(restart_command, "time", SimpleNamespace(monotonic=int, sleep=int))
     return page
 
 
@@ -75,7 +78,7 @@ def restart(*options):
 
 
 def test_roofs_with_a_way_round_are_drained_and_go_first_and_the_operators_drain_stands(page):
-    page.drained, page.no_room = {"d"}, {"b"}
+    page.drained, page.no_room = {"d"}, Counter(b=99)
     assert restart() == 0 and page.drained == {"d"}
     assert page.done == ["drain a", "reboot a", "undrain a", "reboot d", "reboot b", "reboot c", "reboot g"]
 
@@ -104,6 +107,11 @@ def test_a_new_roof_that_has_yet_to_start_holds_up_neither_the_drain_nor_the_ret
     del page.runs["d"]
     page.on_restart = lambda roof: (page.come_back(roof), page.cut.append(["c", "d"]))
     assert restart("--roofs", "c") == 0 and page.done == ["drain c", "reboot c", "undrain c"]
+
+
+def test_w1583_a_way_round_that_is_down_for_a_moment_is_waited_for(page):
+    page.no_room["a"] = 3
+    assert restart("--roofs", "a") == 0 and page.done == ["drain a", "reboot a", "undrain a"]
 
 
 def test_it_can_go_on_where_it_stopped_or_take_only_the_roofs_with_new_files(page):

@@ -101,7 +101,7 @@ def test_a_relay_that_reports_darkness_is_dark_unless_its_server_says_that_viewe
 def test_an_unwatched_servers_last_word_does_not_outlast_its_relays_links(city):
     city.words = {FAR: Service(2, {})}
     city.verdicts = replace(city.verdicts, cut=frozenset(MESH.links_at({FAR})))
-    assert [(group["why"], group["count"]) for group in city.after(1)["dark"]] == [("cut off", 1)]
+    assert [(group["why"], group["count"]) for group in city.after(1.5)["dark"]] == [("cut off", 1)]
 
 
 def test_believed_losses_come_and_go_in_each_direction(city):

@@ -19,9 +19,14 @@ from lanterncast.model.alteration import named
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.mesh_file import parse_mesh
+from lanterncast.model.resolving import NO_PATH
 from lanterncast.model.standing_orders import NO_ROOM, NOT_STORED_YET
+from lanterncast.model.stranding import Failures, Hindrances
 from lanterncast.nodes.standalone.setup import site_name
 from lanterncast.protocol.net.bulletins import RELAY
+
+DRAIN_TRIES = 10
+"""A second apart."""
 
 Status = dict[str, Any]
 
@@ -79,7 +84,7 @@ def run(args: argparse.Namespace) -> int:
     if args.json:
         print(json.dumps({"order": order, "restarted": done, "stopped_at": stopped, "why": why or None}))
     else:
-        print(f"restarted {len(done):,} of {len(order):,} roofs")
+        print("nothing was restarted" if args.dry_run else f"restarted {len(done):,} of {len(order):,} roofs")
     return int(stopped is not None)
 
 
@@ -163,20 +168,11 @@ class _Step:
         self.say(f"back on {release['release']} after {time.monotonic() - began_s:.1f} s")
 
     def _drain(self, before: Status) -> None:
-        """One that the operator has drained stays so. Roofs that are away lose nothing by a drain."""
-        cluster, roof, sites = self._cluster, self._roof, self._mesh.relays
-        dark = [point.id for point in self._mesh.access_points if _is_away(before, sites[point.relay].id)]
+        """One that the operator has drained stays so."""
+        cluster, roof = self._cluster, self._roof
         if not any(each["relay"] == roof for each in before["drained"]):
-            if stranded := [name for name in _stranded_by(cluster, roof) if name not in dark]:
-                self.say(_only_way(stranded))
-                return
-            try:
-                cluster.act({"do": "drain", "relays": [roof], "may_strand": dark})
-            except UserError as error:
-                if NO_ROOM not in str(error):
-                    self.has_drained = NOT_STORED_YET in str(error)
-                    raise
-                self.say("is not drained, since the leader finds no plan without it that serves everybody")
+            if why_not := self._order_drain(before):
+                self.say(why_not)
                 return
             self.has_drained = True
 
@@ -186,6 +182,29 @@ class _Step:
         if not is_idle(status := cluster.wait_until(is_idle, self._patience_s)):
             raise UserError(f"not drained after {self._patience_s:g} s ({status['health']['text']})")
         self.say("drained")
+
+    def _order_drain(self, before: Status) -> str:
+        """Returns why it cannot be drained. A way round that is down is waited for, since that may pass."""
+        cluster, roof, mesh = self._cluster, self._roof, self._mesh
+        dark = [point.id for point in mesh.access_points if _is_away(before, mesh.relays[point.relay].id)]
+        at_best = Hindrances(
+            frozenset(mesh.relay_index[each["relay"]] for each in before["drained"]), Failures()
+        )
+        if always := [
+            name for name in at_best.stranded_by_drain(mesh, [mesh.relay_index[roof]]) if name not in dark
+        ]:
+            return _only_way(always)
+        for _ in range(DRAIN_TRIES):
+            try:
+                cluster.act({"do": "drain", "relays": [roof], "may_strand": dark})
+            except UserError as error:
+                if not (why := str(error)).startswith((NO_ROOM, NO_PATH)):
+                    self.has_drained = NOT_STORED_YET in why
+                    raise
+                time.sleep(1)
+            else:
+                return ""
+        return f"is not drained: {why}"
 
     def _restart(self) -> None:
         try:

@@ -18,6 +18,8 @@ from lanterncast.model.world import World
 
 NO_MAJORITY = "there is no controller majority to store it"
 NO_WITNESS = "nothing is stored while the head-end and a controller are both down"
+NO_PATH = "this would leave"
+"""So begins the refusal of an order that would strand somebody."""
 
 T = TypeVar("T")
 
@@ -151,7 +153,7 @@ def _unless_it_strands(world: World, event: Event, order: Action) -> Action:
         now.stranded_by_apply(mesh, order.mesh) if order.mesh else now.stranded_by_drain(mesh, order.drains)
     )
     if others := [name for name in stranded if name not in allowed]:
-        why = f"this would leave {len(others):,} of the access points with no path, so nothing was changed"
+        why = f"{NO_PATH} {len(others):,} of the access points with no path, so nothing was changed"
         return Action("apply", event.at, refusal=(event, f"{why}: {', '.join(others)}"))
     return order
 

@@ -61,6 +61,13 @@ class Ailments:
             line: change for line, change in self._lines.items() if line[0] not in killed.head_ends
         }
 
+    def forget_notes(self, node: Node) -> None:
+        """Call before all that a node says now. It may have restarted, and then takes nothing back."""
+        self._waits.pop(node, None)
+        self._troubles.pop(node, None)
+        if node.kind == "head-end":
+            self.forget(Action("kill", head_ends=(node.number,)))
+
     def look(self, frame: int, *, store_waits: bool, overdue: Container[Node] = ()) -> list[Ailment]:
         """Call often. While the store waits for somebody, that says all there is to say of its members.
 

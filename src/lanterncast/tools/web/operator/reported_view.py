@@ -36,6 +36,8 @@ from lanterncast.tools.web.operator.standing import Standing
 
 SILENT_S = 4 * EVERY_S
 """A controller or head-end that has sent no bulletin for so long counts as down."""
+UNHIDDEN_S = 1 + EVERY_S
+"""Of the delay, a relay needs a second to catch up after a break, and news of the break is late."""
 
 
 class ReportedView:
@@ -74,6 +76,7 @@ class ReportedView:
         self._has_hub, self._frame_0_s = has_hub, 0.0
         self._sources: dict[int, Sourced] = {}
         self._imagined: object = None
+        self._cut_off_at: dict[int, int] = {}
         self._planned_for: tuple[Plan | None, frozenset[Link], frozenset[int]] | None = None
         self._planned, self._joined = [1] * len(mesh.relays), set[int]()
 
@@ -150,6 +153,7 @@ class ReportedView:
     def hear(self, node: Node, bulletin: Bulletin, now_s: float) -> None:
         self._heard_s[node] = now_s
         self._standing.forget(node)
+        self._ailments.forget_notes(node)
         if node.kind == HEAD_END:  # One that has restarted has yet to say anything of its sources.
             self._sources.pop(node.number, None)
         for note in bulletin.notes:
@@ -275,8 +279,23 @@ class ReportedView:
             self._planned_for, self._joined = now, set(mesh.hops(down, belief.dead, belief.unfed))
             self._planned = heard_layers(mesh, plan, down, unfed=belief.unfed) if plan else self._planned
         has_video = survey.is_fed and survey.epoch > 0
+        has_lost_no_feed = has_video and (belief.dead | belief.unfed).isdisjoint(
+            set(mesh.gateways) - self.world.drained
+        )
+        hidden_frames = mesh.radio.frames(max(0, self.delay_s - UNHIDDEN_S)) * has_lost_no_feed
+        cut_off = {
+            r for r, layers in enumerate(self.served) if layers and r not in self._joined
+        } - belief.dead
+        self._cut_off_at = {relay: self._cut_off_at.get(relay, self.frame) for relay in cut_off}
         for relay, planned in enumerate(self._planned):
-            if word := words.get(relay):
+            word = words.get(relay)
+            if (
+                relay in cut_off
+                and self.frame < self._cut_off_at[relay] + hidden_frames
+                and not (word and word.viewers)
+            ):
+                continue  # It still plays what the delay has kept, and the break may be over by then.
+            if word:
                 layers = min(word.layers, len(mesh.layers)) * (relay in self._joined or bool(word.viewers))
             else:
                 layers = planned * (has_video and relay in self._joined and relay not in belief.dark)

@@ -1,6 +1,9 @@
-"""T1026: two ends go on only if their releases speak some protocol version in common."""
+"""T1026: two ends go on only if their releases speak some format in common."""
 
 import asyncio
+import socket
+import sys
+from types import SimpleNamespace
 
 import pytest
 
@@ -82,3 +85,14 @@ def test_a_caller_goes_on_only_with_a_listener_that_fits(theirs, fits):
     else:
         with pytest.raises(WrongRelease, match=theirs.version):
             dial_one_that_answers(answer)
+
+
+def test_a_relay_that_is_refused_says_why_and_waits_before_it_dials_again(monkeypatch, caplog):
+    ours, theirs = socket.socketpair()
+    theirs.sendall(Release("2.0.0", 5, 5).greeting)
+    monkeypatch.setattr(connections, "_connect_beside", lambda *_: ours)
+    monkeypatch.setattr(connections, "time", SimpleNamespace(sleep=sys.exit))
+    connections._warn_once.cache_clear()
+    with theirs, pytest.raises(SystemExit) as waited:
+        connections.dial_blocking(Address(HOST, 1), "secret", "relay 1", near=True)
+    assert waited.value.code == connections.REFUSED_S and "it runs 2.0.0, which cannot work" in caplog.text

@@ -187,12 +187,12 @@ class _Step:
         """Returns why it cannot be drained. A way round that is down is waited for, since that may pass."""
         cluster, roof, mesh = self._cluster, self._roof, self._mesh
         dark = [point.id for point in mesh.access_points if _is_away(before, mesh.relays[point.relay].id)]
-        at_best = Hindrances(
-            frozenset(mesh.relay_index[each["relay"]] for each in before["drained"]), Failures()
+        drained = {each["relay"] for each in before["drained"]}
+        others, own = (
+            [n for n, site in enumerate(mesh.relays) if site.id in ids] for ids in (drained, {roof})
         )
-        if always := [
-            name for name in at_best.stranded_by_drain(mesh, [mesh.relay_index[roof]]) if name not in dark
-        ]:
+        at_best = Hindrances(frozenset(others), Failures())
+        if always := [name for name in at_best.stranded_by_drain(mesh, own) if name not in dark]:
             return _only_way(always)
         for _ in range(DRAIN_TRIES):
             try:

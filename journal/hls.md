@@ -41,3 +41,23 @@ With five layers of a 1280x720 film, on three cores of a shared machine, in one 
 |---|---|---|---|---|
 | 1 | 3.8 s | 0.47 cores, 118 MiB | 0.02 cores | 1.000 |
 | 200 | 4.4 s | 0.48 cores, 123 MiB | 0.36 cores | 0.999 |
+
+## One segment at a time
+
+The design above gave each relay a transcoder with a stream's state. So a third relay got 503 on four cores, and each further quality would have been another process.
+
+| Option | Verdict |
+|---|---|
+| One streaming transcoder for each quality, fed by whichever relay has most | A dark relay's televisions would play on from another's video. Not built. |
+| **A segment is a pure function of a second's pictures** | Kept. Relays that received the same share it, any other gets its own, and a transcoder's death needs no discontinuity. |
+
+A second of a 1280x720 film costs 0.33 s of CPU at the best quality, 0.13 s at `medium`, 0.07 s at `low` and 0.01 s as sound. Three things had to be made seamless without state:
+
+- MPEG-TS's counters. Each stream is stretched to a multiple of 16 packets, which costs up to 45 kbit a segment.
+- AAC. Its frames lie on one grid, and four are coded and thrown away before each segment.
+- Opus. I gave it 0.27 s to settle, and a steady tone at 8 kbps was still a third wrong at each seam. With 1.5 s it is within a tenth.
+
+The first measurement showed no sharing at all, which was [E1550](bugs/bug-E1550-televisions-lost-half-their-pictures.md).
+
+**Offering qualities was not enough.** At 1.5 Mbit/s Chromium played 20 s in 20, but VLC went to the best quality and stayed there, and played 8.4 s in 15. FFmpeg and mpv never adapt. Since segments are interchangeable, the server now gives a lower one to a player that keeps falling behind. VLC then played 11.1 s in 12.
+It goes by how far behind each request is. Timing a segment's delivery would be quicker, but a proxy's buffers hide that, and a player that reads at its own pace would look slow.

@@ -26,7 +26,7 @@ def aired(ticks, subtitles=lambda tick: (), posts=None):
     captioner = Captioner(MESH)
     for tick in ticks:
         for post in (posts or {}).get(tick, ()):
-            captioner.post(*post)
+            captioner.post(*post, tick * 1000 // 30)
         keyframe, (base, *_) = shoot_in_a_loop(tick)
         yield keyframe, base, captioner.add_to(base, subtitles(tick), keyframe=keyframe)
 
@@ -58,6 +58,16 @@ def test_a_flood_of_lines_keeps_to_its_share_of_the_base_layer_and_to_its_order(
     added = [len(base) - len(plain) for _, plain, base in pictures]
     assert max(sum(added[at : at + 150]) for at in range(750)) < 0.03 * 5 * 50_000
     assert [each.text for each in news(base for *_, base in pictures) if each.text] == lines
+
+
+def test_w1580_lines_that_waited_while_it_made_no_pictures_are_not_aired_as_new():
+    """It was paused or stood by. One that comes just as it goes on the air is kept."""
+    captioner = Captioner(MESH)
+    captioner.add_to(shoot_in_a_loop(1)[1][0], (), keyframe=False)
+    for text, air_ms in (("old", 40), ("older than the takeover", 50), ("new", 9800)):
+        captioner.post((("en", text),), 5, air_ms)
+    bases = [captioner.add_to(shoot_in_a_loop(tick)[1][0], (), keyframe=False) for tick in range(301, 310)]
+    assert [each.text for each in news(bases)] == ["new"]
 
 
 def test_the_recording_keeps_them_beside_it_and_replaces_no_file(tmp_path):

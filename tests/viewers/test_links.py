@@ -154,6 +154,7 @@ def test_every_printed_code_scans_and_leads_to_its_access_point(front, browser, 
         page.screenshot(path=tmp_path / "sheet.png", full_page=True)
     scan = subprocess.run(["zbarimg", "-q", "--raw", tmp_path / "sheet.png"], capture_output=True, text=True)
     links = [urlsplit(line) for line in scan.stdout.split()]
+    links.remove(urlsplit(f"http://{place}/view"))
     assert {link.netloc for link in links} == {place} and len(set(links)) == len(NAMES)
     assert all(get(front, link.path).headers["Location"].endswith(link.path) for link in links)
 

@@ -1,11 +1,13 @@
 """`/view`: the access point that a visitor is led to, and the files that an operator gives for it."""
 
 import json
+import re
 
 import pytest
 
 from lanterncast.model.errors import UserError
 from lanterncast.model.signage import Place, Signage, built_in_words, load_languages, load_places
+from lanterncast.nodes.relay.viewers.links import ENGLISH
 from lanterncast.nodes.relay.viewers.poster import MOST_LISTED, Poster
 from lanterncast.system.proxies import visitor
 from lanterncast.tools.maps.generate import generate_city
@@ -80,6 +82,16 @@ def test_a_bad_language_file_is_refused(tmp_path, name, phrases, words):
     (path := tmp_path / name).write_text(json.dumps(phrases))
     with pytest.raises(UserError, match=words):
         load_languages([path])
+
+
+def test_w1582_accents_matter_neither_to_the_search_nor_to_the_order_and_no_id_may_come_twice(tmp_path):
+    places = {"a": Place("Zoo"), "b": Place("Ágora"), "c": Place("campo Añil")}
+    poster = Poster(Signage(places=places))
+    for typed, found in (("", ["b", "c", "a"]), ("anil", ["c"])):
+        assert re.findall(r'"/view/(.)"', poster.chooser(places, ENGLISH, typed).text) == found
+    (path := tmp_path / "places.json").write_text('{"a": {"name": "x"}, "a": {}}')
+    with pytest.raises(UserError, match="twice"):
+        load_places(path, places)
 
 
 def test_spanish_has_every_phrase_with_the_same_blanks(tmp_path):

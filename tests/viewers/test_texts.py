@@ -2,6 +2,7 @@
 # ruff: noqa: F811
 
 import json
+from functools import partial
 from urllib.parse import quote
 from urllib.request import urlopen
 
@@ -63,6 +64,24 @@ def test_a_notice_shows_in_the_viewers_language_with_no_picture_too_and_ends_by_
     page.clock.fast_forward(600_000)
     expect(page.get_by_role("alert")).to_have_text("")
     roof.start()
+
+
+@pytest.mark.parametrize(
+    ("width", "height", "query"), [(360, 640, ""), (640, 320, ""), (480, 270, "?embed=1")]
+)
+def test_w1581_on_a_phone_a_long_notice_hides_neither_another_nor_the_picture(
+    roof, page, width, height, query
+):
+    roof.subtitles_at = lambda tick: (("en", "A caption"),)
+    roof.post(
+        ({"en": "EVACUATE"}, 600, None), ({"en": "A child is waiting at the tent. " * 15}, 600, ("ap0",))
+    )
+    page.set_viewport_size({"width": width, "height": height})
+    visit(page, roof, path=f"/view/ap0{query}")
+    is_on_top = """(each) => { const { x, width, top, bottom } = each.getBoundingClientRect();
+        return [top + 2, bottom - 2].every((y) => document.elementFromPoint(x + width / 2, y) === each); }"""
+    for text in ("EVACUATE", "A child", "A caption"):
+        eventually(partial(page.get_by_text(text).evaluate, is_on_top))
 
 
 @PLAYERS

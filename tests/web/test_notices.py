@@ -9,10 +9,14 @@ import pytest
 from playwright.sync_api import expect
 
 from lanterncast.cli.main import main
+from lanterncast.model.errors import UserError
+from lanterncast.nodes.head_end.captioner import MOST_WAITING
+from lanterncast.protocol.messages.cable import Typed
+from lanterncast.tools.web.operator import captions
 from lanterncast.tools.web.operator.notices import NoticeWatch
 from tests.web.staged_run import serving
 from tests.web.test_operator_page import SECRET, browser, click, page  # noqa: F401
-from tests.web.test_orders import run  # noqa: F401
+from tests.web.test_orders import MESH, run  # noqa: F401
 
 
 def test_an_access_point_counts_once_it_has_played_a_round_and_until_its_relay_dies(run):  # noqa: F811
@@ -41,6 +45,16 @@ def test_the_commands_refuse_bad_words_and_a_captioner_goes_on_after_a_bad_line(
         for words, why in ((["Leave"], "after its language"), (["en=a", "--withdraw"], "no text")):
             assert main(["notice", *words, "--url", url]) == 2 and why in capsys.readouterr().err
         assert main(["notice", "--withdraw", "--url", url]) == 0 and "no notice" in capsys.readouterr().out
+
+
+def test_w1582_a_line_that_the_head_end_would_drop_is_refused_until_there_is_room(monkeypatch):
+    monkeypatch.setattr(captions, "time", SimpleNamespace(monotonic=lambda: now_s))
+    line, typed, now_s = captions.CaptionLine(MESH), Typed((("en", "a"),), 5, 0), 100
+    with pytest.raises(UserError, match="faster"):
+        for _ in range(MOST_WAITING):
+            line.send_line(typed)
+    now_s += 1
+    line.send_line(typed)
 
 
 @pytest.mark.skipif(not shutil.which("chromium"), reason="needs chromium on PATH")

@@ -3,12 +3,15 @@
 import argparse
 import json
 import sys
+import time
 
 from lanterncast.cli.arguments import between
 from lanterncast.cli.remote import Remote, add_remote_arguments
 from lanterncast.model.errors import UserError
 from lanterncast.model.notices import language_problems
-from lanterncast.video.stream.captions import MAX_SECONDS, USUAL_SECONDS
+from lanterncast.video.stream.captions import MAX_SECONDS, TOO_FAST, USUAL_SECONDS
+
+RETRY_S = 0.2
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -30,8 +33,10 @@ def run(args: argparse.Namespace) -> int:
     cluster.get("/status")
     for line in sys.stdin.buffer:
         try:
-            text = line.decode(errors="replace").strip()
-            cluster.act({"text": {args.language: text}, "seconds": args.seconds}, "/captions")
+            _send(
+                cluster,
+                {"text": {args.language: line.decode(errors="replace").strip()}, "seconds": args.seconds},
+            )
             sent += 1
         except UserError as error:
             print(f"lanterncast: this line was not sent: {error}", file=sys.stderr)
@@ -39,3 +44,14 @@ def run(args: argparse.Namespace) -> int:
     if args.json:
         print(json.dumps({"sent": sent, "refused": refused}))
     return 2 * bool(refused)
+
+
+def _send(cluster: Remote, line: dict[str, object]) -> None:
+    while True:
+        try:
+            cluster.act(line, "/captions")
+            return
+        except UserError as error:
+            if str(error) != TOO_FAST:
+                raise
+            time.sleep(RETRY_S)

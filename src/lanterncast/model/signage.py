@@ -3,6 +3,7 @@
 import ipaddress
 import json
 import re
+from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
 from functools import cache
 from importlib.resources import files
@@ -77,7 +78,10 @@ def best_language(wanted: Iterable[str], offered: Collection[str]) -> str | None
 
 
 def load_places(path: Path, access_points: Collection[str]) -> dict[str, Place]:
-    places, owners = decode_json(read_text(path), dict[str, Place], path), dict[object, str]()
+    places, owners = decode_json(document := read_text(path), dict[str, Place], path), dict[object, str]()
+    for name, count in Counter(name for name, _ in json.loads(document, object_pairs_hook=list)).items():
+        if count > 1:
+            raise UserError(f"{path}: access point {name!r} is given twice")
     for name, place in places.items():
         if name not in access_points:
             raise UserError(f"{path}: access point {name!r} is not in the mesh")

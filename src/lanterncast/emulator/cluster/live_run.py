@@ -62,7 +62,6 @@ from lanterncast.protocol.net.reporting import (
     Recording,
     Sourced,
 )
-from lanterncast.protocol.net.request_line import RequestLine
 from lanterncast.protocol.net.ticks import Pictures
 from lanterncast.record.record import RecordWriter
 from lanterncast.record.shows import SourceState
@@ -70,6 +69,7 @@ from lanterncast.tools.audit.outages import MAX_OUTAGE_S
 from lanterncast.tools.web.front.entrance import Ways
 from lanterncast.tools.web.operator.ailments import Ailments
 from lanterncast.tools.web.operator.believed import Belief, Believed
+from lanterncast.tools.web.operator.captions import CaptionLine
 from lanterncast.tools.web.operator.run import Ailment, has_majority, running_rescue
 
 LAG_S = 0.5
@@ -92,7 +92,7 @@ class LiveRun:
     """Set by `begin`."""
 
     def __init__(self, cluster: Cluster, mesh: Mesh) -> None:
-        self._to_captioners = RequestLine()
+        self._captions = CaptionLine(mesh)
         self.hub = HubLine(cluster, self._hear_hub)
         self.attendance = Attendance(
             cluster, self, self._hear_keeper, self._follow_role, self._record_server_death
@@ -231,7 +231,7 @@ class LiveRun:
         cluster = structs.replace(self._cluster, run_id=self._run_id)
         await first_of(
             self.faults.requests.run(cluster, (place.cable for place in cluster.controllers)),
-            self._to_captioners.run(cluster, cluster.head_ends),
+            self._captions.run(cluster, cluster.head_ends),
         )
 
     @property
@@ -239,7 +239,7 @@ class LiveRun:
         return self.faults.stored_orders.notices
 
     def caption(self, line: Typed) -> None:
-        self._to_captioners.send(line)
+        self._captions.send_line(line)
 
     def ailments(self) -> list[Ailment]:
         found = self._ailments.look(self.frame, store_waits=self.store_waits is not None)

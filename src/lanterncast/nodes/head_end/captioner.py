@@ -24,6 +24,8 @@ from lanterncast.video.stream.captions import (
 from lanterncast.video.stream.picture import PICTURES_PER_S
 
 MOST_WAITING = 64
+BREAK_MS = 1000
+"""After so long with no picture, what it has is out of date, and the other head-end may have aired it."""
 FORGET_MS = 600_000
 """A language that has been silent for so long is no longer offered, unless the source has it."""
 
@@ -31,19 +33,23 @@ FORGET_MS = 600_000
 class Captioner:
     def __init__(self, mesh: Mesh) -> None:
         self._bytes_a_tick = side_bytes_per_s(mesh.radio, mesh.layers[0]) / PICTURES_PER_S
-        self._allowance = 0.0
-        self._waiting: deque[tuple[str, str, float]] = deque(maxlen=MOST_WAITING)
-        """The captioner's lines, each between its language and its seconds."""
+        self._allowance, self._time_ms = 0.0, 0
+        self._waiting: deque[tuple[str, str, float, int]] = deque(maxlen=MOST_WAITING)
+        """The captioner's lines, each as its language, text, seconds and the air time that it came."""
         self._showing: dict[str, Caption] = {}
         self._live_until_ms: dict[str, int] = {}
         self._to_repeat: list[str] = []
 
-    def post(self, lines: Lines, seconds: float) -> None:
-        self._waiting += ((language.lower(), text, seconds) for language, text in lines)
+    def post(self, lines: Lines, seconds: float, air_ms: int) -> None:
+        self._waiting += ((language.lower(), text, seconds, air_ms) for language, text in lines)
 
     def add_to(self, base: bytes, subtitles: Lines, *, keyframe: bool) -> bytes:
         """Call for each picture. The repeats follow a keyframe, with which a newcomer begins."""
-        now_ms = slices.time_ms(base)
+        before_ms, self._time_ms = self._time_ms, (now_ms := slices.time_ms(base))
+        if now_ms > before_ms + BREAK_MS:
+            self._showing, self._live_until_ms = {}, {}
+            while self._waiting and self._waiting[0][-1] < now_ms - BREAK_MS:
+                self._waiting.popleft()
         self._allowance = min(self._allowance + self._bytes_a_tick, PICTURES_PER_S * self._bytes_a_tick)
         if keyframe:
             self._showing = {
@@ -63,7 +69,7 @@ class Captioner:
 
     def _next(self, now_ms: int, subtitles: dict[str, str]) -> Caption | None:
         if self._waiting and self._may_change(self._waiting[0][0], now_ms):
-            tag, text, seconds = self._waiting.popleft()
+            tag, text, seconds, _ = self._waiting.popleft()
             self._live_until_ms[tag] = until_ms = now_ms + round(1000 * seconds)
             return self._show(Caption(tag, text, now_ms, until_ms))
         for tag in dict.fromkeys([*subtitles, *self._showing]):

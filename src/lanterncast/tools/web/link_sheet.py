@@ -32,7 +32,8 @@ def to_front(address: str, served: Sequence[str], names: Sequence[str], only: st
     parts = urlsplit(address := _as_url(address))
     works = _plain(parts.netloc) in map(_plain, served) and not parts.path
     field = _address_field("The address that viewers use", address) + ("" if works else _refusal(served))
-    return _sheet(dict.fromkeys(names, address if works else ""), field, only)
+    poster = _card("Anywhere, for a poster", f"{address}/view") if works and not only else ""
+    return _sheet(dict.fromkeys(names, address if works else ""), field, only, poster)
 
 
 def to_roofs(address: str, roofs: Mapping[str, Address | None], only: str = "") -> Iterator[str]:
@@ -68,7 +69,7 @@ def _address_field(label: str, address: str) -> str:
     return f'<label>{label} <input name="address" value="{escape(address)}"></label>'
 
 
-def _sheet(addresses: Mapping[str, str], field: str, only: str) -> Iterator[str]:
+def _sheet(addresses: Mapping[str, str], field: str, only: str, first_card: str = "") -> Iterator[str]:
     """An access point with an empty address gets no code."""
     chosen = [name for name, address in addresses.items() if address and only.casefold() in name.casefold()]
     yield (
@@ -78,7 +79,7 @@ def _sheet(addresses: Mapping[str, str], field: str, only: str) -> Iterator[str]
         f"<p>Codes for {len(chosen):,} of {len(addresses):,} access points. "
         f"Print, and cut along the lines.</p>{field}"
         f'<label>Only names that contain <input name="only" value="{escape(only)}"></label>'
-        "<button>Make the codes</button></form>"
+        f"<button>Make the codes</button></form>{first_card}"
     )
     for name in chosen:
         yield _card(name, addresses[name] + path_to("view", name))

@@ -17,6 +17,7 @@ MAX_LANGUAGES = 8
 MAX_CHARACTERS = 200
 MAX_SECONDS, USUAL_SECONDS = 30, 5
 
+TOO_FAST = "lines come faster than the base layer can carry them; send this one again in a moment"
 
 Lines = tuple[tuple[str, str], ...]
 """For each language, what shows at one moment, which may be nothing."""

@@ -1,6 +1,7 @@
 """`/view`, the one link on a poster: which access point a visitor is at, and in which language to speak."""
 
 import ipaddress
+import unicodedata
 from collections.abc import Collection, Mapping
 from html import escape
 
@@ -20,6 +21,13 @@ from lanterncast.system.proxies import visitor
 
 MOST_LISTED = 100
 MOST_ACCEPTED_LANGUAGES = 12
+
+
+def _searchable(name: str) -> str:
+    """Few type accents in a search."""
+    return "".join(
+        each for each in unicodedata.normalize("NFKD", loosely(name)) if not unicodedata.combining(each)
+    )
 
 
 def is_posters_link(door: str, typed: str) -> bool:
@@ -71,10 +79,10 @@ class Poster:
     def chooser(self, served: Collection[str], language: Language, typed: str = "") -> web.Response:
         """It needs no script."""
         say, typed, name_of = language.html, typed[:LONGEST_GUESS], self.signage.name_of
-        part = loosely(typed)
+        part = _searchable(typed)
         if self._listed[0] is not served:
-            ordered = sorted(served, key=lambda at: (at not in self.signage.places, name_of(at).casefold()))
-            self._listed = served, {at: loosely(f"{name_of(at)}\n{at}") for at in ordered}
+            ordered = sorted(served, key=lambda at: (at not in self.signage.places, _searchable(name_of(at))))
+            self._listed = served, {at: _searchable(f"{name_of(at)}\n{at}") for at in ordered}
         found = [at for at, names in self._listed[1].items() if part in names]
         links = "".join(
             f'<li><a dir="auto" href="{path_to("view", at)}">{escape(name_of(at))}</a>'

@@ -37,6 +37,7 @@ from lanterncast.protocol.messages.signing import signed, signing_key
 from lanterncast.protocol.net.config import Cluster
 from lanterncast.protocol.net.processes import first_of
 from lanterncast.protocol.net.request_line import RequestLine
+from lanterncast.tools.web.operator.captions import CaptionLine
 from lanterncast.tools.web.operator.issuing import Issuing
 
 VERBS = ("drain", "undrain", "guarantee", "apply", "notice")
@@ -65,7 +66,7 @@ class Ordering:
         self._world, mesh = world, world.mesh
         world.admit = lambda grown: install(mesh, spares_masts=cluster.spares_masts).admit(grown)
         self.to_controllers, self.to_head_ends = RequestLine(), RequestLine()
-        self.to_captioners = RequestLine()
+        self._captions = CaptionLine(mesh)
         self.issuing: Issuing | None = None
         self._cluster, self._key = cluster, signing_key(cluster.plan_key, mesh)
         self._sender, self._number = secrets.randbits(62), 0
@@ -81,7 +82,7 @@ class Ordering:
             await first_of(
                 self.to_controllers.run(cluster, (place.cable for place in cluster.controllers)),
                 self.to_head_ends.run(cluster, cluster.head_ends),
-                self.to_captioners.run(cluster, cluster.head_ends),
+                self._captions.run(cluster, cluster.head_ends),
                 *([self.issuing.run()] if self.issuing else []),
             )
         finally:
@@ -111,7 +112,7 @@ class Ordering:
         self._begin(wish)
 
     def caption(self, line: Typed) -> None:
-        self.to_captioners.send(signed(line, self._key))
+        self._captions.send_line(signed(line, self._key))
 
     async def use_format(self, number: int) -> None:
         """Returns once it is stored. The leader refuses it unless every node speaks that format."""

@@ -47,7 +47,7 @@ export function playHls() {
   });
   async function start() {
     retryIn(HLS_STUCK_MS);
-    const answer = await fetch(address).catch(() => null); // a <video> would not say why it was refused
+    const answer = await fetch(address, { method: "HEAD" }).catch(() => null); // a <video> would not say why it was refused
     if (answer && answer.ok) {
       video.src = address;
       return wake();

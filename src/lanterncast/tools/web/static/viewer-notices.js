@@ -4,6 +4,7 @@ import { element, fill } from "./viewer-dom.js";
 import { bestLanguage, onLanguage } from "./viewer-language.js";
 
 const NOTICES_LOOK_MS = 250;
+const NOTICE_SIZES = [1, 0.85, 0.7];
 
 let standingNotices = [];
 let shownNotices = "[]";
@@ -22,9 +23,17 @@ function showNotices() {
   if (JSON.stringify(lines) === shownNotices) return;
   shownNotices = JSON.stringify(lines);
   fill(element("notices"), lines.map((line) => Object.assign(document.createElement("p"), line)));
+  fitNotices();
+}
+
+// Smaller letters come before scrolling, which a phone gives no sign of.
+function fitNotices() {
+  const box = element("notices");
+  NOTICE_SIZES.find((size) => (box.style.setProperty("--fit", size), box.scrollHeight <= box.clientHeight));
 }
 
 export function offerNotices() {
   onLanguage(showNotices);
+  addEventListener("resize", fitNotices);
   setInterval(showNotices, NOTICES_LOOK_MS);
 }

@@ -11,6 +11,7 @@ from lanterncast.protocol.net.reporting import Sourced, new_choices, tell_conduc
 from lanterncast.record.shows import MAX_SOURCES, SOURCE_DOWN_S, Places
 from lanterncast.video.encoding.clip import Clip
 from lanterncast.video.encoding.studio import Shot, Video, open_studio
+from lanterncast.video.stream.captions import Lines
 from lanterncast.video.stream.keyframes import KeyframeRequest
 from lanterncast.video.stream.picture import PICTURES_PER_S, EncodedPicture, tick_at
 
@@ -21,7 +22,7 @@ MAX_PICTURES_BEHIND = 7
 class PacedStudio:
     def __init__(self, mesh: Mesh, video: Video, clip: Clip | None = None) -> None:
         """With a clip it replays that."""
-        self._radio, self.captioner = mesh.radio, Captioner(mesh)
+        self._radio, self._captioner = mesh.radio, Captioner(mesh)
         self._thread = ThreadPoolExecutor(1, "studio")
         self._studio = self._thread.submit(
             open_studio, mesh.radio, mesh.layers, video, clip or False, SOURCE_DOWN_S
@@ -54,6 +55,9 @@ class PacedStudio:
                 switcher.choose(source)
 
         self._thread.submit(choose)
+
+    def caption(self, lines: Lines, seconds: float) -> None:
+        self._captioner.post(lines, seconds, self._tick * 1000 // PICTURES_PER_S)
 
     def request_keyframe(self, request: KeyframeRequest) -> None:
         self._thread.submit(lambda: self._studio.result().request_keyframe(request))
@@ -88,7 +92,7 @@ class PacedStudio:
         pictures = []
         while self._shots and (self._is_done(self._shots[0]) or len(self._shots) > MAX_PICTURES_BEHIND):
             shot = await asyncio.wrap_future(await asyncio.wrap_future(self._shots.popleft()))
-            base = self.captioner.add_to(shot.layers[0], shot.subtitles, keyframe=shot.keyframe)
+            base = self._captioner.add_to(shot.layers[0], shot.subtitles, keyframe=shot.keyframe)
             layers = [base, *shot.layers[1:]]
             pictures.append(
                 EncodedPicture(self._number, frame, shot.keyframe, layers, shot.ladder, shot.shows)

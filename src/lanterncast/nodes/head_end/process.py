@@ -130,8 +130,7 @@ class _Shell:
         is_new = line.at_ns not in self._last_typed and time.time() < line.at_ns / 1e9 + line.seconds + SKEW_S
         if is_new and is_signed(line, self._signing_key) and self._station and self._station.ladder:
             self._last_typed.append(line.at_ns)
-            air_ms = round((self._tick.frame if self._tick else 0) * self._mesh.radio.frame_ms)
-            self._studio.captioner.post(line.lines, line.seconds, air_ms)
+            self._studio.caption(line.lines, line.seconds)
 
     def _choose(self, source: int | None, at_ns: int) -> None:
         if at_ns > self._chosen_at_ns:

@@ -12,7 +12,8 @@ from av.stream import Discard, Stream
 from av.subtitles.subtitle import AssSubtitle
 
 from lanterncast.video.sources.choosing import text_tracks
-from lanterncast.video.sources.inlets import Packets, packets, seconds
+from lanterncast.video.sources.inlets import Packets, seconds
+from lanterncast.video.sources.seeking import Reader
 from lanterncast.video.stream.captions import Lines
 
 UNSTATED_S = 5
@@ -31,15 +32,15 @@ class Subtitles:
     """One thread may read while another asks."""
 
     def __init__(self, container: InputContainer) -> None:
-        self._container, self._tracks = container, text_tracks(container)
+        self._tracks = text_tracks(container)
         self._cues = {tag: deque[_Cue](maxlen=KEPT_CUES) for tag in self._tracks}
 
-    def packets(self, streams: Sequence[Stream]) -> Packets:
+    def sifted(self, read: Reader, streams: Sequence[Stream]) -> Packets:
         """Gives those streams' packets, and keeps the subtitles that lie among them."""
         languages: dict[Any, str] = {stream: tag for tag, stream in self._tracks.items()}
         for stream in languages:
             stream.discard = Discard.default
-        for packet in packets(self._container, [*streams, *languages] if streams else ()):
+        for packet in read([*streams, *languages] if streams else ()):
             if (tag := languages.get(packet.stream)) is None:
                 yield packet
             elif packet.size and packet.pts is not None:

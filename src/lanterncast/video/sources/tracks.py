@@ -240,7 +240,8 @@ class Tracks:
         return fetched(read) if self._is_hls or self._headway else read  # HLS's requests wait for each other.
 
     def _packets(self) -> Packets:
-        read = packets_from(self._container, self.streams, self._start, self._subtitles.packets)
+        reader = partial(self._subtitles.sifted, partial(packets, self._container))
+        read = packets_from(self._container, self.streams, self._start, reader)
         return to_its_stated_end(read, self._container)
 
     def _apart(self, stack: ExitStack) -> Iterator[Packets]:

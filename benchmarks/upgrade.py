@@ -230,7 +230,7 @@ class Show(Course):
         self._viewers[relay] = asyncio.create_task(watch(self._tally, [url], layers, 0, math.inf, True))
 
     def _site_times(self) -> dict[str, int]:
-        return {file.stem: file.stat().st_mtime_ns for file in (self.nodes.folder / "sites").glob("*.json")}
+        return {file.stem: file.stat().st_mtime_ns for file in (self.nodes.folder / "sites").glob("r*.json")}
 
     def _judge(self) -> None:
         """A wait counts as one with no other path only if it began as the viewer's only way was stopped."""

@@ -19,6 +19,7 @@ A withdrawal leaves a notice with no text until the withdrawn one would have end
 Notices end by the wall clock, since air time begins again with each emulated run. Roofs may not know the date, so the head-end turns that into air time.
 
 From the order until the last of old-town's 160 access points showed it took 0.50 to 1.03 s in eight tries, asking each in turn. Three hops from the gateway with no emulator and a delay of 5 s, it took 0.20 to 0.41 s.
+In 15 swarm runs with faults, 22 of 23 timed orders reached every lit relay within 0.6 s. The other met a rescue, took 2.6 s to be stored, and 2.99 s in all.
 
 ## Who has it
 

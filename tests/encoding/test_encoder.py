@@ -20,6 +20,7 @@ from lanterncast.video.stream.chains import touches_up
 from lanterncast.video.stream.keyframes import KeyframeRequest
 from lanterncast.video.stream.packets import Packetizer
 from lanterncast.video.stream.picture import EncodedPicture, budget_bytes_per_s
+from lanterncast.video.stream.signatures import ADDED_BYTES
 from lanterncast.video.stream.sizes import Size, picture_size
 from tests.encoding.clips import (
     SLOW_RADIO,
@@ -101,10 +102,13 @@ def test_the_base_shows_a_fine_grid_that_a_quick_keyframe_cannot_hold(replay, tm
 @pytest.mark.parametrize("fall", [1, 7, 20])
 @pytest.mark.parametrize(("high", "low"), [(3, 2), (3, 1), (2, 1)])
 @pytest.mark.parametrize("ladder", [(1, 2, 4), (1, 2, 2)])
+@pytest.mark.parametrize("added_bytes", [(0, 0), ADDED_BYTES], ids=["bare", "signed"])
 def test_a_viewer_who_falls_at_any_picture_sees_about_as_much_as_one_who_had_no_more(
-    codec, fall, high, low, ladder
+    request, codec, fall, high, low, ladder, added_bytes
 ):
-    clip, pattern = small_clip(ladder, added_bytes=(0, 0)) * 2, Pattern(picture_size(SMALL_LAYERS))
+    if (fall, high, low, ladder, added_bytes) == (1, 3, 2, (1, 2, 2), ADDED_BYTES):
+        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason="Z1620"))
+    clip, pattern = small_clip(ladder, added_bytes) * 2, Pattern(picture_size(SMALL_LAYERS))
     fallen = decode([layers[: high if tick < fall else low] for tick, layers in enumerate(clip)], codec)
     steady = decode([layers[:low] for layers in clip])
     assert [read_tick(luma(frame)) for frame in fallen[:30]] == list(range(30))

@@ -12,6 +12,7 @@ from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
 from lanterncast.video.encoding.encoder import Encoder
 from lanterncast.video.encoding.layer import Job
 from lanterncast.video.stream.picture import PICTURES_PER_S
+from lanterncast.video.stream.signatures import ADDED_BYTES
 from lanterncast.video.stream.sizes import picture_size
 from lanterncast.video.stream.slices import pack_base
 from tests.encoding.clips import decode, encode
@@ -57,8 +58,11 @@ def test_e5_the_base_does_not_tint_a_grey_table(drafted, pitch):
 
 
 @pytest.mark.parametrize("pitch", [41, 45, 53, 77])
-def test_e5_a_tint_that_a_quick_keyframe_leaves_is_gone_in_the_next_picture(pitch):
-    with closing(Encoder(Radio(), DEFAULT_LAYERS)) as encoder:
+@pytest.mark.parametrize("added_bytes", [(0, 0), ADDED_BYTES], ids=["bare", "signed"])
+def test_e5_a_tint_that_a_quick_keyframe_leaves_is_gone_in_the_next_picture(request, pitch, added_bytes):
+    if (pitch, added_bytes) == (53, ADDED_BYTES):
+        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason="Z1620"))
+    with closing(Encoder(Radio(), DEFAULT_LAYERS, 0, added_bytes)) as encoder:
         ladder, picture = tuple(layer.slots for layer in DEFAULT_LAYERS), table(pitch)
         jobs = [Job(picture, not tick, PICTURES_PER_S - tick, ladder) for tick in range(4)]
         coded = [[layer.result() for layer in encoder.encode(job)] for job in jobs]

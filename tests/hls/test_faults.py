@@ -110,6 +110,9 @@ def test_t101_a_stopped_transcoder_is_not_waited_for(roof, monkeypatch):  # noqa
     eventually(lambda: not transcoders())
     player = Player(roof)
     (stopped := transcoders()[0]).suspend()
+    unmade = player.listed()[-1] + 1
+    eventually(lambda: unmade in player.listed(), PATIENCE_S)
+    player._next = unmade
     player.until_it_moves()
     eventually(lambda: stopped not in transcoders())
 

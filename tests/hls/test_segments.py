@@ -7,6 +7,8 @@ from itertools import pairwise
 import av
 import numpy as np
 import pytest
+from hypothesis import example, given
+from hypothesis import strategies as st
 
 from lanterncast.nodes.relay.hls import transcoder
 from lanterncast.nodes.relay.hls.ceiling import Ceiling
@@ -57,6 +59,44 @@ def test_a_second_closes_every_second_whatever_the_pictures_do_and_they_come_bac
     assert [second.number for second in seconds] == list(range(FIRST, FIRST + len(seconds)))
     assert max(np.diff(times_s)) < 1.1 + LATE_S and 17 <= len(seconds) <= 20
     assert all(len(own_ticks(second)) == 30 for second in seconds[-3:])
+
+
+STRETCHES = st.lists(
+    st.tuples(st.integers(-50, 100), st.integers(0, 100), st.integers(1, 60)), min_size=1, max_size=6
+)
+"""Each has the ticks that are skipped before it, those for which it is awaited, and its pictures."""
+
+
+def play_stretches(stretches):
+    """Six steady seconds follow them."""
+    arrivals, tick, clock = [], 400, 0
+    for skipped, waited, count in [*stretches, (0, 0, 180)]:
+        tick, clock = tick + skipped, clock + waited
+        for n in range(count):  # Those that have waited come all at once.
+            tick, clock = tick + 1, clock + (n >= waited)
+            arrivals.append((clock / 30, tick))
+    return zip(*play(arrivals, clock / 30), strict=True)
+
+
+@given(STRETCHES)
+def test_whatever_comes_each_second_follows_the_last_and_decodes_and_the_pictures_come_back(stretches):
+    _, seconds = play_stretches(stretches)
+    assert {b.number - a.number for a, b in pairwise(seconds)} == {1}
+    for second in seconds:
+        assert all(
+            b.keyframe or b.tick == a.tick + 1 for a, b in pairwise(second.shots[second.keyframe_at :])
+        )
+    assert len(own_ticks(seconds[-1])) == 30
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Z1621")
+@given(STRETCHES)
+@example([(0, 0, 60), *[(0, 40, 1), (0, 0, 60)] * 3])
+def test_z1621_whatever_comes_the_seconds_keep_to_the_clock(stretches):
+    """In 0.4.0 the stream stayed between half a second behind it and one ahead."""
+    times_s, _ = play_stretches(stretches)
+    behind_s = np.array(times_s) - np.arange(len(times_s))
+    assert np.ptp(behind_s) <= 1.5
 
 
 def test_no_picture_is_given_that_follows_a_gap_and_no_keyframe():

@@ -20,7 +20,6 @@ from numpy.typing import NDArray
 
 from lanterncast.record.tables import COVER_LAYERS
 from lanterncast.system.native import native, native_borrowing
-from lanterncast.system.prefetching import prefetch
 from lanterncast.tools.audit.pictures import SEQ_BITS
 from lanterncast.tools.audit.spans import FOREVER
 from lanterncast.tools.audit.tables import Ints
@@ -29,7 +28,6 @@ MAX_BLOCK = 64
 FORWARD_SLOTS = 2
 """What is heard in slot s may be sent from slot s + 2."""
 THINK_FRAMES = 2
-_AHEAD_ROWS = 4
 
 Frames = NDArray[np.int32]
 Lengths = NDArray[np.int8]
@@ -107,8 +105,6 @@ def deliver(
             now, listener, packet = arrivals[arrived, 0], arrivals[arrived, 1], arrivals[arrived, 2]
             _take(holdings, keys, open_until, listener, packet, now, FORWARD_SLOTS - 1, slots)
             arrived += 1
-        if row + _AHEAD_ROWS < len(frame):
-            _prefetch_hearers(holdings, links, relay[row + _AHEAD_ROWS], last[row + _AHEAD_ROWS])
         if row == len(frame) or last[row] < 0:
             continue
         sender, packet, now, ready, xor = (
@@ -169,19 +165,6 @@ def false_xors(layer: Ints, seq: Ints, seq_from: Ints, covers: Ints) -> NDArray[
                 false[row] |= packet % COVER_LAYERS == 0
         false[row] |= count < 2 or seq_from[row] >= 0 or highest != (layer[row], seq[row])
     return false
-
-
-@native_borrowing
-def _prefetch_hearers(
-    holdings: Tables, links: tuple[Ints, NDArray[np.uint32]], sender: int, packet: int
-) -> None:
-    """A large city's tables are far larger than any cache, and neighbours lie far apart in them."""
-    (heard, wait, _), (starts, listeners) = holdings, links
-    line = packet * heard.shape[1]
-    prefetch(heard, (line + sender) * heard.itemsize)
-    for entry in range(starts[sender], starts[sender + 1]):
-        prefetch(heard, (line + listeners[entry]) * heard.itemsize)
-        prefetch(wait, (line + listeners[entry]) * wait.itemsize)
 
 
 @native_borrowing

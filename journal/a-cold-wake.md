@@ -78,6 +78,9 @@ A relay had 1.2 MB of its own as `fork` returned, 0.5 more once it had its confi
 | The keeper makes the relay before it forks | 3.65 | Yes |
 | That, with 32 forks at a time and bare signal calls | 3.64 | No |
 
+Much of that gain goes as a relay runs, and touches the same pages after all. In 10 s of lantern-bay-real's festival a relay had 4.32 MB before all these changes and 3.99 after.
+Those were single runs, 90 minutes apart, with other work landed between. Relays took 1.46 and then 1.37 cores, and shards 1.37 and 1.42, while the hub, the recorder and the keepers took a tenth to a third more. So they say little about CPU.
+
 ## `simulate` and the audit
 
 Neither was timed on a quiet machine after these changes. These figures are CPU time on the shared one.

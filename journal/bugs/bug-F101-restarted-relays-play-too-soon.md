@@ -20,3 +20,5 @@ The stream and its repairs take about 13.3 of those. The rest would need over 3 
 **Tried: one pause to fill the buffer.** It [gained nothing that showed](../strain.md#what-lost) in the storm. In the test's town the restarted relays have only the patch's base layer for 1.3 s, and their upper layers are late from the first, so there is no fall to pause at.
 
 **A bound on the worst 5 s.** A restarted relay must join, wait for a keyframe and let its upper layers arrive, which takes about 0.95 s even on clean links. At a floor of 5.2 Mbps that leaves 4.2, so 4.6 would need an outage of under 0.6 s.
+
+**Partly mended.** A relay now [starts as late as its upper layers need](../who-pays.md#starting-late-enough), up to 1.5 s after its return. The test's town still has a relay that is short for 4.8 s.

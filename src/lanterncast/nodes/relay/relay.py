@@ -518,4 +518,4 @@ class Relay:
     def _lose_touch(self) -> None:
         self._neighbours.excuse(self.frame)
         self._reports.start_afresh(self.frame)
-        self._streams.excuse(self.frame)
+        self._streams.excuse(self.frame, self._table.hops)

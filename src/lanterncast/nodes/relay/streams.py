@@ -31,6 +31,8 @@ from lanterncast.video.stream.reassembly import Reassembler
 KEYFRAME_WAIT_S = 1.0
 BAD_LOSS, LACKING_S = 1.1 * USABLE_LOSS, 0.2
 """A relay is strained if a feeder's link loses over the first, and a layer's holes add up to the second."""
+CROSSING_FRAMES = 6
+"""For each hop of a plan. A detour may be twice as long."""
 TIMELY_SHARE = 0.7
 """While layers flicker, one rises only if it lacks nothing that is older than this share of the delay."""
 OWED_LOSS = 1.5 * USABLE_LOSS
@@ -147,6 +149,10 @@ class Streams:
         pictures.allowed = 1 if self.steadiness.most == 1 else self.steadiness.allowed
         pictures.least_rise = self.steadiness.least_rise(frame)
         pictures.flowing = self._flowing_layers(frame, flows, lossy)
+        pictures.playout.upper_age = 0
+        if pictures.is_seeking:
+            for flow in flows[1 : min(pictures.expected, max([1, *self._asks]))]:
+                pictures.playout.upper_age = max(pictures.playout.upper_age, flow.whole_age)
         pictures.poll(frame)
         if base.newest != self._newest:
             if frame - self._flowing_frame > self._dark_frames:
@@ -187,8 +193,12 @@ class Streams:
         """A relay wakes in time for a picture that waits for repairs until the last moment."""
         return min(self.naps.longest, max(self.naps.shortest, self.pictures.next_frame - frame))
 
-    def excuse(self, frame: int) -> None:
-        """Call while out of touch. One that has had no video yet is dark only once it has waited for it."""
+    def excuse(self, frame: int, hops: int) -> None:
+        """Call while out of touch. One that has had no video yet is dark only once it has waited for it.
+
+        It may have a path again for as long as the time takes to cross the city's `hops`.
+        """
+        self.pictures.playout.note_cut_off(frame - CROSSING_FRAMES * hops)
         if not self._has_flowed:
             self._flowing_frame = self._whole_frame = self._served_frame = frame
 

@@ -202,6 +202,13 @@ def test_a_learnt_loss_that_only_wavers_is_not_taken_back_at_once():
     assert [*lose(losses, [way], 0.2, 1500).values()] == [0.28]
 
 
+def test_f1424_a_trunk_that_is_usable_again_is_believed_so_at_once():
+    losses, way = squalled(1, loss=0.28)
+    rows = (Row(way[0] if r == way[1] else None, ((r,),) * (r in way), ()) for r in range(60))
+    losses.rely_on(Plan(3, 8, tuple(rows)))
+    assert lose(losses, [way], 0.22, 1500) and not losses.unusable
+
+
 def test_strains_that_follow_an_answer_share_the_next():
     losses, way = squalled(1)
     lose(losses, [way], 0.08, 1300)

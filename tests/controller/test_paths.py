@@ -140,3 +140,10 @@ def test_the_lifelines_are_those_that_a_search_of_the_whole_mesh_finds():
         assert needed == plain_lifelines(mesh, *case), seed
         found += len(needed) > 1
     assert found > 100
+
+
+def test_f1423_a_mast_that_may_be_dead_and_is_needed_all_the_same_keeps_the_links_to_all_its_roofs():
+    """Otherwise its roofs 2 to 4 would be fed from each other."""
+    mesh = mesh_of(5, [(0, 1), (1, 2), (1, 3), (1, 4), (2, 3), (3, 4)], [0])
+    doubtful = mesh.links_at([1])
+    assert lifelines(mesh, Paths(mesh).follow(doubtful), doubtful, (), set(), (), (), {1}) == doubtful

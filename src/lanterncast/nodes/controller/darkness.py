@@ -17,6 +17,7 @@ from lanterncast.model.mesh import Link, Mesh, link
 from lanterncast.model.plan import Plan
 from lanterncast.nodes.controller.beliefs import Beliefs
 from lanterncast.nodes.controller.complaints import Complaints
+from lanterncast.nodes.controller.links import BURST_NEWS_S
 from lanterncast.nodes.controller.reach import Reach
 from lanterncast.nodes.relay.neighbours import NEWS_S
 from lanterncast.protocol.messages.cable import DARK_S, OVERDUE_S, PROMISE_S, Light
@@ -71,6 +72,8 @@ class Darkness:
         """Those that have been dark since the last patch was begun. It may be all that has lit them."""
         self._cut_off_at: dict[int, int] = {}
         """When a failure took each relay's path, if that was lately. A repair since then proves nothing."""
+        self._dead_until: dict[int, int] = {}
+        """Each relay that was lately presumed dead, and until when that explains its silent links."""
         self._complaints = Complaints(mesh, beliefs, reach)
         self._away_since = self._looked_at = self._spread_at = self._unheard_count = 0
         self._rebooted_at = self._led_at = -self._frames(PROMISE_S)
@@ -110,7 +113,7 @@ class Darkness:
         missed = reach.beyond_rescue if led else reach.beyond_rescue - reach.stranded
         if len(missed) > len((struck | dark) - reach.beyond_rescue):
             return False
-        if self._is_drenched(failed) or self._is_too_large(frame, plan, lease_frames, struck, overdue):
+        if self._is_drenched(frame, failed) or self._is_too_large(frame, plan, lease_frames, struck, overdue):
             return True
         can_patch = led and not reach.lossy_everywhere
         return not can_patch and self._is_called(frame, lease_frames, late, overdue, led=led)
@@ -221,11 +224,16 @@ class Darkness:
                 found.add(relay := parent)
         return found
 
-    def _is_drenched(self, failed: Set[Link]) -> bool:
-        """In a heavy downpour, word of darkness would come too late. Its worst links read as down."""
+    def _is_drenched(self, frame: int, failed: Set[Link]) -> bool:
+        """In a heavy downpour, word of darkness would come too late. Its worst links read as down.
+
+        So do those of a relay that is dead, or has just rebooted and is heard before its neighbours' news is.
+        """
         links = self._beliefs.links
         downpour, is_felt = links.losses.downpour, not self._reach.owed.isdisjoint(self._beliefs.lights)
-        silent = [pair for pair in failed if self._dark and links.presumed_dead.isdisjoint(pair)]
+        lately = {relay: until for relay, until in self._dead_until.items() if frame < until}
+        self._dead_until = lately | dict.fromkeys(links.presumed_dead, frame + self._frames(BURST_NEWS_S))
+        silent = [pair for pair in failed if self._dark and self._dead_until.keys().isdisjoint(pair)]
         return downpour.is_wide(silent) and (downpour.is_heavy or is_felt)
 
     def _has_grown(self, frame: int) -> bool:

@@ -15,12 +15,16 @@ def lifelines(
     dead: Set[int],
     unreported: Container[Link],
     flapping: Container[Link],
+    presumed: Set[int] = frozenset(),
 ) -> Set[Link]:
     """As few doubtful links as join all but the dead, so that no route crosses one needlessly.
 
     The best are those that nobody has lost in all the time that news takes. If one is down after all, that
     will be reported. Next come those that flap, and last those that may still be down, which would be no
     news. The search covers only those whom the `sure` paths, with no doubtful link, do not reach.
+
+    A relay that is `presumed` dead and is needed all the same serves whom it can, if it lives at all. So its
+    other links are needed too, or its roofs would be fed from each other, in slots that the city must find.
     """
     apart, parents = sure.apart, dict[int, tuple[int, Link]]()
     todo, likely, flappers, last_resorts = (deque[tuple[int, int, Link]]() for _ in range(4))
@@ -49,4 +53,10 @@ def lifelines(
     for relay in reversed(parents):
         if relay in needed:
             needed.add(parents[relay][0])
-    return doubtful & {parents[relay][1] for relay in needed & parents.keys()}
+    tree = [parents[relay] for relay in needed & parents.keys()]
+    ways = (
+        way for relay in presumed & apart & {parent for parent, _ in tree} for way in mesh.links_from[relay]
+    )
+    others = (pair for other, pair in ways if other in apart and other not in presumed)
+    trusted = (pair for pair in others if not (pair in down or pair in unreported or pair in flapping))
+    return doubtful & {*(pair for _, pair in tree), *trusted}

@@ -217,7 +217,9 @@ class Links:
             paths = self._by_sure_links.follow(Barred(frozenset(broken), lossy, choices))
             unusable = Barred(self.reported, lossy, choices | doubtful)
             dead = {r for r, at in verdicts.items() if at > frame}
-            broken -= lifelines(mesh, paths, doubtful, unusable, dead, self._inherited, self._flapping_until)
+            broken -= lifelines(
+                mesh, paths, doubtful, unusable, dead, self._inherited, self._flapping_until, verdicts.keys()
+            )
         if broken != self.broken:
             self.broken, self.changed_at = frozenset(broken), frame
         barred = Barred(self.broken - lossy, lossy, (lossy & doubtful | choices) - broken)

@@ -305,7 +305,12 @@ class LinkLosses:
         return sorted(set(risen))
 
     def _has_crossed_up(self, way: Way) -> bool:
-        return way in self._crossed and self._measured[way].loss > self._believed(way)
+        """Whether it has turned unusable or, if it is a weak one that the tree uses, hopeless."""
+        state, believed = self._measured.get(way), self._believed(way)
+        if state is None or state.loss <= believed:
+            return False
+        is_lost = believed <= WEAK_LOSS and _is_hopeless(state) and self._is_in_tree(way)
+        return way in self._crossed or is_lost
 
     def _unlearn(self, frame: int) -> set[Way]:
         """Takes back the learnt losses that have eased, and gives their ways.
@@ -348,6 +353,9 @@ class LinkLosses:
     def _is_in_tree(self, way: Way) -> bool:
         return any(b < len(self._rows) and self._rows[b].parent == a for a, b in (way, way[::-1]))
 
+    def _is_trunk(self, way: Way) -> bool:
+        return self._is_in_tree(way) and all(end < len(self._rows) and self._rows[end].slots for end in way)
+
     def _may_be_drift(self, way: Way) -> bool:
         """A hopeless link is in the tree only if a district waits for it."""
         low, high = sorted((self._measured[way].loss, believed := self._believed(way)))
@@ -371,6 +379,7 @@ class LinkLosses:
         (self._risen.add if differs and believed < min(state.loss, USABLE_LOSS) else self._risen.discard)(way)
         unlearnt = state.loss < believed and self._is_learnt(way)
         has_eased = unlearnt and (crossed or differs) and EASED_FACTOR * state.loss < believed
+        has_eased |= unlearnt and crossed and self._is_trunk(way)  # A district lacks layers meanwhile.
         (self._eased.add if has_eased else self._eased.discard)(way)
         is_lost = believed == WEAK_LOSS and _is_hopeless(state)
         if crossed or is_lost or (differs and (unlearnt or high > FAR_FACTOR * low + FAR_LOSS)):

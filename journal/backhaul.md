@@ -121,6 +121,7 @@ Those were exactly the roofs that a plain search of the map cuts off.
 
 `advise` buys no dish for Lantern Bay, since none raises its rate. The ten are those that it would try first. They gain nothing, and the worst 5 s falls from 1.9 Mbps to 1.2.
 Two searches of 60 steps planned 2.8 Mbps with them, and one planned 3.2 without. So a link that is added can still cost the search a slot, and the cause is not known.
+It turned out to be luck. With ten random dishes, 5 of 10 seeds find 3.2 Mbps in 250 steps, and without them 4 of 10. In 60 steps it is 2 of 10 and none.
 
 Without backhaul, 22 simulated runs gave the same records as before. Two festivals of Old Town took 37.8 s of CPU, against 37.9 s, on a busy machine where single runs differed by 8%.
 

@@ -53,4 +53,6 @@ The second row has no run without the patch beside it, so it shows no gain. My g
 Two fault tests also failed with it. Both kill the twelve busiest relays of a town: one then saw an outage of 0.44 s, and in the other a relay had only the base layer 2 s later.
 In the first, the search that runs beside the repairs took 0.52 s and not 0.3, so its plan reached a later repair. Keeping that plan out of patched repairs left the same outage. So that test seems to pass only because of an early find. I did not trace either further.
 
+Its settings were [tried again](who-pays.md#what-lost) later, and gained only in Lantern Bay.
+
 **Next.** A repair that only answers one leaf's loss should try wider windows, or wait for one search, before it thins the ladder. Then try the patch again, and the lower [price of loss](pricing-an-audience.md).

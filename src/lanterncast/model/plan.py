@@ -2,7 +2,7 @@
 
 from itertools import accumulate
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import msgspec
 from msgspec import UNSET, Meta, Struct, UnsetType
@@ -35,6 +35,14 @@ class Plan(Struct, frozen=True):
         return frozenset(relay for relay, row in enumerate(self.rows) if row.drained)
 
 
+class Patience(NamedTuple):
+    """A few relays may go without any of so many layers but the base, rather than cost others anything."""
+
+    layers: int = 0
+    pressing: frozenset[int] = frozenset()
+    """These have waited long enough."""
+
+
 class Conditions(Struct, frozen=True):
     """What a plan must fit besides the mesh. A dead relay is one whose links are all down."""
 
@@ -54,6 +62,7 @@ class Conditions(Struct, frozen=True):
     """Relays that are to send no video. Their own access points still count."""
     least_mbps: tuple[tuple[int, float], ...] = ()
     """Each access point that has a guarantee, with it."""
+    patience: Patience = Patience()
 
     @staticmethod
     def of(mesh: Mesh) -> "Conditions":

@@ -79,7 +79,7 @@ class PlanJob(Struct, frozen=True):
     style: int = 0
     """Of a search."""
     enough_mbps: float = math.inf
-    """A search stops once it has this."""
+    """A search stops once it has this, and an improvement widens the ladder no further."""
     lead: tuple[int, ...] = ()
     """A search may go on from this, which the last one left."""
     orders: StandingOrders = field(default_factory=StandingOrders)

@@ -19,9 +19,11 @@ from numpy.typing import NDArray
 
 from lanterncast.model.lineage import links_since
 from lanterncast.model.mesh import USABLE_LOSS, Link, Mesh
-from lanterncast.model.plan import Conditions, Plan
+from lanterncast.model.plan import Conditions, Ladder, Plan, ladder_of
+from lanterncast.nodes.controller.arrears import Arrears
 from lanterncast.nodes.controller.cables import radio_links
 from lanterncast.nodes.controller.effects import JobKind, PlanDone, PlanFailed, PlanJob
+from lanterncast.nodes.controller.weak_district import WeakDistrict
 from lanterncast.planner.local.climb import STYLES
 from lanterncast.protocol.messages.cable import PROMISE_S, STEADY_S, Commit
 
@@ -72,7 +74,7 @@ class Improving:
         self._broken = self._down_links
         self._returned = False
         """Some link has, since the last repair began."""
-        self._failure = _Failure()
+        self._failure, self._arrears, self._weak_district = _Failure(), Arrears(mesh), WeakDistrict(mesh)
         self._earlier: list[Commit] = []
         self._found: PlanDone | None = None
         """By the last search, until it is committed. Another epoch may have overtaken it."""
@@ -97,6 +99,7 @@ class Improving:
     def take_mesh(self, mesh: Mesh) -> None:
         if mesh.uncabled != self._mesh.uncabled:  # Their trees have other roots.
             self._earlier, self._found = [], None
+        self._arrears, self._weak_district = Arrears(mesh), WeakDistrict(mesh)
         self._added |= dict.fromkeys(links_since(mesh, self._mesh))
         self._mesh, self._asks, self._relays = mesh, Conditions.of(mesh).asks, _relays_of_points(mesh)
 
@@ -110,6 +113,11 @@ class Improving:
         kept = [each for each in self._earlier if not outdoes(commit, each)]
         if not any(outdoes(each, commit) for each in kept):
             self._earlier = [*kept[: PLANS_REMEMBERED - 1], commit]
+
+    def note_reach(self, frame: int, reachable: Set[int], usable: Set[int]) -> None:
+        """The relays that any links reach, and those that usable ones do."""
+        self._arrears.note_present(usable)
+        self._weak_district.note(frame, len(reachable) - len(usable), self._arrears.usual_mbps)
 
     def disturbed(self, frame: int) -> None:
         """The links or their losses have changed."""
@@ -189,10 +197,13 @@ class Improving:
         return min(starts, key=lambda start: len(start[0] ^ self._down_links))[1] if starts else None
 
     def guarded(self, frame: int, job: PlanJob) -> PlanJob:
-        """The job, with whom it may take no layer from, and with the raises that are waiting."""
+        """The job, with whom it may take no layer from, who may wait, and the raises that are waiting."""
         raises = self.has_raise and job.kind in ("repair", "improve")
         self.has_raise &= job.kind != "improve"
         spared = frozenset(relay for relay, until in self._spared_until.items() if until > frame)
+        if job.conditions.losses and not job.ends_rescue:
+            conditions = structs.replace(job.conditions, patience=self._arrears.patience)
+            job = structs.replace(job, conditions=conditions)
         return structs.replace(job, spared=spared, lossless=self._failure.is_small(frame), raises=raises)
 
     def job(
@@ -208,12 +219,13 @@ class Improving:
     ) -> PlanJob | None:
         """`received`: the layers that `newest` gives each relay, if known. No `busy` kind can start."""
         self._notice_links(frame, newest, conditions)
-        self._notice_asks(frame, conditions.asks, received)
+        self._notice_asks(frame, conditions.asks, received, ladder_of(self._mesh, newest.plan))
         if mending and self._failure.is_single(frame):
             return None
         kind = self._due(frame, busy, mending)
         if kind is None:
             return None
+        most_mbps = self._weak_district.most_mbps
         has_chores = not self.has_raise and frame >= max(self._chores_at, self._tidy_until)
         job = PlanJob(
             kind,
@@ -221,7 +233,8 @@ class Improving:
             conditions,
             seed,
             earlier=best.plan if (best := self._best_earlier(newest)) else None,
-            chores=kind == "renew" or has_chores,
+            chores=kind == "renew" or (has_chores and most_mbps == math.inf),
+            enough_mbps=most_mbps,
         )
         job = self.guarded(frame, job)
         if kind == "renew":
@@ -230,6 +243,7 @@ class Improving:
             return job
         found, style = self._found, self._misses % len(STYLES)
         enough_mbps = self._highest_mbps if self._lowest_mbps < self._highest_mbps else math.inf
+        enough_mbps = min(enough_mbps, most_mbps)
         if found and not mending:  # Should it have to search on, it is to stay near that plan.
             style, enough_mbps = 0, found.floor_mbps
         earlier = found.plan if found else None
@@ -246,11 +260,12 @@ class Improving:
                 self._added
             )
         if conditions.down_links is not self._down_links and conditions.down_links != self._down_links:
-            lost = conditions.down_links - self._down_links - newest.down_links
+            lossy = {pair for pair, loss in conditions.losses if loss > USABLE_LOSS}
+            lost = conditions.down_links - self._down_links - newest.down_links - lossy
             self._failure.add(frame, lost, conditions.down_links, self._frames(PROMISE_S))
             self._returned |= not conditions.down_links >= self._down_links
             self._down_links = conditions.down_links
-            broken = self._down_links - {pair for pair, loss in conditions.losses if loss > USABLE_LOSS}
+            broken = self._down_links - lossy
             if broken != self._broken:  # Links that are near the usable loss come and go with no failure.
                 self._broken, self._spared_until, self._misses = broken, {}, self._misses % len(STYLES)
 
@@ -259,21 +274,28 @@ class Improving:
             self._misses = 0
         self._lowest_mbps, self._highest_mbps = lowest_mbps, max(lowest_mbps, self._highest_mbps)
 
-    def _notice_asks(self, frame: int, asks: tuple[int, ...], received: Sequence[int]) -> None:
-        if received and frame >= self._asks_at and asks is not self._asks:
+    def _notice_asks(
+        self, frame: int, asks: tuple[int, ...], received: Sequence[int], ladder: Ladder
+    ) -> None:
+        if received and frame >= self._asks_at:
             self._asks_at = frame + self._frames(SHORTEST_WAIT_S / 2)
             before, self._asks = _as_array(self._asks), asks
             added = max(len(self._mesh.relays) - len(received), 0)  # A repair may be older than they are.
-            now, given = _as_array(asks), np.pad(_as_array(received), (0, added))[self._relays]
+            by_relay = np.pad(_as_array(received), (0, added))
+            now, given, most = _as_array(asks), by_relay[self._relays], np.zeros_like(by_relay)
+            np.maximum.at(most, self._relays, now)
             short = (given > 0) & (now > given)
             if np.any(raised := short & (now > before)):
                 refused = np.bincount(given[short & ~raised], minlength=len(self._mesh.layers))
                 self.has_raise |= bool(refused[given[raised]].min() <= FEW_REFUSED)
+                self._arrears.press(self._relays[raised & (now <= self._arrears.patience.layers)])
+            self.has_raise |= self._arrears.advance(frame)
+            self._arrears.note_service(ladder, most, by_relay)
             if np.any(short) and np.any(now != before):
                 self._idle_frames = min(self._idle_frames, self._frames(RAISE_WAIT_S))
 
     def _due(self, frame: int, busy: Set[JobKind], mending: bool) -> JobKind | None:
-        wanted = self._lowest_mbps < self._mesh.layers[-1].mbps
+        wanted = self._lowest_mbps < min(self._mesh.layers[-1].mbps, self._weak_district.most_mbps)
         wait_s = min(SHORTEST_WAIT_S * (self._misses // len(STYLES)), LONGEST_WAIT_S)
         may_search = self._found or (wanted and frame >= self._searched_at + self._frames(wait_s))
         if may_search and "search" not in busy:
@@ -282,7 +304,8 @@ class Improving:
             return None
         if self.has_raise or frame >= self._improved_at + self._idle_frames:
             return "improve"
-        return "renew" if frame >= self._renew_at and "renew" not in busy else None
+        is_whole = self._weak_district.most_mbps == math.inf
+        return "renew" if frame >= self._renew_at and is_whole and "renew" not in busy else None
 
     def _best_earlier(self, newest: Commit) -> Commit | None:
         """Of the plans that left out no link that is up now."""

@@ -222,6 +222,7 @@ def _plan(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> Plan:
         earlier=job.earlier,
         lossless=job.lossless,
         chores=job.chores,
+        enough_mbps=job.enough_mbps,
         whole_layers=whole_layers,
     )
 

@@ -326,6 +326,7 @@ class Policy:
     def _improvement(self, frame: int, newest: Commit, settled: bool) -> PlanJob | None:
         calm_at = self._repair_at + self._frames(UNHURRIED_S) * (not self.improving.has_raise)
         mending = not settled or frame < calm_at or self._is_lighting_up(frame)
+        self.improving.note_reach(frame, self._reach.reachable, self._reach.usable)
         busy = self._under_way | self._results.keys()
         job = self.improving.job(
             frame, newest, self._conditions(), self._received, busy, self._jobs + 1, mending=mending

@@ -10,7 +10,7 @@ import numpy as np
 from lanterncast.planner.graphs import Flags, Floats, Ints
 from lanterncast.planner.local.draft import Draft
 from lanterncast.planner.local.reach import Links, best_path, flood
-from lanterncast.planner.local.room import Effort, make_room
+from lanterncast.planner.local.room import NO_LAYER, Effort, make_room
 
 CROWDING_COST = 0.2
 """Added to the cost of each interferer of a relay that found no room."""
@@ -27,6 +27,12 @@ def grant(
 
     With `links`, only those count as up.
     """
+    if min(effort.thin_from, effort.take_above) < NO_LAYER:
+        patient = draft.may_wait((worth > 0) & (draft.heard() < layer), layer)
+        if patient.any():
+            grant(draft, layer, worth * ~patient, effort, links)
+            harmless = effort._replace(thin_from=NO_LAYER, take_standbys=False, take_above=NO_LAYER)
+            return grant(draft, layer, worth, harmless, links)
     crowding = np.zeros(len(worth))
     failures = 0
 

@@ -50,6 +50,9 @@ class Judge:
         self.owed[relays] = np.maximum(self.owed, self._in_use)[relays]
         self.owed = np.maximum(self.owed, np.minimum(had, draft.guarantees.layers))
         self._thinnest = np.minimum(draft.ladder, [0, *draft.guarantees.ladder])
+        if draft.is_only_waiting():
+            kept = slice(draft.conditions.patience.layers + 1)
+            self._thinnest[kept] = draft.ladder[kept]
 
     def spares(self, other: Draft) -> bool:
         return bool((other.heard() >= self.owed).all() and (other.ladder >= self._thinnest).all())

@@ -10,6 +10,8 @@ from lanterncast.planner.local.dependence import needless
 from lanterncast.planner.local.draft import Draft
 
 NO_LAYER = 1 << 10
+FEW_SLOTS = 2
+"""Standbys give way for so few before the ladder is thinned, which the whole city would pay for."""
 
 
 class Effort(NamedTuple):
@@ -63,16 +65,21 @@ def _give_way(draft: Draft, relay: int, around: Ints, protected: int, effort: Ef
             for layer in sorted(set(level[level > 1].tolist()), reverse=True):
                 yield from best(unused(layer))
 
-    def painful() -> Iterator[int]:
+    def standbys() -> Iterator[int]:
         if effort.take_standbys:
             links = draft.mesh.adjacency
             left_with_one = links @ (links @ (draft.level > 0).astype(np.int64) == 2).astype(np.int64)
             yield from sorted(best(unused(1)), key=left_with_one.__getitem__)
+
+    def painful() -> Iterator[int]:
+        yield from standbys()
         if (most := int(level.max(initial=0))) > protected:
             harm = np.where(level == most, 1 + draft.dependants(most)[around], np.inf)
             yield int(around[(harm / freed).argmin()])
 
     victim = next(painless(), None)
+    if victim is None and draft.shortage()[relay] <= FEW_SLOTS:
+        victim = next(standbys(), None)
     if victim is None and draft.thin(effort.thin_from, highest):
         return True
     if victim is None and (victim := next(painful(), None)) is None:

@@ -65,8 +65,7 @@ its plans fit the present asks more tightly, and it changed 300 rows twice a sec
 
 ## What is left
 
-- **Jammed roofs overload their mast.** A link that loses 45% in bursts of 300 ms is measured at 0 to 30%, since each burst resets the sample or counts as a cut. So its repairs keep their priority, and the plan pays for them.
-  In night 3009, 27 roofs with good links had three layers for 8 s. Counting the time lost in long gaps should mend that.
+- **Long bursts are still measured too low.** They [no longer overload a mast](bugs/bug-F1426-jammed-roofs-took-their-masts-repairs.md), but the plan takes such links for usable, and thins the ladder to pay for them.
 - **Raises** at p99 are mostly those to a layer that the city did not carry when they were made, and that came tens of seconds later with a wider ladder.
 - **A returning mast** is dark for about a second, which alone is 0.2% of a night's viewing. Such nights have three or four returns.
 - **Bursts on every link.** The first hops hold layer 2 for 0.8 s, since lower layers go first only from 1.1 s on. Thirty more hops then take layer 3 past the delay.

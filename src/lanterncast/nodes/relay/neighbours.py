@@ -38,6 +38,9 @@ COPIES_MISS, MOST_COPIES = 0.003, 5
 WORST_SERVED_LOSS = 0.3
 DEAF_BEATS = beats_at(WEAK_LOSS)
 """Not even a weak link misses so many of a sender's frames. A relay cannot measure its own way out."""
+GAP_S, GAP_MEMORY_S, MANY_GAPS = 0.2, 3.0, 1.2
+"""A link is *choppy* while it has lately had so many gaps of so long. Each ends the sample of its loss, or
+counts as a cut, so that may read as anything."""
 FADING, LOYALTY = 0.93, 1.5
 """What a frame leaves of having been first with a stamp, and by what factor a new next hop must lead."""
 
@@ -46,6 +49,8 @@ class _Link(LinkLoss):
     __slots__ = (
         "due_frame",
         "firsts",
+        "gap_frame",
+        "gaps",
         "heard_frame",
         "is_deaf",
         "promised",
@@ -66,6 +71,8 @@ class _Link(LinkLoss):
         """Since when it has only repeated an old stamp, or 0."""
         self.firsts = 0.0
         """How often it had lately been first with a stamp, when it was last heard."""
+        self.gaps, self.gap_frame = 0.0, 0
+        """How many long gaps it had lately had, when the last of them ended."""
 
     def firsts_by(self, frame: int) -> float:
         return self.firsts * FADING ** max(0, frame - self.heard_frame)
@@ -94,6 +101,7 @@ class Neighbours:
         """When a burst last ended, and how long a silence bursts explain."""
         self._excused_frame = self._summoned_frame = self._streaming_frame = self._review_frame = 0
         self._judged_frame, self._word_frames = 0, radio.frames(NEWS_S)
+        self._gap_frames, self._gap_memory_frames = radio.frames(GAP_S), radio.frames(GAP_MEMORY_S)
         self._failed_frame = -(1 << 41)
         """When the latest link to go down was last heard."""
         self._worst_beats = SILENT_BEATS
@@ -138,6 +146,15 @@ class Neighbours:
     def loss_of(self, relay: int) -> float:
         return self._links[self._places[relay]].loss
 
+    def choppy(self, frame: int) -> list[int]:
+        links = zip(self.relays, self._links, strict=True)
+        return [
+            relay for relay, link in links if link.gaps > MANY_GAPS and self._gaps(link, frame) > MANY_GAPS
+        ]
+
+    def _gaps(self, link: _Link, frame: int) -> float:
+        return link.gaps * math.exp((link.gap_frame - frame) / self._gap_memory_frames)
+
     def hear(self, records: bytes, now: int) -> None:
         links, best, best_place = self._links, 0.0, 0
         for near, packets, missed, low_bits, promised, firsts, runs, run_frames in HEARD.iter_unpack(records):
@@ -155,6 +172,8 @@ class Neighbours:
             elif not link.stale_frame:
                 link.stale_frame = frame
             run_frames %= STALE
+            if missed and run_frames >= self._gap_frames and link.promised:
+                link.gaps, link.gap_frame = self._gaps(link, frame) + 1, frame
             latest, was_cut = link.latest, not (link.up or 0 < run_frames <= MOST_PATIENCE_FRAMES)
             missed *= not was_cut and link.heard_frame >= self.deaf_until
             if missed and run_frames <= MOST_PATIENCE_FRAMES:

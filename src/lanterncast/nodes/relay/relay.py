@@ -511,7 +511,7 @@ class Relay:
         senders = {other: (timetable.layers_of(other), neighbours.loss_of(other)) for other in heard}
         self._streams.steadiness.guaranteed_layers = self._table.guaranteed_layers
         upstream = timetable.parent + ACROSS, timetable.parent, neighbours.next_hop
-        self._streams.choose_feeders(senders, upstream)
+        self._streams.choose_feeders(senders, upstream, neighbours.choppy(self.frame))
         if fed:
             self.pictures.expected = len(self.config.layers)
 

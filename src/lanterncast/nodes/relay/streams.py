@@ -101,8 +101,13 @@ class Streams:
         self._layers, self._slots, self.kept = len(slots), [len(held) for held in slots], kept
         self._is_replanned = self._has_flowed
 
-    def choose_feeders(self, senders: dict[int, tuple[int, float]], upstream: Sequence[int]) -> None:
-        """`senders` has the layers and the loss of each that is heard. `upstream` is nearer a gateway."""
+    def choose_feeders(
+        self, senders: dict[int, tuple[int, float]], upstream: Sequence[int], choppy: Sequence[int] = ()
+    ) -> None:
+        """`senders` has the layers and the loss of each that is heard. `upstream` is nearer a gateway.
+
+        A listener's upper layers from a `choppy` sender take only slots that would be idle.
+        """
         by_loss = [_Sender(other, layers, loss) for other, (layers, loss) in senders.items() if layers]
         by_loss.sort(key=lambda sender: sender.loss)
         above = [sender for other in upstream for sender in by_loss if sender.relay == other] + by_loss
@@ -112,7 +117,8 @@ class Streams:
             passed_on = layer <= max(self._layers, self.across)
             best = next((each for each in (above if passed_on else by_loss) if each.layers >= layer), None)
             if best is not None:
-                own = WATCHED if best.loss <= OWED_LOSS else STRAINED if best.loss <= HOPELESS_LOSS else SPARE
+                is_owed = best.loss <= OWED_LOSS and best.relay not in choppy
+                own = WATCHED if is_owed else STRAINED if best.loss <= HOPELESS_LOSS else SPARE
                 # One that asks only in its turns needs a listener's retries, whoever waits beyond it.
                 asks_often, is_due = self._layers > 0 or best.relay >= ACROSS, passed_on or layer <= asked
                 need = PASSED_ON if passed_on and asks_often else own if is_due else SPARE

@@ -1,45 +1,88 @@
-"""How late a relay starts to play after it has been dark."""
+"""When pictures are due."""
 
 import pytest
+from hypothesis import given
+from hypothesis import strategies as st
 
 from lanterncast.model.mesh import Radio
-from lanterncast.video.stream.playout import Playout
-
-KEYFRAME, WHOLE = 2000, 2030
-"""When the first picture left the encoder, and the soonest that it could be played."""
+from lanterncast.video.stream.playout import EASING, Playout
+from tests.stream.channel import Channel
 
 
-def lag_after(break_frame, cut_off_until=0, upper_age=0, is_lossy=False):
+def test_viewers_wait_for_the_whole_delay_at_the_launch_and_after_a_short_break_but_not_after_a_long_one():
     playout = Playout(Radio(), 2.5)
-    playout.start(0, 20)
-    playout.note_cut_off(cut_off_until)
-    playout.stop(break_frame)
-    playout.upper_age, playout.is_lossy = upper_age, is_lossy
-    playout.start(KEYFRAME, WHOLE)
-    return playout.lag_frames
+    playout.launch()
+    playout.start(100, 130)
+    assert playout.due(100) == 350
+    playout.stop(1000)
+    playout.start(800, 1010)
+    assert playout.due(800) == 1050
+    playout.stop(2000)
+    playout.start(2200, 2230)
+    assert playout.due(2200) == 2230
 
 
-def test_a_relay_whose_layers_are_all_prompt_starts_at_once():
-    assert lag_after(1000, cut_off_until=1990, upper_age=10) == WHOLE - KEYFRAME
+def test_a_long_delay_keeps_nobody_waiting_for_over_five_seconds_from_the_launch():
+    playout = Playout(Radio(), 10)
+    playout.launch()
+    playout.start(100, 130)
+    assert playout.due(100) == 500
 
 
-@pytest.mark.parametrize(("upper_age", "is_lossy", "lag"), [(10, True, 65), (80, False, 95), (80, True, 130)])
-def test_f101_a_relay_that_was_cut_off_starts_as_late_as_its_upper_layers_need(upper_age, is_lossy, lag):
-    assert lag_after(1000, 1990, upper_age, is_lossy) == lag
+def restarted(boot_frame=1050, *, is_lossy=False):
+    """Upper layers are now and then held up for repairs."""
+    channel = Channel(first_frame=1000)
+    channel.relay.playout.reboot(boot_frame)
+    channel.relay.playout.is_lossy = is_lossy
+    channel.run(80, lambda frame, layer: None)
+    return channel.run(900, lambda frame, layer: 45 if layer > 1 and frame % 100 == 50 else 5)
 
 
-def test_it_waits_for_no_more_than_half_of_promise_4_from_its_return():
-    assert KEYFRAME + lag_after(1000, cut_off_until=1950, upper_age=240) == 1950 + 150
+def test_a_relay_that_has_video_soon_after_a_restart_waits_for_repairs_and_does_not_flicker():
+    hasty, patient = restarted(900), restarted(1080)
+    assert len(hasty.levels) > 2 and patient.levels == [5]
 
 
-def test_one_that_may_have_been_reachable_for_that_long_does_not_wait():
-    assert lag_after(1800, upper_age=80, is_lossy=True) == WHOLE - KEYFRAME
-
-
-def test_after_a_reboot_the_wait_counts_from_the_boot_however_long_it_was_out_of_touch():
+@pytest.mark.parametrize(("earliest", "due"), [(1040, 1085), (1130, 1130), (1280, 1280)])
+def test_that_wait_never_takes_darkness_past_a_second(earliest, due):
     playout = Playout(Radio(), 2.5)
-    playout.reboot(1800)
-    playout.note_cut_off(1990)
-    playout.upper_age = 80
-    playout.start(KEYFRAME, WHOLE)
-    assert playout.due(KEYFRAME) == WHOLE
+    playout.reboot(1000)
+    playout.start(earliest - 20, earliest)
+    assert playout.due(earliest - 20) == due
+
+
+def test_a_relay_that_restarts_among_lossy_links_waits_for_repairs_and_does_not_flicker():
+    hasty, patient = restarted(is_lossy=False), restarted(is_lossy=True)
+    assert len(hasty.levels) > 2 and patient.levels == [5]
+    assert patient.changes[0] - hasty.changes[0] == 35
+
+
+@pytest.mark.parametrize(("earliest", "due"), [(1100, 1135), (1130, 1150), (1280, 1280)])
+def test_that_wait_never_takes_darkness_past_half_of_the_promise(earliest, due):
+    playout = Playout(Radio(), 2.5)
+    playout.reboot(1000)
+    playout.is_lossy = True
+    playout.start(earliest - 20, earliest)
+    assert playout.due(earliest - 20) == due
+
+
+@given(
+    st.sampled_from([0.5, 2.5, 10]),
+    st.integers(0, 2000),
+    st.integers(0, 2000),
+    st.lists(st.tuples(st.integers(1, 200), st.booleans())),
+)
+def test_the_lag_never_passes_the_delay_and_only_eases_towards_it(delay_s, stopped, waited, steps):
+    playout, frame = Playout(Radio(), delay_s), 1000
+    playout.stop(stopped)
+    playout.start(frame, frame + waited)
+    lag = playout.due(frame) - frame
+    assert min(waited, 100 * delay_s) <= lag <= 100 * delay_s
+    for frames, marks in steps:
+        frame += frames
+        before, lag = lag, playout.due(frame) - frame
+        assert min(before + frames // EASING, 100 * delay_s) <= lag
+        assert lag <= min(before + frames // EASING + 1, 100 * delay_s)
+        if marks:
+            playout.mark(frame)
+            assert playout.due(frame) - frame == lag

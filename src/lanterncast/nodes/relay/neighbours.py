@@ -153,7 +153,7 @@ class Neighbours:
         ]
 
     def _gaps(self, link: _Link, frame: int) -> float:
-        return link.gaps * math.exp((link.gap_frame - frame) / self._gap_memory_frames)
+        return link.gaps * math.exp(min(0, link.gap_frame - frame) / self._gap_memory_frames)
 
     def hear(self, records: bytes, now: int) -> None:
         links, best, best_place = self._links, 0.0, 0

@@ -1,92 +1,121 @@
 # Several feeders for each relay
 
-On real links the tree's plan is the limit. Each relay is paid for by one parent, over a link that loses at most 20%, so lantern-bay gets about 2.7 Mbps.
-A model said that counting on all that a relay hears would give a fifth more, but it had no controller, leases or report sizes.
+On real links the tree's plan is the limit. Each relay is paid for by one parent, over a link that loses at most 20%, so lantern-bay gets under 3 Mbps.
+A model said that counting on all that a relay hears would give a fifth more. A prototype for 3d0bffe1 then gave 3.59 Mbps against 2.66, but lost 10% on fair links, 15% on clean ones and up to 57% on masts.
 
-`paths/several-feeders.patch`, for 3d0bffe1, builds that design into `simulate`. **It wins by a third in lantern-bay on real links. It loses on fair and clean links and on masts**, where it also broke promise 4 once.
-So it cannot be the one transport as it stands. The tree in every figure here is 3d0bffe1's, and later gains of the tree must be set against it before any verdict.
+So neither design is better everywhere. [The patch](paths/several-feeders.patch), for 37eee905, is a second attempt, in which the controller chooses and can change to a tree during a show. Its `docs/coding.md` says how it works.
+The bar was a gain of 15% on real links, no kind of night that loses over 3%, no more broken promises, and 2,000 relays in real time. The aim was 3.5 Mbps.
+
+## The verdict: the tree stays
+
+| Condition | Found | Met |
+|---|---|---|
+| Real links gain 15% | 23% over twelve weathers. Codes gave 3.40 Mbps, short of the aim. | Yes |
+| No kind of night loses over 3% | Fair and clean links, masts and 58 of 60 rough nights are given a tree. The two rough nights that are given codes were not played. | Not fully shown |
+| No more promises break | None broke in the twelve. 167 of 168 coded swarm runs had no breach, and the other breaks promise 4 under a tree too. | Yes |
+| 2,000 relays in real time | The worst 5 s ran at 0.60, and in an earlier run at 0.13. | **No** |
+
+Codes also have a much worse worst 5 s and more layer changes, and they would be a second transport of 3,700 lines.
 
 ## The figures
 
-Each is the worst-served Mbps of one `compare` run with real bytes, in a festival of 60 s. The weathers were drawn with real links' losses and were not used for tuning. Even numbers are one-way.
+Each is the worst-served Mbps of one simulated festival of 60 s on real links. The weathers played no part in tuning, and even numbers are one-way.
+The tree included the changes that start a returning relay later and let a few relays wait. The coded runs are from an hour before, without those.
 
-| lantern-bay | 201 | 202 | 203 | 204 | 205 | 206 | 207 | 208 | 209 | 210 | 211 | 212 | Mean |
-|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
-| Tree | 2.78 | 2.64 | 2.77 | 3.00 | 2.76 | 2.60 | 2.28 | 2.82 | 2.66 | 2.73 | 2.15 | 2.75 | **2.66** |
-| Coded | 3.44 | 3.66 | 3.64 | 3.61 | 3.73 | 3.60 | 3.65 | 3.61 | 3.60 | 3.65 | 3.74 | 3.22 | **3.59** |
+| lantern-bay | 301 | 302 | 303 | 304 | 305 | 306 | 307 | 308 | 309 | 310 | 311 | 312 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Tree | 3.01 | 2.91 | 2.85 | 2.72 | 2.83 | 2.61 | 2.92 | 2.86 | 2.27 | 2.68 | 2.92 | 2.52 |
+| Coded | 3.41 | 3.60 | 3.60 | 3.50 | 3.42 | 3.47 | 3.11 | 3.64 | 3.12 | 3.07 | 3.40 | 3.48 |
 
-That is 35% more, and from 17% to 73% in single nights. The bar was 15%, and the aim 3.5 Mbps. Both designs kept every promise in all 12.
+In single nights the gain is from 6% to 38%.
 
-| Over those nights | Tree | Coded |
+| Means over those nights | Tree | Coded |
 |---|---|---|
+| Worst-served Mbps | 2.76 | 3.40 |
 | Viewers' mean, Mbps | 1.24 | 1.35 |
-| Worst 5 s, mean Mbps | 0.89 | 1.11 |
-| Longest outage, mean s | 1.01 | 1.43 |
-| Longest starvation, most s | 1.75 | 1.28 |
-| Most layer changes in a minute, mean | 8 | 14 |
-| Plans a minute | 34 | 27 |
-| Rescues, most | 1 | 0 |
-
-Other nights, one run each:
-
-| Night | Tree | Coded | Change |
-|---|---|---|---|
-| lantern-bay-real's festival, seed 1 | 2.57 | 3.63 | +41% |
-| lantern-bay-real's festival, seed 2 | 2.41 | 3.66 | +52% |
-| lantern-bay, fair links | 4.38 | 3.95 | -10% |
-| lantern-bay, clean links | 5.16 | 4.36, steadiness **broken** | -15% |
-| Rough night 1, streets | 5.35 | 5.04 | -6% |
-| Rough night 4, streets | 5.43 | 5.34 | -2% |
-| Rough night 2, omnis | 5.15 | 5.57 | +8% |
-| Rough night 5, omnis | 5.78 | 5.75 | -1% |
-| Rough night 3, masts | 3.84 | 2.71 | -30% |
-| Rough night 6, masts | 2.19 | 0.93, promise 4 **broken** | -57% |
-| metropolis-2k, weather 201 | Not run | 3.72 | |
-
-On clean links the four promises held, but the rule of four layer changes a minute did not: one access point saw 6 while nothing failed.
-So of the four conditions for a win, it meets only the first. It gains over 15% on real links, but other nights lose over 3%, more promises break, and real time is not shown.
-A choice of the tree wherever links are fair or sparse would meet the next two on these nights. It is not built.
+| Worst 5 s, Mbps | 1.30 | 0.50 |
+| Longest outage, s | 1.13 | 1.00 |
+| Longest starvation, s | 1.27 | 1.17 |
+| Most layer changes in a minute | 10 | 20 |
 
 Part of the gain is a step. An access point that asks for four layers counts as fully served only when the ladder has 9 slots. The tree stays under that on real links, and the coded plan is over it.
-The fifth layer, in its one slot, often does not arrive. So many runs end near 3.6, with 4.0 as their ceiling.
 
-### CPU
+| Other nights, one run each | Tree | Coded | Chosen |
+|---|---|---|---|
+| lantern-bay, fair links | 4.45 | 3.95* | Tree |
+| lantern-bay, clean links | 5.16* | 4.36*, steadiness broken | Tree |
+| Rough nights 3 and 6, masts | 4.27, 1.85 | 2.71*, 0.93* | Tree |
+| Rough night 1, streets | 5.73 | 5.04* | Tree |
+| Rough night 2, omnis | 4.85 | 5.57* | Tree |
+| harbor-district, real links, 30 s | 3.17 | 3.46 | Tree, by a hair |
+| metropolis-2k, one-way real links, weather 7701 | 3.14 in its first 20 s | 3.89 | Codes |
 
-These are from metropolis-2k on real links, on a machine that was overloaded. The tree's run was of the first 10 s, and the coded one of 60 s.
+A star marks the prototype's figure, or that of its day's tree. The other trees are ad918de5's or a little later. metropolis-2k's coded run had real processes, and its figure is void, since promise 4 was not shown.
 
-| For each second of air | Tree | Coded |
-|---|---|---|
-| The air and the radios, cores | 1.9 | 5.5 |
-| The relays, cores | 1.4 | 2.0 |
-| A frame in a district of 250, mean ms | 2.2 to 2.5 | 6.5 to 7.3 |
-| The same at the 99th percentile | 3.7 to 4.2 | 10.3 to 11.6 |
+### Real time
 
-A district has 10 ms for a frame, on one core. So **real time for 2,000 relays is not shown**: the mean fits, the slowest frames do not, and no real cluster was run.
-The audit of a lantern-bay night takes about 55 s, of which 24 go to elimination.
+That run had 32 cores of a virtual machine, whose host kept it waiting for 286 core-seconds, and 2,570 in the earlier run. So a quiet host would do better, but probably not well enough.
+The eight shards took 6.5 cores, which is 8.1 ms of each 10 ms frame. All processes took 18.2 cores, the launch 76 s, and the record 910 MB. Shards did not yet run at a raised priority.
+
+
+## The choice
+
+Planning codes takes 12 s for 900 relays, so two cheap tests come first: the mean link must lose 6%, and the median relay must have three links. Fair links lose about 4% and real ones 23% to 30%.
+A coded plan is taken if its ladder is worth 15% more than the tree's lowest rate. Both designs deliver about 0.85 to 0.9 of that figure, so the margin is mostly caution.
+The ladder suits all but 2% of the relays, and could hide a bottleneck. So the worst relay that wants more must also be planned 80% of the tree's rate. In lantern-bay it is planned 3.1 to 3.5 Mbps, against the tree's 2.8 to 3.2.
+
+Of rough nights 2001 to 2060, 50 fail the cheap tests, and in 8 more the tree is too near the top to be beaten. The other two, 2024 and 2048, get codes.
+
+The change from codes to a tree needed almost nothing in the radio. Whatever a radio has decoded is an ordinary packet, so its child sees holes and asks for them.
+The other way, all that is on its way would be lost, and the search takes too long for a repair. It is not built, so one guarantee costs a lossy city its codes for good.
 
 ## The design
 
-**The base layer stays on a tree**, with today's XORs, so darkness, keyframes and the rescue work as before. About 250 of lantern-bay's 440 senders are *carriers*, which pass it on unasked over usable links.
-There are no standbys or rings. A radio that has had no base packet for 12 frames says so in its reports, and every sender that hears that passes the base layer on for 0.6 s. That reserve takes no slots until a pocket needs it.
+**The base layer stays on a tree**, with XORs, so darkness, keyframes and the rescue work as before. Trees stay too, so nothing was deleted.
+There are no standbys. A radio that has had no base packet for 0.12 s says so, and every sender that hears that passes the base layer on for 0.6 s.
 
-**The other layers are codes** over GF(16), in generations of 32 packets of one layer. A sender mixes whatever it has so far, and may hold as little as one slot.
-Their payloads are 482 bytes and not 500, which pays for 16 of coefficients and 2 of length. The head-end sends as many more packets.
+**Payloads say how long they are.** A code needs 20 bytes, and the 16 beside a payload are taken by stamps and notes. The prototype shortened every upper payload for the whole run, which would have cost a tree 4% of its slots.
+Now a bit in a payload's prefix marks it as narrow, and the size may change at any picture. Cutting 31 packets into 32 pieces would have kept one size, but leaves the stamp half a byte short.
 
-**Reports** are notes in the 16 bytes beside the video, or in a turn. A sender says its ranks every 2 frames, in 12 bits a layer and 5 a generation, and a listener in each turn.
-In its turn a radio also gives each feeder its measured loss and its share. A feeder sends its share unasked, mends its share of what is still lacking, and then sends spare packets.
-Older generations go first, but the top layer counts as 1.2 s younger. A generation that is 2.05 s old is given up until a keyframe, whose date the base layer shows.
+**The emulator sums no payloads.** The prototype did, in LLVM's vectors. That took a ring of 157 MB in each district, which every snapshot would have had to carry, and 512 bytes more for each packet across a border.
+But coefficients alone say what can be decoded, and the emulator already spares itself XORs and tags. So an equation is now a run of blocks, of which the emulator keeps the first, and a radio on a roof all. The same loop eliminates both.
+A test is to run such radios beside the emulator's, on nothing but each other's bytes, and they must hand their relays the same video. So the figures for real time are of less work than the prototype's.
+A frame of 900 relays takes the air 12.7 ms of CPU against the tree's 5.5, on a loaded machine. The prototype took three times the tree's.
 
-**The arithmetic** needs no multiplication. A sum of multiples is four rounds of XORs with a doubling between them, in LLVM's plain vectors through numba. There is one path for all processors, and no GFNI.
-It has only been run with AVX-512. Coefficients are eliminated as packets come, and a payload is summed once, when it can be decoded. A radio takes a packet only if its bytes equal the head-end's.
+**A still picture** would take over 2 s to fill a generation. So each picture ends at least one narrow payload, which bounds that at 1.07 s. That is also why codes need the usual delay.
 
 **The planner** anneals each relay's amount against crowds that all interfere, chooses the carriers by the crowds' prices, and then anneals real slots. It allows for drift and for a tripling of every loss.
-A first plan takes 22 s for 900 relays. Everybody is planned the same rate, whatever they ask. A repair mends the carriers, redraws the order of feeders, and moves slots near whoever is short. It goes 70% of the way from each link's standing loss to its latest measurement.
-
-**A plan file** has the contract's `coded`, `layers`, `pool`, `feeders` and `parent`, and adds `base_parent` and `carries_base`. `sent` gains each packet's coefficients, as `code_low` and `code_high`.
+A repair mends the carriers, redraws the order of feeders, and moves slots near whoever is short. It goes 70% of the way from each link's standing loss to its latest measurement.
 
 ## What each part gains
 
-The runs in this section are from tuning, with the code as it was then. Runs differ by chance by about 0.1 Mbps.
+### Weighing a sender by its dependants
+
+The first four nights of this attempt gave only 3.72, 3.18, 3.55 and 2.66 Mbps, against the tree's 2.85, 2.79, 2.94 and 2.68. For half a minute most of the city lacked layer 4.
+After a cut, 300 relays hung on a chain of 30 senders, one of which was brought 6.6 packets a frame where four layers need 7.6. The search counted that as one needy relay among many.
+The prototype had tried a margin for trunks on one night, found nothing, and left it off. That was a wrong guess.
+
+A night takes five minutes of CPU, so this was tuned on the planner alone. It was given a night's true losses and failures every 2 s, and each relay's rate was worked out along its feeders. The figures are means over three weathers, and only their order means much.
+
+| A relay's rate counts as less by this power of its dependants | Worst Mbps | Share of time without layer 4 |
+|---|---|---|
+| 0 | 2.29 | 38% |
+| 0.015 | 2.49 | 32% |
+| 0.03 | 2.84 | 15% |
+| **0.05** | 3.02 | 7% |
+| 0.075 | 2.56 | 15% |
+| 0.1 | 2.35 | 13% |
+| 0.05, with twice the first search | 3.09 | 9% |
+| 0.05, with an epoch for a tenth of the shortfall in place of 30% | 2.96 | 4% |
+| 0.05, with a relay that asks for little as 0.03 of one in place of 0.3 | 3.16 | 7% |
+
+Beyond 0.05 the leaves are left so little that the ladder thins. The last row is promising, but has not been tried in a whole night.
+
+A first search of half the rounds loses about 1% of the planned rate, and one of a fifth 5%.
+
+### In the prototype
+
+Runs differ by chance by about 0.1 Mbps.
 
 | Part | Without | With | Where |
 |---|---|---|---|
@@ -97,7 +126,7 @@ The runs in this section are from tuning, with the code as it was then. Runs dif
 | Reports every 2 frames, against 3 | 3.81 | 3.91 | The same. An earlier four gave 3.90 and 3.89. |
 | Spare packets wait behind the top layer, which is 1.2 s younger | 3.61; layer 4 is 1.5 s late | 3.63; 0.9 s | lantern-bay 102 |
 | The base layer on demand | 3.81; longest starvation 1.08 s | 3.81; 1.41 s | harbor-district. No gain was shown, and it was not tried without on rough nights. |
-| A relay that returns starts up to 0.45 s later | 3.81 | 3.81 | harbor-district, where that relay was not the worst. It costs 0.4 s of longest outage. |
+| A relay that returns starts up to 0.45 s later | 3.81 | 3.81 | harbor-district, where that relay was not the worst. It cost 0.4 s of longest outage, and was left out. |
 | An epoch only if the shortfall falls by 30% | 72 plans a minute | 15 | harbor-district 101, at the same rate |
 
 The 3.81 that three rows start from is one set of runs, and probably an unlucky one, since most changes to it gained. Partial senders and codes were not tried apart, because the model found that neither gains alone.
@@ -120,53 +149,38 @@ No single move of a slot or a level gains anything towards that. The search also
 
 - **Nearly equal priorities**, which suited the model. With a ladder one slot too full, all layers ran late together and the whole city lost layer 4: 1.98 Mbps.
 - **Resuming a lost layer from packets under 0.6 s old.** A top layer that was always later than that never came back. A report now gives the date from which the layer is wanted.
-- **A margin for trunks** of up to 12% (`trunk`), and **smaller shares for busy feeders** (`busy`). Lantern-bay 102 gave 3.63 without, 3.64 with the second and 3.62 with both.
-  There a chain of single feeders near the gateway brings about 8.2 packets a frame, where ten slots need 7.9 and the transport's waste. A ladder of 11 needs wider trunks or less waste.
-- **Masts.** With one link a roof there is nothing to gain. One rate for everybody loses to a tree that serves what is asked, and relays that return play too soon for layers that come a second late.
-- **Promise 4 on rough night 6.** A mast that was resumed after 7 s had video again, and six slots in every plan, but sent only in its turns for the last 4.85 s. The 74 relays behind it stayed dark.
-  It seems never to have got its row. The cause was not traced. Coded tables change more rows, and that may be it.
+- **Smaller shares for busy feeders** gained nothing.
+- **Masts.** With one link a roof there is nothing to gain, and one rate for everybody loses to a tree that serves what is asked. The prototype also broke promise 4 on one such night, which was never traced. Masts now get a tree.
+- **Refusing a row whose feeders are not one's own neighbours.** A relay also reads its neighbours' rows, so a leaf took its only sender for silent.
 
-## What the audit checks
+## What a next attempt should do
 
-It eliminates every recorded coefficient for every hearer, with arithmetic of its own. So `served`, the rates, outages and starvation are checked against what each relay could decode.
-Each coded packet must lie in the span of what its sender had heard two slots before. Both of a plan's trees must keep promise 3, feeders must form no circle, and promises 1 and 2 are checked as before.
+1. **Choose codes only up to about 1,000 relays**, so that 2,000 run as a tree. That would meet the fourth condition to the letter. First time lantern-bay's coded `run`, since its districts are nearly as large.
+2. **Make the frame cheaper**, or the districts smaller. No profile has been taken. The guesses are each reception's elimination, and `choose_generation`, which weighs every open generation for every neighbour in each slot.
+3. **Steady the layers.** Try the last row of the table of weights, and a ladder of nine slots with no thin fifth layer.
+4. Play rough nights 2024 and 2048 both ways, and time the change to a tree in a large city.
+5. Run the whole test suite, which was never finished with the patch. About 20 older tests failed in a part of it. Five of those were traced and mended, but not run again. The test of radios that swap only bytes failed once, and its mend has not been seen to pass.
+6. Watch a coded `run` with real viewers, and give the outside checker a large coded record. It has judged only cities of six or seven relays. `costs.py` has the prototype's charges for coded repairs, which were not measured again.
 
-It does not check these:
+These limits would remain:
 
-- Payloads, which are not in the record. The radios compare those: 105,612,954 packets were decoded in metropolis-2k, and none was wrong.
-- That `parent` is the feeder that brings the most, or promise 3 between running rows for any tree but the base layer's.
-- That reports fit their packets, beyond the size that the air charged. No codec writes a coded packet, and the air passes a generation's number and date whole, where the header has 11 bits for each.
-- The two-slot rule across the edge of one of its windows.
-
-Blame, the room for guarantees and weak links, and the excuses for layer changes still reason from a tree. The outside checker knows nothing of codes.
-
-## Before it could land
-
-1. Choose between tree and codes for each city, or each plan. The switch is now read on import, and sets the payload's size for the whole run.
-2. Trace rough night 6. No swarm, storm or long simulation test has been run with codes.
-3. Steady the top layer, which comes and goes. Bring the longest outage back to 1 s, by fetching from the last keyframe on a return.
-4. Make the air's frame cheaper, and run 2,000 relays in real time.
-5. Carry the coder through snapshots and `apply`. Teach the codec, `one_radio` and the viewers' server the coded packet and its shorter payload.
-6. Plan for asks, drains, guarantees, backhaul and weak links' upper layers. Teach `plan`, `explain` and the pages. There is no search or renewal, so a plan only ever gets local repairs.
-7. Close a generation by time, or a nearly still picture would be given up. Scale the waits to delays other than 2.5 s.
+- The worst-served access point is now a leaf that asks for four or five layers, and is planned just enough. The thin fifth layer is missing for most of a night, and it comes and goes.
+- Codes do not return after a tree, and are not chosen if the mesh file leaves the losses out.
+- A coded plan only ever gets local repairs. `plan` and `advise` make only trees, so the bound that `plan` proves is a tree's.
+- The pages, blame and the excuses for layer changes follow the base layer's tree. Neither judge checks that `parent` is the feeder that brings the most.
 
 ## What the tree can learn
 
 - Nine slots are a step, worth much more than 0.4 Mbps to the viewers who ask for four layers.
-- The worst-served access point is often at the relay that was killed and then paused. It returns with a short lag, and shows only the base layer for 5 to 10 s. After a pause `Playout.start` never waits, since it counts from the pause's start.
-- A thin top layer that only takes what is left is nearly free, and makes a ladder that is too full harmless.
-- A plan that follows measured loss gained here, because a change moves a few slots and no branch.
-- A receiver can give a late layer up just until the next keyframe. That was not set against the tree's stops of 3 to 24 s.
+- A shortfall should weigh by how many depend on the relay. About the square root of their number did best here.
+- A thin top layer that only takes what is left makes a ladder that is too full harmless to the rate, but costs many layer changes.
 
 ## Running it
 
 ```sh
-git checkout 3d0bffe1 && git apply several-feeders.patch    # a copy from outside the checkout
-export LANTERNCAST_CODED=1
+git checkout 37eee905 && git apply several-feeders.patch    # a copy from outside the checkout
 pytest tests/coded
-lanterncast compare city.json --scenario night.jsonl --seeds 4 --method search --out coded --against tree
+lanterncast swarm --coded --lossy
 ```
 
-Without the switch, a night of old-town had the same rate, plans and number of packets as 3d0bffe1. The other tests have not been run with the patch.
-A night of lantern-bay takes 3 GB, and its record 380 MB. `LANTERNCAST_TUNING="chase=0,top_bias=50"` changes any setting in `mac/coder.py`, or any that is read by `tuned`.
-`payloads=0` leaves out the payloads' arithmetic, which a test shows to change no record. The tuning runs used it.
+There is no switch: `simulate` and `run` choose. A coded night of lantern-bay takes about 270 s of CPU, and its audit 40 s.

@@ -198,3 +198,11 @@ With three readings a frame, each bounded by 0.4 µs, that link adds 1.6 µs / s
 
 That is no proof, and it does not bind a radio that keeps the time by itself. Such a radio could reach two frames a hop, or about 2.7 s. It moves what promise 1 rests on into the radio, and was not built.
 The only proven bound is still two frames a hop, which `plan` states where it passes 3 s.
+
+## With facts that go round a bad next hop
+
+[The later changes](../starving-relays.md) cure none of these. In single runs `loss` 8200452 takes 2.57 s, `mass` 9401010 5.65 s, and F5's swarm run 3.73 s.
+
+The trace of `mass` 9401010 explains its last 1.3 s, which floods were blamed for. One neighbour of the gateway overheard an old repair, and so took its break of 3 s for one of 1.5 s, which is fetched.
+The gateway has two rescue slots, and the base layer goes oldest first. So it sent that one neighbour's repairs for 1.4 s, and the whole city got nothing new.
+A sender with no spare slot could put such a backlog last. That was not built: the run is over 3 s before then, and such senders would no longer hide any break.

@@ -35,6 +35,17 @@ round masts, but left a third more gaps in the reserve elsewhere. Taking them on
 
 Both rows are against the same first build, on nights that I had traced. Six of them are masts. docs/benchmarks.md has new nights.
 
+Lantern Bay, before and after all the changes, with one simulated run each. Others' changes to the rescue and the patch lie between them too.
+
+| Night | Worst-served Mbps | Worst 5 s | Plans a minute | Longest break, s |
+|---|---|---|---|---|
+| The festival on fair links | 4.32 to 4.70 | 0.40 to 0.41 | 53 to 43 | 1.12 to 1.54 |
+| On real links | 2.78 to 2.65 | 2.15 to 1.31 | 46 to 41 | 1.21 to 1.39 |
+| On clean links | 5.11, unchanged | 4.22 | 14 | 0.96 |
+| The storm | 4.68 to 4.55 | 0.91 to 0.24 | 33 to 31 | 1.77 to 2.06 |
+
+The storm now calls a rescue, as it did in two builds on the way. In the one that I traced, the 44 deaths at 42 s darkened 336 relays, against 67 before. That plan had been made differently since 18 s. I did not find out whether that is luck.
+
 ## Starting late enough
 
 A relay that returned played about 0.4 s behind the encoder. A listener asks for repairs only in its turn, so on a lossy link its upper layers need 0.7 to 1 s, and more behind a backlog. It flickered until its lag had grown by tenths.

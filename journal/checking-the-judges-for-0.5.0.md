@@ -9,6 +9,7 @@ The checker is a model that wrote none of the code. It read each change since ad
 | Two tests of the encoder left out the signatures' bytes | They run both ways. Three cases fail: [Z1620](bugs/bug-Z1620-signatures-push-two-quality-tests-over.md). |
 | HLS lost its test on arbitrary arrivals | It has two successors. Order, decoding and recovery hold, but keeping to the clock does not: [Z1621](bugs/bug-Z1621-hls-drifts-from-the-clock.md). |
 | T101's stopped transcoder could pass on segments from before the stop | It must now play a later one, and does. |
+| A new file of playout tests overwrote the old one | It was caught before it landed. The old tests pass, and are kept. |
 | HLS tests wait longer for a request and a first playlist | Left. Those limits are of wall time, which tests must not measure. |
 | FFmpeg may complain that it cannot play the subtitles | Left. Any other complaint still fails. |
 | A cut-off relay is looked for on the page after 1.5 s, not 1 s | Left. The page was meant to change, and W1585's test fixes the new moment from both sides. |
@@ -16,7 +17,7 @@ The checker is a model that wrote none of the code. It read each change since ad
 
 ## As strict, or stricter
 
-- **The audit** gained prefetch hints. It and the outside checker pass over notices, which thereby excuse nothing.
+- **The audit** and the outside checker pass over notices, which thereby excuse nothing.
 - **The outside checker** takes off the signatures' bytes by its own constants, with the same tolerance.
 - **The simulator's costs** are unchanged. So nothing is charged for signing.
 - **The faults** were moved between files, which was compared function by function. Loss that is dated ahead is the same loss, and the air draws it from the same numbers. The swarm gained a judge of notices.

@@ -34,8 +34,9 @@ from lanterncast.emulator.air.exchange import Exchange, is_far, recorders_distri
 from lanterncast.emulator.air.feeds import Feed
 from lanterncast.emulator.air.followers import STALL_S, Followers
 from lanterncast.emulator.air.metronome import MAX_DEBT_S, Metronome
+from lanterncast.emulator.air.priority import go_first, is_crowded
 from lanterncast.emulator.air.record_line import RecordLine
-from lanterncast.emulator.air.shard_line import CROWDED_DISTRICTS, ShardLine
+from lanterncast.emulator.air.shard_line import ShardLine
 from lanterncast.emulator.air.takeover import Handout, Takeover
 from lanterncast.emulator.air.waits import STEP_S, Waits
 from lanterncast.emulator.machines.stuck import is_busy
@@ -66,6 +67,7 @@ log = logging.getLogger(__name__)
 
 async def run_hub(cluster: Cluster, mesh: Mesh, physics: air.Physics, term: int = 0) -> None:
     """On the air's machine."""
+    go_first(mesh)
     hub = Hub(cluster, mesh, physics, candidate := HubCandidate(cluster, 0), term)
     serving = serve(listen(cluster.hub), cluster.secret, hub.welcome)
     await first_of(serving, candidate.run(), hub.run(), _watch_the_command(hub, candidate))
@@ -377,9 +379,7 @@ class Hub:
         await self._has_conductor.wait()
         far, districts = is_far(self._cluster, number), shards_districts(self._cluster, self._mesh, number)
         channel = FecChannel[air.FromShard](air.FromShard, lambda told: self._hear_shard(number, shard, told))
-        shard = ShardLine(
-            number, Feed(channel, districts), far, district_count(self._mesh) >= CROWDED_DISTRICTS
-        )
+        shard = ShardLine(number, Feed(channel, districts), far, is_crowded(self._mesh))
         await channel.open(connection)
         missed = await self._takeover.missed_by(shard.feed)
         if not channel.is_open:  # It may have dialled again since.

@@ -20,6 +20,7 @@ from typing import Literal
 from msgspec.structs import replace
 
 from lanterncast.emulator.air.air_messages import Batch, RadioNews, Remains, Switch
+from lanterncast.emulator.air.priority import go_first
 from lanterncast.emulator.air.relay_history import RelayHistory
 from lanterncast.emulator.air.replica import Replica
 from lanterncast.emulator.machines.heartbeat import HEARTBEAT, Heartbeat
@@ -42,6 +43,7 @@ log = logging.getLogger(__name__)
 
 async def run_shard(cluster: Cluster, mesh: Mesh, group: int, past: RelayHistory | None = None) -> None:
     """Serves one run after another, until it is ended."""
+    go_first(mesh)
     address, relays_host = cluster.groups[group].shard, cluster.groups[group].host
     shard = Shard(cluster, mesh, cluster.relays_of(group, len(mesh.relays)), past or RelayHistory())
     hub_voter: HubVoter = HubVoter(

@@ -9,7 +9,6 @@ from lanterncast.emulator.machines.heartbeat import Heartbeat
 
 LEAD_SETTLES_FRAMES = 50
 LEAD_SPARE_FRAMES = 200
-CROWDED_DISTRICTS = 8
 
 
 @dataclass

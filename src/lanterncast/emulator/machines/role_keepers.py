@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import closing, suppress
 from pathlib import Path
 
+from lanterncast.emulator.air.priority import go_first
 from lanterncast.emulator.machines.briefing import Briefing
 from lanterncast.emulator.machines.heartbeat import keep_heartbeat
 from lanterncast.emulator.machines.keeper import Keeper
@@ -175,6 +176,7 @@ class _HeadEndKeeper(Keeper):
             )
 
     def main(self, node: int, life: int, welcome: Welcome, line: socket.socket) -> None:
+        go_first(self.mesh)
         hub = HubTime(self.cluster, HEAD_END, node, self._last_tick)
         run_loop(
             self._run_head_end(

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+from types import SimpleNamespace
 
 import pytest
 
@@ -66,8 +67,10 @@ def test_an_operators_loss_that_reaches_the_air_after_the_weather_stands(ladder,
     assert run.live.world.loss[run.link] == 0.3
 
 
-@pytest.mark.parametrize(("due_in", "waits"), [(None, 0), (60, 0), (12, 3), (49, 10)])
-def test_a_slow_page_lets_an_event_pass_that_is_nearly_due(ladder, monkeypatch, due_in, waits):
+@pytest.mark.parametrize(
+    ("due_in", "behind_s", "waits"), [(None, 0, 0), (60, 0, 0), (12, 0, 3), (49, 0, 10), (500, 1, 10)]
+)
+def test_a_slow_page_gives_way_to_the_conductor(ladder, monkeypatch, due_in, behind_s, waits):
     async def sleep(seconds):
         slept.append(seconds)
         run.run_for(run.mesh.radio.frames(seconds))
@@ -77,6 +80,8 @@ def test_a_slow_page_lets_an_event_pass_that_is_nearly_due(ladder, monkeypatch, 
     run, slept = Told(ladder, monkeypatch, []), []
     monkeypatch.setattr(live_run, "PAGE_S_PER_LINK", 0.501 / len(run.mesh.links))
     monkeypatch.setattr(asyncio, "sleep", sleep)
+    monkeypatch.setattr(live_run, "time", SimpleNamespace(monotonic=lambda: behind_s))
+    run.run_for(1)
     run.live.first_frame = 0
     run.live.expect_event(due_in)
     asyncio.run(run.live.until_calm())

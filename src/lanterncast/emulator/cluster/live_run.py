@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import socket
+import time
 from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 from functools import cached_property, partial
@@ -145,6 +146,7 @@ class LiveRun:
         self._cluster, self._mesh = cluster, mesh
         self._lag_frames, self._late_frames = (max(mesh.radio.frames(s), 1) for s in (LAG_S, LATE_S))
         self._due_frame: int | None = 0
+        self._behind_s = 0.0
         self._untaken_events: list[tuple[Action, Cause | None]] = []
         self._commit_frame = self._saved_frame = 0
         self._recorder = RecorderWatch(mesh.radio, lambda: self._replace_recorder(unless_busy=True))
@@ -290,12 +292,15 @@ class LiveRun:
             self._allow_frames()
 
     async def until_calm(self) -> None:
-        """Holds a large city's page back while an event is nearly due, for no longer than its sums take."""
+        """Holds a large city's page back while this loop is behind the air, or an event is nearly due.
+
+        It waits for no longer than its sums would take.
+        """
         busy_s = min(len(self._mesh.links) * PAGE_S_PER_LINK, 1)
         busy_frames = self._mesh.radio.frames(busy_s)
         for _ in range(int(busy_s / LATE_S) if self.first_frame is not None else 0):
             is_due = self._due_frame is not None and self._due_frame < self.frame + busy_frames
-            if self.ending or not (is_due or self.faults.under_way):
+            if self.ending or not (is_due or self.faults.under_way or self._behind_s > LATE_S):
                 return
             await asyncio.sleep(LATE_S)
 
@@ -377,7 +382,7 @@ class LiveRun:
         self.launchers.send_all(Replace(air.RECORDER, unless_busy))
 
     def _begin_frame(self, began: air.Began) -> None:
-        self.frame = began.frame
+        self.frame, self._behind_s = began.frame, time.monotonic() - began.wall_s
         self.running_epoch, self.collisions = began.recorded.epoch, began.recorded.collisions
         self._recorder.hear(began)
         if self.first_frame is not None:

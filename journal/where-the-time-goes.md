@@ -129,13 +129,34 @@ The rest is from the last run, the only quiet one.
 
 Some process waited for a disk for 0.1 s.
 
-## What stands in the way
+Four things then seemed to stand in the way: the chain through the hub, the waits for the conductor, the cost of relays and shards, and a lead that changed hands for no fault.
 
-1. **Every frame is a chain through the hub.** It writes to 16 shards in turn, the slowest plays, and the hub reads all their rows. That takes 8.1 ms of the 10, so the air can hardly catch up after a pause.
-   On a slow host the hub spent 3 ms of each frame in beginning it. The air with no hub, whose borders may be two frames late, would break the chain. It was not tried.
-2. **The air waits for the conductor**, for 9% of the time, since an event is due in every frame and may be only 50 ms late. It shares an interpreter with the page, which takes about 100 ms for a sample and as much for `/status`.
-   A commit costs the conductor 20 to 30 ms more. The page needs a process of its own, or the hub needs the weather ahead of time.
-3. **Relays and shards are seven times above their limits**, and fill 18 cores. A wake takes over 200 µs, mostly in Python's library, and by my guess in cache misses. About 250 of a frame's 400 wakes are listeners', by an estimate from the cycle.
-   A district's tape replays at 160 ns a reception when warm, and 230 ns when cold. The radios' loops were not changed.
-4. **The lead still changes hands for no fault** in some runs in which the air is near real time. In the two cases that I looked at, the leader's loop kept turning and a repair had just finished. The cause is not known.
-5. **Memory.** About 3 MB of each relay is pages of its keeper's in which it has changed a few reference counts or nothing.
+## The second round
+
+All runs are of real processes on the older kind of EPYC. Short runs had the first 24 or 32 s of the festival and no audit, and each figure is one run. The *host's wait* is the core-seconds for which the host kept the machine waiting.
+
+| Trouble | Change | What it gave |
+|---|---|---|
+| The air waited for the conductor, for 5.5 s of 64. | [The hub is given the weather ahead of time](bugs/bug-T1460-the-air-waited-for-the-conductor.md), as one array for each frame. | It waited for 0 to 0.3 s of 25 to 33. |
+| Those waits that were left came at the scenario's faults, or when the conductor was half a second behind. | A large city's page gives way at such times. | After the first half of it, waits of up to 0.09 s were still seen, but none at a fault. The page has no process of its own, since it relies on objects that stay the same, and a copy of the city's losses would cost the conductor tens of milliseconds. |
+| The meter read each process's PSS six times a run, which holds it up. | It does so only with `--pss`. | Lapses of 0.1 to 0.5 s had come at just those times. This was never the product's fault, and earlier factors were too low by it. |
+| The lead changed hands up to nine times in 33 s. | [A leader that is behind still makes heartbeats, and followers bear more](bugs/bug-T1461-a-leader-that-was-behind-fell-silent.md). A review of links weighs only recent failures, which had been a quarter of the leader's work. | With the heartbeats and the review, five runs of eight had no such change. With the patience too, all eight had none, of which five had 4,000 relays. |
+| Once in about 20 s a whole table is flooded. Each relay hears 45 chunks, of which 38 are for other wards, and relays cost nine times as much for 20 frames. | Those chunks are turned away sooner, and kept pieces are ranked once. The orders are the same. | Under a profiler a chunk took 66 µs, then 47 after the ranking; in the flood, 57 and then 45. With the cheaper relay of the same day, the lapse of 0.3 s in every short run was gone. |
+| Shards waited for cores behind the relays. | The hub, the shards and the head-end run at nice -15, where they may. | See below. |
+
+| Scheduling, at 4,000 relays | The factor in the worst 5 s, and the host's wait | The last shard has played after, ms |
+|---|---|---|
+| As it was | 0.84 at 51, 0.95 at 4, and in the last build 0.99 at 6 | 9.4, 6.8, 5.9 |
+| Nice -15, which is kept | 0.93 at 8, 0.94 at 6, and in the last build 0.99 at 41 | 6.6, 6.6, 7.1 |
+| Relays at nice 15 | 0.93 at 6 | 7.5 |
+| Relays at `SCHED_IDLE` | 0.35 at 4. Their orders came 20 ms later. | 6.0 |
+| The hub and shards at `SCHED_FIFO` | 0.91 at 7, and 0.90 at 8 with relays that may preempt | 5.3, 5.1 |
+| Nice -15, with relays that may preempt | 0.94 at 9 | 7.1 |
+| The air on 22 cores and the rest on 10 | 0.68 at 92, and 0.94 at 10 with nice -15 | 10.1, 7.0 |
+
+So priority gained nothing on a quiet host, where one table's flood set the factor whatever was done. It is kept for the one run on a busy host, which is thin evidence.
+[Borders that are two frames late](late-borders.md) take the hub's chain away, and cost 6% of the rate.
+
+## Full runs
+
+FINAL

@@ -138,10 +138,10 @@ All runs are of real processes on the older kind of EPYC. Short runs had the fir
 | Trouble | Change | What it gave |
 |---|---|---|
 | The air waited for the conductor, for 5.5 s of 64. | [The hub is given the weather ahead of time](bugs/bug-T1460-the-air-waited-for-the-conductor.md), as one array for each frame. | It waited for 0 to 0.3 s of 25 to 33. |
-| Those waits that were left came at the scenario's faults, or when the conductor was half a second behind. | A large city's page gives way at such times. | After the first half of it, waits of up to 0.09 s were still seen, but none at a fault. The page has no process of its own, since it relies on objects that stay the same, and a copy of the city's losses would cost the conductor tens of milliseconds. |
+| Those waits that were left came at the scenario's faults, or when the conductor was half a second behind. | A large city's page gives way at such times. | While it gave way only at faults, waits of up to 0.09 s were left, early in the run. The page has no process of its own, since it relies on objects that stay the same, and a copy of the city's losses would cost the conductor tens of milliseconds. |
 | The meter read each process's PSS six times a run, which holds it up. | It does so only with `--pss`. | Lapses of 0.1 to 0.5 s had come at just those times. This was never the product's fault, and earlier factors were too low by it. |
 | The lead changed hands up to nine times in 33 s. | [A leader that is behind still makes heartbeats, and followers bear more](bugs/bug-T1461-a-leader-that-was-behind-fell-silent.md). A review of links weighs only recent failures, which had been a quarter of the leader's work. | With the heartbeats and the review, five runs of eight had no such change. With the patience too, all eight had none, of which five had 4,000 relays. |
-| Once in about 20 s a whole table is flooded. Each relay hears 45 chunks, of which 38 are for other wards, and relays cost nine times as much for 20 frames. | Those chunks are turned away sooner, and kept pieces are ranked once. The orders are the same. | Under a profiler a chunk took 66 µs, then 47 after the ranking; in the flood, 57 and then 45. With the cheaper relay of the same day, the lapse of 0.3 s in every short run was gone. |
+| Once in about 20 s a whole table is flooded. Each relay hears 45 chunks, of which 38 are for other wards, and in a simulation relays cost nine times as much for 20 frames. | Those chunks are turned away sooner, and kept pieces are ranked once. The orders are the same. | Under a profiler a chunk took 66 µs, then 47 after the ranking; in the flood, 57 and then 45. With the cheaper relay of the same day, two short runs lacked the lapse of 0.3 s that seven before them had had. |
 | Shards waited for cores behind the relays. | The hub, the shards and the head-end run at nice -15, where they may. | See below. |
 
 | Scheduling, at 4,000 relays | The factor in the worst 5 s, and the host's wait | The last shard has played after, ms |

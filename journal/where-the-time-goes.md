@@ -159,4 +159,32 @@ So priority gained nothing on a quiet host, where one table's flood set the fact
 
 ## Full runs
 
-FINAL
+**Real time was still not reached in a full run.** These are all the full runs, audited and with probes, on the older kind of EPYC. All but the first are of b3e03f7a with the priority and the page's giving way. The first is of 9128a1cf with the cheaper review of links, and has neither.
+
+| Run | The host's wait | The air took, s | Factor | Worst-served Mbps | Longest starvation, s | Promise 4 | Leaders for no fault | Cores | Memory, GB |
+|---|---|---|---|---|---|---|---|---|---|
+| metropolis-4k | 161 | 69.1 | 0.46 | 2.80 | 2.17 | Not shown | 0 | | 26.9 |
+| The same | 159 | 64.0 | 0.76 | 2.70 | 1.04 | Not shown | 1 | 24.4 | 27.2 |
+| The same | 83 | 61.3 | 0.90 | 2.78 | 3.89 | **Broken** | 0 | 23.5 | 27.0 |
+| The same | 250 | 68.5 | 0.61 | 2.75 | 2.44 | Not shown | 0 | 25.5 | 26.8 |
+| metropolis-2k on 16 cores | 1 | 60.8 | 0.966 | 3.03 | 1.12 | Kept | 0 | 12.7 | 13.8 |
+| The same | 2 | 60.7 | 0.970 | 3.07 | 1.54 | Kept | 0 | 13.3 | 14.0 |
+| 4,000 on masts | 221 | 66.6 | 0.61 | 3.72 | 1.37 | Not shown | 0 | 23.8 | 26.9 |
+
+Each has 61.2 s of air. Memory is now what the whole machine lost, page tables and the meter included, so it cannot be set against the PSS above. No rate counts, since no factor is 0.98.
+No full run of 4,000 had a quiet host. The only one with a quiet host and the last changes was short and unaudited, and ran at 0.989.
+
+| Run, in the order above from the second | The hub waited for borders, s | For the head-end | For orders | For the conductor | Launch, s | Audit after the end, s |
+|---|---|---|---|---|---|---|
+| metropolis-4k | 23.6, 19.6, 30.7 | 6.9, 2.1, 2.1 | 1.3, 1.3, 1.4 | 0.1, 0.1, 0.1 | 39, 35, 37 | 49, 38, 45 |
+| metropolis-2k | 4.5, 5.1 | 0, 0 | 3.5, 3.3 | 0, 0 | 25, 26 | 17, 15 |
+| Masts | 27.0 | 7.0 | 1.2 | 0 | 28 | 37 |
+
+## What stands in the way
+
+1. **A host that takes time away.** The factor at 4,000 follows the host's wait, and priority does not cure that, since each frame needs all 16 shards. [Late borders](late-borders.md) are the known answer to pauses, at a cost in rate.
+2. **Bursts of wakes.** At 2,000 the air keeps time but for 20 to 50 frames now and then, in which half as many relays again wake and it loses up to 0.17 s. They are probably the floods of tables. In a short run under one core of the 16 was idle then, so only cheaper relays will help.
+3. **The head-end**, which is second in the hub's waits on a busy host. I did not trace whether that is its encoder.
+4. **One run broke promise 4**, by a starvation of 3.89 s. Its record was not kept, and the cause is not known.
+5. **One leader stood down for no fault**, in one of nine runs of 4,000 since its mending. It was on a busy host, and was not traced.
+6. **Memory** is 3 GB over the target of 24.

@@ -4,7 +4,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from lanterncast.emulator.air import priority
+from lanterncast.emulator.machines import priority
 
 
 @pytest.mark.parametrize("refusal", [None, PermissionError])

@@ -34,11 +34,11 @@ from lanterncast.emulator.air.exchange import Exchange, is_far, recorders_distri
 from lanterncast.emulator.air.feeds import Feed
 from lanterncast.emulator.air.followers import STALL_S, Followers
 from lanterncast.emulator.air.metronome import MAX_DEBT_S, Metronome
-from lanterncast.emulator.air.priority import go_first, is_crowded
 from lanterncast.emulator.air.record_line import RecordLine
 from lanterncast.emulator.air.shard_line import ShardLine
 from lanterncast.emulator.air.takeover import Handout, Takeover
 from lanterncast.emulator.air.waits import STEP_S, Waits
+from lanterncast.emulator.machines.priority import go_first, is_crowded
 from lanterncast.emulator.machines.stuck import is_busy
 from lanterncast.model.districts import district_count
 from lanterncast.model.errors import UserError

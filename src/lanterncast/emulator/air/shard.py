@@ -20,10 +20,10 @@ from typing import Literal
 from msgspec.structs import replace
 
 from lanterncast.emulator.air.air_messages import Batch, RadioNews, Remains, Switch
-from lanterncast.emulator.air.priority import go_first
 from lanterncast.emulator.air.relay_history import RelayHistory
 from lanterncast.emulator.air.replica import Replica
 from lanterncast.emulator.machines.heartbeat import HEARTBEAT, Heartbeat
+from lanterncast.emulator.machines.priority import go_first
 from lanterncast.model.mesh import MAX_RELAYS, Mesh
 from lanterncast.nodes.relay.shell import POWER_CUT, WOKEN
 from lanterncast.protocol.net.config import Cluster

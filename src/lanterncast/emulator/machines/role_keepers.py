@@ -11,12 +11,12 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import closing, suppress
 from pathlib import Path
 
-from lanterncast.emulator.air.priority import go_first
 from lanterncast.emulator.machines.briefing import Briefing
 from lanterncast.emulator.machines.heartbeat import keep_heartbeat
 from lanterncast.emulator.machines.keeper import Keeper
 from lanterncast.emulator.machines.keeper_messages import Added, Welcome
 from lanterncast.emulator.machines.misconfiguring import misconfigured
+from lanterncast.emulator.machines.priority import go_first
 from lanterncast.emulator.machines.rehousing import as_installed, rehoused
 from lanterncast.model.errors import Unavailable, UserError
 from lanterncast.model.lineage import revised

@@ -52,3 +52,10 @@ On six nights of masts with real links, the mean break fell from 1.70 to 1.59 s,
 ## What is left
 
 The longest breaks are now where a district comes back in waves, and each repair leans on a roof that is still off. They take about 2.2 s.
+
+[A deep, lossy strip](bugs/bug-F1407-a-deep-lossy-strip-starves.md) still breaks the promise.
+
+## On new seeds
+
+With F1400 to F1404, nights 4001 to 4040 kept every promise, with a longest break of 2.24 s. So did 52 disasters from seed 9400000, with 2.65 s.
+docs/benchmarks.md has 80 more nights, on a build that also has F1405, F1406 and that day's changes to the planner and playout.

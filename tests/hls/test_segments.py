@@ -89,7 +89,6 @@ def test_whatever_comes_each_second_follows_the_last_and_decodes_and_the_picture
     assert len(own_ticks(seconds[-1])) == 30
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Z1621")
 @given(STRETCHES)
 @example([(0, 0, 60), *[(0, 40, 1), (0, 0, 60)] * 3])
 def test_z1621_whatever_comes_the_seconds_keep_to_the_clock(stretches):

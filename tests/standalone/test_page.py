@@ -15,7 +15,7 @@ from lanterncast.nodes.controller.survey import Surveyor
 from lanterncast.protocol.messages.cable import Commit, Report
 from lanterncast.protocol.net.bulletins import Stated
 from lanterncast.protocol.net.releases import Release
-from lanterncast.protocol.net.reporting import Cabled, Lined
+from lanterncast.protocol.net.reporting import Cabled, Lined, MemberState
 from lanterncast.record.lines import LineChange
 from lanterncast.tools.web.operator.ailments import Node
 from lanterncast.tools.web.operator.believed import Believed
@@ -137,3 +137,14 @@ def test_w1585_the_part_of_a_break_that_the_delay_hides_is_no_darkness(cut_s, da
     city.after(cut_s)
     city.verdicts = whole
     assert city.after(2)["dark_ap_s"] == dark_s
+
+
+def test_w1586_the_label_is_not_live_until_a_restarted_controller_is_back_in_the_store():
+    (city := City()).after(4)
+    node = Node("controller", 2)
+    notes = city.notes.pop(node)
+    city.after(3)
+    city.notes[node] = [note for note in notes if not isinstance(note, MemberState)]
+    assert "Live" not in [city.after(0.5)["health"]["text"] for _ in range(6)]
+    city.notes[node] = notes
+    assert city.after(1)["health"]["text"] == "Live"

@@ -15,8 +15,10 @@ from lanterncast.video.stream.picture_rate import PICTURES_PER_S
 
 LATE_S = 0.5
 """A second waits so long for its last picture."""
+MOST_AHEAD_S, MOST_BEHIND_S = 0.45, 0.95
+"""Seconds are closed within these of the clock, which the first of them sets."""
 SLIP_S = 1.5
-"""A picture that is further than this from where the clock would put it begins another shift."""
+"""A picture that is so far ahead of the clock, or too far behind to be waited for, begins another shift."""
 FIRST_PICTURE_S = 2
 """A keyframe comes every second. With none, the stream begins in black."""
 SHARED_S = 12
@@ -70,6 +72,8 @@ class Reel:
         self._shift, self._shots = (last.shift, list(last.shots)) if last else (0, [])
         self._due_s = now_s + (1 if last else FIRST_PICTURE_S)
         """When the open second's last picture is."""
+        self._clock_s, self._has_begun = self._due_s, last is not None
+        """When it would be if pictures had not slipped since the first second."""
         self._follows = -1
 
     def add(self, number: int, shot: Shot, due_s: float, least_number: int = 0) -> None:
@@ -77,17 +81,20 @@ class Reel:
         if not (shot.keyframe or number == self._follows):
             return
         air_s, self._follows = (shot.tick + 1) / PICTURES_PER_S, number + 1
+        shift = self._number + 1 + due_s - self._clock_s - air_s
         if self._may_renumber:
             first = shot.tick // PICTURES_PER_S + self._shared.value
             is_near = first >= least_number and abs(first - self._number) <= SHARED_S
             self._number, self._may_renumber = first if is_near else self._number, False
             self._take_shift(self._number - shot.tick // PICTURES_PER_S)
-        elif abs((shift := self._number + 1 + due_s - self._due_s - air_s) - self._shift) > SLIP_S:
-            self._take_shift(self._shared.value if abs(shift - self._shared.value) < 1 else round(shift))
+        elif not -SLIP_S <= shift - self._shift <= MOST_BEHIND_S:
+            is_near = -1 < shift - self._shared.value < MOST_BEHIND_S
+            self._take_shift(self._shared.value if is_near else round(shift))
         if self._shots and shot.tick <= self._shots[-1].tick:
             self._shots, self._follows = [], self._follows if shot.keyframe else -1
         self._shots = [*self._shots[-MOST_SHOTS:], shot]
         self._due_s = due_s + self._number + 1 - self._shift - air_s
+        self._clock_s = self._clock_s if self._has_begun else self._due_s
 
     def close(self, now_s: float) -> Iterator[Second]:
         """Gives those that are due."""
@@ -95,13 +102,15 @@ class Reel:
             first_tick = (self._number - self._shift) * PICTURES_PER_S
             end_tick = first_tick + PICTURES_PER_S
             is_whole = bool(self._shots) and self._shots[-1].tick >= end_tick - 1
-            if now_s < self._due_s + LATE_S * (not is_whole):
+            behind_s = self._due_s + LATE_S * (not is_whole) - self._clock_s
+            if now_s < self._clock_s + min(max(behind_s, -MOST_AHEAD_S), MOST_BEHIND_S):
                 return
             keyframes = (s.tick for s in self._shots if s.keyframe and s.tick <= first_tick)
             from_tick = min(max(keyframes, default=first_tick), first_tick - SOUND_LEAD_TICKS)
             self._shots = [shot for shot in self._shots if shot.tick >= from_tick]
             yield Second(self._number, first_tick, [shot for shot in self._shots if shot.tick < end_tick])
             self._number, self._due_s, self._may_renumber = self._number + 1, self._due_s + 1, False
+            self._clock_s, self._has_begun = self._clock_s + 1, True
 
     def _take_shift(self, shift: int) -> None:
         self._shift = self._shared.value = shift

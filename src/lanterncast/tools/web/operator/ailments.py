@@ -31,8 +31,8 @@ _Thing = tuple[Node, str | None]
 
 
 class Ailments:
-    def __init__(self, world: World) -> None:
-        self._world = world
+    def __init__(self, world: World, member_grace_s: float = GRACE_S) -> None:
+        self._world, self._member_grace_s = world, member_grace_s
         self._peers: dict[Node, frozenset[str]] = {}
         self._troubles: dict[Node, str | None] = {}
         self._waits: dict[Node, str | None] = {}
@@ -88,7 +88,7 @@ class Ailments:
                     self._ailing_s.pop(thing, None)
                 continue
             for_s = self._ailing_s[thing] = self._ailing_s.get(thing, -passed_s) + passed_s
-            if for_s >= GRACE_S:
+            if for_s >= (self._member_grace_s if ailment.kind == "store member" else GRACE_S):
                 found.append(ailment._replace(for_s=for_s))
         return found
 

@@ -66,7 +66,7 @@ class ReportedView:
         self._cluster, self._mesh, self._rescue = cluster, mesh, rescue
         self._standing, self._ailments, self._believed = (
             Standing(self.world),
-            Ailments(self.world),
+            Ailments(self.world, member_grace_s=0),  # An operator restarts the next controller at "Live".
             Believed(mesh),
         )
         self._heard_s: dict[Node, float] = {}

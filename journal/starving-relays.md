@@ -57,5 +57,5 @@ The longest breaks are now where a district comes back in waves, and each repair
 
 ## On new seeds
 
-With F1400 to F1404, nights 4001 to 4040 kept every promise, with a longest break of 2.24 s. So did 52 disasters from seed 9400000, with 2.65 s.
+With F1400 to F1404, nights 4001 to 4040 kept every promise, with a longest break of 2.24 s. So did 55 disasters from seed 9400000, with 2.65 s. That batch was stopped before five of its downpours, and one of those [breaks the promise](bugs/bug-F1408-the-heaviest-downpour.md).
 docs/benchmarks.md has 80 more nights, on a build that also has F1405, F1406 and that day's changes to the planner and playout.

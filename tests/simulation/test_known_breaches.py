@@ -120,3 +120,10 @@ def test_f1171_two_head_ends_in_a_lossy_city_that_grows():
 @pytest.mark.long
 def test_f1172_a_drained_roof_sends_no_video():
     assert run_seed(16, 20, maintenance=True, growth=True, lossy=True, head_ends=2).problems == ()
+
+
+@open_bug("F1408")
+@pytest.mark.long
+def test_f1408_a_downpour_that_leaves_no_link_under_a_sixth_of_loss():
+    run = play(("downpour", 9400008, False))
+    raise_if_late(run["breaches"], max(run["outage_s"], run["starvation_s"]), at_most_s=8)

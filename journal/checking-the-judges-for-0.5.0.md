@@ -7,7 +7,7 @@ The checker is a model that wrote none of the code. It read each change since ad
 | Change | What was done |
 |---|---|
 | Two tests of the encoder left out the signatures' bytes | They run both ways. Three cases fail: [Z1620](bugs/bug-Z1620-signatures-push-two-quality-tests-over.md). |
-| HLS lost its test on arbitrary arrivals | It has two successors. Order, decoding and recovery hold, but keeping to the clock does not: [Z1621](bugs/bug-Z1621-hls-drifts-from-the-clock.md). |
+| HLS lost its test on arbitrary arrivals | It has two successors. Keeping to the clock failed, and [Z1621](bugs/bug-Z1621-hls-drifts-from-the-clock.md) was fixed with the test unchanged. Of 500 other random stories one still spreads over 1.9 s against 1.5, by a late first segment. After the first, the most is 1.4 s. |
 | T101's stopped transcoder could pass on segments from before the stop | It must now play a later one, and does. |
 | A new file of playout tests overwrote the old one | It was caught before it landed. The old tests pass, and are kept. |
 | HLS tests wait longer for a request and a first playlist | Left. Those limits are of wall time, which tests must not measure. |

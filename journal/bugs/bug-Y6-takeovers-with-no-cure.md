@@ -25,3 +25,5 @@ That does not prove that the starvation is necessary, and the contract does not 
 A tenure numbers its pictures afresh, so every unplanned takeover is a break, however quick. A cure would have the standby hold each picture before it goes on record, and was not built.
 
 **With the contract's two exceptions** in the audit, nine losses starve viewers for 3.12 s if one comes every 0.45 s, for 5.63 s at 0.65 s, and for 8.03 s at 0.95 s. No outage is over 0.84 s. The manual no longer calls this a limit.
+
+Swarm seeds 111 (15 relays) and 404 (40, lossy) starve relays for 3.09 and 3.27 s while two head-ends are lost in turn. They are taken for this bug by their faults, and were not traced. `test_y6_two_...` in tests/simulation/test_known_breaches.py holds both.

@@ -127,3 +127,10 @@ def test_f1172_a_drained_roof_sends_no_video():
 def test_f1408_a_downpour_that_leaves_no_link_under_a_sixth_of_loss():
     run = play(("downpour", 9400008, False))
     raise_if_late(run["breaches"], max(run["outage_s"], run["starvation_s"]), at_most_s=8)
+
+
+@open_bug("Y6", strict=True)
+@pytest.mark.parametrize(("seed", "relays", "lossy"), [(111, 15, False), (404, 40, True)])
+def test_y6_two_head_ends_are_lost_in_turn(seed, relays, lossy):
+    run = run_seed(seed, relays, lossy=lossy, head_ends=2)
+    raise_if_late(run.problems, run.longest_outage_s, at_most_s=3.5)

@@ -7,6 +7,7 @@ the first. `--srt` sends 6 Mbps down a line of such links through `srt-live-tran
 
 import argparse
 import asyncio
+import os
 import random
 import socket
 import statistics
@@ -36,7 +37,7 @@ from lanterncast.system.scratch import scratch_folder
 from lanterncast.tools.maps.importing.backhaul import IP_RADIO
 
 LOSS, TREE_MBPS, CALM_S, FAILURES, FAILURE_S = 0.05, 20, 20, 6, 8
-RESTARTS, BACK_BYTES = 3, 10_000
+RESTARTS, BACK_BYTES, STUDIO_CORES = 3, 10_000, 6
 SRT_BYTES, SRT_MBPS, SRT_LATENCY_MS = 1316, 6, 400
 
 
@@ -85,6 +86,7 @@ def alone_mb(processes: list[psutil.Process]) -> float:
 class Show(Course):
     async def tell_story(self) -> None:
         mesh, tally = self.mesh, Tally()
+        self._share_out_cores()
         subprocess.run(["ip", "address", "add", "10.1.0.254/24", "dev", "backhaul"], check=True)
         await self.until(lambda: self.player.pictures and self.status.get("ready"), "no video came", 300)
         urls = (f"http://{backhaul_address(n)}:8800/watch/ap{n}?layers=5" for n in range(len(mesh.relays)))
@@ -128,6 +130,22 @@ class Show(Course):
         log.info(
             "faults in viewers' bytes: %s; epochs: %s", dict(tally.faults) or "none", self.status["epoch"]
         )
+
+    def _share_out_cores(self) -> None:
+        """The head-end, the controllers and the gateway would not share a machine with the roofs."""
+        if len(cores := sorted(os.sched_getaffinity(0))) < 4 * STUDIO_CORES:
+            return
+        roofs = {Wiring.of_relay(n) for n in range(1, len(self.mesh.relays))}
+        os.sched_setaffinity(0, cores[STUDIO_CORES:])
+        for name, node in self.nodes.running.items():
+            own, keeper = (
+                cores[STUDIO_CORES:] if name in roofs else cores[:STUDIO_CORES],
+                psutil.Process(node.pid),
+            )
+            for process in (keeper, *keeper.children(recursive=True)):
+                with suppress(psutil.NoSuchProcess, ProcessLookupError):
+                    for thread in process.threads():
+                        os.sched_setaffinity(thread.id, own)
 
     async def _restart(self, name: str) -> None:
         """It is back once it has sent more than headers could come to."""

@@ -45,6 +45,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Lighting up where the frame is crowded](crowded-frames.md)
 - [Deaf radios, and feeders that cannot help](deaf-radios.md)
 - [Repeating what the next sender does not echo](echoes.md)
+- [Lost packets: a sliding-window code, on request and ahead of need](error-repair.md)
 - [Inferring failures from neighbours' reports](failure-inference.md)
 - [Falling back by one rule](fallback.md)
 - [Plans follow harm, and not drift](following-harm.md)
@@ -60,6 +61,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [The way that facts take to a gateway](routing-facts.md)
 - [Believing a link's loss slowly](standing-loss.md)
 - [Starting a relay over the air](starting-a-relay.md)
+- [Starving relays](starving-relays.md)
 - [Beliefs that hold still under standing loss](still-beliefs.md)
 - [Wards: relays that hold only nearby rows](wards.md)
 - [XORs against codes over GF(256)](xors-or-codes.md)
@@ -70,6 +72,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Proving that a floor is the best](bound.md)
 - [Fairness over time](fairness-over-time.md)
 - [Keeping what was found](keeping-what-was-found.md)
+- [Local repair against a full replan](local-repair.md)
 - [Moving the ladder in repairs](moving-ladder.md)
 - [One way to fit slots, and one to find standbys](one-way-to-fit-slots.md)
 - [Planning for loss](planning-for-loss.md)
@@ -82,17 +85,18 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Standby senders, or repair by the controller alone](standby-senders.md)
 - [The last tenth of a night's rate](the-last-tenth.md)
 - [Tuning the search](tuning-the-search.md)
+- [Who pays for a need that passes](who-pays.md)
 
 ## The emulator, and speed
 
 - [A cheaper night, and more cores for one](a-cheaper-night.md)
+- [A cold wake, a cold district, and a relay's pages](a-cold-wake.md)
 - [A show that outlives the air's machine](deputy-hubs.md)
-- [Lost packets: a sliding-window code, on request and ahead of need](error-repair.md)
 - [The first end-to-end version](first-end-to-end.md)
 - [Going on without a machine, and taking it back](healing.md)
 - [A new hub (T85)](hub-takeover.md)
 - [Faults, and knowing what really happened](keepers.md)
-- [Local repair against a full replan](local-repair.md)
+- [Borders that are two frames late](late-borders.md)
 - [Running 900 relay processes in lock-step](lock-step-air.md)
 - [Paths that are kept up to date, and a vigil beside the head-end](paths-kept-up-to-date.md)
 - [Hiding the round trip](pipelined-air.md)
@@ -109,11 +113,13 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Lines between machines that lose packets](lines-between-machines.md)
 - [Plans that are signed, and packets that cannot be replayed](no-forgery.md)
 - [Packets in bytes, one radio by itself, and where the air's time goes](packets-in-bytes.md)
+- [A standalone relay without a compiler](relay-without-a-compiler.md)
 - [Resending over the cables](resending-over-cables.md)
 - [The site configuration, and its seal](site-configuration.md)
 - [A restarted head-end that made no picture for 4 to 10 s](slow-head-end-start.md)
 - [A standby head-end](standby-head-end.md)
 - [Surviving takeovers](surviving-takeovers.md)
+- [Upgrades, `apply` and the report on real roofs](upgrades-during-a-show.md)
 - [Nodes without the emulator](without-the-emulator.md)
 
 ## The operator's tools
@@ -140,6 +146,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [HLS for televisions and iPhones](hls.md)
 - [Ingest from another machine](ingest.md)
 - [How large keyframes are, and when they come](keyframes.md)
+- [Notices and captions ride in the base layer](notices-and-captions.md)
 - [Players behind a delay](players-behind-a-delay.md)
 - [Holding each layer to its slots](rate-control.md)
 - [When a relay hands a picture over, and what it then claims](reassembly.md)
@@ -183,6 +190,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Checking release 0.4.0 from outside](checking-release-0.4.0-from-outside.md)
 - [Checking the judges and fault tests behind a delay](checking-the-judges-behind-a-delay.md)
 - [Checking the judges for 0.4.0](checking-the-judges-for-0.4.0.md)
+- [Checking the judges for 0.5.0](checking-the-judges-for-0.5.0.md)
 - [Checking the judges of backhaul](checking-the-judges-of-backhaul.md)
 - [Checking the judges of cables and lines](checking-the-judges-of-cables-and-lines.md)
 - [Checking the judges of growth and deputies](checking-the-judges-of-growth-and-deputies.md)
@@ -191,6 +199,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Checking the judges of unjudged time](checking-the-judges-of-unjudged-time.md)
 - [Checking 7de563e..f061c24c for kinder judges](checking-the-kinder-judges.md)
 - [Checking the last repairs of the judges](checking-the-last-repairs-of-the-judges.md)
+- [Checking the public features and upgrades](checking-the-public-features-and-upgrades.md)
 - [Checking the tests that went with the old transport](checking-the-removed-tests.md)
 - [Judging darkness where viewers are served](darkness-at-the-server.md)
 - [A record that survives its run](durable-record.md)

@@ -10,3 +10,5 @@ On the same kind of input, three stalls of 1.33 s now put the playlist 3.9 s beh
 **Fix.** Slips are measured from a clock that only the first second sets, and a second is closed within 0.45 s ahead of it and 0.95 s behind.
 
 **Test.** The one named Z1621 in `tests/hls/test_segments.py`.
+
+**Left.** In 5 of 1,500 random stories air time jumped before the first second was closed, and the first two were then closed together. That is outside the test's bound, but makes no player wait.

@@ -20,6 +20,7 @@ These were worked out on paper, and only the last was built.
 
 Upper layers fall at any picture, so a signature over whole groups of them would void pictures that arrived. Each layer therefore ends with a hash of the one above, and only bases are signed.
 A hash has 80 bits. It takes in the picture's number, so a forger has one target, and only the few seconds for which that picture is live.
+The top layer's tag of zeros is the exception, since it stays the same. A layer that matched it would still take about 2^80 hashes.
 The signature covers each picture's number and frame, so old video cannot be sent as new without forging the whole city's time too.
 
 A newcomer starts at a keyframe, which the head-end learns of only as it is made. So a keyframe is signed at once, and states the digest of the open group before it. That costs 10 bytes in place of a second signature.
@@ -30,7 +31,7 @@ The check is in the viewer server and not the relay. A relay's wake is the deare
 ## What it costs
 
 - The encoder's budget gives up the bytes, so no layer grows, and simulated records are unchanged.
-- Two tests of the bare encoder sit on their limits. When I first took the bytes off inside it, a fall of one layer lost 2.05 dB against their 2, and a tint was 3.03 against 3. The studio now passes the bytes in, as it does the sound's, so those tests do not see them. The tests of how full a layer is count its signed bytes.
+- Two tests of the bare encoder sit on their limits. When I first took the bytes off inside it, a fall of one layer lost 2.05 dB against their 2, and a tint was 3.03 against 3. The studio now passes the bytes in, as it does the sound's. Those tests run both ways, and the three cases that fail are Z1620. The tests of how full a layer is count its signed bytes.
 - The last one or two pictures before a break have no signature. So a viewer's outage is up to 67 ms longer than the record's.
 - A rescue has a keyframe every 7 pictures, which brings the share to about 2.4% while it lasts. A base layer of 40 kbps, the least allowed, pays a fifth.
 - A thief can still darken the city, since relays pass on forged packets in place of genuine ones.

@@ -31,7 +31,7 @@ def test_w74_nor_that_of_a_latecomer_but_a_launch_is_no_outage(ladder, monkeypat
     monkeypatch.setattr("lanterncast.emulator.cluster.conductor._LINGER_WALL_S", None)
     run = Staged(ladder, monkeypatch)
     run.run_for(INTERRUPT)
-    run.live.faults.at = counted_s
+    run.live.faults.books.at = counted_s
     run.conductor.interrupt(suspend=False)
     asyncio.run(run.conductor._count(100))
     run.live.record.stop_counting.assert_called_once_with(INTERRUPT if counts_all else INTERRUPT - LINGER)

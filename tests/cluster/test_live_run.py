@@ -21,7 +21,7 @@ from tests.faults.test_orders import city, counting  # noqa: F401
 
 async def recording(city):  # noqa: F811
     live, orders = await counting(city)
-    live.faults._on_event = live._record_event
+    live.faults.books._on_event = live._record_event
     return live, orders
 
 
@@ -73,7 +73,7 @@ def test_w71_the_death_of_a_server_for_viewers_is_recorded_and_counted(city, cau
 def test_w9_the_page_gets_each_event_once(city):  # noqa: F811
     async def story():
         live, orders = await recording(city)
-        live.faults.hear_keeper(KEEPER, Changed(1, orders[-1].life, State.DEAD, "crash"))
+        live.faults.healing.hear_keeper(KEEPER, Changed(1, orders[-1].life, State.DEAD, "crash"))
         await asyncio.sleep(0)
         action, cause = live.take_events()[0]
         assert (action.do, action.relays, cause, live.take_events()) == ("kill", (1,), "crash", [])

@@ -41,11 +41,11 @@ class Stage:
         return [order.life for order in self.orders[-len(verbs) :]]
 
     def hear(self, news, life):
-        self.faults.hear_radio(RadioNews(1, life, news))
+        self.faults.healing.hear_radio(RadioNews(1, life, news))
         self.begin_frame()
 
     def die(self, cause, life=None):
-        self.faults.hear_keeper(KEEPER, Changed(1, life or self.life, State.DEAD, cause))
+        self.faults.healing.hear_keeper(KEEPER, Changed(1, life or self.life, State.DEAD, cause))
         self.begin_frame()
 
     def roster(self, processes):
@@ -60,7 +60,7 @@ class Stage:
         return seconds
 
     def begin_frame(self):
-        while self.faults.under_way:
+        while self.faults.books.under_way:
             self.faults.in_force(0, 1)
 
 
@@ -93,7 +93,7 @@ def test_late_news_of_a_killed_process_is_not_taken_for_its_successors(stage):
 
 def test_a_restarted_relay_is_booted_again_when_its_keeper_is_started_afresh(stage):
     stage.order("kill", "restart")
-    stage.faults.lose(KEEPER, "gone")
+    stage.faults.healing.lose(KEEPER, "gone")
     stage.roster({})
     stage.wait()
     stage.hear("attached", stage.life)
@@ -103,8 +103,8 @@ def test_a_restarted_relay_is_booted_again_when_its_keeper_is_started_afresh(sta
 
 def test_a_relay_keeps_its_clock_when_only_its_shard_was_away(stage):
     stage.hear("attached", stage.life)
-    stage.faults.lose(SHARD, "gone")
-    stage.faults.regain(SHARD)
+    stage.faults.healing.lose(SHARD, "gone")
+    stage.faults.healing.regain(SHARD)
     stage.hear("attached", stage.life)
     assert [switch.do for switch in stage.commands] == ["boot", "silence", "resume"]
 
@@ -120,8 +120,10 @@ def test_the_shard_noticing_a_crash_before_the_keeper_does_not_hide_its_cause(st
 def test_a_shards_crash_is_on_record_whichever_news_of_it_comes_first(stage, news):
     """Z2."""
     for each in news:
-        stage.faults.blame_crash(SHARD) if each == "crashed" else stage.faults.lose(SHARD, "gone")
-    stage.faults.regain(SHARD)
+        stage.faults.healing.blame_crash(SHARD) if each == "crashed" else stage.faults.healing.lose(
+            SHARD, "gone"
+        )
+    stage.faults.healing.regain(SHARD)
     stage.begin_frame()
     assert [do for do, _ in stage.events] == ["pause", "resume"] and stage.events[1][1] == "crash"
 
@@ -136,13 +138,13 @@ def test_a_relay_that_keeps_crashing_is_restarted_ever_more_slowly(stage):
 
 def test_a_kill_holds_for_a_relay_that_was_about_to_be_restarted(stage):
     stage.die("crash")
-    stage.faults.keep_dead(Action("restart", relays=(1,)))
+    stage.faults.healing.keep_dead(Action("restart", relays=(1,)))
     stage.wait()
     assert stage.events == [("kill", "crash")]
 
 
 def test_a_kill_that_its_keeper_missed_is_carried_out_when_it_is_back(stage):
-    stage.faults.lose(KEEPER, "gone")
+    stage.faults.healing.lose(KEEPER, "gone")
     stage.order("kill")
     stage.roster({1: (stage.life, State.LIVE)})
     assert stage.orders[-1].do == "kill" and not stage.timers
@@ -151,7 +153,7 @@ def test_a_kill_that_its_keeper_missed_is_carried_out_when_it_is_back(stage):
 
 def test_a_restart_that_cannot_be_carried_out_is_not_claimed_but_made_up_for(stage):
     stage.order("kill")
-    stage.faults.lose(KEEPER, "gone")
+    stage.faults.healing.lose(KEEPER, "gone")
     [done], _ = stage.faults.carry_out([Action("restart", relays=(1,))])
     assert done.relays == () and stage.faults.world.relays[1] is State.DEAD
     stage.begin_frame()
@@ -163,7 +165,7 @@ def test_a_restart_that_cannot_be_carried_out_is_not_claimed_but_made_up_for(sta
 def test_a_silent_controller_has_stalled_only_if_it_should_be_running(stage):
     stage.faults.carry_out([Action("pause", controllers=(0,))])
     for name in ("controller 0", "controller 1"):
-        stage.faults.hear_follower(FollowerNews(name, stalled=True))
+        stage.faults.healing.hear_follower(FollowerNews(name, stalled=True))
     stage.wait()
     assert stage.events == [("pause", None), ("pause", "stall"), ("kill", "stall"), ("restart", "stall")]
     assert stage.faults.world.controllers == [State.PAUSED, State.LIVE, State.LIVE]

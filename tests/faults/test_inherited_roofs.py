@@ -14,7 +14,7 @@ FILE, NEW = with_roof(document(DIAMOND), "n", "d"), len(DIAMOND.relays)
 
 def events_of_the_new_roof(show):
     events = []
-    show.faults._on_event = lambda _, action, cause: events.extend(
+    show.faults.books._on_event = lambda _, action, cause: events.extend(
         [(action.do, cause)] * (NEW in action.relays)
     )
     return events
@@ -29,7 +29,7 @@ async def test_w1154_an_added_roof_whose_machine_is_away_at_the_start_is_paused_
     show.processes, show.term = {}, term - 1
     show.restart(first=len(show.store) - 1)
     events = events_of_the_new_roof(show)
-    show.faults.lose(KEEPER, "it has not answered")
+    show.faults.healing.lose(KEEPER, "it has not answered")
     await show.play()
     assert not show.world.unstarted and show.world.why_unreachable()[NEW] is Why.RELAY_DOWN
     assert events == [("restart", "outside"), ("pause", "outside")]
@@ -44,7 +44,7 @@ async def test_w1154_a_roof_that_this_run_adds_stays_unstarted_while_its_machine
     show = Show()
     events = events_of_the_new_roof(show)
     asked = await show.ask("apply", mesh=FILE)
-    show.faults.lose(KEEPER, "it has not answered")
+    show.faults.healing.lose(KEEPER, "it has not answered")
     await show.play(1)
     assert NEW in show.world.unstarted and not events
     asked.cancel()

@@ -59,5 +59,5 @@ async def test_t662_a_command_that_joins_with_no_store_to_read_looks_after_added
     conductor = Mock(live=live, _cluster=cluster, _job=Mock(run_id="run", term=1), _wait_wall=AsyncMock())
     await until_idle(Conductor._read_commits(conductor))
     assert show.world.relays[:5] == [State.LIVE] * 5 and 5 in show.processes
-    looked_after = [number for number, node in show.faults.kept[KEEPER].items() if node.life]
+    looked_after = [number for number, node in show.faults.books.kept[KEEPER].items() if node.life]
     assert looked_after == list(range(5 + (deputys_run == "run")))

@@ -56,9 +56,8 @@ class Show:
         hosts = {"air": "a", "head_ends": ["a"], "controllers": ["a"] * 3, "groups": ["b"]}
         self.live = live = LiveRun(on_machines(mesh, Settings(), **hosts, first_port=9000), mesh)
         self.world, self.faults, self.next, self.term = live.world, live.faults, first, self.term + 1
-        live.faults._to_hub = lambda _: asyncio.get_running_loop().call_soon(live.faults.in_force, 0, 1)
-        live.faults.orders._to_keeper = lambda _, message: self.live is live and self._keep(message)
-        live.faults._to_keeper = live.faults.orders._to_keeper
+        live.faults.books._to_hub = lambda _: asyncio.get_running_loop().call_soon(live.faults.in_force, 0, 1)
+        live.faults.books.orders._to_keeper = lambda _, message: self.live is live and self._keep(message)
         live.first_frame, live.record = 1, Mock()
         if self.term:
             live.faults.join(self.term)
@@ -109,7 +108,7 @@ class Show:
         for _ in range(round(10 * seconds)):
             self.commit()
             self.read()
-            self.faults.at += 0.1
+            self.faults.books.at += 0.1
             self.faults.match_mesh((2 * len(self.store) - 1) * on_air)
             await asyncio.sleep(0)
 
@@ -358,11 +357,11 @@ async def test_w724_an_apply_whose_roof_has_no_machine_is_refused_and_changes_no
         await show.order("apply", mesh=document(DIAMOND, without="b"))
         file = document(DIAMOND)
     before, stored = show.world.mesh, show.store[-1]
-    show.faults.out_of_reach[shard := Role("shard", 0)] = "gone"
+    show.faults.books.out_of_reach[shard := Role("shard", 0)] = "gone"
     with pytest.raises(UserError, match="cannot be started, since shard:0 is out of reach"):
         await show.order("apply", mesh=file)
     assert show.world.mesh is before and show.store[-1] is stored
-    show.faults.regain(shard)
+    show.faults.healing.regain(shard)
     assert (await show.order("apply", mesh=file)).mesh
 
 
@@ -372,11 +371,11 @@ async def test_w462_w724_if_that_machine_is_lost_just_after_the_old_mesh_stands_
     show = Show()
     await show.order("guarantee", ap="at-c", least_mbps=1)
     asked = await show.ask("apply", mesh=with_roof(document(DIAMOND, without=without), "n", "a", "d"))
-    show.faults.out_of_reach[shard := Role("shard", 0)] = "gone"
+    show.faults.books.out_of_reach[shard := Role("shard", 0)] = "gone"
     await show.play()
     with pytest.raises(UserError, match="has been taken back"):
         await show.answer(asked)
-    show.faults.regain(shard)
+    show.faults.healing.regain(shard)
     await show.play()
     assert (
         show.names(show.processes) == "abcdg" and show.names(show.store[-1].mesh_in(DIAMOND).retired) == "n"
@@ -390,7 +389,7 @@ async def test_w780_an_apply_that_is_not_stored_is_refused_with_no_word_from_the
     asked = await show.ask("apply", mesh=document(DIAMOND, without="a"))
     show.commit()  # The store has it, and cannot say so.
     for _ in range(31):
-        show.faults.at += 0.1
+        show.faults.books.at += 0.1
         show.faults.match_mesh(1)
         await asyncio.sleep(0)
     with pytest.raises(UserError, match="could not store it"):
@@ -419,7 +418,7 @@ async def test_w463_the_drain_of_a_removed_roof_can_be_withdrawn():
 async def test_w1150_an_apply_that_is_taken_back_has_moved_no_viewer(without):
     show, file = Show(), document(DIAMOND, without=without, points=[("at-d", "c")])
     asked = await show.ask("apply", mesh=with_roof(file, "n", "g", "c"))
-    show.faults.out_of_reach[Role("shard", 0)] = "gone"
+    show.faults.books.out_of_reach[Role("shard", 0)] = "gone"
     await show.play(2)
     assert show.store[-1].goal_in(DIAMOND) is show.world.mesh and not show.housed
     assert not show.live.fronts._mesh_is_stored()

@@ -33,7 +33,7 @@ def stage(city):
 
 def come_back(stage, role, node, life, state, obeyed):
     """Returns the orders that the keeper is then given."""
-    stage.faults.lose(role, "gone")
+    stage.faults.healing.lose(role, "gone")
     stage.orders.clear()
     stage.faults.take_roster(role, Roster({node: (life, state)} if life else {}, {}, 0, obeyed))
     stage.begin_frame()
@@ -79,7 +79,7 @@ def test_a_scenarios_resume_waits_for_a_keeper_that_is_away(stage):
     life = stage.life
     stage.order("pause")
     obeyed = stage.orders[-1].number
-    stage.faults.lose(KEEPER, "gone")
+    stage.faults.healing.lose(KEEPER, "gone")
     stage.order("resume")
     assert come_back(stage, KEEPER, 1, life, State.PAUSED, obeyed) == [("resume", "kept")]
     assert stage.faults.world.relays[1] is State.LIVE
@@ -89,9 +89,9 @@ async def counting(city):
     """A run whose air puts everything in force at once, and the orders that it gives."""
     mesh, cluster = city
     live, orders = LiveRun(cluster, mesh), []
-    live.faults._on_event = lambda *_: None
-    live.faults._to_hub = lambda _: asyncio.get_running_loop().call_soon(live.faults.in_force, 0, 1)
-    live.faults.orders._to_keeper = lambda role, order: orders.append(order)
+    live.faults.books._on_event = lambda *_: None
+    live.faults.books._to_hub = lambda _: asyncio.get_running_loop().call_soon(live.faults.in_force, 0, 1)
+    live.faults.books.orders._to_keeper = lambda role, order: orders.append(order)
     live.first_frame, live.record = 1, Mock()
     live.faults.take_roster(KEEPER, Roster({}, {}, 0))
     return live, orders
@@ -106,10 +106,10 @@ def test_an_action_that_is_refused_is_not_carried_out(city, first, then, away):
         live, orders = await counting(city)
         await live.perform(Event(0, first, relays=("b0",)))
         before, given = live.world.relays[1], len(orders)
-        live.faults.lose(away, "gone")
+        live.faults.healing.lose(away, "gone")
         with pytest.raises(UserError, match="out of reach"):
             await live.perform(Event(0, then, relays=("b0",)))
-        live.faults.regain(away)
+        live.faults.healing.regain(away)
         await asyncio.sleep(0)
         assert (live.world.relays[1], len(orders)) == (before, given)
 
@@ -124,7 +124,7 @@ def test_w80_an_action_on_several_nodes_is_refused_whole_if_one_is_out_of_reach(
     async def story():
         live, orders = await counting(city)
         await live.perform(Event(0, first, relays=("a1", "b0"), controllers=(1,)))
-        live.faults.lose(SHARD, "gone")
+        live.faults.healing.lose(SHARD, "gone")
         before = list(live.world.relays), list(live.world.controllers), len(orders)
         with pytest.raises(UserError, match=f"cannot {then} b0 now, so none of this action was carried out"):
             await live.perform(Event(0, then, **named))
@@ -139,7 +139,7 @@ def test_a_disk_that_cannot_be_emptied_is_neither_used_nor_said_to_be_empty(city
 
     async def story():
         live, orders = await counting(city)
-        live.faults._later = lambda _, call: timers.append(call)
+        live.faults.healing._later = lambda _, call: timers.append(call)
         live.faults.take_roster(CONTROLLER, Roster({}, {}, 0))
         await live.perform(Event(0, "kill", controllers=(0,)))
         answer = asyncio.create_task(live.perform(Event(0, "restart", controllers=(0,), disk="empty")))
@@ -201,20 +201,24 @@ def test_d37_a_kill_is_not_undone_by_a_restart_that_came_before_it(city, monkeyp
     async def failing_disk(live, orders):
         while True:
             await asyncio.sleep(0.01)
-            if live.faults.orders.disks_awaited(CONTROLLER):
+            if live.faults.books.orders.disks_awaited(CONTROLLER):
                 live._hear_keeper(CONTROLLER, Changed(0, orders[-1].life, State.DEAD))
                 live._hear_keeper(CONTROLLER, Obeyed(orders[-1].number))
 
     async def story():
         live, orders = await counting(city)
-        live.faults._later = Mock()
+        live.faults.healing._later = Mock()
         live.faults.take_roster(CONTROLLER, Roster({}, {}, 0))
         await live.perform(kill := Event(0, "kill", controllers=(0,)))
         keeper = asyncio.create_task(failing_disk(live, orders))
         empty = Event(0, "restart", controllers=(0,), disk="empty")
         *_, killed = await asyncio.gather(*map(live.perform, (empty, empty, kill)), return_exceptions=True)
         keeper.cancel()
-        assert (killed.do, orders[-1].do, live.faults.kept[CONTROLLER][0].killed) == ("kill", "kill", True)
+        assert (killed.do, orders[-1].do, live.faults.books.kept[CONTROLLER][0].killed) == (
+            "kill",
+            "kill",
+            True,
+        )
 
     asyncio.run(story())
 
@@ -224,7 +228,7 @@ def test_a_kill_that_calls_off_a_restart_says_so(city):
 
     async def story():
         live, orders = await counting(city)
-        live.faults.hear_keeper(KEEPER, Changed(1, orders[-1].life, State.DEAD))
+        live.faults.healing.hear_keeper(KEEPER, Changed(1, orders[-1].life, State.DEAD))
         assert (await live.perform(Event(0, "kill", relays=("b0",)))).relays == (1,)
 
     asyncio.run(story())
@@ -233,7 +237,7 @@ def test_a_kill_that_calls_off_a_restart_says_so(city):
 def test_d39_a_kill_in_the_same_frame_does_not_make_a_kept_disk_pass_for_empty(city):
     async def story():
         live, orders = await counting(city)
-        live.faults._later = lambda *_: None
+        live.faults.healing._later = lambda *_: None
         live.faults.take_roster(CONTROLLER, Roster({}, {}, 0))
         await live.perform(kill := Event(0, "kill", controllers=(0,)))
         restart = asyncio.create_task(live.perform(Event(0, "restart", controllers=(0,), disk="empty")))
@@ -254,11 +258,11 @@ def test_d40_a_pause_holds_for_a_node_whose_machine_is_away(city, away):
     async def story():
         live, orders = await counting(city)
         events, start = [], orders[-1]
-        live.faults._on_event = lambda frame, action, cause: events.append((action.do, action.relays))
-        live.faults.lose(away, "gone")
+        live.faults.books._on_event = lambda frame, action, cause: events.append((action.do, action.relays))
+        live.faults.healing.lose(away, "gone")
         answer = await live.perform(Event(0, "pause", relays=("b0",)))
         live.faults.take_roster(KEEPER, Roster({1: (start.life, State.LIVE)}, {}, 0, start.number))
-        live.faults.regain(away)
+        live.faults.healing.regain(away)
         assert (answer.relays, live.world.relays[1], orders[-1].do) == ((1,), State.PAUSED, "pause")
         await live.perform(Event(0, "resume", relays=("b0",)))
         assert [verb for verb, relays in events if 1 in relays] == ["pause", "resume"]

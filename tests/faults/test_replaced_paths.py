@@ -19,11 +19,11 @@ SHARD = Role("shard", 0)
 
 def keep_new_roofs_away(show):
     """As if all the others had machines of their own."""
-    show.faults.out_of_reach[SHARD] = "gone"
+    show.faults.books.out_of_reach[SHARD] = "gone"
 
 
 def bring_them_back(show):
-    show.faults.regain(SHARD)
+    show.faults.healing.regain(SHARD)
     show.new_paths_work = True
 
 
@@ -70,7 +70,7 @@ async def test_w660_an_old_path_outlasts_a_join_and_the_next_apply():
     await show.play()
     show.restart()
     keep_new_roofs_away(show)
-    show.faults._rosters.clear()
+    show.faults.healing.rosters.clear()
     await show.play()
     tent = document(DIAMOND, without="c", points=[("tent", "a")])
     asked = await show.ask("apply", mesh=with_roof(tent, "n", "a", "d"))
@@ -193,5 +193,5 @@ async def test_t821_a_drain_names_those_whom_only_the_old_gateway_feeds():
 @story
 async def test_t821_a_launch_does_not_wait_for_the_new_gateways_machine():
     (show := await standing_in()).launch()
-    show.faults.relays[DIAMOND.relay_index["d"]] = SimpleNamespace(is_away=lambda _: True)
+    show.faults.books.relays[DIAMOND.relay_index["d"]] = SimpleNamespace(is_away=lambda _: True)
     assert Conductor._reaches_a_gateway(show)

@@ -73,12 +73,12 @@ class Attendance:
         for role in (
             self.keepers.absent if welcome.term else self.absent
         ):  # The hub has yet to tell of shards.
-            self._run.faults.lose(role, self._whys.get(role, "it has not come"))
+            self._run.faults.healing.lose(role, self._whys.get(role, "it has not come"))
         self.keepers.welcome(welcome)
 
     def note_refusal(self, refusal: WrongRelease) -> None:
         """A keeper of the wrong release stays absent, and that becomes the reason given for it."""
-        out_of_reach = self._run.faults.out_of_reach
+        out_of_reach = self._run.faults.books.out_of_reach
         for role in self.keepers.absent:
             if str(role) == refusal.peer.partition(" ")[0]:
                 self._whys[role] = refusal.why
@@ -114,7 +114,7 @@ class Attendance:
             case air.ShardNews(number, "joined"):
                 self._absent_shards.discard(shard := Role("shard", number))
                 self._whys.pop(shard, None)
-                self._run.faults.regain(shard)
+                self._run.faults.healing.regain(shard)
                 self._on_change(shard)
             case air.ShardNews(number, "left"):
                 self.lose(Role("shard", number))
@@ -127,7 +127,7 @@ class Attendance:
         if role.kind == "shard":
             self._absent_shards.add(role)
         if self.has_begun and not self._run.ending:
-            self._run.faults.lose(role, self._whys.get(role, "its connection has closed"), cause)
+            self._run.faults.healing.lose(role, self._whys.get(role, "its connection has closed"), cause)
             self._on_change(role)
 
     def _give_up_on(self, role: Role, why: str) -> None:
@@ -148,10 +148,10 @@ class Attendance:
         elif run.first_frame is None or run.ending:
             pass
         elif isinstance(role, str):
-            log.warning("%6.2f s: %s has died (%s)", run.faults.at, role, cause)
+            log.warning("%6.2f s: %s has died (%s)", run.faults.books.at, role, cause)
             self._on_server_death(cause)
         else:
-            in_reach = role not in run.faults.out_of_reach
-            run.faults.blame_crash(role)
+            in_reach = role not in run.faults.books.out_of_reach
+            run.faults.healing.blame_crash(role)
             if in_reach:
                 self._give_up_on(role, "it has crashed")

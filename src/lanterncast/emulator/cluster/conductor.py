@@ -261,13 +261,16 @@ class Conductor:
 
     def _reaches_a_gateway(self) -> bool:
         faults = self.live.faults
-        return not all(faults.relays[relay].is_away(faults.out_of_reach) for relay in faults.world.gateways)
+        return not all(
+            faults.books.relays[relay].is_away(faults.books.out_of_reach) for relay in faults.world.gateways
+        )
 
     async def _read_commits(self) -> None:
         live = self.live
         # Until its keeper has answered, a controller may be one of an earlier run.
         while not all(
-            role in live.attendance.rostered or role in live.attendance.absent for role in live.faults.kept
+            role in live.attendance.rostered or role in live.attendance.absent
+            for role in live.faults.books.kept
         ):
             await asyncio.sleep(_LOOK_S)
         while self._job.term and not live.frame:
@@ -312,7 +315,8 @@ class Conductor:
         live = self.live
         live.expect_event(None)
         await self._wait_wall(
-            lambda: live.faults.kept.keys() <= {*live.attendance.rostered, *live.keepers.absent}, REJOIN_S
+            lambda: live.faults.books.kept.keys() <= {*live.attendance.rostered, *live.keepers.absent},
+            REJOIN_S,
         )
         await live.hub.open(joins=True)
         self._released = True
@@ -329,7 +333,9 @@ class Conductor:
 
         def unattached() -> list[int]:
             relays = enumerate(live.world.relays)
-            return [r for r, state in relays if state is State.LIVE and not live.faults.relays[r].attached]
+            return [
+                r for r, state in relays if state is State.LIVE and not live.faults.books.relays[r].attached
+            ]
 
         def is_ready() -> bool:
             return live.planned and not unattached()
@@ -348,7 +354,7 @@ class Conductor:
             why = f": {live.store_waits}" if live.store_waits else ""
             raise UserError(f"the controllers committed no plan in {patience_s:g} s{why}")
         while not await self._wait_wall(self._reaches_a_gateway, _REMIND_S):
-            log.info("waiting for a gateway of %s", ", ".join(map(str, live.faults.out_of_reach)))
+            log.info("waiting for a gateway of %s", ", ".join(map(str, live.faults.books.out_of_reach)))
         await self._wait_wall(is_ready, patience_s)
         if not self.interrupted:
             live.hub.send(Release())

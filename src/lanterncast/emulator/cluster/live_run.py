@@ -167,12 +167,16 @@ class LiveRun:
     @property
     def out_of_reach(self) -> Mapping[str, str]:
         """Each keeper or shard that is away, such as "shard:3", and why."""
-        return {str(role): why for role, why in self.faults.out_of_reach.items()}
+        return {str(role): why for role, why in self.faults.books.out_of_reach.items()}
 
     @property
     def beyond_reach(self) -> Action | None:
-        nodes = (node for kept in self.faults.kept.values() for node in kept.values())
-        return self.faults.beyond_reach(action_on(nodes, "resume", 0)) if self.faults.out_of_reach else None
+        nodes = (node for kept in self.faults.books.kept.values() for node in kept.values())
+        return (
+            self.faults.healing.beyond_reach(action_on(nodes, "resume", 0))
+            if self.faults.books.out_of_reach
+            else None
+        )
 
     async def admit(self, name: str, connection: socket.socket) -> None:
         await (self.launchers.admit(connection) if name == LAUNCHER else self.keepers.admit(name, connection))
@@ -280,7 +284,7 @@ class LiveRun:
                 self.keepers.send(role, self.source.chosen)
 
     def viewer_address(self, relay: int) -> tuple[str, int] | None:
-        group, away = self.faults.relays[relay].keeper.number, self.faults.out_of_reach
+        group, away = self.faults.books.relays[relay].keeper.number, self.faults.books.out_of_reach
         if relay not in self._viewer_ports or Role("relays", group) in away or Role("shard", group) in away:
             return None
         return self._cluster.groups[group].viewer_host, self._viewer_ports[relay]
@@ -300,12 +304,12 @@ class LiveRun:
         busy_frames = self._mesh.radio.frames(busy_s)
         for _ in range(int(busy_s / LATE_S) if self.first_frame is not None else 0):
             is_due = self._due_frame is not None and self._due_frame < self.frame + busy_frames
-            if self.ending or not (is_due or self.faults.under_way or self._behind_s > LATE_S):
+            if self.ending or not (is_due or self.faults.books.under_way or self._behind_s > LATE_S):
                 return
             await asyncio.sleep(LATE_S)
 
     def _allow_frames(self) -> None:
-        allowed = self.frame + (self._late_frames if self.faults.under_way else self._lag_frames)
+        allowed = self.frame + (self._late_frames if self.faults.books.under_way else self._lag_frames)
         if self._due_frame is not None:
             allowed = min(allowed, self._due_frame + self._late_frames - 1)
         self.furthest_allowed = max(self.furthest_allowed, allowed)
@@ -371,9 +375,9 @@ class LiveRun:
             case air.RecorderLate(for_s) if for_s >= RECORDER_S:
                 self._replace_recorder(unless_busy=for_s < STALL_S)
             case air.RadioNews():
-                self.faults.hear_radio(message)
+                self.faults.healing.hear_radio(message)
             case air.FollowerNews():
-                self.faults.hear_follower(message)
+                self.faults.healing.hear_follower(message)
             case air.ShardNews():
                 self.attendance.hear_shard(message)
         self.changed.set()
@@ -386,7 +390,7 @@ class LiveRun:
         self.running_epoch, self.collisions = began.recorded.epoch, began.recorded.collisions
         self._recorder.hear(began)
         if self.first_frame is not None:
-            self.faults.at = round(
+            self.faults.books.at = round(
                 max(self.frame + 1 - self.first_frame, 0) * self._mesh.radio.frame_ms / 1000, 4
             )
         self.faults.in_force(began.frame, began.applied)
@@ -409,7 +413,7 @@ class LiveRun:
             )
             if not ended:
                 verb: Verb = "pause" if server in paused else "resume"
-                self._record_event(self.frame + 1, Action(verb, self.faults.at), "outside")
+                self._record_event(self.frame + 1, Action(verb, self.faults.books.at), "outside")
         self._paused_servers = paused
 
     def _record_event(self, frame: int, action: Action, cause: Cause | None) -> None:
@@ -419,7 +423,7 @@ class LiveRun:
         self._untaken_events.append((action, cause))
         if action.relays or action.mesh:
             self.fronts.look_again()
-        self._failures.hear(frame, action.do, self.faults.named(action), cause)
+        self._failures.hear(frame, action.do, self.faults.books.named(action), cause)
         if action.do == "kill":
             self._notes.forget(frame, action)
             self._ailments.forget(action)
@@ -427,7 +431,7 @@ class LiveRun:
             self._notes.count_watchers(relay)
 
     def _hear_keeper(self, role: Role, message: FromKeeper) -> None:
-        nodes = self.faults.kept[role]
+        nodes = self.faults.books.kept[role]
         match message:
             case Cabled(peers) if role.kind == "head-end" and not self.ending:
                 self._ailments.hear(role, message)
@@ -453,9 +457,9 @@ class LiveRun:
             case Changed(state=state, cause=cause) if not self.ending:
                 if state is State.DEAD and cause == "crash":
                     self.attendance.count_as_absent(role, f"a process of {role} has crashed")
-                self.faults.hear_keeper(role, message)
+                self.faults.healing.hear_keeper(role, message)
             case Obeyed(number):
-                for order in self.faults.orders.confirm(role, number):
+                for order in self.faults.books.orders.confirm(role, number):
                     if order.do == "kill":
                         self._notes.forget(self.frame, action_on((nodes[n] for n in order.nodes), "kill", 0))
             case Roster() if not self.ending:
@@ -475,7 +479,7 @@ class LiveRun:
 
     def _record_server_death(self, cause: Cause) -> None:
         """It served viewers and had no nodes, so the event names none."""
-        self._record_event(self.frame + 1, Action("kill", self.faults.at), cause)
+        self._record_event(self.frame + 1, Action("kill", self.faults.books.at), cause)
         self.unasked[cause] += 1
 
     def _later(self, seconds: float, call: Callable[[], None]) -> None:

@@ -57,10 +57,12 @@ class Acting:
         self._keep_dead(event)
         action = self._resolve(event, self._running_plan())
         if event.do == "pause":  # Those whose machine is away are paused only on record.
-            action = _joined(action, self._faults.running_unseen(self._named_already(event, "resume")))
+            action = _joined(
+                action, self._faults.healing.running_unseen(self._named_already(event, "resume"))
+            )
         if action.mesh and (
             why := self._why_nothing_is_stored()
-            or self._faults.roofs.why_they_cannot_start(action.mesh, self._faults.out_of_reach)
+            or self._faults.roofs.why_they_cannot_start(action.mesh, self._faults.books.out_of_reach)
         ):
             action = Action("apply", event.at, refusal=(event, why))
         return action
@@ -80,7 +82,7 @@ class Acting:
     def _keep_dead(self, event: Event) -> Action:
         if event.do != "kill":
             return Action(event.do)
-        return self._faults.keep_dead(self._named_already(event, "restart"))
+        return self._faults.healing.keep_dead(self._named_already(event, "restart"))
 
     def _named_already(self, event: Event, undo: Verb) -> Action:
         """The nodes that a `kill` or `pause` names, and that are in that state on record."""
@@ -100,18 +102,20 @@ class Acting:
         if event.do == "hand_over" and len(self._world.working_head_ends()) < len(self._world.head_ends):
             raise UserError("a hand-over needs both head-ends, and one is down")
         held = self._keep_dead(event)
-        asked = self.resolve(replace(event, at=faults.at))
-        if beyond := faults.beyond_reach(asked):
-            away = ", ".join(f"{role} ({why})" for role, why in faults.out_of_reach.items())
-            rest = ", so none of this action was carried out" * (faults.named(beyond) != faults.named(asked))
+        asked = self.resolve(replace(event, at=faults.books.at))
+        if beyond := faults.healing.beyond_reach(asked):
+            away = ", ".join(f"{role} ({why})" for role, why in faults.books.out_of_reach.items())
+            rest = ", so none of this action was carried out" * (
+                faults.books.named(beyond) != faults.books.named(asked)
+            )
             raise UserError(
-                f"cannot {faults.in_words(beyond)} now{rest}; out of reach: {away or 'its process'}"
+                f"cannot {faults.books.in_words(beyond)} now{rest}; out of reach: {away or 'its process'}"
             )
         [action], in_force = faults.carry_out([asked])
         try:
             await self._until_done(action.controllers if action.disk != "kept" else (), in_force)
         except UserError as error:
-            rest = "; the rest of this action goes ahead" * (len(faults.named(action)) > 1)
+            rest = "; the rest of this action goes ahead" * (len(faults.books.named(action)) > 1)
             raise UserError(f"{error}{rest}") from None
         await _until_written(record)
         if action.refusal:
@@ -142,11 +146,13 @@ class Acting:
     async def _store(self, event: Event, record: RecordWriter) -> Action:
         """Orders are judged one at a time, each against all before it and all that the store holds."""
         faults, order_client = self._faults, self._faults.order_client
-        event, asked, is_behind = replace(event, at=faults.at), None, bool(order_client.applies)
+        event, asked, is_behind = replace(event, at=faults.books.at), None, bool(order_client.applies)
         with suppress(TimeoutError):
             async with asyncio.timeout(OPEN_S if event.do == "apply" else None), self._at_the_order_client:
                 while not (
-                    asked := order_client.judged(event, lambda it: self.resolve(replace(it, at=faults.at)))
+                    asked := order_client.judged(
+                        event, lambda it: self.resolve(replace(it, at=faults.books.at))
+                    )
                 ):
                     await asyncio.sleep(_LOOK_S)
         asked = asked or Action(
@@ -176,7 +182,7 @@ class Acting:
     def _is_decided(self, action: Action) -> bool:
         """An `apply` that was taken back before it was confirmed needs no store to stay so."""
         faults, order_client = self._faults, self._faults.order_client
-        if not faults.orders_are_on_record or order_client.is_pending(action):
+        if not faults.books.orders_are_on_record or order_client.is_pending(action):
             return False
         why, was_confirmed = self._refusals[id(action)]
         if why:
@@ -190,7 +196,7 @@ class Acting:
         return any(
             event.do != "kill"
             or not in_force.is_set()
-            or self._faults.orders.disks_awaited(Role("controller", controller))
+            or self._faults.books.orders.disks_awaited(Role("controller", controller))
             for controller, in_force in self._replacing.items()
             if by_name or controller in named
         )
@@ -214,8 +220,8 @@ class Acting:
     async def _until_disk_replaced(self, controller: int) -> None:
         """It is tried again and again, unless the controller is killed."""
         role = Role("controller", controller)
-        node = self._faults.kept[role][controller]
-        while self._faults.orders.disks_awaited(role) or node.owed_disk != "kept":
+        node = self._faults.books.kept[role][controller]
+        while self._faults.books.orders.disks_awaited(role) or node.owed_disk != "kept":
             if node.killed and node.owed_disk != "kept":
                 raise UserError(f"controller {controller} was killed before its disk could be replaced")
             await asyncio.sleep(_LOOK_S)

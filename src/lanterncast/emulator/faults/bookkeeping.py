@@ -1,7 +1,7 @@
 """Keeping the world, the air and the record in step.
 
 Invariant: an action's commands reach the air together, it is recorded with the frame from which they hold,
-and only then is any process signalled. News only changes what is known of a node; `_settle` then records the
+and only then is any process signalled. News only changes what is known of a node; `settle` then records the
 difference from the world.
 """
 
@@ -17,7 +17,7 @@ from lanterncast.emulator.air.air_messages import Apply, Command, Switch
 from lanterncast.emulator.faults.nodes import Node, action_on
 from lanterncast.emulator.faults.orders import Orders
 from lanterncast.emulator.faults.weather_log import WeatherLog
-from lanterncast.emulator.machines.keeper_messages import ToKeeper
+from lanterncast.emulator.machines.keeper_messages import Order, ToKeeper
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.scenario import ORDERS, Cause, Disk, Verb
 from lanterncast.model.world import Action, State, World
@@ -68,10 +68,11 @@ class Bookkeeping:
             if role.kind != "shard"
         }
         self.relays = [self.kept[Role("relays", cluster.group_of(r))][r] for r in range(len(mesh.relays))]
-        self._followers = [
+        self.followers = [
             node for nodes in self.kept.values() for node in nodes.values() if not node.is_relay
         ]
-        self._hand_overs = 0
+        self.hand_overs = 0
+        """How many the operator has asked for. Each message to the hub carries the count."""
         self._pending: deque[Pending] = deque()
         self._weather_log = WeatherLog()
 
@@ -83,10 +84,10 @@ class Bookkeeping:
     def in_force(self, frame: int, applied: int) -> None:
         """The hub has begun `frame` with this many more of our messages."""
         for _ in range(applied):
-            self._record(frame, self._pending.popleft())
+            self.record(frame, self._pending.popleft())
         self._weather_log.tell_if_due(self.at)
 
-    def _record(self, frame: int, pending: Pending) -> None:
+    def record(self, frame: int, pending: Pending) -> None:
         names_loss = self._weather_log.note([action for action, _ in pending.actions])
         for action, cause in pending.actions:
             self._on_event(frame, action, cause)
@@ -98,22 +99,36 @@ class Bookkeeping:
             self.orders.give(role, order)
         pending.done.set()
 
-    def _awaits_order(self) -> bool:
-        """Whether the world shows one that is not on record yet. No controller may hear of it before."""
-        return any(action.do in ORDERS for pending in self._pending for action, _ in pending.actions)
+    @property
+    def pending_actions(self) -> list[Action]:
+        """Those that the world shows, and the record does not yet."""
+        return [action for pending in self._pending for action, _ in pending.actions]
+
+    def pending_orders(self, role: Role) -> list[Order]:
+        """Those that this keeper is given once their actions are in force."""
+        messages = (message for pending in self._pending for to, message in pending.orders if to == role)
+        return [message for message in messages if isinstance(message, Order)]
 
     @property
     def orders_are_on_record(self) -> bool:
-        return not self._awaits_order()
+        """Whether every standing order that the world shows is. No controller may hear of one before."""
+        return not any(action.do in ORDERS for action in self.pending_actions)
+
+    def take_recorded_orders(self) -> list[tuple[int, Action]]:
+        """The standing orders recorded since the last call, with their frames. None while one is pending."""
+        if not (self._recorded_orders and self.orders_are_on_record):
+            return []
+        taken, self._recorded_orders = self._recorded_orders, []
+        return taken
 
     def in_words(self, action: Action) -> str:
         return action.in_words(self.world.mesh, len(self.world.head_ends))
 
     def record_from_outside(self, action: Action, why: str) -> None:
         self.world.apply(action := replace(action, at=self.at))
-        self._apply([], Pending([(action, "outside")], why))
+        self.apply([], Pending([(action, "outside")], why))
 
-    def _settle(self, nodes: Collection[Node], why: str) -> None:
+    def settle(self, nodes: Collection[Node], why: str) -> None:
         changed: dict[tuple[Verb, Cause, tuple[Disk, bool]], list[Node]] = defaultdict(list)
         for node in nodes:
             if verb := _STEPS.get((node.state_on_record(self.world), node.state(self.out_of_reach))):
@@ -127,15 +142,15 @@ class Bookkeeping:
             self.world.apply(action)
         switches = [switch for node in nodes for switch in node.switch_radio(self.world)]
         if actions or switches:
-            self._apply(list(switches), Pending(actions, why), excusing=True)
+            self.apply(list(switches), Pending(actions, why), excusing=True)
 
-    def _apply(self, commands: list[Command], pending: Pending, *, excusing: bool = False) -> asyncio.Event:
+    def apply(self, commands: list[Command], pending: Pending, *, excusing: bool = False) -> asyncio.Event:
         world = self.world
         excused = [c.relay for c in commands if excusing and isinstance(c, Switch) and c.do == "silence"]
-        resting = [n.follower_name for n in self._followers if n.state_on_record(world) is not State.LIVE]
+        resting = [n.follower_name for n in self.followers if n.state_on_record(world) is not State.LIVE]
         cut = tuple(map(world.cut_off_from, range(len(world.head_ends))))
         self._to_hub(
-            Apply(commands, tuple(excused), tuple(world.isolated), tuple(resting), cut, self._hand_overs)
+            Apply(commands, tuple(excused), tuple(world.isolated), tuple(resting), cut, self.hand_overs)
         )
         self._pending.append(pending)
         return pending.done
@@ -143,10 +158,9 @@ class Bookkeeping:
     def named(self, action: Action) -> list[Node]:
         nodes = [self.relays[relay] for relay in action.relays]
         nodes += (self.kept[Role("controller", number)][number] for number in action.controllers)
-        return [
-            *nodes,
-            *(
-                self.kept[Role("head-end", head_end_index)][head_end_index]
-                for head_end_index in action.head_ends
-            ),
-        ]
+        nodes += (self.kept[Role("head-end", number)][number] for number in action.head_ends)
+        return nodes
+
+    def nodes_of(self, role: Role) -> Collection[Node]:
+        """Those that this keeper runs, or whose radios this shard has."""
+        return self.kept[Role("relays", role.number) if role.kind == "shard" else role].values()

@@ -36,7 +36,7 @@ class CableWatch:
         for cable, name in self._cables(head_end_index).items():
             if name in peers:
                 if faults.severed.pop(cable, False):
-                    faults.record_from_outside(Action("mend", cables=(cable,)), "it is connected again")
+                    faults.books.record_from_outside(Action("mend", cables=(cable,)), "it is connected again")
             elif name in before:
                 self._judge_later(REDIAL_S, cable, "its connection was lost")
 
@@ -77,7 +77,7 @@ class CableWatch:
         if news and self.is_networked(cable) and lives and lives == self._lives(cable):
             faults.severed[cable] = cable not in faults.world.cut_cables
             if faults.severed[cable]:
-                faults.record_from_outside(Action("cut", cables=(cable,)), why)
+                faults.books.record_from_outside(Action("cut", cables=(cable,)), why)
 
     def _lives(self, cable: Cable) -> list[int] | None:
         """None unless both ends are live."""
@@ -86,6 +86,6 @@ class CableWatch:
         return [node.life for node in ends] if live else None
 
     def _ends(self, cable: Cable) -> list[Node]:
-        kept, (head_end_index, gateway) = self._faults.kept, cable
-        far = kept[Role("head-end", 1)][1] if gateway is None else self._faults.relays[gateway]
+        kept, (head_end_index, gateway) = self._faults.books.kept, cable
+        far = kept[Role("head-end", 1)][1] if gateway is None else self._faults.books.relays[gateway]
         return [kept[Role("head-end", head_end_index)][head_end_index], far]

@@ -60,7 +60,7 @@ class Forecast:
         faults = self._faults
         while self._sent and self._sent[0][0] <= frame:
             faults.follow_forecast(*self._sent.popleft())
-        if faults.orders_are_on_record and (due := list(_taken(self._viewers, frame))):
+        if faults.books.orders_are_on_record and (due := list(_taken(self._viewers, frame))):
             faults.follow_forecast(frame, [resolve(faults.world, event) for _, event in due])
 
 

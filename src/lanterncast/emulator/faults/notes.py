@@ -31,7 +31,7 @@ class Notes:
     def __init__(self, faults: Faults, record: Callable[[], RecordWriter], frame: Callable[[], int]) -> None:
         self._faults, self._mesh = faults, faults.world.mesh
         self._record, self._frame = record, frame
-        self.service = Service(faults, record)
+        self.service = Service(faults.books, record)
         self.watching: dict[int, tuple[int, ...]] = {}
         """By access point. Those of a keeper that is away are left out until it is back."""
         self._said_watching: dict[int, dict[int, tuple[int, ...]]] = {}
@@ -51,9 +51,9 @@ class Notes:
 
     def hear(self, role: Role, message: FromKeeper, *, ending: bool) -> None:
         """Any other kind of message is passed over."""
-        nodes = self._faults.kept[role]
+        nodes = self._faults.books.kept[role]
         match message:
-            case Served(relay) | Serving(relay) | Watching(relay) if relay >= len(self._faults.relays):
+            case Served(relay) | Serving(relay) | Watching(relay) if relay >= len(self._faults.books.relays):
                 self._early.append((role, message))
             case Served(relay, changes) if changes and role.kind == "relays" and relay in nodes:
                 self.service.hear_layers(relay, changes, self._frame())
@@ -73,7 +73,7 @@ class Notes:
                 was_active = self.standing.last_active
                 self.standing.hear(role, message)
                 if isinstance(message, Active) and self.standing.last_active != was_active and not ending:
-                    log.info("%6.2f s: head-end %d has taken over", self._faults.at, role.number)
+                    log.info("%6.2f s: head-end %d has taken over", self._faults.books.at, role.number)
                     self._record().takeover(message.frame, role.number)
                 if isinstance(message, Leading) and message.term:
                     log.debug(
@@ -100,7 +100,7 @@ class Notes:
 
     def recount_watchers(self, role: Role) -> None:
         """It has gone out of reach, or come back."""
-        for relay in self._faults.kept[role] if role.kind == "relays" else ():
+        for relay in self._faults.books.kept[role] if role.kind == "relays" else ():
             self.count_watchers(relay)
 
     def take_mesh(self) -> None:
@@ -120,8 +120,8 @@ class Notes:
             self.count_watchers(relay)
 
     def count_watchers(self, relay: int) -> None:
-        node, nobody = self._faults.relays[relay], (0,) * len(self._mesh.layers)
-        is_gone = node.keeper in self._faults.out_of_reach or node.process is State.DEAD
+        node, nobody = self._faults.books.relays[relay], (0,) * len(self._mesh.layers)
+        is_gone = node.keeper in self._faults.books.out_of_reach or node.process is State.DEAD
         said = self.waiting.get(relay, {} if is_gone else self._said_watching.get(relay, {}))
         positions = self._faults.housing.positions_at(relay)
         for point in self._mesh.access_points_at[relay]:

@@ -34,11 +34,11 @@ class Orders:
         self._unconfirmed[role] = [order for order in before if order.number > number]
         return [order for order in before if order.number <= number]
 
-    def give_again(self, role: Role, roster: Roster) -> list[Order]:
-        """Those that the keeper has missed."""
+    def give_again(self, role: Role, roster: Roster, first: Iterable[ToKeeper]) -> list[Order]:
+        """Those that the keeper has missed, after what it must know `first` to obey them."""
         self.confirm(role, roster.obeyed)
-        for order in self._unconfirmed[role]:
-            self._to_keeper(role, order)
+        for message in (*first, *self._unconfirmed[role]):
+            self._to_keeper(role, message)
         return list(self._unconfirmed[role])
 
     def disks_awaited(self, role: Role) -> dict[int, Disk]:

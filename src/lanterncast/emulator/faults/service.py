@@ -6,7 +6,7 @@ Two witnesses speak for a server. Its launcher says whether it runs, and each re
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Sequence
 
-from lanterncast.emulator.faults.faults import Faults
+from lanterncast.emulator.faults.bookkeeping import Bookkeeping
 from lanterncast.emulator.machines.keeper_messages import Trouble
 from lanterncast.protocol.net.reporting import Serving
 from lanterncast.record.record import RecordWriter
@@ -14,8 +14,8 @@ from lanterncast.tools.audit.outages import MAX_OUTAGE_S
 
 
 class Service:
-    def __init__(self, faults: Faults, record: Callable[[], RecordWriter]) -> None:
-        self._faults, self._mesh, self._record = faults, faults.world.mesh, record
+    def __init__(self, books: Bookkeeping, record: Callable[[], RecordWriter]) -> None:
+        self._books, self._mesh, self._record = books, books.world.mesh, record
         self.received = [0] * len(self._mesh.relays)
         """The layers that each relay last said that it has."""
         self.served, self.served_since = list(self.received), list(self.received)
@@ -29,7 +29,7 @@ class Service:
 
     def take_mesh(self) -> None:
         for each in (self.received, self.served, self.served_since, self._changed_at):
-            each += [0] * (len(self._faults.relays) - len(each))
+            each += [0] * (len(self._books.relays) - len(each))
 
     def hear_layers(self, relay: int, changes: Sequence[tuple[int, int, int]], now: int) -> None:
         """A relay tells of a change as it hands the picture over, which is a little before that is due."""
@@ -76,7 +76,7 @@ class Service:
 
     def long_dark_after(self, frame: int, now: int) -> bool:
         """Whether a reachable relay may have been dark for longer than is promised, at some later frame."""
-        reachable = self._faults.world.reachable()
+        reachable = self._books.world.reachable()
         return self._long_dark_until > frame or any(self._is_long_dark(relay, now) for relay in reachable)
 
     def _serve(self, relay: int, frame: int, layers: int) -> None:
@@ -87,5 +87,5 @@ class Service:
     def _is_long_dark(self, relay: int, frame: int) -> bool:
         """One that has never had video has been dark since the count began."""
         since = self.served_since[relay]
-        dark_s = (frame - since) * self._mesh.radio.frame_ms / 1000 if since else self._faults.at
+        dark_s = (frame - since) * self._mesh.radio.frame_ms / 1000 if since else self._books.at
         return not self.served[relay] and dark_s >= MAX_OUTAGE_S

@@ -2,7 +2,7 @@
 
 python -m benchmarks.hindsight RECORD
 
-The record's mesh must not have been changed by `apply`. docs/comparing.md says what the figures mean.
+The record's mesh must not have been changed by `apply`. journal/comparing.md defines the figures.
 """
 
 import json

@@ -81,3 +81,20 @@ The cost is that a plan from such a short search has no reserve. I did not build
 
 `plan`, with its default 10 s, gave the stated rate for 10 of 11 meshes that `advise` wrote for Leipzig, NYC Mesh, lantern-bay and old-town. For the other it found a slot more.
 A killed command left its workers waiting for ever, so they now die with it.
+
+## The rules in 0.5.0
+
+Another run replaces them, but stops and changes nothing if one no longer matches `advice.sha256`.
+
+| Kind | The change |
+|---|---|
+| `mend` | A link no longer loses anything. |
+| `link` | Two relays within `--range-m` get a lossless link, unless they stand within 25 m and so need a cable. |
+| `roof` | A new relay stands halfway between two that are up to twice that range apart. |
+| `dish` | Two relays within `--dish-range-m` (5 km) get 100 Mbps of backhaul. Without `--price dish=N` it is weighed only for a mesh that has backhaul already. |
+| `gateway` | A relay is cabled to the head-end. |
+
+Of changes that do the same job, it offers one that `apply` has room for, if there is any.
+
+In a mesh of over 2,000 relays, a change is fitted into today's plan, and gets a search of its own only if that lowers the rate or if it is meant to raise it.
+Such a search ends once it has the lowest rate, so its saved plan has no reserve and no layers above that rate. `lanterncast plan` makes a whole one.

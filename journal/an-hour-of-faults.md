@@ -63,7 +63,7 @@ Not checked by me: P29, P31, P32, P39, P40, P71, P111, and all that needs severa
 
 ## Leads
 - The page books five times the audit's `maintenance` darkness, probably for access points moved to a roof that is starting. Its longest outage is under the clients'.
-- That hand-over came 1 s after an `apply`; docs/head-ends.md says "without a break".
+- That hand-over came 1 s after an `apply`; docs/redundancy.md says "without a break".
 - 23 s after a break of 0.3 s, the page still says that the link "loses 10% one way" (F700's runs; like W102).
 - A drained relay asks only its `next_hop` for repairs (relay.py `_choose_feeders`). Five simulations showed no clear harm.
 - `Steadiness.follow` lifts no hold while `is_troubled`, even for a guarantee (read only).

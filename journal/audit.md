@@ -178,3 +178,35 @@ docs/formats.md gives these in short. The edges below decide real verdicts, and 
 "Not shown" used to exit 0, so a script took a run at 0.03 of real time for one that had kept every promise. It cannot be 1,
 which the contract keeps for a breach. `audit` now exits 3. `run` and `demo` still exit 0: their job was to broadcast, and on a
 small machine `make demo` and a systemd unit would otherwise fail at every ordinary stop.
+
+## The finer rules
+
+These are the rules of 0.5.0. Where "The definitions in full" differs, it describes an earlier release.
+
+`ragged-switch` and `running-rows-rise` are breaches only in calm.
+
+- An access point is *reachable* if live, undrained relays and usable links lead to a gateway that is cabled to a live head-end. A *usable* link is uncut, loses at most 20% each way, and is not blocked by bursts for over 1 s.
+- A backhaul link must also carry twice the base layer to be usable. In any frames it may carry what its capacity allows, and one more packet. What it carries counts as heard a frame and its delay later.
+- An access point is *dark* while it lacks the base layer. Darkness while it is reachable is an *outage*, counted from when the missing picture was due. Pictures that a relay skips to play sooner count as dark too, unless it was restarted or unreachable.
+- A *starvation* is a break in the base pictures that reach a relay, even if its buffer hides it. It ends with the picture that begins an unbroken second.
+- *Nothing fails* when no fault has happened for 5 s and the delay. A relay is then in *calm* if no packet was lost along its own path shortly before the switch. Maintenance is no fault.
+- While nothing fails, an access point may see at most four layer changes a minute that it did not ask for, unless its path lost in bursts or changed its loss.
+- Without a controller majority, an outage is *excused* if it needs a new plan or waits for a restarted head-end. Each excuse is printed.
+- With two head-ends, so is the time in which the majority, the active one and a gateway or its cable are all lost. And if a successor is lost within 0.2 s of taking over and 1.2 s of the first loss, the 3 s begin again, once.
+- None of those is excused while a head-end, controller or gateway is down by its own fault.
+- With a majority, a drain or an `apply` has 3 s, even in a rescue. While nobody is reachable an `apply` must still be stored in that time, and must run within 3 s of the air's return.
+  An `apply` is also in time if its refusal is on record by then, or if one that replaced it came into force by then. After a refusal the earlier mesh has 3 s, and whoever the refused one removed is owed video throughout.
+- An outage just after an order is its fault, unless a failure has just struck that access point's own path or stopped the video.
+- A guarantee may be unmet for 6 s and the delay, and an access point behind weak links mostly dark for 15 s. Longer is a breach if the audit finds slots that would have served it.
+
+- If a roof is switched off for an `apply` that is then refused, it counts as unreachable, so its darkness is no breach.
+
+These are *not judged*, and are printed with the reason and the access-point seconds:
+
+- an outage just after an order, if something failed elsewhere, or the path lost in bursts or more than the delay surely mends (6% at 2.5 s);
+- a long shortfall for which the audit finds no slots, or while something fails, or on a lossy path whose plan gives enough;
+- a drain that waits while most controllers say that their disks take no writes. That counts for every access point. An `apply` must be refused instead.
+
+A record of an earlier release is judged by that release's rules, and so with its delay of 1 s.
+
+In `report.json`, each of `not_judged` has its `clause`, `why`, `access_points` and `ap_s`, and each of `source_outages` its `held_s` and `slate_s`. `repeats_per_s` counts the pictures lost for want of CPU. A failure also has `failure` and `dark_ap_s_by_reason`. Its `floor_back_s` is null if the layers never came back, and `relays_changed_by_repairs` leaves out the plans that widen a layer. A frozen share counts however short the reachable time was.

@@ -28,3 +28,14 @@ A relay's own loop was timed on a virtual network, on one core of a busy machine
 
 Those four were not timed apart. What is left is spread evenly: each call into compiled code takes about 8 µs to check its arguments, and the codec's dictionaries take as much again.
 The compiled work itself is under 1 µs a packet. Getting near that took a codec in compiled code (relay-without-a-compiler.md).
+
+## The rules in 0.5.0
+
+| A relay that has | Needs |
+|---|---|
+| Only backhaul | No interface, root, real-time priority or right clock. A gateway's must be within 0.2 s. |
+| Links of both kinds | `--interface`, and a wall clock as good as several gateways need, as from GPS. It stays off the air while that keeps another time. |
+
+Each packet is one datagram, authenticated as on the air, and not encrypted. `setup` refuses slots that would not fit a path of 1,500 bytes.
+A relay sends only to the addresses in its file, and never more than a link's `mbps`, counting 62 bytes of headers for each packet. It does not get through NAT by itself.
+A link may be slower than its `delay_ms` says. Those beyond it then play that much later.

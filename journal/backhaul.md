@@ -133,3 +133,29 @@ In NYC Mesh one job of 112 took 1.8 s of wall time against a charge of 0.7 s, on
 
 - The controller never learns a throttled link's capacity, so it does not move viewers to a wider path.
 - One slow link on a way to a gateway lengthens every relay's lease.
+
+## The rules in 0.5.0
+
+A relay's parent may be at the other end of a backhaul link, and a row's `backhaul` gives the layers that it sends on each.
+A link of the tree carries every layer that fits. Every other carries the base layer, so that it can bridge a failure. A relay with only backhaul has no slots and no control turn.
+
+A link's `mbps` must also carry headers, repairs and control. Repairs are priced as on the air, for the worse direction. With the default radio and layers:
+
+Two relays may have a link of each kind. Access points beyond a link that is not usable are left out of the lowest rate, and get what it can carry.
+
+If any link is marked `assumed`, or the mesh has `slow_links`, `plan` says "on assumed capacities" in place of its bound.
+No backhaul link is planned for more slots of video than a frame holds, which matters only if all the layers together outgrow a frame.
+
+Each end of a link sends the air's packets, and mends them in the same way. It has no slots: in each frame it sends what it has, and at least a header, so silence means a cut.
+A packet is heard one frame after it was sent, plus `delay_ms`. A slow link on a way to a gateway lengthens the whole city's leases.
+
+A relay with both kinds of link needs exact time, as a gateway does, since backhaul cannot carry time well enough for slots. One with only backhaul counts frames from the packets that it hears.
+
+The far end sees heavy loss, and says how much got through. The sender then stops the layers that do not fit, and never the base layer.
+Every 8 s it pads the link for a moment to the rate of one more layer, and takes that layer up if the padding gets through.
+
+| A link of 100 Mbps really carries | 0.8 | 1.6 | 2.5 | 4.5 | 5.8 |
+|---|---|---|---|---|---|
+| Layers beyond it | 1 | 2 | 3 | 4 | 4 |
+
+The controller routes round a link that is cut, or that keeps losing well over 20%.

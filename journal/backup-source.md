@@ -49,3 +49,11 @@ a standby without a camera is otherwise found out at the worst moment. The choic
 next process, so a restart does not show a source that the operator had taken off.
 
 docs/benchmarks.md has the times, by a viewer's clock.
+
+## The rules in 0.5.0
+
+A source fails when it sends nothing new for half a second, when its packets give no picture for a second, or when it freezes in silence for a second (up to 3 s if it is grainy).
+The next then takes over without breaking viewers' streams, until the better one has worked for 5 s. A film loses nothing behind a slate: one on the web pauses for that time, and a file returns at once.
+A film that only has a gap of its own returns with its next picture, whatever stood in for it.
+
+A standby keeps to the other's place in a film or in HLS, also across discontinuities. Later starts pass over a source that is away so that a power cut cannot keep the show down.

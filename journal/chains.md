@@ -79,3 +79,8 @@ The figures above are offline. A separate scorer then watched a three-relay clus
 
 The top gains 7% on these three, where the six clips had given 15%. Near a VMAF of 98 the scale is steep: the ruled table's 4% is 0.1 VMAF. The two
 ways to more are in the tables above, and both cost CPU or latency that a head-end does not have. With its cores shared, the encoder already repeated 3 to 9 pictures a second.
+
+## The rules in 0.5.0
+
+Between keyframes the layers form *chains*, which by default begin at layers 1, 2 and 4. The first layer of a chain follows the motion, and the others touch up the result. A viewer is sent only its top layer's chain.
+A layer starts a chain if it has twice the slots of the layer below, and as many as that layer's chain.

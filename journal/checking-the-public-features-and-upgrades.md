@@ -32,7 +32,7 @@ All of this shared three cores of a machine whose load was 40 to 110. So the tim
 | `apply` restarts only the roofs that it changes | A roof added and one removed, an access point moved, and the page killed in between | Kept. A restarted roof's viewers waited 1.6 to 3.1 s, its time off included. |
 | The page and the report say who was dark | Compared with the clients | W1585 and W1587 |
 
-At cd1b3e66 [the outside checker](../docs/checking.md) ran one city of 20 relays on real processes, with two head-ends and 20 viewers (seed 4000123). It kept every promise at 0.99 of real time, with a longest outage of 2.04 s.
+At cd1b3e66 [the outside checker](../docs/developing.md#the-outside-checker) ran one city of 20 relays on real processes, with two head-ends and 20 viewers (seed 4000123). It kept every promise at 0.99 of real time, with a longest outage of 2.04 s.
 Three simulated cities of 60 relays kept them too (seeds 995252, 2995252 and 3995252). The checker was stopped while it judged a fourth, 1995252, after nearly six minutes of CPU.
 At 37eee905 a lossy city of 20 relays with backhaul and 20 viewers (seed 2000456) kept them at 0.98 of real time, with a longest outage of 1.23 s.
 

@@ -49,3 +49,41 @@ The nights were checked against the scripts that they replace: 15 rough and 6 or
 | Mean ± 95% | | 4.45 ± 1.00 | | 0.84 ± 0.07 | 1.8 ± 2.2 | 2.7 ± 0.8 | 2.1 ± 0.9 | 8.7 ± 4.6 | 50 ± 13 | 0.8 ± 0.6 |
 
 Pairing matters here. The mean rate is known to ± 1.00 Mbps, and [the first change](deaf-radios.md) to it was known to ± 0.12.
+
+## The rules in 0.5.0
+
+| In the folder | Holds |
+|---|---|
+| `index.html` | The tables, and a plot of each figure. It needs no other file. |
+| `runs.csv` | A row for each run: `mesh`, `scenario`, `method`, `seed`, `verdict`, every single number of the report, and `problem`. A name that a spreadsheet would take for a formula or a number has a `'` before it. |
+| `records/` | Those that `--records` asks for, each with its `scenario.jsonl`. `audit` and `report` read them. |
+| `comparison.json`, `results/` | What `compare` itself needs to go on, or to show the comparison again |
+
+Each figure is a mean over the seeds, with its 95% confidence interval by Student's t and its worst value. With several meshes or scenarios, the first table is of all together, and takes each seed's mean as one value.
+
+| Verdict | Means | In the means |
+|---|---|---|
+| `kept` | Every promise was kept. | Yes |
+| `not judged`, `not shown` | The audit found no breach, but could not tell everything. | Yes |
+| `broken` | A promise was broken, so the run's rate is void. | Yes, since leaving it out would flatter the method |
+| `crashed` | The planner refused the mesh, a scheduler failed, or the process died. | No. Each mean then says how many runs it is of. |
+
+The CPU time is the only figure that differs when a run is repeated. It depends on what else the machine does, and is not in `runs.csv`.
+
+The tables are rewritten as runs end, so you can look at the page meanwhile.
+
+A stored result is used only if its mesh, scenario, options and code are still the same. For your own scheduler, that covers its file and the modules that it imports, but not data files that it reads.
+A folder from another *build*, meaning other source code of lanterncast or other versions of Python or its numerical libraries, is refused and left as it is.
+You may edit the source while `compare` runs, since every run uses the code that the command began with.
+
+The same way compares two settings, such as `--delay 1` with the default. Runs whose meshes or scenarios differ are not paired, and the table says how many pairs are left.
+
+| | `ordinary` | `rough` |
+|---|---|---|
+| City | 300 to 900 relays, in one of `generate`'s shapes | About 500 relays. By the seed's remainder of 3: masts with roofs that have one link each (0), streets of lamp posts (1), or roofs that hear their neighbours (2). |
+| Links | Up to 2% loss, and showers | Each direction has its own drifting loss, some in bursts, with two squalls. The median is 14%, or a sixth of that in every second three seeds. |
+| Faults | Four a minute: a trunk is cut, flaps or dies, or many roofs lose power | One every 11 s: radios go deaf or mute, a jammer starts, lorries block links, a district browns out, a trunk hangs as the leader dies, or a gateway dies |
+| Viewers | Few may ask for the top layers, until a crowd gathers in one place | The same |
+
+Every 5 s of a run, `--hindsight` makes a fresh plan that knows the true failures, asks and losses, and keeps no reserve. `hindsight_mbps` is the mean of those plans' lowest rates, and `share_of_hindsight` is the run's worst-served rate over it.
+A fresh plan switches in no time, so a share of 1 is not to be expected. It can also be passed, since the worst-served place moves.

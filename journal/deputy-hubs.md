@@ -85,3 +85,21 @@ A copy that always ran would be ready at once, but costs two cores on each of fo
 | Each thread also unpacks and packs its own borders (not kept) | 8.3 ms | 8.7 ms |
 
 One thread takes 13.8 ms. I had expected four to take a quarter of that, but each short native call gave the interpreter away, and waking a thread on another virtual core is slow.
+
+## The rules in 0.5.0
+
+Up to four relay machines each keep a *deputy* hub. When most machines have not heard their hub for 0.7 s, a deputy goes on from the same frame, unless the hub still serves every shard and head-end.
+If a head-end is among them, controllers need not be counted. A deputy also goes on, a second later, if it reaches a head-end and the hub reaches none.
+No deputy takes the air from a hub that has a head-end, or that and most shards, unless it reaches as much itself.
+If overloaded deputies hand the air back and forth, the 0.7 s doubles each time, up to 10 s, until one has kept up for 3 s.
+The same follows within 2 s if only the air's command is stopped or hangs. Viewers stay connected, and newcomers can use any relay machine's front port.
+
+Meanwhile there is no record, operator's page or scenario, but failures are healed as above. Each deputy reads the store and keeps the standing orders, so a machine that reboots comes back, even with an empty disk,
+and an `apply` that was confirmed is carried out. One that was still under way is taken back.
+
+Start the air's command again, on the same machine or an empty one at its address. However soon it is back, and however late its link, it joins the show with a new record, once it reaches a head-end and half of the show's machines. Ordered faults,
+scripted viewers and a chosen source are undone, and standing orders stay. If the store has no majority, it has the mesh and the plan from a deputy. With `--scenario`, or another mesh or delay, it launches the city anew.
+
+If the network splits, each side that has a hub plays an air of its own, and the newest hub's goes on afterwards. The relays of the other side bring their clocks with them, and stay silent until their leases have ended.
+No node's time goes back: if one is over 1 s ahead, the air leaps to its frame. Viewers then see a jump, and a record ends there.
+A shard's command holds its relays' clocks. So if it runs apart from them and is started again, they restart too.

@@ -99,3 +99,9 @@ The one thread that joins the crews spent 28% of its time in their pipes, since 
 The audit's figures for a record of 10,000 relays stayed the same. None of these was timed alone, and the whole has not been timed on 16 quiet cores (`python -m benchmarks.large_simulation`).
 On 6 shared cores it took 11.2 s to play a second and 6.2 s to audit it, and 33 s of CPU in all. The audit alone is past the aim of 5 s there.
 What is left in that thread is the controllers: each of three, and the head-end, hears every fact, and planning holds up the crews.
+
+## The rules in 0.5.0
+
+A city of over 500 relays is divided into *districts* of a few hundred, each of which can be played on its own core. They follow from the mesh alone, so `run` and `simulate` play the same air on any machine.
+
+A packet that crosses a border reaches its hearer as the next frame begins, with its true time of arrival. So districts can only make the air harsher than real radios would be. Collisions across a border are exact.

@@ -68,3 +68,21 @@ idle priority was not tried, because it could hold Python's lock while the head-
 
 Repeats are now counted from the bytes that go out, and the record marks each picture. A 25-a-second film has five pictures a second that
 are not new and are nobody's fault, so those have a mark of their own.
+
+## The rules in 0.5.0
+
+| `--encoding` | Does |
+|---|---|
+| `live` | Encodes as it goes, which takes about two cores and 0.3 s. Feeds are always live. |
+| `replay`, the default below 4 cores | Encodes a file's first 30 s once, and loops that. It takes 0.9 GB. |
+
+An encoder that is short of CPU uses faster settings, then repeats up to every other picture, and then slows the air.
+
+`run` takes up to five layers of at least 40 kbps each. The encoder aims for 84% of each layer's slots, which leaves room for bursts and repairs. All layers have one picture size:
+
+| Picture | Least `mbps` of the base | Of the top layer |
+|---|---|---|
+| 1280x720 | 0.3 | 2.5 |
+| 640x360 | 0.08 | 0.7 |
+| 320x180 | | 0.15 |
+| 160x90 | | |

@@ -22,3 +22,18 @@ A reason names relays by id, so it can be read without the mesh of its time, and
 ## One cause for each epoch
 
 An epoch that answers several changes cannot be divided among them without planning for each alone. Its whole cost goes to the gravest (`web/causes.py`).
+
+## The rules in 0.5.0
+
+The leader stores a reason with each epoch: what had changed since the plan before it. `commits.jsonl` keeps it, and the report and the operator's page read it. What a plan takes from anybody is charged to the first of these that its reason has:
+
+| Change | Charged to |
+|---|---|
+| A guarantee, drain or `apply` | That order |
+| A failure | The event that took that relay or link down |
+| A search that lifts the lowest rate | Whatever the epoch in which that rate fell was for |
+| More loss | The event that gave the link its loss |
+| The end of an order, a failure or a loss | Nothing, since it mostly takes back what was gained meanwhile |
+| Demand, or any other search | A row of their own |
+
+Records from before 0.5.0 have no reasons, so what their thinner ladders cost is charged to no event.

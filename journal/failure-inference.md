@@ -64,3 +64,17 @@ The first guess was the uplink, and about 3,000 alerts do queue there, so news o
 The larger cause is the 20 or so repairs committed during the loss. Their tables are still queued when it ends, the running epoch is
 about 8 behind, and the two outages merge. None of these was committed. I meant to try pacing the repairs next. What worked was
 to stop repairing altogether (lifeboat.md).
+
+## The rules in 0.5.0
+
+A follower takes the lead when it has heard no heartbeat for 0.15 s, or for longer in a large city: 0.3 s at 4,000 relays. That is itself a write to the store, after which the old leader can commit nothing.
+A wrong suspicion therefore costs only time, and a leader that is only busy goes on sending heartbeats for up to 1 s. If the planner fails or hangs, the leader logs that and keeps the running plan.
+A planner process that stands still for half a second is replaced, and the next takes over its job. One that spins is given 60 s.
+
+| Evidence | Belief |
+|---|---|
+| None | A link is up, with the loss that the mesh file gives. |
+| Either end has lost a link | It is down. |
+| Two neighbours have lost a relay | It is presumed dead, and its other links are *doubtful*. |
+| A link keeps losing well over 20% | It is *unusable*. |
+| A gateway is silent on its cable, but heard on the air | It must be fed by radio, like any relay. |

@@ -27,3 +27,12 @@ An answer with neither a length nor chunks ends by closing, as a break does. So 
 
 Only the last was built. Letting FFmpeg seek in every format would cost a download at each opening, since it looks at the end of MPEG-TS, AVI and fragmented MP4.
 `RecentBytes` is now the one buffer behind `WebFile`, its index and `Tape`.
+
+## The rules in 0.5.0
+
+A live feed that falls behind skips ahead. A film on the web plays whole, and goes on from where its connection broke.
+It counts as a film if its server states its length, or if it states its own duration. Its server need not take ranges.
+
+- From a server that takes no ranges, an MP4 with its index at the end starts only once it has been downloaded whole. To go on after a break, any film from there is downloaded again up to that place. No disk is used.
+- A film that states neither length nor duration, such as MPEG-TS sent in chunks, plays whole if it comes at its own pace or over 1.5 times as fast. It begins again after a break or a change of head-end. A live feed on `http` that begins with a burst of over 15 s is taken for such a film, and stays that far behind.
+- A standby cannot seek in a film whose server takes no ranges, so it needs the time to read up to the place.

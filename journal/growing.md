@@ -78,3 +78,28 @@ It also found a false breach of promise 3 that needs no growth (seeds 128 and 13
 
 - The audit counted the access point of a roof that had yet to start as stranded by a drain.
 - An added gateway's line started with the base layer alone, as after a head-end's restart, and took 4.5 s to carry all layers (`swarm --growth`, seeds 506 and 510).
+
+## The rules in 0.5.0
+
+| Change | What happens |
+|---|---|
+| An access point is added or changed | It is served as soon as that is stored and any new roof has started, from what its relay already hears. |
+| An access point is moved or removed | Its viewers are disconnected, and those who come back are sent to its new relay. |
+| A roof, gateway or link is added | The roof is started once a plan for it is on the air. No other relay is set up again. |
+| A roof becomes a gateway | It is fed by radio until its cable carries video. It is not restarted. |
+| A gateway becomes an ordinary roof | Its cable is pulled once a plan feeds it by radio. |
+| A link's `link_loss` is changed | The link loses that much from then on, as after a `loss` event, and the next plan allows for it. |
+| A roof or link is removed | It is stopped once the plan has routed round it. It still counts as interfering. A drained roof is still drained if it is put back. |
+
+An `apply` passes through these states, which are kept in the store:
+
+| State | What stands | It ends when |
+|---|---|---|
+| Proving | Both the old roofs, links and cables and the new. Only a file that adds and removes has this state. | Relays report that the new ones work, a new cable has carried the video with no queue, and a plan without the old ones serves everybody. |
+| Unconfirmed | The new mesh | The air's command has read that in the store, and has said so. |
+| Done | The new mesh, for good | |
+
+If it is not in force after 3 s with a majority, it is **taken back** and refused, with any `apply` that came after it. The earlier mesh and its guarantees then stand again. Viewers are moved or disconnected only once the new paths are proven and the new roofs have started.
+The leader also takes back one whose sender has gone before confirming it. A new cable that is too thin for the whole stream may not be proven in time, so add that gateway first, and remove the old one a few seconds later.
+
+A dry run plans with the cluster's own options. With two head-ends, moving the cable while no gateway runs may need both.

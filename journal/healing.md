@@ -62,3 +62,17 @@ it, so a thin wrapper makes an `SSLSocket` say "not yet" as a plain socket does.
 
 I took ports 20000 to 32767 to be below those that Linux hands out, and used them for viewers' stable addresses. The test
 machines hand out 16384 to 32767, and 2 launches of 12 failed. The range is now read from the system.
+
+## The rules in 0.5.0
+
+| What happens | Then |
+|---|---|
+| A node dies, or hangs for some seconds. | It is restarted. One that a signal has stopped counts as paused. |
+| A viewer server dies, or is silent for 1 s. | It is restarted. Its access points are dark meanwhile, and its viewers reconnect. |
+| A machine is paused, cut off or loses power. | After 0.3 s the air goes on without it. A `resume` or `restart` of its nodes is refused until it is back. |
+| Another program has a relay's viewer port. | Only that relay's access points are dark. |
+| The name server fails. | Machines keep the addresses that they last found. |
+| A command is stopped, as by Ctrl-Z. | It is continued within 1 s. The air's takes 2 s, or 3 s if a deputy can take over first. |
+| A machine runs a release that cannot work with the others. | It is refused, and tries again each second. The page and the logs name its roles and its release. |
+
+A command that is killed frees its ports and its record's folder, even if a frozen disk holds one of its processes. A relay takes about 3.7 MB, or 4 on lossy links.

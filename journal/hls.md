@@ -61,3 +61,20 @@ The first measurement showed no sharing at all, which was [E1550](bugs/bug-E1550
 
 **Offering qualities was not enough.** At 1.5 Mbit/s Chromium played 20 s in 20, but VLC went to the best quality and stayed there, and played 8.4 s in 15. FFmpeg and mpv never adapt. Since segments are interchangeable, the server now gives a lower one to a player that keeps falling behind. VLC then played 11.1 s in 12.
 It goes by how far behind each request is. Timing a segment's delivery would be quicker, but a proxy's buffers hide that, and a player that reads at its own pace would look slow.
+
+## The rules in 0.5.0
+
+| Quality, at 1280x720 | Size | Stated Mbit/s | Made from |
+|---|---|---|---|
+| `medium`, with which players start | 640x360 | 1.2 | The layers within a quarter of the top rate |
+| `low` | 320x180 | 0.5 | The base layer |
+| `sound` | | 0.2 | The base layer |
+| `live` | 1280x720 | 6.5 | Every layer |
+
+A player that adapts chooses among them. One that does not, and falls 3 s further behind, is given the next lower quality in place of its own, and is tried higher again after 10 to 160 s. `/hls/AP_ID/medium.m3u8` spares it the stalls at the start. Notices and captions are WebVTT subtitles. Any site's page may load the stream.
+
+The first playlist takes about 4 s, and players are at least 3 s behind the viewer's page. In an outage the last picture is held.
+The playlist lists 12 segments of 1 s, and each can be fetched for 14 s after it has left the list. At the show's end the playlist gets `EXT-X-ENDLIST`, and `index.m3u8` answers 410, for the 3.5 s that the server stays.
+If a transcoder or the viewer server dies or is stopped, the same playlist goes on.
+
+A *transcoder* makes a segment only for a player, and once for all of a viewer server's relays that received the same. A server runs up to one for every two cores, at the lowest priority, and ends each after 10 idle seconds.

@@ -111,3 +111,44 @@ made up, and no dump from a running router was tried. Only the chosen options we
 **Wrong guesses.** We took a row whose cells are usual headings for the start of a second table, but `Site A,Site B` is a link. It now takes the
 table's own end headings, a position's, or a gap before it. We also took all of a list's `localIP` values for one router, which is wrong for several
 routers' answers put in one list.
+
+## The rules in 0.5.0
+
+| Format | Sites | Links |
+|---|---|---|
+| CSV | Rows with a position | Rows with two ends, or a `WKT` line |
+| GeoJSON (WGS 84), KML, KMZ | Points | Lines that end within 25 m of sites, or features with two ends |
+| NetJSON, as from olsrd, olsrd2, Babel or batman-adv | `nodes` | `links`, whose cost gives the loss |
+| olsrd's jsoninfo or txtinfo | The routers in `topology`, with their other addresses from `mid`. One that announces a default route is a gateway. | `topology` |
+| `batadv-vis -f jsondoc` | `vis` | Each router's neighbours |
+| Freifunk `meshviewer.json` | `nodes` | `links` |
+| AREDN `sysinfo`, a file for each node or one list | Each node | `link_info` |
+| LibreMesh `nodes_and_links`, `node_info` and `wifi_links_info` | Each host | Its `links` |
+| Other JSON, such as Terragraph's or UISP's | Records at any depth | Records, pairs, or each site's neighbours |
+
+Batman-adv's qualities may be 255 ÷ TQ. olsrd may count ETX in 1024ths, and Babel in 256ths. An infinite cost drops the link. A loss is a percentage if any is above 1. An unknown type of link is radio, and is named. Long bare digits in an id could be a serial or a phone number: the guess is printed, and `--long-ids` settles it.
+
+A unit may stand in the value or in the heading (`speed_kbps`, `Latency (s)`). Without one, capacities are in Mbps, or in bits a second if they run to tens of millions. A backhaul link with no delay or loss in the files has none.
+
+Of several such links between two sites, the one that delivers most is kept, and a usable one always wins.
+
+A link from a server with no position is not kept, and the roof where it lands is an ordinary gateway.
+
+### When it stops to ask
+
+| Cause | What settles it |
+|---|---|
+| Qualities or costs fit several scales, as marks from 1 to 5 do | `--scale N`, with a perfect link's figure, or `--scale 255/tq` |
+| Capacities have no unit, and could be in kbps | `--capacity-unit` |
+| Routers are listed by IPv4 and by IPv6, unpaired, and the two graphs differ | `--ip 4`, `--ip 6` or `--ip both` |
+| Two lists could be the links | `--records links=PATH` |
+| A CSV file has several tables | A file for each |
+| Most links end at a status, join a site to itself, or miss the sites | `--column source=HEADING --column target=HEADING` |
+
+### What it assumes
+
+- Each link whose measured loss is overruled by a better radio between the same sites is named.
+- Brackets after a neighbour are a remark if they describe a link, follow several sites, or follow a link that both ends list. So is prose, such as `(behind the school)`, unless some site's name has brackets. Otherwise `Oak (annex)` is a site of its own, and `--radio annex` says that it is not. Each choice is printed.
+- If most links have a reading each way, a link with only one is dropped.
+- A router's several addresses are one relay. Where its IPv4 and IPv6 graphs cannot be paired but have the same shape, the IPv4 one is read.
+- A site with no believable position is put among its neighbours, or dropped.

@@ -66,9 +66,18 @@ connection for as long as it likes, and loses it only to a newcomer with the key
 | ffmpeg 5.1 | Plays | Exits with an error | Plays; a wrong passphrase is refused |
 | OBS 29 | Plays, with sound | Logs "the stream key is wrong" | Plays, with sound |
 
-The ffmpeg relay in docs/sources.md fed two listeners. While one was away for 6 s the other lost no picture, and the first had pictures again within a second of its return.
+The ffmpeg relay in docs/video.md fed two listeners. While one was away for 6 s the other lost no picture, and the first had pictures again within a second of its return.
 
 ## A wrong guess
 
 I first kept a `+` in an SRT passphrase. ffmpeg reads it in a URL as a space, so the same URL at both ends did not match. It is now read as ffmpeg reads it,
 and the manual asks for letters and digits.
+
+## The rules in 0.5.0
+
+The default or largest picture is played with its sound and its text subtitles, and the log names any other tracks. The page and the log name a URL by its host and port, since the rest may hold a password.
+
+- A feed of slides lags by its longest pause, and its sound breaks when that pause first comes. Send slides at a constant rate.
+- A feed that the machine cannot decode in time loses pictures, and is reported as lossy.
+- Of sound whose channels have no known layout, the first two are played.
+- A head-end that starts after a live HLS stream has ended loops what the playlist still lists.

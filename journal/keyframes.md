@@ -29,3 +29,7 @@ arithmetic; I did not run it in the mesh. It stays at one second.
 The head-end used to ask when the epoch started, and the encoder then kept 7 pictures from its regular keyframes: up to 0.23 s of waiting on a target of 0.6.
 But the start is known a lease ahead. Since b9dda53 the request names its tick, and the regular keyframe gives way. The start-up keyframes and the
 second one for late joiners became plain requests in the same schedule, which removed the head-end's own three timers.
+
+## The rules in 0.5.0
+
+A viewer can lose layers at any picture, but gains them only at a keyframe. One comes every second. Extra ones follow each plan that brings some relay a layer, and come throughout a rescue, and while a short delay meets lossy links.

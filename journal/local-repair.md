@@ -101,3 +101,21 @@ Free airtime is also what makes repairs small. Slots that a top-layer sender mus
 `benchmarks/repair.py` did not finish on metro in 400 s, and the search for hubs' slots got the blame. But the benchmark never made that
 search. Half of metro's repairs lose the floor, and for each the benchmark ran whole replans of about 5 s to win it back. Those parts are
 now off by default above 2,000 relays. Timing the controller's whole job showed that the checks before a commit cost about ten times the repair.
+
+## The rules in 0.5.0
+
+A repair gives each relay that the tree no longer reaches what it had, by laying a few new senders along the cheapest paths. Their slots come from, in order:
+
+1. Free slots, those of dead relays, and layers that nobody depends on.
+2. Moves of the neighbours' slots, and standbys if only a slot or two are lacking.
+3. A thinner ladder, and then more standbys.
+4. Higher layers that are in use.
+5. A whole new plan, if only that brings everyone the base layer.
+
+A relay that is cut off keeps its slots unless another needs them, so a district that reboots usually relights with no new plan.
+
+The whole city pays for a thinner ladder. So if the quick repair has thinned it, or taken a layer from anybody, the planner tries to rearrange the senders in a *window* round the failure instead.
+A window costs the same in a city of any size. It is skipped when viewers cannot wait, as while somebody lacks the base layer.
+
+On lossy links most needs pass within seconds, or the search meets them for nothing. So there the ladder is not thinned at once for the upper layers of a few relays, up to 2% of the city.
+Each waits until it has missed 10 megabits, which takes 2 s on the base layer alone and longer for a top layer. A raise or a guarantee never waits.

@@ -79,3 +79,34 @@ relay starts with 0.05 s, and a late base picture is a short stall that needs no
 
 The whole city, once each: the clean festival gave 5.19 Mbps at a factor of 1.0 on 9.7 cores, and lantern-bay-fair's 4.63 at 0.995 on 13 cores. The simulation had given 5.14 and 4.55.
 A third run, beside a test run, ended with three relays called "stuck in a disk" as they were killed. The next two did not, so they were probably only slow to die. That is not traced.
+
+## The rules in 0.5.0
+
+| Trouble | Is absorbed by | Within |
+|---|---|---|
+| Lost packets, bursts, and a break of under about 1.5 s | The next hop, which mends them | Frames |
+| A squall | The senders in it, whose top layer falls behind or stops | A second |
+| A link that has turned bad | A plan that goes round it | 1 to 2 s |
+| Loss that has really changed | A new plan | Seconds |
+
+If the bursts on a path add up to more than the delay, promise 4 breaks. `run` warns if bursts of 100 ms on usable links would do that, and names the delay that the mesh needs:
+about 0.5 s for 2 hops, 1.1 s for 12 and 2.5 s for 50. It says so if no system could do with the delay, as beyond 12 hops at 0.5 s. `plan` does the same for the default delay, unless it already warns of a slow recovery.
+
+If the delay leaves under a second beyond such waits, and some link loses over 5%, the head-end hastens. The base layer then leaves it at once, and keyframes come twice a second, which costs some of the picture's quality.
+
+A relay that has just restarted, or has been dark for over a second, does not wait for its buffer to fill. It starts at the next keyframe, as late as its upper layers need but within 1.5 s of its return.
+It then plays a tenth slower until it is back at the delay. For those 20 s or so it hides less.
+
+The feeder may lack the packets too, or hardly hear the request. So once a hole is about a third of the delay old, every other sender that overhears the request also answers it, after its own work.
+
+A sender uses any of its slots for any of its layers. The base layer goes first, and then the oldest packet. A repair that other relays wait for goes ahead of one that only a leaf's viewers need.
+A leaf that loses over 30%, or has one long gap after another, has its upper layers mended only in idle slots.
+
+### Too few slots
+
+Among lossy links, video that is over 1.1 s old goes lowest layer first. So after a break, or wherever slots are too few, the top layer takes the backlog and the others catch up.
+If a sender's own queue makes video 1.3 s old, it stops that layer for 2 s, and for longer if that recurs. It never stops the base layer.
+
+A layer that has fallen returns at the next keyframe. If it soon falls again, then for a minute the relay lets a layer rise only once that arrives with time to spare.
+
+A sender with no slot beyond the base layer's cannot work a queue off under heavy loss. Once that video is 0.9 s old, it skips to the newest keyframe. Viewers beyond it then freeze briefly, and get the rest in time.

@@ -39,3 +39,16 @@ On two cores of a busy machine, alternately:
 | A made-up night of 7.5 hours in two records, with 270,000 changes of audience at 500 access points | | 23 s and 300 MB, once |
 
 The audit is most of both.
+
+## The rules in 0.5.0
+
+A record holds only how many viewers were at each access point, so nobody can be identified. Scripted and real viewers count alike.
+*Viewer-hours* count their time, dark or not. *Sat in the dark* adds up each access point's most viewers without a picture at once.
+
+Several runs are ordered by their dates, and may have different meshes. Runs that overlap are refused. A record that cannot be judged, or that the size cap has deleted, is left out and named. Simulations and records older than 0.4.0 have no date, and come first.
+
+The table of events has at most 200 rows, and keeps those that cost most. Changes of loss that cost nothing share a row.
+
+A roof that `apply` has added is not listed as having gone dark while it waits for its first picture. That wait still counts in the dark time, and from the moment at which the roof runs, in the longest outage.
+
+The report gives the audience, who was dark and for how long, the releases, and the page's log with what each failure cost. It lists what it cannot judge: collisions, single packets, the limit of 3 s, and any time in which no page heard a controller.

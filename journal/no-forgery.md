@@ -51,3 +51,35 @@ A frame that was saved under other keys therefore counts only up to the new key'
 | A challenge that a neighbour echoes | The only one that is complete. But the relay must send in order to ask, at a time that it has from the packets in doubt, and each hop waits for a round trip. Time now crosses a rebooted city at three frames a hop, and deep cities already miss 3 s. Not built. |
 | Trust the relay's own clock | It may be a day wrong. Gateways know the time, and do this. |
 | **Save the last frame, and boot again at a packet that is too new** | Kept. It costs no airtime. A recording from while the relay was off still passes until a live neighbour is heard. |
+
+## The scheme in bytes
+
+### Authentication
+
+The tag is AES-256-CMAC under the *network key*, which every roof has, cut to 8 bytes. It covers `lanterncast air 1`, the whole frame and epoch (64 bits each), and the packet. Nothing is encrypted.
+
+A radio takes each sender's packets once, in order, and at most a slot late. Frame numbers never repeat under one key, even from run to run.
+
+If the cabled nodes' clocks are set back, the network begins another *lap* of its frame numbers, under a fresh key. A gateway begins one when its clock is before the frame in its state file. Every radio that hears a later lap follows, and refuses the earlier ones.
+If the gateways have lost their state files, frame numbers repeat until the air reaches a roof that has kept its own, whose challenge then begins the lap.
+
+Lap 0 has the network key. Lap *n*, up to 255, has the HMAC-SHA256 of `lanterncast lap n` under it. In those laps a tag's last byte is that of lap 0's tag XOR *n*, and a radio believes a new lap from its second right tag. A new network key starts at lap 0.
+
+A relay that has just booted has no clock by which to tell a live neighbour from a recording, so it sends a *challenge* in a slot of its own. A neighbour answers if it is sure of the time itself, and the challenge came in the slot that it names and in the neighbour's own lap.
+Until then the relay sends nothing else and shows no video. A recording can therefore draw only challenges from it: one in each cycle of turns, and after 16 of them one in 8 cycles.
+It need not ask if its machine has not rebooted, and the air keeps the time that it was sure of within the last 10 s.
+
+| Packet | Bytes |
+|---|---|
+| Challenge | Eight of 0xFF, `?`, the frame (4), the slot (2), a number drawn for this boot (8), and a tag over all of those |
+| Answer | Eight of 0xFF, `!`, and for each challenge a tag over those nine bytes and its number |
+
+On backhaul a tag covers `lanterncast backhaul 1` and the hearer's number (16 bits) in place of `lanterncast air 1`, so a packet is good on one link only. A relay that has the true time takes none that is over 3 s from it.
+One that has only backhaul takes nothing after its boot until a neighbour that carries the stream has answered its question, and then nothing from before the frame in that answer.
+Both are eight bytes of 0xFF, `Q` or `A`, the sender (2), a frame (4), the asker's number for this boot (8), and a tag. A question in a later lap begins that lap.
+
+### Signed plans
+
+Controllers and head-ends hold the *plan key* (Ed25519), and roofs only its public half. Each mesh has its own. The leader signs each commit that it sends a head-end, since gateways share those cables.
+The head-end cuts the plan into *chunks*, and ends each with a signature of 64 bytes. That covers the epoch, the rows, and the claim that no other row in the chunk's range has changed.
+A relay takes slots only from such chunks and from its installed rescue plan, and logs how many it has refused. A site file from before 0.4.0 has no plan key, so its relay checks nothing, and says so.

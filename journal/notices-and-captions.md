@@ -41,3 +41,28 @@ The page connects again to change between sound and picture. That drops what has
 WebKit stayed silent at first, since it starts a speaker only during a tap. The tap that turns sound on now starts one in reserve.
 
 **Not done.** A notice is not drawn into HLS's picture, so a player that shows no subtitles misses it. That needs fonts for every script, and a rendition for each set of notices.
+
+## The rules in 0.5.0
+
+Both are signed by the head-end, and neither is ever read as markup. A notice's seconds run by the wall clock, except in `simulate`.
+
+| Where | A viewer gets |
+|---|---|
+| The viewer's page | The text in their language, or else the first one given. It shows within 3 s of being stored, whatever the delay, and stays when the picture goes. In a rescue it can take seconds to be stored, and comes with the picture, after the delay. |
+| HLS | A subtitle track with every language, which is the default, and one in each language. It shows as late as the player is behind, and only if that shows subtitles: VLC does once a track is chosen, and mpv and ffplay do not. |
+| `/notices/AP_ID` | A JSON list, each with its `text` by language and the `seconds` that it has left |
+| `/watch` | Nothing |
+
+A relay that is dark or off gets the notices with its video, since they are repeated every 1 to 2 s, or less often in a base layer below 0.2 Mbps. The command, the page and `notices` in `/status` say how many access points have each.
+That count lags by the delay and a round of repeats, since it goes by who has played the base layer for so long. The command exits 1 if some access points lack the notice.
+
+A text has at most 500 characters, and lasts at most a week. At most 32 notices stand at once. Compressed, with the ids that they name, they must fit in 2,000 bytes at a base layer of 0.4 Mbps, so that they take at most 2% of it. An order past these limits is refused.
+
+A source's text subtitles become captions by themselves: one track for each of up to 8 languages, in SubRip, ASS, WebVTT or MP4's text. Subtitles that are pictures, teletext, CEA-608 and those of an HLS source are left out.
+
+Lines go straight to the head-ends, so they need the page's credential but no majority, and are not stored. A line has at most 200 characters and lasts at most 30 s. Captions take at most 2% of the base layer, so a line that would wait over 2 s for room is refused, and the command sends it again.
+
+The viewer's page shows them in step with the picture, in the viewer's language until they choose another or none. `captions=TAG` or `captions=off` in the link does the same.
+HLS has a WebVTT rendition for each language of the page, and for each that has captions when the player starts. The recording keeps them.
+
+An empty `text` withdraws every notice. With `aps`, it takes those access points out of the notices that name them, and one for everywhere stays. An empty line clears a caption.

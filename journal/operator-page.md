@@ -66,3 +66,14 @@ The page polls, rather than holding a WebSocket, so there is one door to guard a
 action is a scenario event, so the page can do nothing that a scenario cannot, and the record replays it. A token
 in the page would not have stopped DNS rebinding, since a rebound page can read it; checking `Host` does. `Origin`
 is compared with its port, so the relays' viewer pages, on the same host, cannot act.
+
+## The rules in 0.5.0
+
+- The label says **Live** while everybody has the preferred source and nothing is down. Otherwise it says the worst thing that is true. Access points that the mesh itself gives no path are only counted beside it.
+- The map shows each relay's layers, and backhaul as dashed lines. Click a relay to see its slots, or to drain it. The **+** buttons add an access point, link or roof.
+- Lists say who has no picture and why, what is down, and what each failure cost.
+- **Lossy links** names the links that are believed to lose 5% or more, with the slots that each costs, the viewers behind it, and what the plan that was made for it takes from the city.
+- The log says what each new plan was for, and an access point's panel says what it has lost a layer to.
+- **Restore all** undoes every fault, and gives each link the loss of the mesh file again. A drained roof that is off stays off.
+
+An access point that the mesh itself gives no path fires no alert. The promises are checked live, but the audit has the last word.

@@ -26,3 +26,9 @@ A plain request from another machine gets 403 and never 401, so no client is inv
 
 A browser warns once about the certificate. It also blocks the relay's plain HTTP video inside the HTTPS page, so an
 operator on another machine watches in one tab and acts in another.
+
+## The rules in 0.5.0
+
+On loopback, which is the default, any program on the machine may look and act, but no other website.
+
+`lanterncast page` makes a credential if its folder has none. A browser's tab keeps it until it is closed. The run's log has the certificate's fingerprint as well as its pin. `Forwarded` and `Via` also count as forwarding headers. Without `X-Forwarded-Proto: https`, only a browser's requests are taken from a proxy.

@@ -67,3 +67,10 @@ On lantern-bay with bursts of 50 ms at 10%, the chosen numbers gave 4.25, and th
 Each pass over the reserve stopped at 60 rows, and was an epoch. On lantern-bay with real links a first plan was followed by six, and a failure by up to five. With no cap and three passes an epoch there are four, and up to two.
 A pass that gives up after 40 failures instead of 8 closed more gaps, but took nine epochs.
 Most plans in that weather are repairs, 27 of 41 in a minute, made because a link was taken for down or its loss had moved.
+
+## The rules in 0.5.0
+
+A link that loses over 20% and at most 60% is *weak*. Plans use one only where nothing better reaches a relay. Access points behind it get the base layer where there is
+airtime for it, and upper layers only from airtime that nobody else needs. Promise 4 does not cover them, and the lowest rate leaves them out.
+When a twentieth of the city falls behind weak links, the others' rate is not raised with its slots for 12 s.
+A measured link counts as weak while rounding or chance can explain the rest of its loss, so up to about 70%.

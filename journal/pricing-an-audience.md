@@ -43,3 +43,8 @@ At 1.7 the first plan on real links has a slot more. Elsewhere the ladder stays 
 
 **Spare slots for weak links.** Upper layers cross a weak link only in free slots, and I guessed that slots handed out for squalls were in the way. Letting it take those gave 5 more relays a second layer in seven repairs, of 172 behind weak links, at up to twice the rows.
 Round a mast the frame is simply full.
+
+## The rules in 0.5.0
+
+A sender holds slots for repairs as well as for video. For *n* slots of video it holds *n* × 0.8 ÷ (1 − *q*)², rounded up and at least *n*,
+where *q* is the loss to its worst child. One with many lossy listeners, such as a mast, holds more: *n* × 0.8 × (1 + √Σ*q*²), summed over them. Slots that are still idle go to the senders that could least bear more loss.

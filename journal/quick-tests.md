@@ -40,3 +40,8 @@ These were worked out and not built:
 
 `benchmarks/same_records.py` compares rows and lines, and not hashes, so that it can say where two runs part. Its 22 runs were the same for a commit and its checkout, in 187 s on four cores for both sides.
 A change of `REFRESH_S` from 10 to 9 showed as one packet's size in frame 1072 of the one run that was tried. The cities are drawn by each side's own generator, so a change there shows too, and is named first.
+
+## The rules in 0.5.0
+
+A test is marked `real_time` if its code can reach a process, a socket, a thread or the wall clock. `tests/harness` works that out as the tests are collected, and fails an unmarked test that uses the network.
+Each worker of real-time tests has four cores of its own, or all that there are. The slowest tests start first, by a list that `PYTEST_ADDOPTS=--note-durations make test` renews.

@@ -37,3 +37,11 @@ A cluster made by `setup`, of three relays on two cores, recorded to a 60 MB ext
 With three relays on two cores, a restarted head-end's outage was 1.56, 1.37 and 1.33 s without a recording, and 1.29, 1.61 and 1.36 s with one.
 
 A recording that ran until `ENOSPC` would stop a controller on the same disk, so it leaves some room.
+
+## The rules in 0.5.0
+
+A file that reaches a limit of size, such as 4 GB on FAT, loses no picture at the seam. The file can also be played after a kill.
+
+The writer is a process of its own, so a full, frozen or failing disk stops only the recording. The operator's page says what is wrong, and the recording resumes by itself.
+A file that is deleted or emptied is reported too, and another begins at once.
+About 25 s of pictures can wait in memory. It leaves 1 GB free for the store, or a twentieth of a small disk.

@@ -121,3 +121,7 @@ got 48 packets that were of no use to them, and then lost two keyframes when the
 | The rescue stays while many say that they are dark | Not built. It treats the symptom, and holds lossy cities in a plan that cannot bear their loss. |
 
 The price is a break of under a second for those whom the replay would have saved. I meant to measure that on 30 disasters, and found after 21 that both sides were the same commit.
+
+## The rules in 0.5.0
+
+Slots that are left over carry repairs and reports. They go first to masts, since a roof with one link has nobody else to mend its losses. A cluster or network that was set up before 0.5.0 keeps equal shares, until it is set up in a new folder.

@@ -119,3 +119,18 @@ change a quarter of the rows or more.
 There is one. Annealing the senders together with eight colours of 14 slots each, and polishing the result with the usual colouring, gives
 5.6 Mbps to all who ask (33e3afe). `tests/planner/test_cover.py` keeps that plan and checks it against the rules. It needs the longest control cycle, and the method
 assumes that nearly all senders have one size, so it stayed a sketch. `plan --seconds 10` finds 13 slots.
+
+## The rules in 0.5.0
+
+The leader searches whenever the lowest rate is below the top. The search tries the ladder one slot wider, first in windows and then across the city.
+Beside it, an *improvement* serves viewers who have asked for more. Once the links have been still for a minute, a *renewal* plans afresh, and is kept if it is better.
+
+None of them delays a repair, and repairs do not void their work:
+
+| Meanwhile | The result is |
+|---|---|
+| A link failed that neither plan uses | Committed |
+| Another plan was committed, or a link came back | Brought up to date by the next repair or search, whichever ends first |
+| A repair overtook a raise | Made again, by the next improvement or repair |
+
+So that pictures stay steady, a search takes no layer from anybody for 3 s after a failure, and otherwise only once a minute from any relay.

@@ -35,3 +35,11 @@ The check is in the viewer server and not the relay. A relay's wake is the deare
 - The last one or two pictures before a break have no signature. So a viewer's outage is up to 67 ms longer than the record's.
 - A rescue has a keyframe every 7 pictures, which brings the share to about 2.4% while it lasts. A base layer of 40 kbps, the least allowed, pays a fifth.
 - A thief can still darken the city, since relays pass on forged packets in place of genuine ones.
+
+## The scheme in bytes
+
+The head-end signs the base layer with the plan key, three pictures at a time and each keyframe by itself. Every layer ends with an 80-bit hash of the layer above, so a genuine base vouches for the rest.
+A base then has the digest of the unsigned pictures before it (10 bytes, in a keyframe), any signature (64), and a byte that says whether it has one.
+That takes 980 bytes a second of the base layer, which is 2% of one slot, and 300 of each other layer. A viewer server passes on only what it has checked. If its relay brings forged video, it logs that and counts as dark.
+Checking adds no delay, since a relay's buffer already holds the signature. Up to two pictures just before a break have none, and are not shown.
+Captions are part of the base layer. So are notices, which have a signature of their own too, since they are shown ahead of their picture.

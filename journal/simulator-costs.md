@@ -58,3 +58,17 @@ One of them then still missed by 1 ms of charge, because I had kept a repair's o
 ## Restarts
 
 One keeper that restarts 120 relays takes 0.9 s over the last of them, which W67 later added to the model. On one loaded machine, a city of 300 that reboots whole is back on the air after 0.9 to 1.7 s.
+
+## The rules in 0.5.0
+
+| What | Is charged |
+|---|---|
+| A message, and a write to the store | 10 ms, and 16 ms with 6 more for each thousand relays |
+| An election, and joining the store | 0.3 to 0.5 s, and 0.3 to 2.7 s |
+| Starting a relay or controller, and a head-end with its encoder | 0.1 s and 0.85 s |
+| Starting many relays together | Up to 0.9 s, as measured for the 120th. That later ones take no longer is assumed. |
+| A report that goes round a cut cable | 10 ms more, and none goes for the first 0.13 s |
+| A repair, a search and a renewal | At least 80, 180 and 1,000 ms, and more by the work that the planner counts |
+
+The first plan is free, since the air waits for it. The charges for planning cover the slowest of about 800 jobs timed on a loaded machine, and `python -m benchmarks.planning_costs` checks them.
+They assume a core for each planner, and a keeper with a core for each 120 relays.

@@ -30,3 +30,16 @@ Clocks that started 10 s fast failed for another reason. The relay set its timer
 
 The first plan used to choose the control cycle, partly by whether its search succeeded. Relays start before that plan, so the cycle now follows from the mesh alone: the shortest that
 leaves room, by the same test as before, or the longest if a greedy backbone does not fit otherwise. A plan that 0.1.0 stored has a shorter cycle, and is replaced.
+
+## The rules in 0.5.0
+
+Each relay is installed with its number, its ward, its turn, its rescue slots, and a fingerprint of the installation. These follow from the mesh file.
+
+A relay that was set up from another mesh file would collide. Every stamp therefore carries a *seal* made from the fingerprint. A relay sends nothing before it has heard a right
+seal, and nothing after a wrong one. The operator's page then names it.
+
+When `apply` adds a roof, no installed relay's configuration moves. The new roof gets a turn that none of its interferers uses, and the leader commits a plan that is valid for the larger mesh.
+The roof gets its configuration only once that epoch has been on the air, and never sends in an earlier one. Its neighbours learn of it from their rows.
+
+An installed roof may also gain or lose its cable, once the epoch that calls for that is on the air. Its radio tells it so, together with its clock's reading, so it never takes an inexact clock for a gateway's.
+It keeps its rows and pictures. The head-ends count it as a gateway that is added or removed, and the rescue keeps every sender.

@@ -77,3 +77,23 @@ Two breaches of promise 4 have no cure. [Surviving takeovers](surviving-takeover
 A lone head-end's restart is mostly the start of Python. Of about 3 s on a loaded machine, the old command takes 0.4 s to exit, the new one 1.7 s to load,
 and the head-end 1 s to light the city. Not opening a spare encoder saves 0.3 s of CPU, which was within the noise. On 20 machines
 viewers froze for 3.4 and 3.75 s, where release 0.2.0 had 5 s.
+
+## The rules in 0.5.0
+
+| If the active one | Then |
+|---|---|
+| Dies, hangs or is cut off | The standby takes over after 0.3 s, with the running plan. |
+| Gets SIGTERM, or **Hand over** is pressed | It hands over without a break. |
+| Cannot reach a gateway | The standby forwards as many layers as fit the line between them. |
+| Lacks for 0.9 s a gateway, source or controller majority that the standby has | It hands over. |
+
+A head-end that returns stands by. A round trip of over 0.53 s is too far because each grant would lapse before the next came.
+
+A gateway that `apply` has removed counts for neither of the last two.
+
+Any two quorums share a member, so two head-ends are never active together. The active one tells a quorum of each epoch before starting it, so its successor learns the newest epoch without the store.
+If too few remember, as after a power cut, the successor needs a controller majority.
+But if both head-ends have restarted and every gateway has stayed up, the gateways vouch for the newest epoch, and its rescue runs meanwhile.
+That rescue outlasts the standby for as long as every gateway grants, unless one has been removed. `tests/messages/test_tenure_model.py` checks every short history of these rules on the production code.
+
+The audit allows promise 4's two exceptions only for faults that were ordered or came from outside. Any other such darkness, as at the site without a quorum after a split, is a breach.

@@ -89,3 +89,15 @@ Keeping retired access points in the list was the other way, but every count and
 
 The manual has the second of two runs on old-town, which kept real time. The first ran at 0.54 to 0.91 of it, on three busy cores. A drain was safe after 1.05 s by `/actions`, 1.8 s on the page and 2.1 s by the command.
 A guarantee was on the air after 0.84 s, a new access point had video after 0.54 s, and a dry run took 12 s.
+
+## The rules in 0.5.0
+
+Orders that come at once are judged one after another, each against all that stands, and giving one again is safe.
+
+An order may cost some viewers an upper layer. So that several orders do not make it flicker, it may come back only after a minute, unless that meets a guarantee at their roof.
+
+What is down counts as no way round, and those who are dark for the moment are named too. `--anyway` lets them go dark. The page and the report then give `maintenance` as the reason for those with no path, unless a failure has taken their way round, and `/status` lists those with no room as `left_out`.
+
+A guarantee above the whole stream's rate is refused.
+
+An epoch in a record's `epochs/` is explained with its drains, and with the mesh then in force, whichever of the record's meshes you name.

@@ -112,3 +112,13 @@ times pointed to three faults:
   repeating its first proposal. It votes meanwhile, so the other controllers are not held up.
 
 Another wrong guess: that `--force-new-cluster` panics on 3.4 if a learner is in the log. Neither 3.4.16 nor 3.4.23 did.
+
+## The rules in 0.5.0
+
+Restoring every controller from a backup gives up the later commits, and begins a new line of history. A disk of another line, such as the one that was given up or a rehearsal of a restore,
+never overrules a commit that most disks have. Its controller logs that, keeps the file as `salvage.overruled`, and catches up.
+Where the disks leave it open, the line that was founded last wins, so most controllers' clocks should be right at the first start after a restore.
+
+`nothing proves` usually means that a head-end and most controllers have lost power together, so keep head-ends off the controllers' machines.
+
+Two empty disks do not prove that the third is empty, which is why a first start needs every controller.

@@ -44,3 +44,18 @@ The listener speaks first, and loopback connections have no keepalive, so a conn
 Some 6,000 kills of a bare listener did not reproduce it, but a listener that opens and closes in a tight loop does: of 22 connections that
 succeeded in 35,000 dials, 3 heard nothing in 1.5 s, not even a reset. A dialler now gives the first challenge 0.5 s, doubling. In 545 restarts and 148
 resumes of a real head-end, on cores shared with busy loops, all three gateways were fed again within 0.51 s.
+
+## The rules in 0.5.0
+
+lanterncast uses the `etcd` on `PATH` if it is 3.4.10 or later, except 3.5.0 to 3.5.2 and 3.6.0, which are known to fail. One later than 3.4.27 is first started once on trial, since some builds refuse their sockets' names. Otherwise it installs one into `~/.cache/lanterncast`, without root.
+etcd listens only on private Unix sockets, and its traffic is tunnelled under the cluster's secret.
+Controllers may have different versions. If one returns with an older minor version than the others, the store is founded anew to take it in.
+
+A commit may take 8 MiB compressed. A request is answered within 1 s, if only with a failure, while no plan takes over 0.5 MB, which is twice what 32,000 rows take. A larger one has longer, in proportion. So has any, up to about a minute, while the controllers' disks are all slow, or once writes have been seen to land late.
+
+A commit takes two syncs in a row, and a new leader two more. Repairs and orders wait for those, and so may a restarted head-end.
+
+### Controllers that are far apart
+
+A commit takes about four round trips between controllers, and a founding about twenty-five. Every repair waits for a commit, so keep them within 0.1 s of each other.
+The store has been tried with round trips of up to 0.6 s, where only the rescue is quick enough for promise 4.

@@ -75,3 +75,23 @@ The storm had 4.70 and 4.72 Mbps with it. Without, the first seed had 4.65, and 
 On fair links the first plan's floor is itself 4.8 Mbps, so the target needs a wider ladder. About 0.1 Mbps goes to repairs that thin the whole ladder for one leaf, until the search undoes them a second or two later. Most of the rest is the top layer in deep districts, whose senders are priced with no slack.
 
 The margin was there for 20% in bursts on every link of lantern-bay. Without it, three seeds of 30 s kept every promise at a mean of 1.88 Mbps, where 36b83a23 had 2.21. The base-only share fell from 5.2 to 0.09%. Other changes lie between those commits too.
+
+## The rules in 0.5.0
+
+Loss drifts all the time, and a plan that chased it would disturb the whole city. So plans follow harm. A relay is *strained* while video piles up at its own hop, and says so at once and then every second.
+
+| The relay finds | The controllers believe |
+|---|---|
+| Its feeder's link loses over 22%, and the holes in a layer that it needs add up to 0.2 s | Each link to it that has surely turned unusable. If bursts leave that unsure for a second, a listener with a much better link is moved there. |
+| Its own queue is long and a second old, its base layer has queued for a second, or it has stopped a layer | Each risen loss on the way to its children |
+
+They answer at most once a second, and take a learnt loss back within 2 s of measuring that it has eased. Otherwise a standing loss moves when measurements have stayed far from it for some seconds.
+
+When most busy links grow worse together, all links are presumed to have, unless those are in one district and the gateways' links are clean. One that stays clean is believed so again after 4 s. A relay that has been cut off for 3 s has no say in this.
+
+### Downpours
+
+An idle link carries one packet a turn, so its loss takes about 10 s to measure. When many links turn bad at once, a repair would therefore move relays onto links that only seem good.
+
+So if 3% of the links, and at least three, turn unusable or silent within 4 s, and a third of the city is at or beside their listeners, the controllers call the rescue. Every relay sends in it, which brings the base layer and measures every link.
+They call it at once if half that many lose over 45%, and otherwise once a relay is dark. If 50 or more links lose that much, that half is enough by itself. The rescue ends a second after the last bad link is found, or after 3 s.

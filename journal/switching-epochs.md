@@ -74,3 +74,9 @@ believes the epoch in a neighbour's header.
 Disasters with slower radios found two more ways to send the old epoch in a turn. While the lease shrank, an epoch's first stamps had a horizon equal to
 their start, and told a relay nothing; they now cover one frame. And a relay that boots during a burst of epochs may hear none of one's stamps. So nothing is improved
 while the first table crosses the city, and a relay that has video but whose lease has just given way to a newer epoch skips its turn.
+
+## The rules in 0.5.0
+
+A restarted relay is silent until it hears a fresh stamp, so its epoch never falls.
+
+The lease is the time that a stamp needs along the slowest path, after any one failure and with 20% loss. It grows for bursts and slow cables. A switch takes one lease.

@@ -21,7 +21,7 @@ and in `loss` 7301007 the last table crossed the dark in 3.4 s with no newer epo
 
 ## The rule
 
-The leader estimates how much of the city is still dark. Under a tenth it only patches. Above, the rescue has a deadline, which is earlier the less is known. docs/controller.md has the table.
+The leader estimates how much of the city is still dark. Under a tenth it only patches. Above, the rescue has a deadline, which is earlier the less is known. "The rules in 0.5.0" below has the table.
 That replaced the triggers for a patch that is too slow, too late or too deep, for a lease that is too long for a patch, and for a lone overdue relay. With no leader, any overdue relay still calls.
 
 The estimate is the hard part, since the dark are slow to speak: in `downpour` 7300005, 438 relays had no video and four had said so.
@@ -69,3 +69,44 @@ A leader whose repair has not come back from the planner in 0.6 s counts as no l
 
 The manual's figures at 36b83a23, for comparison: nights 1 to 12 had 4.61 ± 0.97 Mbps and 3.6 ± 2.8% of base-only time, and nights 101 to 110 had 4.62 ± 1.12 and 1.7 ± 2.3%. None broke a promise.
 lantern-bay-real's simulated festival had 2.66 ± 0.19 Mbps over five seeds.
+
+## The rules in 0.5.0
+
+The leader then lays a *patch* over the repair. The relays that lost their path, and their lit neighbours, all send the base layer, which so arrives by whichever links work.
+A relay that says it is dark, when no known failure explains that, is patched too. Senders with many dark listeners choose first, and get extra slots for repairs. The patch takes free slots first, and then those of upper layers nearby. Only those that depend on those slots lose a layer. It is lifted after about a second, once nobody in it is dark.
+If a relay stays dark, the patch may take any upper layer near it. After 3 s of that the relay is taken to be faulty, and is not heeded until it has had video.
+
+### The rescue
+
+The rescue is the last resort: it puts the whole city on the base layer. While a leader can plan, trouble in under a tenth of the city never calls it.
+
+| Trouble | The rescue is called |
+|---|---|
+| A tenth of the city is dark after one failure | At the last moment at which it can help, 2.2 s less a lease, if the repair has not worked |
+| The same after several failures, or with no known cause | Sooner by the time that a patch's table would need to cross the district |
+| Half of the city is dark after many failures, or has been for a second with no known cause | At once |
+| Links turn unusable all over the city, in a downpour | At once, or when a relay is dark |
+| Most of the city has rebooted | When it stops lighting up, is too deep to be waited for, or more fails |
+| No leader can plan, or no usable link is left | When any relay has been dark for a second |
+
+Words from a dark district are slow. So the leader takes the share of those heard from that are still dark to hold for the whole district.
+
+While no leader is heard, each controller and the active head-end watch for these cases themselves. From 250 relays, the head-end does so in a process of its own, `lc watch`,
+so that the size of the city cannot hold up the video. That process is replaced if it dies, or answers nothing for about 3 s.
+
+Meanwhile the leader gathers reports. It then commits one repair for all of them, which ends the rescue. That takes at most 3 s, unless there is no majority or heavy loss goes on.
+Loss that is in the mesh file, or that an ordinary plan has already coped with, does not prolong it. While heavy loss holds it, failures are still repaired, in plans that wait beneath it.
+A faulty relay cannot keep calling the rescue, because it must first have had video again.
+
+### Crowded frames
+
+A crowded frame has room only for small patches, and its rescue may miss a district. That district waits for a repair, whose table must then cross it hop by hop.
+A newer epoch would overtake the table, so for 2.5 s the leader repairs only for an order or for relays that are still left out. Keyframes are frequent meanwhile.
+
+### Recovery
+
+The slowest recovery is from a reboot of everything. The head-end needs 0.5 s and one lease, while a machine needs up to 0.9 s to start 120 relays.
+After the slower of those come 2.9 frames for each hop, and 0.35 s for a keyframe.
+With the standard radio, 3 s therefore allow about 60 hops.
+
+Every cure waits out a lease. If a fresh plan's would be over 1.2 s, the leader gives each sender idle slots, up to four in all, which pass stamps on sooner.

@@ -50,3 +50,26 @@ The run of 50 stopped as it added its roof, because the benchmark took two tempo
 
 Two earlier runs of 50 were ended with the whole city dark for seconds at a time, and others' simulations on the same cores. In the second those had idle priority, but the kernel shares cores by session first (`sched_autogroup_enabled`), so they still took 14 of the 17. The run in the table had its own session's weight raised.
 Even so the encoder once missed 42 pictures, and the head-end then held back layers for over a minute. The benchmark judges waits, and not layers.
+
+## The rules in 0.5.0
+
+Once a plan for the new mesh is on the air, the page writes the site files of the roofs that it changes: new roofs, those whose access points or cable change, and both ends of new or changed backhaul. A change of gateways can also change the other gateways' files.
+The page and `/status` list each file until its roof runs with it. `lanterncast restart --due` runs your command for those roofs, which can copy the file as well. No other roof restarts.
+
+| Roof | What happens |
+|---|---|
+| Everybody else has another path | It goes first. Only its own viewers wait, while it restarts. |
+| Some access points have no other path, or no room on it | It is restarted with no drain, since a drain would only lengthen their wait. A way round that is down is first waited for, for 10 s. |
+| You have drained it | It stays drained. |
+| It is not heard | It goes last. |
+
+A node that cannot read the format in use is *refused*. The page names it, and it takes part again once it is upgraded or the format is lowered.
+
+| Refused node | What it does |
+|---|---|
+| Relay | It sends no video, and reports its links as down, so that plans go round it. |
+| Head-end | It takes no plan, so it stands by. |
+| Controller | It never leads, but still counts towards the store's majority. |
+| Page | It gives no orders. |
+
+Two machines whose releases share no format refuse each other's connections, and log why. Only the first three numbers of a relay's version are shown.

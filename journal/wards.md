@@ -62,3 +62,10 @@ every page in time, which is too little for its code. Sending the nearer wards' 
 
 - A flood crosses a dark district at about three frames a hop, because each sender must think before it can use its row.
 - A lone relay at the edge of a ward asks the head-end after a reboot, though a neighbour behind it may have the page.
+
+## The rules in 0.5.0
+
+A city is divided into fixed *wards* of up to 400 relays. A relay holds only the rows of its ward and that ward's neighbours, so it holds no more in a large city than in a small one.
+
+A short list of changed rows is flooded everywhere, and a long one only toward the wards that need it. Only the head-end can sign rows, so a relay keeps the last 16 kB as they came. One that lacks rows asks a neighbour, which asks the head-end if it has kept too few, as a gateway does.
+A row that is lost or late costs only time, since a relay without its row sends no video.

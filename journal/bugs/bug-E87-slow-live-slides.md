@@ -27,7 +27,7 @@ without that still had a hole of 0.1 s at two slides of six. A sender may be sil
 **Test.** `test_e87_…` in tests/sources/test_parted_tracks.py and test_live_fragments.py.
 
 **What cannot be mended.** Sound that has not been sent cannot be played, so the first pause of each length is heard. And in MPEG-TS whose sound runs on, the end of a picture is not marked. Feeding the demuxer a made-up
-delimiter was weighed: it would cut a picture that is only slow in coming, and the parser would give the next picture the delimiter's missing timestamp. docs/sources.md states both.
+delimiter was weighed: it would cut a picture that is only slow in coming, and the parser would give the next picture the delimiter's missing timestamp. journal/ingest.md states both.
 
 **Cost.** When threads return in a stream of open groups, the few pictures that lead the keyframe are lost.
 

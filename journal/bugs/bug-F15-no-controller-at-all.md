@@ -23,7 +23,7 @@ In the 2 s after 20 trunk relays and all controllers died, watching cost it 310 
 | Case | Why it must wait |
 |---|---|
 | The frame is too crowded for the rescue to reach a relay | That takes a new plan, and no plan may run that a majority has not committed. |
-| The only head-end restarts, and a gateway has restarted too or is away | It cannot tell the newest commit from an older one that a minority shows it, and to stamp an older one would break promise 2. [A standby](../../docs/head-ends.md) remembers. |
+| The only head-end restarts, and a gateway has restarted too or is away | It cannot tell the newest commit from an older one that a minority shows it, and to stamp an older one would break promise 2. [A standby](../../docs/redundancy.md#two-head-ends) remembers. |
 
 For the second, take two histories in which the gateway restarts with the head-end, and only controller 2 is left, holding epoch 5. In one, the other two had committed and run epoch 7 while it was cut off.
 The head-end, the gateway and controller 2 see the same in both, so whatever they stamp in one they stamp in the other, where 5 and 6 have been overtaken. Epoch 7 may never have been committed.

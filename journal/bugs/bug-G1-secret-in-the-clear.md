@@ -10,6 +10,6 @@ or as a list in `X-Forwarded-Proto`, got a 401, which invites the credential. It
 **Tests.** Those that name G1 in `tests/web/test_operator_port.py`, `test_proxies.py` and `test_operator_page.py`. They failed with one value for both jobs, and without the check for TLS.
 
 **What it cannot do.** A program that volunteers the credential over plain HTTP is refused and told to replace it, but a listener then has it. It admits nobody to the cluster or the store.
-A secret that 0.2.0 has sent over a network must be replaced, by writing a new one into every machine's `secret`. An RTMP key crosses in the clear, as docs/sources.md says.
+A secret that 0.2.0 has sent over a network must be replaced, by writing a new one into every machine's `secret`. An RTMP key crosses in the clear, as docs/video.md says.
 
 **Cost.** Programs must use `page-credential`, and HTTPS from another machine.

@@ -65,7 +65,7 @@ def plan(
     utility: Utility | None = None,
     **options: Any,
 ) -> Plan:
-    """The fairest plan found. `options` are `find_plan`'s, such as `seconds`, `steps` and `seed`.
+    """The fairest plan found. Its `options` are `seconds`, `steps`, `seed`, `reserve` and `whole_layers`.
 
     `method` may be a scheduler of your own. With a `utility` of Mbps, the aim is its sum over the viewers.
     """
@@ -120,7 +120,13 @@ def _repaired(mesh: Mesh, plan: Plan, conditions: Conditions, *, whole_layers: b
 
 
 def improve(mesh: Mesh, plan: Plan, conditions: Conditions, *, steps: int, seed: int, **options: Any) -> Plan:
-    """A better plan, or `plan` itself. Call it until it returns that."""
+    """A better plan, or `plan` itself. Call it until it returns that.
+
+    Its `options` are `whole_layers` and these. `reserve=True` keeps and mends standbys and rings. `earlier`
+    is a plan to go back to, if that is better once repaired. `renew=True` plans afresh if the search finds
+    nothing, which changes most rows. `spared` relays lose no layer that they ask for, and with `lossless`
+    no relay loses any layer that it hears.
+    """
     _check(mesh, conditions, {"steps": steps, "seed": seed}, plan)
     checks.check_relays(mesh, options.get("spared", ()), "each spared relay")
     if options.get("earlier") is not None:

@@ -1,4 +1,4 @@
-"""Checks lanterncast's promises from outside, on new cities and fault schedules. See docs/checking.md."""
+"""Checks lanterncast's promises from outside, on new cities and fault schedules. See its README.md."""
 
 import argparse
 import json

@@ -20,7 +20,7 @@ from .takeover import changing_head_end, overlong_freezes
 PAGE_LAG_S = 2
 STALL_DOUBT_S = 1  # the witness itself may be held up
 FRAMING_BYTES = 24  # between a picture's bytes on the air and in WebM
-TAG_BYTES, SIGNATURE_BYTES, SIGNED_EVERY = 10, 64, 3  # by docs/packets.md; viewers are not sent these
+TAG_BYTES, SIGNATURE_BYTES, SIGNED_EVERY = 10, 64, 3  # by journal/signed-video.md; no viewer gets these
 REPEATS = {zlib.crc32(bytes([0x88 + buffer])) for buffer in range(8)}  # VP9's "show an existing picture"
 
 
@@ -28,7 +28,7 @@ def _watched(hearing: Hearing) -> tuple[np.ndarray, np.ndarray]:
     """Each picture's bytes, and the first layer in them, at 1, 2, ... layers.
 
     They are all the layers at a keyframe, and else the top layer's chain.
-    By docs/video.md, a layer starts a chain if its last keyframe had twice the slots of the layer below, and
+    A layer starts a chain (journal/chains.md) if its last keyframe had twice the slots of the one below, and
     as many as that layer's chain.
     """
     keyframe = np.maximum.accumulate(np.arange(len(hearing.keyframe)) * hearing.keyframe)

@@ -26,6 +26,14 @@ MOST_OPTIONS, LEAST_PRICE, MOST_PRICE = 100, 0.01, 1e12
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.description = (
+        "Ranks the links, roofs and gateways to buy or mend. A change gains 1 for each access point that "
+        "becomes reachable, and 0.25 for each that now survives the worst single failure. A rise in the "
+        "lowest rate, as a share of the top rate, gains 0.25 for each reachable access point. --json gives "
+        "today, the options (best first), the purchase, range_m and page. The first three hold what, "
+        "changes (kind, relays, what), price, gain, mesh, plan, floor_mbps, reachable_access_points, "
+        "access_points_left_out, worst_failure_cuts_off and worst_failure_relay."
+    )
     add = parser.add_argument
     add("mesh", metavar="MESH", type=Path, help="the mesh file")
     add("--out", type=Path, metavar="DIR", help="for the page, meshes and plans (default: MESH-advice, here)")

@@ -17,6 +17,13 @@ _FORMAT_OF_SUFFIX = {".geojson": "geojson", ".json": "geojson", ".xml": "emane"}
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.description = (
+        "Writes a plan as GeoJSON, or as three files for EMANE's TDMA model. Give FILE.xml to "
+        "emaneevent-tdmaschedule, FILE.events.eel to emaneeventservice with the pathloss and location "
+        "loaders, and FILE.pcr.xml to pcrcurveuri. Set propagationmodel to precomputed and bandwidth to 20M, "
+        "and keep the default noise figure and gain. A NEM id is the relay's position in MESH, from 1. "
+        "Backhaul is left out."
+    )
     add = parser.add_argument
     add("mesh", type=Path, metavar="MESH", help="the mesh file")
     add("plan", type=Path, metavar="PLAN", help="a plan for it, from `plan` or from a record's epochs/")

@@ -57,11 +57,9 @@ def test_e5_the_base_does_not_tint_a_grey_table(drafted, pitch):
     assert tint(base) < 3
 
 
-@pytest.mark.parametrize("pitch", [41, 45, 53, 77])
+@pytest.mark.parametrize("pitch", [41, 45, 53, 65, 77])
 @pytest.mark.parametrize("added_bytes", [(0, 0), ADDED_BYTES], ids=["bare", "signed"])
-def test_e5_a_tint_that_a_quick_keyframe_leaves_is_gone_in_the_next_picture(request, pitch, added_bytes):
-    if (pitch, added_bytes) == (53, ADDED_BYTES):
-        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason="Z1620"))
+def test_e5_a_tint_that_a_quick_keyframe_leaves_is_gone_in_the_next_picture(pitch, added_bytes):
     with closing(Encoder(Radio(), DEFAULT_LAYERS, 0, added_bytes)) as encoder:
         ladder, picture = tuple(layer.slots for layer in DEFAULT_LAYERS), table(pitch)
         jobs = [Job(picture, not tick, PICTURES_PER_S - tick, ladder) for tick in range(4)]

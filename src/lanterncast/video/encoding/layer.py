@@ -107,10 +107,10 @@ class LayerEncoder:
         """The same picture again with its true colours, if that fits. The rate goes by the plain one."""
         coded, true = plain, tint.mended(plain.decoded, job.picture, self._size)
         if true is not None:
-            tries = (
-                self._predicted(job._replace(picture=true), self._last, step) for step in tint.QUANTIZERS
-            )
-            coded = next((each for each in tries if len(each.data) <= limit), plain)
+            code = partial(self._predicted, job._replace(picture=true), self._last)
+            coded = next((each for each in map(code, tint.QUANTIZERS) if len(each.data) <= limit), plain)
+            if coded.coarseness == tint.QUANTIZERS[0] and coded is not plain and self._is_tinted(coded, job):
+                coded = finer if len((finer := code(tint.FINER_QUANTIZER)).data) <= limit else coded
         if true is None or coded is not plain:
             self._mendings = iter(())
         self._rate.coded(
@@ -118,6 +118,9 @@ class LayerEncoder:
         )
         self._last = coded
         return coded
+
+    def _is_tinted(self, coded: Coded, job: Job) -> bool:
+        return tint.mended(coded.decoded, job.picture, self._size) is not None
 
     def _keyframe(self, job: Job, below: Coded | None, limit: float) -> Coded:
         if below is None and job.draft and len((draft := job.draft.result()).data) <= limit:

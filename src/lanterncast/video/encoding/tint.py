@@ -14,6 +14,8 @@ SEEN_LEVELS = 2.5
 """A tint is mended if the errors of the two colour planes, on average, add up to more."""
 QUANTIZERS = (36, 42)
 """The first at which the picture fits is taken."""
+FINER_QUANTIZER = 30
+"""For a faint, even tint, which the first of those rounds away."""
 TRIED_AT = (True, False, False) * 4
 """Of the pictures after the keyframe. The queue may have no room for the first."""
 BLOCK = 8

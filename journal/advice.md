@@ -84,7 +84,7 @@ A killed command left its workers waiting for ever, so they now die with it.
 
 ## The rules in 0.5.0
 
-Another run replaces them, but stops and changes nothing if one no longer matches `advice.sha256`.
+The mesh and plan of each change are saved beside the page. Another run replaces them, but stops and changes nothing if one no longer matches `advice.sha256`.
 
 | Kind | The change |
 |---|---|

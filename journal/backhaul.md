@@ -139,7 +139,7 @@ In NYC Mesh one job of 112 took 1.8 s of wall time against a charge of 0.7 s, on
 A relay's parent may be at the other end of a backhaul link, and a row's `backhaul` gives the layers that it sends on each.
 A link of the tree carries every layer that fits. Every other carries the base layer, so that it can bridge a failure. A relay with only backhaul has no slots and no control turn.
 
-A link's `mbps` must also carry headers, repairs and control. Repairs are priced as on the air, for the worse direction. With the default radio and layers:
+A link's `mbps` must also carry headers, repairs and control. Repairs are priced as on the air, for the worse direction.
 
 Two relays may have a link of each kind. Access points beyond a link that is not usable are left out of the lowest rate, and get what it can carry.
 
@@ -151,8 +151,8 @@ A packet is heard one frame after it was sent, plus `delay_ms`. A slow link on a
 
 A relay with both kinds of link needs exact time, as a gateway does, since backhaul cannot carry time well enough for slots. One with only backhaul counts frames from the packets that it hears.
 
-The far end sees heavy loss, and says how much got through. The sender then stops the layers that do not fit, and never the base layer.
-Every 8 s it pads the link for a moment to the rate of one more layer, and takes that layer up if the padding gets through.
+If a link is thinner than its file, the far end sees heavy loss, and says how much got through. The sender then stops the layers that do not fit, and never the base layer.
+After 8 s, and up to 64 s if a rise has proved to be in vain, it pads the link for a moment to the rate of one more layer, and takes that layer up if the padding gets through.
 
 | A link of 100 Mbps really carries | 0.8 | 1.6 | 2.5 | 4.5 | 5.8 |
 |---|---|---|---|---|---|

@@ -76,7 +76,7 @@ A stored result is used only if its mesh, scenario, options and code are still t
 A folder from another *build*, meaning other source code of lanterncast or other versions of Python or its numerical libraries, is refused and left as it is.
 You may edit the source while `compare` runs, since every run uses the code that the command began with.
 
-The same way compares two settings, such as `--delay 1` with the default. Runs whose meshes or scenarios differ are not paired, and the table says how many pairs are left.
+`--against` also compares two settings, such as `--delay 1` with the default. Runs whose meshes or scenarios differ are not paired, and the table says how many pairs are left.
 
 | | `ordinary` | `rough` |
 |---|---|---|
@@ -87,3 +87,5 @@ The same way compares two settings, such as `--delay 1` with the default. Runs w
 
 Every 5 s of a run, `--hindsight` makes a fresh plan that knows the true failures, asks and losses, and keeps no reserve. `hindsight_mbps` is the mean of those plans' lowest rates, and `share_of_hindsight` is the run's worst-served rate over it.
 A fresh plan switches in no time, so a share of 1 is not to be expected. It can also be passed, since the worst-served place moves.
+
+`--json` prints the means and differences, with shares from 0 to 1. Fewer runs than `--cores` go at once if the free memory would not hold them. Given again, the command plays only the runs that were not over, and those that crashed.

@@ -94,7 +94,7 @@ No deputy takes the air from a hub that has a head-end, or that and most shards,
 If overloaded deputies hand the air back and forth, the 0.7 s doubles each time, up to 10 s, until one has kept up for 3 s.
 The same follows within 2 s if only the air's command is stopped or hangs. Viewers stay connected, and newcomers can use any relay machine's front port.
 
-Meanwhile there is no record, operator's page or scenario, but failures are healed as above. Each deputy reads the store and keeps the standing orders, so a machine that reboots comes back, even with an empty disk,
+Meanwhile there is no record, operator's page or scenario, but failures are still healed. Each deputy reads the store and keeps the standing orders, so a machine that reboots comes back, even with an empty disk,
 and an `apply` that was confirmed is carried out. One that was still under way is taken back.
 
 Start the air's command again, on the same machine or an empty one at its address. However soon it is back, and however late its link, it joins the show with a new record, once it reaches a head-end and half of the show's machines. Ordered faults,

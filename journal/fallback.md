@@ -8,7 +8,7 @@ Release 0.1.0 had a city-wide lifeboat (lifeboat.md) with seven triggers and fou
 for a seed. One reboot in a rolling restart dropped 198 relays of 200, and promise 4 still broke. The triggers all guessed at one
 thing, namely whether somebody is dark and will stay so, and the relays could simply be asked.
 
-Relays now say in every page of link reports whether they have video. The rule is in docs/controller.md.
+Relays now say in every page of link reports whether they have video. The rule is in the-size-of-the-trouble.md.
 
 The count is of numbers in upper-case constants at the top of a module, for the beliefs, policy, fallback, jobs and leadership. Release 0.1.0 had
 49 in 1,049 lines (beliefs, controller, darkness, distress, jobs, leadership and policy, not counting the rota). Today there are 21, in about as many

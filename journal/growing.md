@@ -99,7 +99,7 @@ An `apply` passes through these states, which are kept in the store:
 | Unconfirmed | The new mesh | The air's command has read that in the store, and has said so. |
 | Done | The new mesh, for good | |
 
-If it is not in force after 3 s with a majority, it is **taken back** and refused, with any `apply` that came after it. The earlier mesh and its guarantees then stand again. Viewers are moved or disconnected only once the new paths are proven and the new roofs have started.
+If an `apply` is not in force after 3 s with a majority, it is **taken back** and refused, with any `apply` that came after it. The earlier mesh and its guarantees then stand again. Viewers are moved or disconnected only once the new paths are proven and the new roofs have started.
 The leader also takes back one whose sender has gone before confirming it. A new cable that is too thin for the whole stream may not be proven in time, so add that gateway first, and remove the old one a few seconds later.
 
 A dry run plans with the cluster's own options. With two head-ends, moving the cable while no gateway runs may need both.

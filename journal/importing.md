@@ -130,7 +130,7 @@ Batman-adv's qualities may be 255 ÷ TQ. olsrd may count ETX in 1024ths, and Bab
 
 A unit may stand in the value or in the heading (`speed_kbps`, `Latency (s)`). Without one, capacities are in Mbps, or in bits a second if they run to tens of millions. A backhaul link with no delay or loss in the files has none.
 
-Of several such links between two sites, the one that delivers most is kept, and a usable one always wins.
+Of several backhaul links between two sites, the one that delivers most is kept, and a usable one always wins.
 
 A link from a server with no position is not kept, and the roof where it lands is an ordinary gateway.
 

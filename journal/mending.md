@@ -97,7 +97,7 @@ If the delay leaves under a second beyond such waits, and some link loses over 5
 A relay that has just restarted, or has been dark for over a second, does not wait for its buffer to fill. It starts at the next keyframe, as late as its upper layers need but within 1.5 s of its return.
 It then plays a tenth slower until it is back at the delay. For those 20 s or so it hides less.
 
-The feeder may lack the packets too, or hardly hear the request. So once a hole is about a third of the delay old, every other sender that overhears the request also answers it, after its own work.
+A radio asks its feeder for what it lacks. The feeder may lack the packets too, or hardly hear the request. So once a hole is about a third of the delay old, every other sender that overhears the request also answers it, after its own work.
 
 A sender uses any of its slots for any of its layers. The base layer goes first, and then the oldest packet. A repair that other relays wait for goes ahead of one that only a leaf's viewers need.
 A leaf that loses over 30%, or has one long gap after another, has its upper layers mended only in idle slots.

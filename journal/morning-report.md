@@ -51,4 +51,4 @@ The table of events has at most 200 rows, and keeps those that cost most. Change
 
 A roof that `apply` has added is not listed as having gone dark while it waits for its first picture. That wait still counts in the dark time, and from the moment at which the roof runs, in the longest outage.
 
-The report gives the audience, who was dark and for how long, the releases, and the page's log with what each failure cost. It lists what it cannot judge: collisions, single packets, the limit of 3 s, and any time in which no page heard a controller.
+On real roofs the report gives the audience, who was dark and for how long, the releases, and the page's log with what each failure cost. It lists what it cannot judge: collisions, single packets, the limit of 3 s, and any time in which no page heard a controller.

@@ -44,7 +44,7 @@ WebKit stayed silent at first, since it starts a speaker only during a tap. The 
 
 ## The rules in 0.5.0
 
-Both are signed by the head-end, and neither is ever read as markup. A notice's seconds run by the wall clock, except in `simulate`.
+Notices and captions are signed by the head-end, and neither is ever read as markup. A notice's seconds run by the wall clock, except in `simulate`.
 
 | Where | A viewer gets |
 |---|---|
@@ -60,7 +60,7 @@ A text has at most 500 characters, and lasts at most a week. At most 32 notices 
 
 A source's text subtitles become captions by themselves: one track for each of up to 8 languages, in SubRip, ASS, WebVTT or MP4's text. Subtitles that are pictures, teletext, CEA-608 and those of an HLS source are left out.
 
-Lines go straight to the head-ends, so they need the page's credential but no majority, and are not stored. A line has at most 200 characters and lasts at most 30 s. Captions take at most 2% of the base layer, so a line that would wait over 2 s for room is refused, and the command sends it again.
+A captioner's lines go straight to the head-ends, so they need the page's credential but no majority, and are not stored. A line has at most 200 characters and lasts at most 30 s. Captions take at most 2% of the base layer, so a line that would wait over 2 s for room is refused, and the command sends it again.
 
 The viewer's page shows them in step with the picture, in the viewer's language until they choose another or none. `captions=TAG` or `captions=off` in the link does the same.
 HLS has a WebVTT rendition for each language of the page, and for each that has captions when the player starts. The recording keeps them.

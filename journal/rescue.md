@@ -124,4 +124,4 @@ The price is a break of under a second for those whom the replay would have save
 
 ## The rules in 0.5.0
 
-Slots that are left over carry repairs and reports. They go first to masts, since a roof with one link has nobody else to mend its losses. A cluster or network that was set up before 0.5.0 keeps equal shares, until it is set up in a new folder.
+Slots that the rescue's senders leave over carry repairs and reports. They go first to masts, since a roof with one link has nobody else to mend its losses. A cluster or network that was set up before 0.5.0 keeps equal shares, until it is set up in a new folder.

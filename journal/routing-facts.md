@@ -34,7 +34,7 @@ In the disaster the delay hardly moved (alerts: p50 164 to about 160). There all
 
 ## The rules in 0.5.0
 
-It also counts as down when the neighbour is *deaf*: it is heard, but only repeats an old stamp, though this relay has sent newer ones for 26 frames or several turns.
+A link counts as down when it falls silent, and also when the neighbour is *deaf*: it is heard, but only repeats an old stamp, though this relay has sent newer ones for 26 frames or several turns.
 
 Radios carry facts to whichever neighbour is first with new stamps, a route that needs no tree and mends itself. Broken links and darkness go first, and other facts use only the room that video leaves.
 Each hop acknowledges them. While the next hop does not, any other neighbour with a way up takes them. A radio that dies takes some with it, so a relay also repeats each fact.

@@ -89,7 +89,7 @@ viewers froze for 3.4 and 3.75 s, where release 0.2.0 had 5 s.
 
 A head-end that returns stands by. A round trip of over 0.53 s is too far because each grant would lapse before the next came.
 
-A gateway that `apply` has removed counts for neither of the last two.
+A gateway that `apply` has removed counts neither among all the gateways, nor as the one gateway beside most controllers.
 
 Any two quorums share a member, so two head-ends are never active together. The active one tells a quorum of each epoch before starting it, so its successor learns the newest epoch without the store.
 If too few remember, as after a power cut, the successor needs a controller majority.

@@ -72,7 +72,7 @@ lantern-bay-real's simulated festival had 2.66 ± 0.19 Mbps over five seeds.
 
 ## The rules in 0.5.0
 
-The leader then lays a *patch* over the repair. The relays that lost their path, and their lit neighbours, all send the base layer, which so arrives by whichever links work.
+After several failures, the leader lays a *patch* over the repair. The relays that lost their path, and their lit neighbours, all send the base layer, which so arrives by whichever links work.
 A relay that says it is dark, when no known failure explains that, is patched too. Senders with many dark listeners choose first, and get extra slots for repairs. The patch takes free slots first, and then those of upper layers nearby. Only those that depend on those slots lose a layer. It is lifted after about a second, once nobody in it is dark.
 If a relay stays dark, the patch may take any upper layer near it. After 3 s of that the relay is taken to be faulty, and is not heeded until it has had video.
 

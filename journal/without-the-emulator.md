@@ -48,7 +48,7 @@ Orders (`drain`, `guarantee`, `apply`) still go through the conductor. Two gatew
 
 ### The trial
 
-This starts 12 relays, a head-end and three controllers, each in its own network namespace. Their links lose 5% of packets. Relays' clocks start up to a day apart, and drift by up to 100 ppm.
+`trial` starts 12 relays, a head-end and three controllers, each in its own network namespace. Their links lose 5% of packets. Relays' clocks start up to a day apart, and drift by up to 100 ppm.
 ffplay plays at the far end, and halfway through a relay on its path is drained and undrained, and then one is killed. Give it a mesh file to try your own, or `--over-ip` for IP links in place of radios.
 
 It then looks in the captures of what the links carried and of all that relays sent, `trial/air.pcap` and `trial/sent.pcap`, for interfering relays that overlapped. That search reads only the kernel's timestamps and the senders' addresses.

@@ -54,7 +54,7 @@ async def test_t662_a_command_that_joins_with_no_store_to_read_looks_after_added
     restarted = _DeputyConductor(cluster, DIAMOND, 1, kept)
 
     show.restart()
-    live = Mock(running_epoch=commits[-1].plan.epoch, faults=Mock(kept={}))
+    live = Mock(running_epoch=commits[-1].plan.epoch, faults=Mock(books=Mock(kept={})))
     live.hear_commit = lambda commit, _: show.faults.hear_stored(commit.plan.epoch, commit.orders, Mock())
     conductor = Mock(live=live, _cluster=cluster, _job=Mock(run_id="run", term=1), _wait_wall=AsyncMock())
     await until_idle(Conductor._read_commits(conductor))

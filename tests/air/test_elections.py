@@ -12,7 +12,7 @@ from msgspec.structs import astuple, replace
 
 from lanterncast.emulator.air.deputy import hubs_beside
 from lanterncast.emulator.air.election import HubCandidate
-from lanterncast.emulator.cluster import conductor
+from lanterncast.emulator.cluster import gathering
 from lanterncast.emulator.cluster.layout import on_machines
 from lanterncast.model.mesh_file import load_mesh
 from lanterncast.protocol.net.config import Settings
@@ -150,16 +150,16 @@ def test_t790_a_voter_vouches_for_a_hub_only_while_it_hears_it(cluster, hub_term
 
 def test_t666_no_command_takes_the_air_back_while_it_lacks_every_head_end(cluster, monkeypatch):
     async def meets(*absent):
-        meeting = Mock(_cluster=cluster, live=Mock(keepers=Mock(absent=absent)))
-        task = asyncio.create_task(conductor.Conductor._meet_the_show(meeting))
+        meeting = Mock(_cluster=cluster, _live=Mock(keepers=Mock(absent=absent)))
+        task = asyncio.create_task(gathering.Gathering._meet_the_show(meeting))
         for _ in range(10):
             await asyncio.sleep(0)
         return task.done() and not task.exception()
 
     show = Show(FIRST, "", 1, frozenset(VOTERS))
-    monkeypatch.setattr(conductor, "running_show", AsyncMock(return_value=show))
-    monkeypatch.setattr(conductor, "REJOIN_S", -1)
-    monkeypatch.setattr(conductor, "CONNECT_S", 0)
+    monkeypatch.setattr(gathering, "running_show", AsyncMock(return_value=show))
+    monkeypatch.setattr(gathering, "REJOIN_S", -1)
+    monkeypatch.setattr(gathering, "CONNECT_S", 0)
     assert asyncio.run(meets(("controller", 0), ("relays", 1)))
     assert not asyncio.run(meets(("head-end", 0)))
 

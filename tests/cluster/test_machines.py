@@ -137,7 +137,7 @@ def test_a_run_without_a_scenario_starts_without_a_machine_that_it_can_spare(sta
     for names in MACHINES[:-1]:
         start("node", folder, *names.split(), kind=Command)
     script = (
-        "import lanterncast.emulator.cluster.conductor as c; c.LATECOMERS_S = 0; import lanterncast.__main__"
+        "import lanterncast.emulator.cluster.gathering as g; g.LATECOMERS_S = 0; import lanterncast.__main__"
     )
     air = start_air(start, folder, program=("-c", script)).until_ready()
 

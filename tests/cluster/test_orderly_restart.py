@@ -6,7 +6,7 @@ from tests.cluster.rig import Command
 from tests.cluster.test_machines import MACHINES, folder, start_air, start_all  # noqa: F401
 
 AT_ONCE = (
-    "import lanterncast.emulator.cluster.conductor as c; c.LATECOMERS_S = 0; import lanterncast.__main__"
+    "import lanterncast.emulator.cluster.gathering as g; g.LATECOMERS_S = 0; import lanterncast.__main__"
 )
 
 

@@ -9,7 +9,7 @@ import pytest
 from lanterncast.emulator.air import air_messages as air
 from lanterncast.emulator.air.losses import bundled
 from lanterncast.emulator.air.replica import Replica
-from lanterncast.emulator.cluster import live_run
+from lanterncast.emulator.cluster import live_run, throttle
 from lanterncast.emulator.faults.forecast import split_foreseeable
 from lanterncast.model.scenario import Event
 from lanterncast.model.world import Action
@@ -30,7 +30,7 @@ class Told(Staged):
         names = (tuple(self.mesh.relays[relay].id for relay in self.link),)
         events = [Event(at, "loss", links=names, rate=rate) for at, rate in events]
         self.conductor._foreseeable = events
-        self.live.expect_event(1)
+        self.live.throttle.expect_event(1)
 
     def to_hub(self, message):
         super().to_hub(message)
@@ -51,7 +51,7 @@ def test_the_air_may_run_far_ahead_through_weather_in_every_frame(ladder, monkey
     for message in run.told:
         allowed = max(allowed, message.frame) if isinstance(message, air.Allow) else allowed
         assert not isinstance(message, air.Weather) or message.frame > allowed
-    assert allowed == run.live.frame + run.mesh.radio.frames(live_run.LAG_S)
+    assert allowed == run.live.frame + run.mesh.radio.frames(throttle.LAG_S)
     assert [m.frame for m in run.told if isinstance(m, air.Weather)] == list(range(first, allowed + 1))
     assert [call.args[0] for call in run.live.record.event.mock_calls] == list(range(first, first + 100))
 
@@ -75,16 +75,16 @@ def test_a_slow_page_gives_way_to_the_conductor(ladder, monkeypatch, due_in, beh
         slept.append(seconds)
         run.run_for(run.mesh.radio.frames(seconds))
         if run.live.frame >= due_in:
-            run.live.expect_event(None)
+            run.live.throttle.expect_event(None)
 
     run, slept = Told(ladder, monkeypatch, []), []
-    monkeypatch.setattr(live_run, "PAGE_S_PER_LINK", 0.501 / len(run.mesh.links))
+    monkeypatch.setattr(throttle, "PAGE_S_PER_LINK", 0.501 / len(run.mesh.links))
     monkeypatch.setattr(asyncio, "sleep", sleep)
     monkeypatch.setattr(live_run, "time", SimpleNamespace(monotonic=lambda: behind_s))
     run.run_for(1)
     run.live.first_frame = 0
-    run.live.expect_event(due_in)
-    asyncio.run(run.live.until_calm())
+    run.live.throttle.expect_event(due_in)
+    asyncio.run(run.live.throttle.until_calm())
     assert len(slept) == waits
 
 

@@ -6,9 +6,8 @@ import logging
 import socket
 import time
 from collections import deque
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from contextlib import AsyncExitStack, suppress
-from itertools import count
 
 from lanterncast.emulator.air.air_messages import Halt, Release
 from lanterncast.emulator.air.pace import WINDOW_S
@@ -18,6 +17,7 @@ from lanterncast.emulator.cluster.folders import (
     is_inside_another,
     numbered_mark,
 )
+from lanterncast.emulator.cluster.gathering import REJOIN_S, REMIND_S, Gathering
 from lanterncast.emulator.cluster.job import Job, last_frame_of_any_run
 from lanterncast.emulator.cluster.live_run import LiveRun
 from lanterncast.emulator.cluster.record_place import RecordPlace
@@ -29,12 +29,9 @@ from lanterncast.model.mesh import Mesh
 from lanterncast.model.world import Action, State
 from lanterncast.nodes.controller.installation import install
 from lanterncast.nodes.controller.store.reader import committed
-from lanterncast.nodes.hosting.roles import Role
 from lanterncast.protocol.net.config import Address, Cluster
-from lanterncast.protocol.net.connections import CONNECT_S, listen, serve
+from lanterncast.protocol.net.connections import listen, serve
 from lanterncast.protocol.net.hub_voting import hub_addresses
-from lanterncast.protocol.net.inquiries import running_show
-from lanterncast.protocol.net.ledger import Ledger, follow_ledgers
 from lanterncast.protocol.net.processes import first_of
 from lanterncast.record.breach_mark import breach_mark
 from lanterncast.record.record import LINGER_S, RecordWriter
@@ -44,10 +41,6 @@ from lanterncast.tools.web.operator.port import operator_server
 
 START_S = 180
 """Wall time for the nodes to start and the first plan to be committed, beyond the search itself."""
-LATECOMERS_S = 30
-"""After which a run with no scenario starts without machines that it can do without."""
-REJOIN_S = 30
-"""For machines that run to find the air's, once that is back."""
 DEPOSED_S = 2
 """For a machine that was frozen to learn that the air did not stand still with it."""
 COLD_START_S = 30
@@ -57,7 +50,6 @@ STOP_S = 20
 REAL_TIME = 0.98
 
 _LOOK_S = 0.05
-_REMIND_S = 10
 _LINGER_WALL_S = 3
 
 log = logging.getLogger(__name__)
@@ -68,8 +60,9 @@ class Conductor:
         self.live = LiveRun(cluster, mesh)
         if job.port_of:
             self.live.faults.roofs.port_of = job.port_of
+        self._gathering = Gathering(cluster, mesh, job, self.live, self._wait_wall, self._begin_again)
         if job.open_ended:
-            self.live.attendance.can_do_without = self._can_do_without
+            self.live.attendance.can_do_without = self._gathering.can_do_without
         self.needs_sequel = False
         """A run without a scenario has lasted as long as one can, or the show is not where it had thought."""
         self.outage_s = 0.0
@@ -80,7 +73,6 @@ class Conductor:
         self._foreseeable, self._other_events = split_foreseeable(job.scenario.events)
         self._url = ""
         self._released = self._marked_breach = False
-        self._latecomers: set[Role] = set()
 
     def interrupt(self, *, suspend: bool) -> None:
         """`suspend`: another run will follow, so the other machines should wait for it."""
@@ -106,7 +98,7 @@ class Conductor:
 
         page = AsyncExitStack()
         server = operator_server(
-            live, self._note_outage, settings=self._cluster.settings, give_way=live.until_calm
+            live, self._note_outage, settings=self._cluster.settings, give_way=live.throttle.until_calm
         )
         serve_page = await page.enter_async_context(server)
         roles = serve(listen(cluster.conductor), cluster.secret, admit, live.attendance.note_refusal)
@@ -164,6 +156,9 @@ class Conductor:
         if not self._job.open_ended:
             raise UserError(why)
         log.warning("%s; another record follows", why)
+        self._begin_again()
+
+    def _begin_again(self) -> None:
         self.needs_sequel = not self.interrupted
 
     def _leave_if_deposed(self) -> int | None:
@@ -193,71 +188,12 @@ class Conductor:
         async def reach_hub() -> None:
             await self._wait_wall(lambda: live.fronts.port is not None, float("inf"))
             self._url = f"http://{Address(cluster.front.host, live.fronts.port or 0)}/"
-            if self._job.term:
-                await first_of(self._meet_the_show(), follow_ledgers(cluster, self._hear_ledger))
-            else:
-                await first_of(self._await_roles(), self._claim_the_air())
+            await self._gathering.run()
 
         async def give_up() -> None:
             await self._wait_wall(lambda: False, float("inf"))
 
         await first_of(reach_hub(), give_up(), live.hub.keep_open())
-
-    async def _await_roles(self) -> None:
-        attendance = self.live.attendance
-        for waited_s in count(_REMIND_S, _REMIND_S):
-            if await self._wait_wall(lambda: self._latecomers.issuperset(attendance.absent), _REMIND_S):
-                return
-            absent = ", ".join(map(str, awaited := attendance.awaited))
-            if self._job.open_ended and waited_s >= LATECOMERS_S and self._can_do_without(awaited):
-                log.warning("starting without %s, which can join later", absent)
-                self._latecomers = set(awaited)
-            else:
-                log.info("waiting for %s", absent)
-
-    async def _claim_the_air(self) -> None:
-        """That would end any show, and silence does not prove that there is none. So it asks again once it
-        reaches the machines that it would launch. Returns only if there is one after all."""
-        if self._job.looks_for_a_show(self._cluster):
-            is_last_look = False
-            while not is_last_look:
-                is_last_look = self._latecomers.issuperset(self.live.attendance.awaited)
-                if await running_show(self._cluster, self._mesh):
-                    self.needs_sequel = not self.interrupted
-                    return
-                await asyncio.sleep(0 if is_last_look else CONNECT_S)
-        await self.live.hub.open()
-        await asyncio.Event().wait()
-
-    async def _meet_the_show(self) -> None:
-        """Any node whose keeper has not come would be paused."""
-        patient_until_s = time.monotonic() + REJOIN_S
-        while True:
-            show = await running_show(self._cluster, self._mesh)
-            absent = {f"{kind.replace('relays', 'shard')} {n}" for kind, n in self.live.keepers.absent}
-            await asyncio.sleep(CONNECT_S)  # Their shards dial as often.
-            if not show:
-                self.needs_sequel = not self.interrupted
-                return
-            is_late = time.monotonic() > patient_until_s
-            if absent.isdisjoint(show.voters) or (is_late and show.can_spare(absent)):
-                return
-
-    def _hear_ledger(self, ledger: Ledger) -> None:
-        """Each controller is told the standing orders as it starts, since the whole store may be lost."""
-        faults = self.live.faults
-        if ledger.run_id == self._job.run_id and ledger.orders.serial > faults.stored_orders.serial:
-            faults.stored_orders = ledger.orders
-
-    def _can_do_without(self, absent: Sequence[Role]) -> bool:
-        """The broadcast needs a majority, a head-end and a gateway. Only the store knows the gateways."""
-        cluster, kinds = self._cluster, [role.kind for role in absent]
-        lost_groups = {role.number for role in absent if role.kind in ("shard", "relays")}
-        return (
-            kinds.count("head-end") < len(cluster.head_ends)
-            and 2 * kinds.count("controller") < len(cluster.controllers)
-            and len(lost_groups) < len(cluster.groups)
-        )
 
     def _reaches_a_gateway(self) -> bool:
         faults = self.live.faults
@@ -303,9 +239,11 @@ class Conductor:
         live, frames = self.live, self._mesh.radio.frames
         foreseeable, others = self._foreseeable, self._other_events
         first_loss = next((event for event in foreseeable if event.do == "loss"), None)
-        first = max(live.frame, live.furthest_allowed - frames(first_loss.at) if first_loss else 0) + 1
+        first = (
+            max(live.frame, live.throttle.furthest_allowed - frames(first_loss.at) if first_loss else 0) + 1
+        )
         live.forecast.add((first + frames(event.at), event) for event in foreseeable)
-        live.expect_event(first + frames(others[0].at) if others else None)
+        live.throttle.expect_event(first + frames(others[0].at) if others else None)
         while live.frame + 1 < first and not self.interrupted:
             await self._next_frame()
         return first
@@ -313,7 +251,7 @@ class Conductor:
     async def _join_air(self) -> None:
         """The record answers for a frame once it has the pictures and packets that are then being played."""
         live = self.live
-        live.expect_event(None)
+        live.throttle.expect_event(None)
         await self._wait_wall(
             lambda: live.faults.books.kept.keys() <= {*live.attendance.rostered, *live.keepers.absent},
             REJOIN_S,
@@ -353,7 +291,7 @@ class Conductor:
                 raise UserError(f"{len(unattached())} relays did not reach their shard in {patience_s:g} s")
             why = f": {live.store_waits}" if live.store_waits else ""
             raise UserError(f"the controllers committed no plan in {patience_s:g} s{why}")
-        while not await self._wait_wall(self._reaches_a_gateway, _REMIND_S):
+        while not await self._wait_wall(self._reaches_a_gateway, REMIND_S):
             log.info("waiting for a gateway of %s", ", ".join(map(str, live.faults.books.out_of_reach)))
         await self._wait_wall(is_ready, patience_s)
         if not self.interrupted:
@@ -366,7 +304,9 @@ class Conductor:
         live, mesh = self.live, self.live.world.mesh
         next_doubt = mesh.radio.frames(FIRST_DIAL_S)
         while not self.interrupted:
-            live.expect_event(live.frame + 1)  # The count may begin with any frame, and an event with it.
+            live.throttle.expect_event(
+                live.frame + 1
+            )  # The count may begin with any frame, and an event with it.
             await self._next_frame()
             reachable = live.world.reachable()
             dark = [p.id for p in mesh.access_points if p.relay in reachable and not live.received[p.relay]]
@@ -418,7 +358,7 @@ class Conductor:
                 is_cut_short, last_frame = True, min(last_frame, max(live.frame - linger, first_frame))
             elif is_due():
                 live.faults.carry_out(due())
-            live.expect_event(next_due())
+            live.throttle.expect_event(next_due())
             await self._next_frame()
         live.record.stop_counting(last_frame)
         self.needs_sequel = self._job.open_ended and not self.interrupted
@@ -426,7 +366,7 @@ class Conductor:
     async def _linger(self, frames: int) -> None:
         """The last frames of a run are not counted, so an interrupt would cut an outage short."""
         live, until = self.live, self.live.frame + frames
-        live.expect_event(None)
+        live.throttle.expect_event(None)
         with suppress(TimeoutError):
             async with asyncio.timeout(_LINGER_WALL_S):
                 while live.frame < until:

@@ -18,6 +18,7 @@ from lanterncast.emulator.cluster.fronts import Fronts
 from lanterncast.emulator.cluster.hub_line import HubLine
 from lanterncast.emulator.cluster.recorder_watch import RecorderWatch
 from lanterncast.emulator.cluster.source_watch import SourceWatch
+from lanterncast.emulator.cluster.throttle import Throttle
 from lanterncast.emulator.cluster.waiting_viewers import count_waiting_viewers
 from lanterncast.emulator.faults.acting import Acting
 from lanterncast.emulator.faults.cable_watch import CableWatch
@@ -73,12 +74,6 @@ from lanterncast.tools.web.operator.believed import Belief, Believed
 from lanterncast.tools.web.operator.captions import CaptionLine
 from lanterncast.tools.web.operator.run import Ailment, has_majority, running_rescue
 
-LAG_S = 0.5
-"""How far the air may run ahead of the conductor."""
-LATE_S = 0.05
-"""How far it may run past an event that is due, or one whose processes have yet to be signalled."""
-PAGE_S_PER_LINK = 25e-6
-"""The most that the page takes for a sample and an answer, on a busy machine."""
 RECORDER_S = 1.5
 """For which the air stands still for a recorder that does nothing. A busy one gets `STALL_S`."""
 
@@ -108,6 +103,7 @@ class LiveRun:
             later=self._later,
         )
         self.forecast = Forecast(self.faults, self.hub.send)
+        self.throttle = Throttle(self, mesh, self.faults.books, self.forecast, self.hub.send)
         self.fronts = Fronts(self, lambda: self.faults.order_client.mesh_is_stored)
         self.world = self.faults.world
         self._pace = Pace(mesh.radio)
@@ -124,8 +120,6 @@ class LiveRun:
         self.cable_watch = CableWatch(cluster, self.faults, self._later)
         self.delay_s = cluster.settings.delay_s
         self.frame: int = 0
-        self.furthest_allowed = 0
-        """The air may have come this far already."""
         self.first_frame: int | None = None
         self.commits: deque[Plan] = deque(maxlen=16)
         """The newest ordinary ones."""
@@ -144,9 +138,6 @@ class LiveRun:
         self.ending = self.halted = False
 
         self._cluster, self._mesh = cluster, mesh
-        self._lag_frames, self._late_frames = (max(mesh.radio.frames(s), 1) for s in (LAG_S, LATE_S))
-        self._due_frame: int | None = 0
-        self._behind_s = 0.0
         self._untaken_events: list[tuple[Action, Cause | None]] = []
         self._commit_frame = self._saved_frame = 0
         self._recorder = RecorderWatch(mesh.radio, lambda: self._replace_recorder(unless_busy=True))
@@ -289,33 +280,6 @@ class LiveRun:
             return None
         return self._cluster.groups[group].viewer_host, self._viewer_ports[relay]
 
-    def expect_event(self, frame: int | None) -> None:
-        """Lets the air run on to the next event, which is due in `frame`, or for good if there is none."""
-        if frame != self._due_frame:
-            self._due_frame = frame
-            self._allow_frames()
-
-    async def until_calm(self) -> None:
-        """Holds a large city's page back while this loop is behind the air, or an event is nearly due.
-
-        It waits for no longer than its sums would take.
-        """
-        busy_s = min(len(self._mesh.links) * PAGE_S_PER_LINK, 1)
-        busy_frames = self._mesh.radio.frames(busy_s)
-        for _ in range(int(busy_s / LATE_S) if self.first_frame is not None else 0):
-            is_due = self._due_frame is not None and self._due_frame < self.frame + busy_frames
-            if self.ending or not (is_due or self.faults.books.under_way or self._behind_s > LATE_S):
-                return
-            await asyncio.sleep(LATE_S)
-
-    def _allow_frames(self) -> None:
-        allowed = self.frame + (self._late_frames if self.faults.books.under_way else self._lag_frames)
-        if self._due_frame is not None:
-            allowed = min(allowed, self._due_frame + self._late_frames - 1)
-        self.furthest_allowed = max(self.furthest_allowed, allowed)
-        self.forecast.send_through(self.frame + self._lag_frames)
-        self.hub.send(air.Allow(allowed))
-
     def _running_plan(self) -> Plan | None:
         plans = [plan for plan in self.commits if plan.epoch <= self.running_epoch] or self.commits
         return plans[-1] if plans else None
@@ -386,7 +350,7 @@ class LiveRun:
         self.launchers.send_all(Replace(air.RECORDER, unless_busy))
 
     def _begin_frame(self, began: air.Began) -> None:
-        self.frame, self._behind_s = began.frame, time.monotonic() - began.wall_s
+        self.frame, self.throttle.behind_s = began.frame, time.monotonic() - began.wall_s
         self.running_epoch, self.collisions = began.recorded.epoch, began.recorded.collisions
         self._recorder.hear(began)
         if self.first_frame is not None:
@@ -401,7 +365,7 @@ class LiveRun:
             self.faults.match_mesh(self.running_epoch)
         self.record.pace(began.frame, began.wall_s)
         self._pace.hear(began.frame, began.wall_s)
-        self._allow_frames()
+        self.throttle.allow_frames()
 
     def _follow_servers(self, troubles: Sequence[Trouble]) -> None:
         """One that is stopped from outside has failed, though it has no nodes for the event to name."""

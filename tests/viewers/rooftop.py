@@ -46,7 +46,7 @@ def lone_server(crowd=0):
     """One that nothing connects to. Call on an event loop."""
     muxer, poster = Muxer(SMALL_LAYERS), Poster(Signage())
     shared = Shared(SMALL_LAYERS, PUBLIC_KEY, muxer, Transcoders(), poster, lambda: crowd, dict)
-    return ViewerServer(["ap0"], shared, None, None)
+    return ViewerServer(["ap0"], shared, None)
 
 
 class Rooftop:

@@ -17,7 +17,7 @@ from lanterncast.nodes.relay.viewers.audience import Viewer
 from lanterncast.nodes.relay.viewers.news import News
 from lanterncast.nodes.relay.viewers.pacer import Pacer
 from lanterncast.nodes.relay.viewers.picture_cache import Picture
-from lanterncast.nodes.relay.viewers.server import first_place
+from lanterncast.nodes.relay.viewers.routes import first_place
 from lanterncast.nodes.relay.viewers.showing import Muxer, Place, Showing
 from lanterncast.video.stream.slices import pack_base, unpack_base
 from tests.encoding.clips import SMALL_LAYERS

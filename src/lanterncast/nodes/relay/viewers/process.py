@@ -22,6 +22,7 @@ from lanterncast.nodes.relay.viewers.door import Door
 from lanterncast.nodes.relay.viewers.news import Service
 from lanterncast.nodes.relay.viewers.poster import Poster
 from lanterncast.nodes.relay.viewers.relay_lines import RelayLines
+from lanterncast.nodes.relay.viewers.routes import Routes
 from lanterncast.nodes.relay.viewers.server import Shared, ViewerServer
 from lanterncast.nodes.relay.viewers.showing import Muxer
 from lanterncast.nodes.relay.viewers.socket_store import Memory, SocketStore, claim_port
@@ -126,11 +127,12 @@ async def serve_viewers(
         if socket_store:
             socket_store.keep(listener)
         memory = Memory(socket_store, post.address.port) if socket_store else None
-        server = ViewerServer(post.access_points, shared, post.front, memory)
+        server = ViewerServer(post.access_points, shared, memory)
         servers[post.address.port] = server
         relay = serve_near(post.address, secret, partial(server.follow, lines))
         chores = server.keep_telling(), server.hls.keep_tending()
-        await first_of(door.admit(listener, server.http, post.on_full), relay, *chores)
+        routes = Routes(server, shared, post.front)
+        await first_of(door.admit(listener, routes.http, post.on_full), relay, *chores)
 
     async def serve_all() -> None:
         async with asyncio.TaskGroup() as tasks:

@@ -1,55 +1,38 @@
-"""One relay's viewer server: the page, its WebSocket, and live WebM for players.
+"""One relay's viewer server: it follows the relay, and writes pictures, text and status to those who watch.
 
 All that a viewer can change is how many layers it asks for. Viewers stay connected while their relay is
 restarted, so a crowd does not have to come back.
 """
 
 import asyncio
-import logging
 import math
 import socket
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
-from functools import cache, lru_cache
-from typing import NamedTuple, cast
-from urllib.parse import unquote
+from functools import lru_cache
+from typing import NamedTuple
 
 import msgspec
-from aiohttp import WSMsgType, hdrs, web
 
 from lanterncast.model.mesh import Layer, Mesh, Radio
 from lanterncast.nodes.relay.hls.channel import HlsChannel
-from lanterncast.nodes.relay.hls.playlists import INDEX, split_file
 from lanterncast.nodes.relay.hls.transcoder import Transcoders
-from lanterncast.nodes.relay.viewers import pages
 from lanterncast.nodes.relay.viewers.audience import Audience, Viewer
 from lanterncast.nodes.relay.viewers.door import Connection
 from lanterncast.nodes.relay.viewers.links import (
-    ANY_SITE,
-    TRAILING,
     Names,
-    elsewhere,
-    front_url,
-    path_to,
-    preflight,
-    relay_down,
-    wrong_link,
 )
-from lanterncast.nodes.relay.viewers.news import MAX_WAITING_PICTURES, SERVED_PATH, Counts, News, Service
+from lanterncast.nodes.relay.viewers.news import Counts, News, Service
 from lanterncast.nodes.relay.viewers.pacer import Pacer
 from lanterncast.nodes.relay.viewers.picture_cache import Picture
-from lanterncast.nodes.relay.viewers.poster import Poster, is_posters_link
+from lanterncast.nodes.relay.viewers.poster import Poster
 from lanterncast.nodes.relay.viewers.relay_lines import RelayLine, RelayLines, nearest_beat_s
-from lanterncast.nodes.relay.viewers.showing import BINARY, PADDING, PONG, TEXT, Muxer, Place, message
+from lanterncast.nodes.relay.viewers.showing import TEXT, Muxer, Place, message
 from lanterncast.nodes.relay.viewers.socket_store import Memory
 from lanterncast.nodes.relay.viewers.texts import Texts
-from lanterncast.protocol.net.config import Address
 from lanterncast.protocol.net.processes import first_of
 from lanterncast.protocol.net.transport import Channel
-from lanterncast.system.hosts import host_name
-from lanterncast.system.proxies import asked_host
 from lanterncast.video.stream.picture import PICTURES_PER_S
-from lanterncast.video.stream.sizes import picture_size
 
 WRITE_EVERY_S = {5000: 0.2, 20: 0.165, 0: 0.06}
 """From so many connections up. A write costs nearly the same whatever it holds, so a crowd gets fewer."""
@@ -66,20 +49,8 @@ DISMISSALS_PER_S, LONGEST_DISMISSAL_S = 500, 3
 """Players come back through the front port, so a process lets its crowd go a few at a time."""
 FAREWELL_S, ASKING_AGAIN_S = 1, 3.5
 """At the show's end, how long it waits for pages to hang up, and for those who hold no connection to ask."""
-MAX_MESSAGE_BYTES = 64
 SET_BACK_S = 1
 """Pictures that are due so much earlier than the last show that the network's clocks have been set back."""
-MAX_PADDING_KB = 64
-FORMAT_KEYS = ("codec", "codecs", "vcodec", "acodec", "format", "container")
-"""Any other unknown key is passed over, since links pick some up as they are shared."""
-
-_PUBLIC_DOORS = ("view", "watch", "hls", "notices")
-_WEBM_RESPONSE = (
-    b"HTTP/1.1 200 OK\r\nContent-Type: video/webm\r\nCache-Control: no-store\r\nConnection: close\r\n\r\n"
-)
-
-_http_log = logging.getLogger(f"{__name__}.http")
-_http_log.disabled = True  # it would let anyone fill the log with tracebacks
 
 
 class Shared(NamedTuple):
@@ -97,18 +68,15 @@ class Shared(NamedTuple):
 
 
 class ViewerServer:
-    def __init__(
-        self, access_points: Sequence[str], shared: Shared, front: Address | None, memory: Memory | None
-    ) -> None:
-        layers, video_key, muxer, transcoders, self._poster, crowd, self._services = shared
-        self.http = web.Server(self._answer, access_log=None, logger=_http_log)
+    def __init__(self, access_points: Sequence[str], shared: Shared, memory: Memory | None) -> None:
+        layers, video_key, muxer, transcoders, poster, crowd, _ = shared
         self._loop, self._layers = asyncio.get_running_loop(), layers
-        self._installed, self._front = tuple(access_points), front
-        self._positions: dict[str, int] = {}
+        self._installed = tuple(access_points)
+        self.positions: dict[str, int] = {}
         self._connections: dict[Viewer, Connection] = {}
         self._audience = Audience(muxer, self._count)
-        self._texts = Texts(video_key, self._poster.languages)
-        self.hls = HlsChannel(self._audience, self._texts, layers, transcoders, memory)
+        self.texts = Texts(video_key, poster.languages)
+        self.hls = HlsChannel(self._audience, self.texts, layers, transcoders, memory)
         self._set_point_ids(self._installed)
         self._ladder: Sequence[int] = ()
         """The slots of each layer in the latest picture."""
@@ -152,7 +120,7 @@ class ViewerServer:
             await asyncio.sleep(nearest_beat_s(self._loop.time() + STATUS_EVERY_S) - self._loop.time())
             if not self._connections:
                 self._is_watched.clear()
-            now_s, abandoned = self._loop.time(), self._is_abandoned()
+            now_s, abandoned = self._loop.time(), self.is_abandoned()
             for viewer, connection in self._connections.items():
                 if viewer.is_stalled(now_s):
                     connection.cut()
@@ -178,10 +146,10 @@ class ViewerServer:
         """A page comes straight back here, so it need not wait."""
         return 0 if viewer.place.websocket else min(self._crowd() / DISMISSALS_PER_S, LONGEST_DISMISSAL_S)
 
-    def _is_abandoned(self) -> bool:
-        return self._awaits_relay() and self._loop.time() - self._left_s > HOLD_S
+    def is_abandoned(self) -> bool:
+        return self.awaits_relay() and self._loop.time() - self._left_s > HOLD_S
 
-    def _awaits_relay(self) -> bool:
+    def awaits_relay(self) -> bool:
         return not (self._relay_is_here.is_set() or self._has_ended.is_set())
 
     def _hear(self, news: News, pictures: list[Picture]) -> None:
@@ -191,7 +159,7 @@ class ViewerServer:
         if news.run_id != self._news.run_id or (latest and pictures and _is_set_back(latest, pictures[-1])):
             self._pacer = Pacer()
             self._audience.forget_pictures()
-            self._texts.begin_again()
+            self.texts.begin_again()
             for viewer, connection in self._connections.items():
                 if viewer.place.number >= 0:
                     connection.dismiss(self._parting_s(viewer))
@@ -199,9 +167,9 @@ class ViewerServer:
             self._set_point_ids(news.point_ids or self._installed)
         self._news, self._heard_s = news, self._loop.time()
         self._has_news.set()
-        if news.board and self._texts.hear_board(*news.board):
+        if news.board and self.texts.hear_board(*news.board):
             self._tell_notices(self._readers())
-        if captions := self._texts.hear_pictures(pictures):
+        if captions := self.texts.hear_pictures(pictures):
             _write_all(self._readers(), {"captions": captions})
         self.hls.show(pictures, self._heard_s)
         if news.missed:
@@ -215,15 +183,15 @@ class ViewerServer:
         return [viewer for viewer in self._connections if viewer.takes_text]
 
     def _tell_notices(self, viewers: Sequence[Viewer]) -> None:
-        for name, position in self._positions.items():
+        for name, position in self.positions.items():
             here = [viewer for viewer in viewers if viewer.access_point == position]
-            _write_all(here, {"notices": self._texts.notices_at(name)})
+            _write_all(here, {"notices": self.texts.notices_at(name)})
 
     def _set_point_ids(self, point_ids: Sequence[str | None]) -> None:
         """The viewers of an access point that has left come back through the front port."""
-        before = self._positions
-        self._positions = {name: position for position, name in enumerate(point_ids) if name is not None}
-        self._names, left = Names(self._positions), dict(before.items() - self._positions.items()).values()
+        before = self.positions
+        self.positions = {name: position for position, name in enumerate(point_ids) if name is not None}
+        self.names, left = Names(self.positions), dict(before.items() - self.positions.items()).values()
         self.hls.forget(left)
         for viewer, connection in self._connections.items():
             if viewer.access_point in left:
@@ -259,143 +227,38 @@ class ViewerServer:
             self._told |= changes
         return bool(changes)
 
-    async def _answer(self, request: web.BaseRequest) -> web.StreamResponse:
-        door, _, typed = request.rel_url.raw_path.removeprefix("/").partition("/")
-        typed, file = split_file(door, typed)
-        door, typed = door.lower(), unquote(typed)
-        if (granted := preflight(request)) is not None:
-            return granted
-        if request.method not in (hdrs.METH_GET, hdrs.METH_HEAD):
-            return pages.plain(405, "viewers can only watch")
-        if request.rel_url.raw_path == SERVED_PATH:
-            return pages.response(200, msgspec.json.encode(self._services()), "application/json")
-        if door == "static" and typed in pages.STATIC:
-            return pages.static(typed)
-        if self._names.find(typed) is None:
-            await self._learn_names()
-        name = self._names.find(typed)
-        if door not in (*_PUBLIC_DOORS, "socket") or name is None:
-            response = self._lead_on(request, door, typed)
-            response.force_close()
-            return response
-        if door == "notices":
-            await self._learn_names()
-            response = pages.response(
-                200, msgspec.json.encode(self._texts.notices_at(name)), "application/json"
-            )
-            response.headers.update(ANY_SITE)
-            return response
-        if door == "hls":
-            return await self._hls(request, name, file.removeprefix("/").lower())
-        if self._is_abandoned() and not await self._comes_back(name):
-            return relay_down(self._poster.language(request.headers))
-        if door == "view":
-            front = front_url(self._front, host_name(asked_host(request.headers)))
-            return pages.view(front, self._poster.signage, name)
-        wants = self._parse_layers(request.query.get("layers", str(len(self._layers))).rstrip(TRAILING))
-        if not wants:
-            return pages.plain(400, "layers must be a whole number from 1 up")
-        if any(
-            key.lower() in FORMAT_KEYS and not _is_our_format(value) for key, value in request.query.items()
-        ):
-            return pages.plain(400, "this stream is WebM with VP9 and Opus; /hls/AP_ID/index.m3u8 has H.264")
-        if request.method == hdrs.METH_HEAD:
-            return pages.response(200, b"", "video/webm")
-        return await (self._stream if door == "watch" else self._socket)(
-            request, self._positions[name], wants
-        )
-
-    def _lead_on(self, request: web.BaseRequest, door: str, typed: str) -> web.Response:
-        """Answers a request that names none of its access points. A front port knows them all."""
-        onward, language = (
-            self._front if door in _PUBLIC_DOORS else None,
-            self._poster.language(request.headers),
-        )
-        away = elsewhere(onward, host_name(asked_host(request.headers)), request.rel_url.raw_path_qs)
-        if away is not None:
-            return away
-        if not (is_posters_link(door, typed) or request.rel_url.raw_path == "/"):
-            return wrong_link("", self._names.nearest(typed) or self._positions, language)
-        if (name := self._poster.lead(request, self._positions)) is None:
-            return self._poster.chooser(self._positions, language, request.query.get("q", ""))
-        query = request.rel_url.raw_query_string
-        return web.Response(
-            status=307, headers={hdrs.LOCATION: f"{path_to('view', name)}{query and '?'}{query}"}
-        )
-
-    async def _learn_names(self) -> None:
+    async def learn_names(self) -> None:
         """A new server knows only the founding access points, until its relay has found it."""
         if not self._has_news.is_set() and (left_s := self._heard_s + SILENT_S - self._loop.time()) > 0:
             with suppress(TimeoutError):
                 await asyncio.wait_for(self._has_news.wait(), left_s)
 
-    async def _comes_back(self, name: str) -> bool:
+    async def comes_back(self, name: str) -> bool:
         """Or the show ends meanwhile, which the viewer is then told."""
-        self._polled_s = self._loop.time()
+        self.note_poll()
         try:
             await asyncio.wait_for(first_of(self._relay_is_here.wait(), self._has_ended.wait()), STARTING_S)
         except TimeoutError:
             return False
-        return name in self._positions
+        return name in self.positions
 
-    async def _hls(self, request: web.BaseRequest, name: str, file: str) -> web.Response:
-        """Those who are playing go on through the relay's death. A new player would get only black."""
+    def note_poll(self) -> None:
+        """Somebody who holds no connection has asked, and must be told if the show ends."""
         self._polled_s = self._loop.time()
-        is_away = self._awaits_relay() if file == INDEX else self._is_abandoned()
-        waits = is_away and self.hls.is_new(request, self._positions[name], file)
-        if waits and (request.method == hdrs.METH_HEAD or not await self._comes_back(name)):
-            return relay_down()
-        response = await self.hls.answer(request, _connection(request), (self._positions[name], name), file)
-        response.headers["Lanterncast-Layers"] = str(self.service().layers)
-        return response
 
-    def _parse_layers(self, text: str) -> int:
-        """It is an upper limit, so more than the mesh has means all."""
-        return min(_number(text), len(self._layers))
+    def greet(self, viewer: Viewer, *, takes_text: bool) -> None:
+        """Tells a page that has just come what the others have been told."""
+        self._tell([viewer])
+        if takes_text:
+            viewer.takes_text = True
+            self._tell_notices([viewer])
+            _write_all([viewer], {"captions": self.texts.last_captions()})
 
-    async def _stream(self, request: web.BaseRequest, position: int, wants: int) -> web.StreamResponse:
-        connection = _connection(request)
-        connection.become_stream().write(_WEBM_RESPONSE)
-        place = first_place(request.headers.get(hdrs.USER_AGENT, ""))
-        with self._watching(connection, position, wants, place):
-            await connection.lost
-        return web.Response()  # to nobody
-
-    async def _socket(self, request: web.BaseRequest, position: int, wants: int) -> web.StreamResponse:
-        name = next(name for name, at in self._positions.items() if at == position)
-        connection = _connection(request)
-        channel = web.WebSocketResponse(max_msg_size=MAX_MESSAGE_BYTES, compress=False, autoping=False)
-        await channel.prepare(request)
-        ladder = [{"mbps": layer.mbps, **picture_size(self._layers)._asdict()} for layer in self._layers]
-        hello = {"access_point": name, "ladder": ladder}
-        connection.become_stream().write(message(TEXT, msgspec.json.encode(hello)))
-        place = Place(websocket=True, has_picture=request.query.get("picture") != "0")
-        with self._watching(connection, position, wants, place) as viewer:
-            self._tell([viewer])
-            if request.query.get("text") == "1":
-                viewer.takes_text = True
-                self._tell_notices([viewer])
-                _write_all([viewer], {"captions": self._texts.last_captions()})
-            async for sent in channel:
-                if sent.type == WSMsgType.PING:
-                    _reply(viewer, message(PONG, bytes(sent.data)))
-                elif sent.type != WSMsgType.TEXT or not self._obey(viewer, sent.data):
-                    break
-        connection.cut()
-        return channel
-
-    def _obey(self, viewer: Viewer, text: str) -> bool:
-        """A page asks for a number of layers, or for kilobytes of padding with which to measure its link."""
-        if layers := self._parse_layers(text):
-            self._audience.change(viewer, layers)
-        elif (kilobytes := _number(text.removeprefix("pad "))) and kilobytes <= MAX_PADDING_KB:
-            _reply(viewer, _padding(kilobytes))
-        else:
-            return False
-        return True
+    def change(self, viewer: Viewer, layers: int) -> None:
+        self._audience.change(viewer, layers)
 
     @contextmanager
-    def _watching(self, connection: Connection, position: int, wants: int, place: Place) -> Iterator[Viewer]:
+    def watching(self, connection: Connection, position: int, wants: int, place: Place) -> Iterator[Viewer]:
         viewer = Viewer(connection.become_stream(), position, wants, place, len(self._layers))
         if not self._connections and self._relay_is_here.is_set():  # It has had no reason to speak.
             self._heard_s = self._loop.time()
@@ -433,46 +296,10 @@ def _rates_mbps(layers: tuple[Layer, ...], ladder: tuple[int, ...]) -> Sequence[
     return video.rates_mbps([*ladder, *video.whole_ladder[len(ladder) :]])[1:]
 
 
-def first_place(user_agent: str) -> Place:
-    """Two players stop their clocks in an outage, and then sit through its gap in the stamps as well.
-
-    mpv jumps the gap if it has a sound track to follow. VLC never does, so its gaps are closed.
-    """
-    if user_agent.startswith(("libmpv", "mpv")):
-        return Place(websocket=False, is_player=True, has_sound=True)
-    is_player = user_agent.startswith(("Lavf", "VLC"))
-    return Place(websocket=False, is_player=is_player, closes_gaps=user_agent.startswith("VLC"))
-
-
 def _write_all(viewers: Sequence[Viewer], words: object) -> None:
     data = message(TEXT, msgspec.json.encode(words)) if viewers else b""
     for viewer in viewers:
         viewer.outlet.write(data)
-
-
-def _reply(viewer: Viewer, data: bytes) -> None:
-    if len(viewer.outlet.backlog) < MAX_WAITING_PICTURES:  # or asking could grow it without end
-        viewer.outlet.write(data)
-
-
-def _is_our_format(asked: str) -> bool:
-    return set(asked.lower().rstrip(TRAILING).split(",")) <= {"", "webm", "vp9", "opus"}
-
-
-def _number(text: str) -> int:
-    """0 for anything but a whole number."""
-    return int(text) if text.isascii() and text.isdigit() and len(text) < 10 else 0
-
-
-@cache
-def _padding(kilobytes: int) -> bytes:
-    return message(BINARY, PADDING * (1000 * kilobytes))
-
-
-def _connection(request: web.BaseRequest) -> Connection:
-    if request.transport is None or request.transport.is_closing():
-        raise web.HTTPGone
-    return cast(Connection, request.transport.get_protocol())
 
 
 def _is_set_back(before: Picture, after: Picture) -> bool:

@@ -2,6 +2,7 @@
 
 import argparse
 import os
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -63,7 +64,8 @@ def run(args: argparse.Namespace) -> int:
         runs, total = iter([run_seed(args.seed, args.relays, args.out, **kind)]), 1
     else:
         seeds = range(args.seed, args.seed + args.runs)
-        runs, total = run_seeds(seeds, args.relays, min(args.workers, args.runs), **kind), args.runs
+        play = partial(run_seed, most_relays=args.relays, **kind)
+        runs, total = run_seeds(play, seeds, min(args.workers, args.runs)), args.runs
     outcomes = []
     with progress_bar() as bar:
         for outcome in bar.track(runs, total, description="simulating"):

@@ -3,7 +3,7 @@
 import multiprocessing
 import tempfile
 import traceback
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -97,35 +97,10 @@ def run_seed(
     )
 
 
-def run_seeds(
-    seeds: Iterable[int],
-    most_relays: int,
-    workers: int,
-    *,
-    lossy: bool = False,
-    head_ends: int = 1,
-    absences: bool = False,
-    maintenance: bool = False,
-    growth: bool = False,
-    backhaul: bool = False,
-    notices: bool = False,
-) -> Iterator[Outcome]:
-    """In the order of `seeds`."""
+def run_seeds(play: Callable[[int], Outcome], seeds: Iterable[int], workers: int) -> Iterator[Outcome]:
+    """In the order of `seeds`. `play` is `run_seed` with its options."""
     pool = ProcessPoolExecutor(workers, multiprocessing.get_context("spawn"))
     try:
-        yield from pool.map(
-            partial(
-                run_seed,
-                most_relays=most_relays,
-                lossy=lossy,
-                head_ends=head_ends,
-                absences=absences,
-                maintenance=maintenance,
-                growth=growth,
-                backhaul=backhaul,
-                notices=notices,
-            ),
-            seeds,
-        )
+        yield from pool.map(play, seeds)
     finally:
         pool.shutdown(cancel_futures=True)

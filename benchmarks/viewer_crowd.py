@@ -67,6 +67,8 @@ class Tally:
     steps: set[tuple[int, int]] = field(default_factory=set)
     """Where a viewer went from one tick to a later one than the next, without a keyframe."""
     first_picture_s: list[float] = field(default_factory=list)
+    arrivals_s: dict[int, float] = field(default_factory=dict)
+    """By tick, the Unix time at which any viewer first had its picture."""
     freezes: Counter = field(default_factory=Counter)
     """Viewers by access point, Unix time of their last picture, and seconds until the next or the end."""
     counts: Counter = field(default_factory=Counter)
@@ -122,6 +124,7 @@ class Tally:
         last, key = reading.position, (reading.position.cluster_ms, block[:10])
         if (seen := self.seen.get(key)) is None:
             seen = self.seen[key] = read_block(block, last.cluster_ms)
+            self.arrivals_s.setdefault(seen.tick, time.time())
         elif seen.block != block:
             reading.faults["copies differ"] += 1
         if last.tick is not None and seen.tick != last.tick + 1:

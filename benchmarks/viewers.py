@@ -15,6 +15,7 @@ import argparse
 import hashlib
 import io
 import json
+import math
 import multiprocessing
 import random
 import resource
@@ -34,7 +35,7 @@ import av
 import numpy as np
 import psutil
 
-from benchmarks.viewer_crowd import watch_all
+from benchmarks.viewer_crowd import GIVE_UP_S, watch_all
 from lanterncast.model.mesh_file import load_mesh
 from lanterncast.protocol.net.config import LOOPBACK, Address, load_cluster
 from lanterncast.protocol.net.connections import bind
@@ -46,7 +47,7 @@ LEAST_PSNR_DB = 20
 
 
 def draw_viewers(mesh, urls, args):
-    """`busiest` at one access point, and the rest in a long tail by Zipf's law."""
+    """`busiest` at one access point, and the rest in a long tail by Zipf's law. Latecomers are among those."""
     chance, joined = random.Random(args.seed), mesh.hops()
     relays = {point.id: point.relay for point in mesh.access_points if point.relay in joined}
     points = list(relays)
@@ -54,11 +55,13 @@ def draw_viewers(mesh, urls, args):
     busiest = min(args.busiest, args.viewers)
     weights = [1 / (rank + 3) for rank in range(len(points) - 1)]
     places = [points[0]] * busiest + chance.choices(points[1:], weights, k=args.viewers - busiest)
+    on_time = len(places) - args.latecomers
     viewers, cluster = [], args.cluster and load_cluster(args.cluster).placed(mesh)
-    for place in places:
+    for number, place in enumerate(places):
         layers = args.layers or chance.randint(1, len(mesh.layers))
         addresses = [f"{url}/watch/{quote(place, safe='')}?layers={layers}" for url in urls]
-        viewer, relay = (addresses, layers, chance.uniform(0, args.ramp)), relays[place]
+        span_s = (0, args.ramp) if number < on_time else (args.ramp, args.ramp + args.seconds - GIVE_UP_S)
+        viewer, relay = (addresses, layers, chance.uniform(*span_s)), relays[place]
         if not cluster or cluster.group_of(relay) == args.group:
             viewers.append(viewer)
     return viewers, len({addresses[0].partition("?")[0] for addresses, _, _ in viewers})
@@ -107,8 +110,14 @@ def write_log(path, tallies, figures):
     seen = (seen for tally in tallies for seen in tally.seen.values())
     digests = {f"{s.tick} {s.layers}": hashlib.blake2b(s.block, digest_size=8).hexdigest() for s in seen}
     freezes = [[*freeze, viewers] for tally in tallies for freeze, viewers in tally.freezes.items()]
-    waits_s = [round(wait_s, 2) for tally in tallies for wait_s in tally.first_picture_s]
-    path.write_text(json.dumps(figures | {"digests": digests, "freezes": freezes, "waits_s": waits_s}))
+    waits = [
+        (viewer.place, round(viewer.asked_s, 2), round((viewer.first_s or math.inf) - viewer.asked_s, 2))
+        for tally in tallies
+        for viewer in tally.viewers
+    ]
+    arrivals = [(tick, round(at_s, 3)) for tally in tallies for tick, at_s in tally.arrivals_s.items()]
+    notes = {"digests": digests, "freezes": freezes, "waits": waits, "arrivals": arrivals}
+    path.write_text(json.dumps(figures | notes))
 
 
 def psnr(frame, source):
@@ -172,6 +181,7 @@ def main():
     parser.add_argument("--busiest", type=int, default=300, help="viewers at the most crowded access point")
     parser.add_argument("--layers", type=int, help="that every viewer asks for (default: drawn evenly)")
     parser.add_argument("--ramp", type=float, default=10, help="seconds over which the viewers arrive")
+    parser.add_argument("--latecomers", type=int, default=0, help="so many of them arrive later, one by one")
     parser.add_argument("--seconds", type=float, default=30, help="for which all of them then watch")
     parser.add_argument("--until", type=float, help="instead, the scenario's time at which they leave")
     parser.add_argument("--processes", type=int, default=4)
@@ -187,12 +197,12 @@ def main():
     mesh, figures = load_mesh(args.mesh), {}
     with nullcontext(args.url) if args.url else own_run(args, mesh.radio.frame_ms, figures) as urls:
         urls = [url.rstrip("/") for url in urls]
-        viewers, places = draw_viewers(mesh, urls, args)
         if args.until:
             now = status(urls[0])
             args.seconds = (
                 args.until - (now["frame"] - now["first_frame"]) * mesh.radio.frame_ms / 1000 - args.ramp
             )
+        viewers, places = draw_viewers(mesh, urls, args)
         shares = [
             (viewers[at :: args.processes], args.ramp + args.seconds, args.come_back)
             for at in range(args.processes)

@@ -12,3 +12,8 @@ The smallest cluster for it has a machine for the air, one for each of two head-
 The viewers' own clocks judge it. The targets are a factor of 0.98 in every 5 s, no freeze over 1 s for those with a path, and a picture within 1 s for 99% of newcomers.
 
 My guess beforehand is that the recorder's copy fails first. Eight districts took it 8.3 ms a frame ([deputy-hubs.md](deputy-hubs.md)), and here it has sixteen.
+
+## The second question
+
+The first run had a third of real time. Which of the recorder's copy, the hub's own work, and the borders' trip through the hub must go before sixteen far shards keep time?
+Only real round trips and real network stacks can say. It needs no viewers and no standby, so 19 machines with half the cores will do, for one short run of each variant.

@@ -11,6 +11,8 @@ from lanterncast.emulator.air.waits import STEP_S, Waits
 from lanterncast.protocol.net.fec_channel import FecChannel
 
 RECORDER_LAG_FRAMES = 100
+OWED_DISTRICT_FRAMES = 4 * RECORDER_LAG_FRAMES
+"""A recorder of many districts may lag by less. When a shard is lost, the air waits until it has caught up."""
 COPY_LAG_FRAMES = 2 * RECORDER_LAG_FRAMES
 """The air goes on while a deputy's copy takes in its snapshots."""
 
@@ -30,8 +32,11 @@ class RecordLine:
 
     def holds_up(self, frame: int, exchange: Exchange) -> bool:
         owes_borders = not exchange.missing.isdisjoint(self.feed.districts)
-        lags = self.feed.can_give and (owes_borders or self._lag_frames(frame) >= RECORDER_LAG_FRAMES)
-        return lags or self.feed.is_swamped
+        lag_frames = self._lag_frames(frame)
+        lags = (
+            lag_frames >= RECORDER_LAG_FRAMES or lag_frames * len(self.feed.districts) >= OWED_DISTRICT_FRAMES
+        )
+        return (self.feed.can_give and (owes_borders or lags)) or self.feed.is_swamped
 
     async def wait_for_the_copy(self, frame: int, exchange: Exchange, waits: Waits) -> None:
         """It is there only to save time. So one that would cost time is let go, and joins again later."""

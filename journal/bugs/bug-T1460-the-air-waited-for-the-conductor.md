@@ -8,4 +8,4 @@
 
 **Tests.** tests/faults/test_forecast.py checks how far the air may run, and that each change holds from its own frame although the hub dies.
 
-**Cost.** A scenario with weather at 0 begins to count up to five frames later. One with an `apply`, or a `loss` on "busiest" or "all" links, is still played event by event.
+**Cost.** A scenario with weather at 0 begins to count up to five frames later. Some events still keep their turn ([T1681](bug-T1681-one-apply-ended-the-forecast.md)).

@@ -11,6 +11,7 @@ from lanterncast.emulator.air.losses import bundled
 from lanterncast.emulator.air.replica import Replica
 from lanterncast.emulator.cluster import live_run, throttle
 from lanterncast.emulator.faults.forecast import split_foreseeable
+from lanterncast.model.mesh_file import load_mesh
 from lanterncast.model.scenario import Event
 from lanterncast.model.world import Action
 from tests.air.rig import line
@@ -88,11 +89,30 @@ def test_a_slow_page_gives_way_to_the_conductor(ladder, monkeypatch, due_in, beh
     assert len(slept) == waits
 
 
-@pytest.mark.parametrize("other", [Event(1, "apply"), Event(1, "loss", links=("busiest",), rate=0.5)])
-def test_nothing_is_foreseen_that_could_overtake_an_event_on_which_it_depends(other):
-    plain, kill = Event(2, "loss", links=(("a", "b"),), rate=0.1), Event(1, "kill", relays=("busiest",))
-    assert split_foreseeable([kill, plain]) == ([plain], [kill])
-    assert split_foreseeable([other, plain]) == ([], [other, plain])
+def with_a_mill(ladder):
+    """An `apply` that adds a roof and its access point, and removes the access point at-b2."""
+    mesh = json.loads(ladder.read_text())
+    mesh["relays"].append({"id": "mill", "x": 900, "y": 100})
+    mesh["links"].append(["a2", "mill"])
+    mesh["access_points"] = [point for point in mesh["access_points"] if point["id"] != "at-b2"]
+    mesh["access_points"].append({"id": "at-mill", "relay": "mill", "asks": 2})
+    return mesh
+
+
+OLD_LOSS, NEW_LOSS = (Event(2, "loss", links=(("a2", end),), rate=0.1) for end in ("a1", "mill"))
+OLD_CROWD, NEW_CROWD, LOST_CROWD = (Event(2, "viewers", ap=f"at-{roof}") for roof in ("a1", "mill", "b2"))
+
+
+def test_t1681_an_apply_keeps_from_the_forecast_only_what_it_adds_or_removes(ladder):
+    others = [Event(1, "apply", mesh=with_a_mill(ladder)), Event(1, "kill"), NEW_LOSS, NEW_CROWD, LOST_CROWD]
+    plain = [OLD_LOSS, OLD_CROWD]
+    assert split_foreseeable([*others, *plain], load_mesh(ladder)) == (plain, others)
+
+
+@pytest.mark.parametrize("links", [("busiest",), None, (("a2", "a1"), ("a2", "mill"))])
+def test_no_loss_is_foreseen_that_could_overtake_another_of_the_same_link(ladder, links):
+    others = [Event(1, "apply", mesh=with_a_mill(ladder)), Event(2, "loss", links=links, rate=0.5), OLD_LOSS]
+    assert split_foreseeable([*others, OLD_CROWD], load_mesh(ladder)) == ([OLD_CROWD], others)
 
 
 def test_bundled_losses_leave_the_channel_as_single_ones_do():
@@ -133,4 +153,23 @@ def test_weather_holds_from_its_own_frame_if_the_hub_dies_having_told(start, lad
         *range(80, 161)
     ]
     assert ladder.with_name("died").exists()
+    assert report["ok"] and report["whole"] and not list(judge_folder(run.record)[0])
+
+
+@pytest.mark.real_time
+def test_t1681_weather_holds_from_its_own_frame_across_an_apply(start, ladder):
+    events = [
+        {"at": frame / 100, "do": "loss", "links": [["a1", "a2"]], "rate": frame % 2 / 10}
+        for frame in range(80, 300)
+    ]
+    events.insert(40, {"at": 1.2, "do": "apply", "mesh": with_a_mill(ladder)})
+    events.insert(41, {"at": 1.2, "do": "loss", "links": [["a2", "mill"]], "rate": 0.15})
+    events.insert(42, {"at": 1.2, "do": "viewers", "ap": "at-a1", "counts": [1, 2]})
+    run = start("run", ladder, "--scenario", write_scenario(ladder.parent, 5, *events, controllers=1), *LEAN)
+    report = run.report()
+
+    lines = [json.loads(line) for line in (run.record / "events.jsonl").read_text().splitlines()]
+    weather = [line for line in lines if line.get("links") == [["a1", "a2"]]]
+    assert [line["frame"] - report["first_frame"] for line in weather] == [*range(80, 300)]
+    assert [line["do"] for line in lines if line not in weather][:3] == ["apply", "loss", "viewers"]
     assert report["ok"] and report["whole"] and not list(judge_folder(run.record)[0])

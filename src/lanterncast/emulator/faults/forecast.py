@@ -14,17 +14,38 @@ from lanterncast.emulator.air.air_messages import Weather
 from lanterncast.emulator.air.losses import bundled
 from lanterncast.emulator.faults.faults import Faults
 from lanterncast.emulator.faults.roofs import on_the_links
+from lanterncast.model.mesh import Mesh
 from lanterncast.model.resolving import resolve
-from lanterncast.model.scenario import Event
+from lanterncast.model.scenario import MAX_CONTROLLERS, Event, applied_mesh, unknown_names
 from lanterncast.model.world import Action
 
 
-def split_foreseeable(events: Sequence[Event]) -> tuple[list[Event], list[Event]]:
-    """Returns those for a forecast, and the rest. There are none if any would have to keep its turn."""
-    if any(event.do == "apply" or (event.do == "loss" and _names_a_word(event)) for event in events):
-        return [], list(events)
-    verbs = "loss", "viewers"
-    return [e for e in events if e.do in verbs], [e for e in events if e.do not in verbs]
+def split_foreseeable(events: Sequence[Event], mesh: Mesh) -> tuple[list[Event], list[Event]]:
+    """Returns those for a forecast, and the rest, which keep their turn.
+
+    An `apply` must not be overtaken by an event about a link or access point that it adds or removes. Nor may
+    two changes of one link's loss pass each other.
+    """
+    applied = [applied_mesh(event) for event in events if event.do == "apply"]
+    lasting_points = set(mesh.access_point_index).intersection(*(m.access_point_index for m in applied))
+    losses = [event for event in events if event.do == "loss"]
+
+    def names_new_link(event: Event) -> bool:
+        return bool(applied) and any(unknown_names(event, mesh, MAX_CONTROLLERS))
+
+    def may_mix_old_and_new(event: Event) -> bool:
+        count = len(event.links or ()) + len(event.backhaul or ())
+        return bool(applied) and (count == 0 or (count > 1 and names_new_link(event)))
+
+    losses_keep_their_turn = any(_names_a_word(event) or may_mix_old_and_new(event) for event in losses)
+    foreseeable, others = list[Event](), list[Event]()
+    for event in events:
+        if event.do == "loss":
+            is_foreseeable = not (losses_keep_their_turn or names_new_link(event))
+        else:
+            is_foreseeable = event.do == "viewers" and event.ap in lasting_points
+        (foreseeable if is_foreseeable else others).append(event)
+    return foreseeable, others
 
 
 def _names_a_word(event: Event) -> bool:

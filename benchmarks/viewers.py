@@ -47,7 +47,7 @@ LEAST_PSNR_DB = 20
 
 
 def draw_viewers(mesh, urls, args):
-    """`busiest` at one access point, and the rest in a long tail by Zipf's law. Latecomers are among those."""
+    """`busiest` at one access point, and the rest in a long tail by Zipf's law."""
     chance, joined = random.Random(args.seed), mesh.hops()
     relays = {point.id: point.relay for point in mesh.access_points if point.relay in joined}
     points = list(relays)

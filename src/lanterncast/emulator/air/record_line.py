@@ -12,7 +12,7 @@ from lanterncast.protocol.net.fec_channel import FecChannel
 
 RECORDER_LAG_FRAMES = 100
 OWED_DISTRICT_FRAMES = 4 * RECORDER_LAG_FRAMES
-"""A recorder of many districts may lag by less. When a shard is lost, the air waits until it has caught up."""
+"""A recorder of many districts may lag by less. When a shard is lost, the air waits for it to catch up."""
 COPY_LAG_FRAMES = 2 * RECORDER_LAG_FRAMES
 """The air goes on while a deputy's copy takes in its snapshots."""
 

@@ -41,6 +41,5 @@ def test_each_known_issue_has_an_expected_failure_and_a_journal_file():
         assert all(any(re.search(rf"\b{bug}\b", text) for text in tests) for bug in (first, *others)), first
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W103")
 def test_w103_no_figure_is_of_an_earlier_release():
-    assert "0.3.0" not in (ROOT / "docs/benchmarks.md").read_text()
+    assert not re.search(r"\b0\.[1-4]\.0\b", (ROOT / "docs/benchmarks.md").read_text())

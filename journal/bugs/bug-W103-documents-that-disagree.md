@@ -21,4 +21,4 @@
 
 **Test.** tests/test_documents.py checks links, some limits, and that each known issue has a test and a journal file. Nothing tests the rest.
 
-**Open.** Figures that predate signed plans and the stricter audit.
+**Old figures.** Those that predate signed plans and the stricter audit stood in the manual until 0.5.0. They are now in [the journal](../figures-before-0.5.0.md).

@@ -2,15 +2,17 @@
 
 import json
 import tracemalloc
+from concurrent.futures import Executor, Future
 from dataclasses import replace
 from functools import partial
+from unittest import mock
 
 import pytest
 
 from lanterncast.model import files
 from lanterncast.record.record import RecordWriter
 from lanterncast.record.tables import TRIMMED, TRIMMED_PLANS, TableWriter
-from lanterncast.tools.audit import claims, examine, shelf, spool, tables, timing
+from lanterncast.tools.audit import claims, examine, replay, shelf, spool, tables, timeline, timing
 from lanterncast.tools.web.report.night_page import Chapter
 from tests.audit.stage import FIRST_FRAME, FIRST_PLAN, Stage, revised
 
@@ -57,10 +59,19 @@ def peak_bytes(record):
     return min(traced_audit(record), traced_audit(record))
 
 
+class AtOnce(Executor):
+    """With threads the peak depends on how far one has read ahead of another, by some 70 kB."""
+
+    def submit(self, call, *arguments):
+        (done := Future()).set_result(call(*arguments))
+        return done
+
+
 def traced_audit(record):
     tracemalloc.start()
     try:
-        report = examine(record).report
+        with mock.patch.object(replay, "ThreadPoolExecutor", lambda _: AtOnce()):
+            report = examine(record).report
         peak = tracemalloc.get_traced_memory()[1]
     finally:
         tracemalloc.stop()
@@ -145,6 +156,22 @@ def test_a_longer_log_or_table_takes_no_more_memory(played, tmp_path, record, mo
     assert (peaks[1] - peaks[0]) / 14_000 < 8
 
 
+def weather(count):
+    """Every 10 frames the link to r1 changes its loss, and stays usable."""
+    loss = {"do": "loss", "links": [["r0", "r1"]], "one_way": True}
+    return (loss | {"frame": 10 * k, "rate": (k % 19 + 1) / 100} for k in range(count))
+
+
+def test_z1740_a_change_of_loss_leaves_only_its_frame_in_memory(played, tmp_path):
+    """Each took over 1,000 bytes. What `Blame` keeps grows with the time, which is the same in both."""
+    peaks = []
+    for each_frame in (1, 4):
+        longer = capped(played, tmp_path / str(each_frame), 20_000)
+        write_log(longer, "events", (line for line in weather(2000) for _ in range(each_frame)))
+        peaks.append(peak_bytes(longer))
+    assert (peaks[1] - peaks[0]) / 6000 < 100
+
+
 def test_more_commits_take_no_more_memory(played, tmp_path, record):
     """T22."""
     peaks = []
@@ -159,6 +186,7 @@ def test_more_commits_take_no_more_memory(played, tmp_path, record):
 def hold_little(monkeypatch, count):
     monkeypatch.setattr(spool, "HELD_NUMBERS", count)
     monkeypatch.setattr(shelf, "BLOCK_ROWS", count)
+    monkeypatch.setattr(timeline, "BLOCK_ITEMS", count)
     monkeypatch.setattr(timing, "SAMPLES_HELD", count)
     monkeypatch.setattr(claims, "BLOCK_FRAMES", 10 * count)
     monkeypatch.setattr(tables, "BLOCK_FRAMES", 10 * count)
@@ -170,6 +198,8 @@ def test_how_little_is_held_changes_nothing(stage, monkeypatch, disk):
     stage.event(300, "viewers", ap="ap3", counts=[0, 0, 1])
     stage.event(700, "kill", relays=["r2"])
     stage.event(900, "restart", relays=["r2"])
+    for frame in (1300, 400, 1200, 420, 1220, 440, 1240):
+        stage.event(frame, "loss", links=[["r1", "r2"]], rate=frame / 5000)
     for epoch in range(2, 12):
         stage.commit(140 * epoch, revised(FIRST_PLAN, epoch, r2={"slots": ((2, 3 + epoch % 2), (12,))}))
     stage.lost += [(frame, 1, 2, 1) for frame in (410, 1210)]

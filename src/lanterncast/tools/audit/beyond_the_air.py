@@ -106,7 +106,7 @@ class Lines:
         for (head_end_index, gateway), own in steps.items():
             own += [
                 (f, None)
-                for f, done in history.faults
+                for f, done in history.besides_loss.values()
                 if done.do == "kill" and head_end_index in done.head_ends
             ]
             for start, end, held in lasting(sorted(own, key=lambda step: step[0])):

@@ -43,7 +43,7 @@ class Claims:
         self.stops: list[list[int]] = [[] for _ in mesh.relays]
         """When each relay was killed or paused."""
         self.kills: list[list[int]] = [[] for _ in mesh.relays]
-        for frame, action in events.faults:
+        for frame, action in events.besides_loss.values():
             for relay in action.relays if action.do in ("kill", "pause") else ():
                 self.stops[relay].append(frame)
                 if action.do == "kill":

@@ -59,10 +59,8 @@ class Darkness:
 
     def _server_fault(self, down: Span) -> int:
         faults = self._history.faults
-        first, end = (
-            bisect_left(faults, f, key=lambda fault: fault[0]) for f in (down[0] - self._lead, down[1])
-        )
-        return next((n for n in range(first, end) if self._history.is_server_fault(*faults[n])), NOBODY)
+        numbers = faults.numbers_in(down[0] - self._lead, down[1])
+        return next((n for n in numbers if self._history.is_server_fault(*faults[n])), NOBODY)
 
     def _less_orders(self, spell: Spell, dark: Span, reasons: list[tuple[int, int, Why]]) -> Spell:
         """Maintenance is no failure, and nor is the wait for a picture once it is over."""

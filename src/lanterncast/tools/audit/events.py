@@ -23,6 +23,7 @@ from lanterncast.tools.audit.report import Clause
 from lanterncast.tools.audit.spans import FOREVER, Span, held_at, lasting, only_changes, spans_by_member
 from lanterncast.tools.audit.spool import Spool
 from lanterncast.tools.audit.tables import Ints
+from lanterncast.tools.audit.timeline import Timeline
 from lanterncast.tools.audit.weather import LinkLoss, Weather
 
 Line = tuple[str, dict[str, Any]]
@@ -63,18 +64,20 @@ class Events:
         """For each access point, a frame and its viewers' counts from then on."""
         self._unordered: list[Line] = []
         self._timed: tuple[int, float] | None = None
-        events = self._read(extent)
-        self._wanted = [(frame, applied_mesh(event)) for frame, event in events if event.do == "apply"]
+        events, others = self._read(extent)
+        self._wanted = [(frame, applied_mesh(event)) for frame, event in others if event.do == "apply"]
         self.growth = Growth(extent, mesh, self._wanted, first_frames)
         applied = self.growth.applied
         self._basis = self._basis_now()
         self.take_backs = take_backs(_refusals(extent, mesh) if self._refusals() else (), applied)
         in_doubt = [(applied[each.refused[0]][0], each.frame) for each in self.take_backs]
         self.housing = Housing(mesh, info.access_points, applied, in_doubt)
-        self.controllers = max(info.controllers or 0, _controllers_needed(events, info.controllers is None))
+        self.controllers = max(info.controllers or 0, _controllers_needed(others, info.controllers is None))
         self._world = self.world_at_launch()
-        self.faults: list[tuple[int, Action]] = []
+        self.faults = Timeline[Action]()
         """Every action but `viewers`, repairs included."""
+        self.besides_loss: dict[int, tuple[int, Action]] = {}
+        """Those that are no change of loss, by their positions. Only they name nodes or give orders."""
         self.links_failed: set[int] = set()
         """The positions among them of the losses that made some link unusable, and of the throttles."""
         self.weather = Weather(self._world)
@@ -83,13 +86,13 @@ class Events:
 
     def read_on(self, extent: Extent, first_frames: Mapping[int, int]) -> None:
         """Takes what has been added to the logs since. It is of no more use if it raises."""
-        events, last = self._read(extent), self.faults[-1][0] if self.faults else 0
+        (events, others), last = self._read(extent), self.faults.frames[-1] if self.faults else 0
         self.growth = Growth(extent, self.mesh, self._wanted, first_frames)
-        is_plain = all(frame >= last and event.do != "apply" for frame, event in events)
+        is_plain = min(events.frames, default=last) >= last and all(e.do != "apply" for _, e in others)
         if (
             not is_plain
             or self._basis != self._basis_now()
-            or _controllers_needed(events, False) > self.controllers
+            or _controllers_needed(others, False) > self.controllers
         ):
             raise Outdated("an event bears on earlier ones")
         self._carry_out(events)
@@ -156,10 +159,8 @@ class Events:
 
     def failure_frames(self) -> list[int]:
         """Returns those of the events that are failures, whatever else the record shows."""
-        failures = ("kill", "pause", "isolate")
-        return [
-            f for n, (f, action) in enumerate(self.faults) if action.do in failures or n in self.links_failed
-        ]
+        stops = (n for n, (_, each) in self.besides_loss.items() if each.do in ("kill", "pause", "isolate"))
+        return [self.faults.frames[number] for number in sorted(self.links_failed.union(stops))]
 
     def head_ends_lost(self) -> list[int]:
         """Returns when one stopped, or its machine was lost, though nobody had ordered it."""
@@ -194,9 +195,12 @@ class Events:
         )
         return np.column_stack([frames, np.add(*counts)[:, 1:]])
 
-    def _read(self, extent: Extent) -> list[tuple[int, Event]]:
-        """Notes the viewers, and returns the other events in the order of their frames."""
-        mesh, events, idle = self.mesh, [], World(self.mesh)
+    def _read(self, extent: Extent) -> tuple[Timeline[Event], list[tuple[int, Event]]]:
+        """Notes the viewers, and returns the other events as they were written.
+
+        It also returns those of them that are no change of loss, in the order of their frames.
+        """
+        mesh, events, others, idle = self.mesh, Timeline[Event](), [], World(self.mesh)
         for line in extent.lines("events.jsonl", self._places[0]):
             if "cause" in line[1] or "taken_back" in line[1]:
                 self._unordered.append(line)
@@ -206,14 +210,15 @@ class Events:
                 if event.do == "viewers":
                     _note_viewers(self._scripted, frame, resolve(idle, event))
                 elif event.do != "notice":  # It changes no plan, so it excuses nothing.
-                    events.append((frame, event))
+                    events.append(frame, event)
+                    others += [(frame, event)] * (event.do != "loss")
         for frame, event in _events(extent.lines("viewers.jsonl", self._places[1]), mesh, do="viewers"):
             _note_viewers(self._real, frame, resolve(idle, event))
-        return sorted(events, key=lambda entry: entry[0])
+        return events, sorted(others, key=lambda entry: entry[0])
 
-    def _carry_out(self, events: list[tuple[int, Event]]) -> None:
+    def _carry_out(self, events: Timeline[Event]) -> None:
         mesh, world = self.mesh, self._world
-        for frame, event in events:
+        for frame, event in (events[int(number)] for number in np.argsort(events.frames, kind="stable")):
             action = Action("apply", event.at) if event.do == "apply" else resolve(world, event)
             if action.links is None and (count := self.growth.ordered_by(frame).links) < len(mesh.links):
                 action = msgspec.structs.replace(action, links=mesh.links[:count])
@@ -227,9 +232,11 @@ class Events:
                         self.links_failed.add(len(self.faults))
             if action.do == "throttle" and action.mbps:
                 self.links_failed.add(len(self.faults))
-            if action.do != "loss" and (state := State.of(world)) != self.states[-1][1]:
-                self.states.append((frame, state))
-            self.faults.append((frame, action))
+            if action.do != "loss":
+                self.besides_loss[len(self.faults)] = frame, action
+                if (state := State.of(world)) != self.states[-1][1]:
+                    self.states.append((frame, state))
+            self.faults.append(frame, action)
 
 
 def lossy_links(mesh: Mesh, action: Action) -> tuple[Link, ...]:

@@ -153,7 +153,7 @@ def _assumed(evidence: Evidence, replay: Replay) -> object:
         (extent.settings, [min(frame, end) for frame in counted]),
         [intersect(spans, [(0, end)]) for spans in (extent.gaps, *map(extent.lacking, _PARTS))],
         [stage for stage in events.growth.stages if stage.frame < end],
-        bisect_left(events.faults, end, key=lambda fault: fault[0]),
+        bisect_left(events.faults.frames, end),
         [(commits.frame(epoch), commits.plan(epoch) is None) for epoch in sorted(replay.unknown_epochs)],
         (
             extent.tables["pictures"].count(end),

@@ -53,8 +53,8 @@ class Guarantees:
         """Unless `orders_last`, a file that changes to a lower rate replaces an order too."""
         self._history, self._mesh = history, history.mesh
         ordered: dict[int, list[_Change]] = defaultdict(list)
-        applies = {frame: n for n, (frame, action) in enumerate(history.faults) if action.do == "apply"}
-        for number, (frame, action) in enumerate(history.faults):
+        applies = {frame: n for n, (frame, action) in history.besides_loss.items() if action.do == "apply"}
+        for number, (frame, action) in history.besides_loss.items():
             if action.do == "guarantee":
                 side = -1 if number < applies.get(frame, 0) else 1
                 ordered[action.access_point].append(_Change(frame, side, action.least_mbps))

@@ -127,13 +127,13 @@ def _after_restarts(extent: Extent, history: History, service: Service, fresh: l
     waits: dict[int, list[Span]] = defaultdict(list)
     limit, in_flight = map(history.mesh.radio.frames, (MAX_OUTAGE_S, LATE_S + GAP_S))
     for start, end in without_majority(history):
-        for restart, action in history.faults:
+        for restart, action in history.besides_loss.values():
             for head_end_index in (
                 action.head_ends if action.do == "restart" and start - limit <= restart < end else ()
             ):
                 waits[head_end_index].append((max(start, restart), end))
     served, stale = _served(extent, service) if waits else [], _stale_frames(extent, history)
-    changes = [frame for frame, action in history.faults if action.head_ends]
+    changes = [frame for frame, action in history.besides_loss.values() if action.head_ends]
     excuses: list[Span] = []
     for start, end, situation in lasting(history.situations) if waits else ():
         head_end_indices = situation.head_ends or waits
@@ -155,7 +155,11 @@ def _without_vouchers(extent: Extent, history: History, service: Service) -> lis
     for gateway in history.mesh.gateways:
         unfed = union((a, b) for a, b, situation in lasting(history.situations) if gateway in situation.unfed)
         fed = subtract(at_least(service[gateway], 1), union(unfed + extent.lacking("served")))
-        starts = (f for f, action in history.faults if action.do == "restart" and gateway in action.relays)
+        starts = (
+            f
+            for f, action in history.besides_loss.values()
+            if action.do == "restart" and gateway in action.relays
+        )
         born = history.growth.birth_frame(gateway)
         cabled, waits = recabled.get(gateway, [(0, FOREVER)]), []
         plugged = ((start, second) for start, _ in cabled if start)  # At first it has its video by radio.

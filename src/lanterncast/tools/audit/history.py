@@ -23,11 +23,13 @@ from lanterncast.tools.audit.spans import (
     covers,
     held_at,
     intersect,
+    joined,
     lasting,
     subtract,
     touches,
     union,
 )
+from lanterncast.tools.audit.timeline import Timeline
 from lanterncast.tools.audit.weather import LinkLoss
 
 SETTLE_S = 5.0
@@ -79,11 +81,12 @@ class History:
         self.usable_loss, self.delay_frames = events.usable_loss, events.delay_frames
         self.head_ends, self.controllers = events.head_ends, events.controllers
         self.faults, self.weather, self.housing = events.faults, events.weather, events.housing
+        self.besides_loss = events.besides_loss
         self.growth, self.applied = events.growth, events.growth.applied
         self.down, self.drained, self._servers_lost = events.down(), events.drained(), events.servers_lost()
         self._retired_links = [(0, frozenset[Link]()), *((f, new.retired_links) for f, new in self.applied)]
-        self.changes: list[tuple[int, int | None, Shift]] = []
-        """The frame of each event or flip of what bursts block, its position in `faults`, and what it did."""
+        self.changes = Timeline[tuple[int | None, Shift]]()
+        """For each event or flip of what bursts block, its position in `faults`, and what it did."""
         self.situations: list[tuple[int, Situation]] = []
         self._flips: dict[Link, list[int]] = defaultdict(list)
         """The frames in which each link became unusable, and usable again, by turns."""
@@ -95,7 +98,7 @@ class History:
             for relay in relays
         ]
         self.weakly_reached = [at_least(reach.weakly.get(relay, []), 1) for relay in relays]
-        self.maintenance = {n for n, fault in enumerate(self.faults) if self._is_ordered(*fault)}
+        self.maintenance = {n for n, fault in self.besides_loss.items() if self._is_ordered(*fault)}
         """The positions among `faults` of the orders and, after `note_idle`, of work on drained relays."""
 
     def _is_ordered(self, frame: int, action: Action) -> bool:
@@ -112,7 +115,7 @@ class History:
 
     def note_idle(self, marked_in: Callable[[int], frozenset[int]]) -> None:
         """Switching a relay off or on is maintenance once the running plan marks it as drained."""
-        for number, (frame, action) in enumerate(self.faults) if self.drained else ():
+        for number, (frame, action) in self.besides_loss.items() if self.drained else ():
             only_relays = action.relays and not (action.controllers or action.head_ends)
             if only_relays and self.situation_at(frame).drained.issuperset(action.relays):
                 self.maintenance.update([number] if marked_in(frame).issuperset(action.relays) else [])
@@ -125,7 +128,7 @@ class History:
                 frame,
                 next((at for at, now in self.situations if at > frame and now.runs(action, roots)), FOREVER),
             )
-            for frame, action in self.faults
+            for frame, action in self.besides_loss.values()
             if frame in crashes and action.do in ("kill", "pause")
             if (roots := set(action.relays) & set(self.mesh.gateways))
             or action.controllers
@@ -140,8 +143,8 @@ class History:
 
     def last_order(self, since: int, frame: int) -> int:
         """The position of the last maintenance in these frames, both included, or `NOBODY`."""
-        first, end = (bisect_right(self.faults, f, key=lambda fault: fault[0]) for f in (since - 1, frame))
-        return next((n for n in reversed(range(first, end)) if n in self.maintenance), NOBODY)
+        numbers = self.faults.numbers_in(since, frame + 1)
+        return max((number for number in self.maintenance if number in numbers), default=NOBODY)
 
     def in_words(self, frame: int, action: Action) -> str:
         if frame in self._servers_lost and action == Action(action.do, action.at):
@@ -187,8 +190,7 @@ class History:
                 steps[relay].append((frame, not any(relay in forest for forest in forests)))
 
         note(start, range(len(self.mesh.relays)))
-        first, last = (bisect_right(self.changes, frame, key=_FRAME) for frame in (start, end - 1))
-        for frame, _, shift in self.changes[first:last]:
+        for frame, (_, shift) in self.changes.of(self.changes.numbers_in(start + 1, end)):
             touched = (*shift.flipped, *(ends for ends, _, _ in shift.losses))
             flipped = {ends for ends in touched if is_barred(ends, frame) != (ends in barred)}
             barred ^= flipped
@@ -214,7 +216,8 @@ class History:
     def unsettled(self, *, by_weather: bool = True) -> list[Span]:
         """Each event but maintenance, the launch of a lossy mesh, and while a mesh cannot settle.
 
-        Unless `by_weather`, loss counts only as it makes a link unusable.
+        Unless `by_weather`, loss counts only as it makes a link unusable. Events that leave no time to
+        settle between them make one span.
         """
         lasts = [
             (start, end)
@@ -224,13 +227,12 @@ class History:
             or (not self.delay_frames and now.has_long_bursts)
         ]
         launch = [(0, 1)] if self.weather.at_launch else []
-        events = [
-            (frame, frame + 1)
-            for number, (frame, action) in enumerate(self.faults)
-            if number not in self.maintenance
-            and (by_weather or action.do != "loss" or number in self.events.links_failed)
-        ]
-        return union(launch + lasts + events)
+        frames, settle = self.faults.frames, self.mesh.radio.frames(SETTLE_S)
+        numbers = (
+            range(len(frames)) if by_weather else sorted(self.events.links_failed.union(self.besides_loss))
+        )
+        events = joined((frames[n], frames[n] + 1 + settle) for n in numbers if n not in self.maintenance)
+        return union(launch + lasts + [(start, end - settle) for start, end in events])
 
     def _timeline(self) -> Iterator[tuple[int, int | set[Link] | None]]:
         """Gives each stage of growth as None, each event's position, and the links whose block flips."""
@@ -239,14 +241,14 @@ class History:
             for frame in (edge for span in spans for edge in span):
                 flips[frame].add(ends)
         births = sorted(stage.frame for stage in self.growth.stages if stage.frame < FOREVER)
-        events = ((frame, number) for number, (frame, _) in enumerate(self.faults))
+        events = ((frame, number) for number, frame in enumerate(self.faults.frames))
         yield from merge(((frame, None) for frame in births), events, sorted(flips.items()), key=_FRAME)
 
     def _replay(self) -> Reach:
         world, amnesiacs, long_bursts = self.events.world_at_launch(), set[int](), set[Link]()
         world.unstarted.update(range(self.growth.at_launch.relays, len(self.mesh.relays)))
-        changes, never = self.weather.changes, frozenset(world.unusable_links())
-        fickle = {ends for ends in changes if any(loss.rate > self.usable_loss for _, loss in changes[ends])}
+        never = frozenset(world.unusable_links())
+        fickle = {ends for ends, rate in self.weather.worst_change.items() if rate > self.usable_loss}
         reach, heavy = Reach(world, fickle.union(self.blocked)), set[Link]()
         now = _situation(world, amnesiacs)
         self._flips.update({ends: [0] for ends in reach.unusable})
@@ -284,7 +286,7 @@ class History:
                 shift = Shift(
                     now.unfed, now.down, tuple(flipped), world.blocked, tuple(losses), bool(weathered)
                 )
-                self.changes.append((frame, change if isinstance(change, int) else None, shift))
+                self.changes.append(frame, (change if isinstance(change, int) else None, shift))
             reach.settle(frame)
         return reach
 

@@ -75,7 +75,7 @@ class Maintenance:
         One on a path that a failure has struck is that failure's, and promise 4 judges it.
         """
         history, reach = self._history, self._limit + self._history.delay_frames
-        ordered = (history.faults[number][0] for number in history.maintenance)
+        ordered = (history.faults.frames[number] for number in history.maintenance)
         judged = intersect(union((frame, frame + reach) for frame in ordered), [counted])
         for relay, spans in outages.items() if judged else ():
             relighting = union((end, end + reach) for _, end in history.unreachable[relay])

@@ -77,8 +77,7 @@ class Paths:
         paths = list(self._of(relay, span))
         relays = set[int | None]().union(*(path for path, _ in paths))
         links = {ends for _, own in paths for ends in own}
-        bounds = (bisect_left(history.faults, edge, key=lambda fault: fault[0]) for edge in span)
-        for number in set(range(*bounds)) - history.maintenance:
+        for number in set(history.faults.numbers_in(*span)) - history.maintenance:
             at, fault = history.faults[number]
             left = history.situation_at(at).down  # What is undone in the same frame stops no packet.
             stopped = fault.relays if fault.do == "kill" else left.intersection(fault.relays)

@@ -1,6 +1,5 @@
 """What each failure cost. `record.blame` says which failure each loss belongs to."""
 
-from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from functools import partial
@@ -27,6 +26,7 @@ from lanterncast.tools.audit.spans import (
     at_least,
     covers,
     intersect,
+    joined,
     lasting,
     subtract,
     touches,
@@ -53,7 +53,7 @@ def near_failures(history: History) -> list[Span]:
     """The frames that what a failure cost can depend on, apart from what lasts into them."""
     lead, window = (history.mesh.radio.frames(seconds) for seconds in (LEAD_S, WINDOW_S))
     window += history.delay_frames
-    return union((frame - lead - window, frame + window) for frame, _ in history.faults)
+    return joined((frame - lead - window, frame + window) for frame in history.faults.frames)
 
 
 def _asked_about(history: History, commits: Commits, running: Running, service: Service) -> list[Span]:
@@ -61,7 +61,7 @@ def _asked_about(history: History, commits: Commits, running: Running, service: 
     radio = history.mesh.radio
     lead, window, rebuild = (radio.frames(seconds) for seconds in (LEAD_S, WINDOW_S, REBUILD_S))
     window += history.delay_frames
-    soon = union((frame, frame + rebuild + 1) for frame, _ in history.faults)
+    soon = joined((frame, frame + rebuild + 1) for frame in history.faults.frames)
     spans = near_failures(history)
     spans += [(at, at + 1) for at, epoch in running if covers(soon, at) or covers(soon, commits.frame(epoch))]
     unfed = union((start, end) for start, end, situation in lasting(history.situations) if situation.unfed)
@@ -83,9 +83,13 @@ def blame_of(
     blame = Blame(history.mesh, history.delay_frames, playout.lag_frames if playout else None)
     asked = asked or _asked_about(history, commits, running, service)
     ran = pairwise(chain(running, [(FOREVER, 0)]))
-    switches = ((start, None, epoch) for (start, epoch), (end, _) in ran if touches(asked, (start, end + 1)))
-    steps: Iterable[tuple[int, int | None, int | Shift]] = merge(switches, history.changes, key=itemgetter(0))
-    for frame, number, change in steps:
+    switches = (
+        (start, (None, epoch)) for (start, epoch), (end, _) in ran if touches(asked, (start, end + 1))
+    )
+    steps: Iterable[tuple[int, tuple[int | None, int | Shift]]] = merge(
+        switches, history.changes, key=itemgetter(0)
+    )
+    for frame, (number, change) in steps:
         if isinstance(change, int):
             blame.switch(frame, partial(commits.plan, change))
         elif number is not None and _harms(history.faults[number][1]):
@@ -115,9 +119,11 @@ class Repairs:
         self._spells: dict[int, list[Spell]] = defaultdict(list)
         for spell in darkness.spells:
             self._spells[spell.failure].append(spell)
+        suspects = history.events.links_failed.union(history.besides_loss, self._spells) - {NOBODY}
         self._failures = {
             number: frame
-            for number, (frame, action) in enumerate(history.faults)
+            for number in sorted(suspects)
+            for frame, action in [history.faults[number]]
             if number in self._spells
             or (frame < counted[1] and (self._hits_mesh(number) or _stops_head_end(action)))
         }
@@ -224,15 +230,13 @@ class Repairs:
         commits = self._commits
         decided = commits.frame(epoch) if epoch in commits and not commits.is_rescue(epoch) else start
         faults, taken_over = self._history.faults, False
-        first = bisect_left(faults, decided - self._mesh.radio.frames(REBUILD_S), key=lambda fault: fault[0])
-        found, end = [], bisect_left(faults, decided + 1, key=lambda fault: fault[0])
-        for number in reversed(range(first, end)):
-            frame, action = faults[number]
-            if number in self._failures and (
-                not taken_over or decided <= frame + self._mesh.radio.frames(WINDOW_S)
-            ):
+        found, (rebuild, window) = [], map(self._mesh.radio.frames, (REBUILD_S, WINDOW_S))
+        for number in reversed(faults.numbers_in(decided - rebuild, decided + 1)):
+            if number in self._failures and (not taken_over or decided <= faults.frames[number] + window):
                 found.append(number)
-            taken_over |= bool(action.relays or action.links != ())
+            if not taken_over:
+                action = faults[number][1]
+                taken_over = bool(action.relays or action.links != ())
         return found[::-1]
 
     def _short(self, points: Iterable[int], floor: int) -> list[Span]:

@@ -19,8 +19,13 @@ T = TypeVar("T")
 
 
 def union(spans: Iterable[Span]) -> list[Span]:
+    return joined(sorted(spans))
+
+
+def joined(spans: Iterable[Span]) -> list[Span]:
+    """Returns the union of spans that come in the order of their starts, without holding them all."""
     merged: list[Span] = []
-    for start, end in sorted(spans):
+    for start, end in spans:
         if merged and start <= merged[-1][1]:
             merged[-1] = (merged[-1][0], max(merged[-1][1], end))
         elif start < end:

@@ -68,7 +68,7 @@ class Steadiness:
         """The link from each relay's parent, for as long as nobody's changes."""
         trees: list[tuple[Span, list[Link | None]]] = []
         shared: dict[Link | None, Link | None] = {}
-        for start, end, epoch in lasting(self._running) if self._history.weather.changes else ():
+        for start, end, epoch in lasting(self._running) if self._history.weather.worst_change else ():
             own = uplinks(self._mesh, plan) if (plan := self._commits.plan(epoch)) else []
             since = trees.pop()[0][0] if trees and trees[-1][1] == own else start
             trees.append(((since, end), [shared.setdefault(ends, ends) for ends in own]))

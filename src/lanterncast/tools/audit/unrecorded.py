@@ -40,7 +40,7 @@ class Unrecorded:
         losses = [(frame - notice, frame) for frame in events.head_ends_lost()]
         losses += [(start - notice, end) for start, _ in extent.lacking("events.jsonl")]
         if extent.info.mode == "run":
-            touched = (frame + 1 for frame, action in events.faults if action.head_ends)
+            touched = (frame + 1 for frame, action in events.besides_loss.values() if action.head_ends)
             losses.append((max([end - notice, *touched]), end))
         self.tails = [
             Tail(frame, lost, tuple(footage.newest_keys(frame + 1).tolist()))

@@ -1,16 +1,17 @@
 """How each link lost packets, by the mesh file and the events."""
 
 from bisect import bisect_right
-from collections import defaultdict
-from operator import itemgetter
 from typing import NamedTuple
 
 from lanterncast.model.backhaul import is_backhaul
 from lanterncast.model.mesh import Link
 from lanterncast.model.world import World
+from lanterncast.tools.audit.shelf import BlobShelf
 from lanterncast.tools.audit.spans import FOREVER, Span, union
+from lanterncast.tools.audit.timeline import Timeline
 
-_FRAME = itemgetter(0)
+LINKS_A_BLOCK = 16
+"""So many links together hold as many changes in memory as a timeline with a shelf of its own."""
 
 
 class LinkLoss(NamedTuple):
@@ -44,21 +45,28 @@ class Weather:
     def __init__(self, at_launch: World) -> None:
         self.at_launch = at_launch.loss
         """The rate of each link that lost anything, in its worse direction."""
-        self.changes: dict[Link, list[tuple[int, LinkLoss]]] = defaultdict(list)
+        self._shelf = BlobShelf()
+        self._changes: dict[Link, Timeline[LinkLoss]] = {}
         """For each link whose loss an event has changed, how it lost from each such frame on."""
+        self.worst_change: dict[Link, float] = {}
+        """The highest rate that each of those has changed to."""
         self.bursty: dict[Link, None] = {}
         """The links that have ever lost in bursts, in the order in which they began to."""
 
     def note(self, frame: int, ends: Link, loss: LinkLoss) -> None:
-        self.changes[ends].append((frame, loss))
+        if ends not in self._changes:
+            self._changes[ends] = Timeline(self._shelf, LINKS_A_BLOCK)
+        self._changes[ends].append(frame, loss)
+        self.worst_change[ends] = max(self.worst_change.get(ends, 0), loss.rate)
         if loss.burst_ms:
             self.bursty[ends] = None
 
     def during(self, ends: Link, span: Span) -> list[tuple[int, LinkLoss]]:
         """Returns the last change up to the span's first frame, and those after it up to its end."""
-        changes = self.changes.get(ends, [])
-        first, end = bisect_right(changes, span[0], key=_FRAME), bisect_right(changes, span[1], key=_FRAME)
-        return changes[max(first - 1, 0) : end]
+        if (changes := self._changes.get(ends)) is None:
+            return []
+        first, end = bisect_right(changes.frames, span[0]), bisect_right(changes.frames, span[1])
+        return list(changes.of(range(max(first - 1, 0), end)))
 
     def loss_of(self, ends: Link, frame: int) -> float:
         """In the link's worse direction."""

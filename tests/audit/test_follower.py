@@ -8,7 +8,10 @@ import psutil
 import pytest
 from msgspec import json as typed_json
 
+from lanterncast import api
+from lanterncast.cli import simulate_command
 from lanterncast.cli.audit_command import audit_and_print
+from lanterncast.cli.main import main
 from lanterncast.tools import follower as following
 from lanterncast.tools.audit import examine
 from lanterncast.tools.follower import Follower
@@ -56,6 +59,25 @@ def test_without_it_the_command_audits_the_record_itself(follower, record, monke
     with suppress(psutil.NoSuchProcess):
         while process.status() != psutil.STATUS_ZOMBIE:
             time.sleep(0.05)
+
+
+@pytest.mark.parametrize("is_capped", [True, False])
+def test_z1741_under_a_cap_a_simulation_leaves_it_a_fair_share_of_the_cpu(tmp_path, monkeypatch, is_capped):
+    """A simulation leaves no core idle, so the cap removed the air before any of it had been checked."""
+
+    def niceness(record, as_json, follower):
+        while (process := psutil.Process(follower._process.pid)).name() != "lc audit":
+            time.sleep(0.05)
+        return process.nice()
+
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setattr(simulate_command, "audit_and_print", niceness)
+    monkeypatch.setattr(simulate_command, "FOLLOWED_RELAY_S", 0)
+    monkeypatch.setattr(simulate_command, "usable_cores", lambda: 1 if is_capped else 2)
+    api.save_mesh("mesh.json", api.generate_city(4, seed=1))
+    api.save_scenario("calm.jsonl", api.Scenario(1))
+    words = "simulate mesh.json --scenario calm.jsonl --out record" + " --cap-mb 5" * is_capped
+    assert main(words.split()) == (psutil.Process().nice() if is_capped else 19)
 
 
 def rounds(again_s, new_s, show_s):

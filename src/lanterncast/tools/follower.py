@@ -33,9 +33,12 @@ MOST_PAUSE_S = 60
 
 
 class Follower:
-    def __init__(self, cap_bytes: int | None) -> None:
-        """Make it before any process that takes its siblings for orphans of its own, and would kill it."""
-        self._cap_bytes, self._directory = cap_bytes or 0, b""
+    def __init__(self, cap_bytes: int | None, *, gives_way: bool = True) -> None:
+        """Make it before any process that takes its siblings for orphans of its own, and would kill it.
+
+        One that `gives_way` takes only CPU that nothing else wants.
+        """
+        self._cap_bytes, self._gives_way, self._directory = cap_bytes or 0, gives_way, b""
         self._process: subprocess.Popen[bytes] | None = None
         self._is_over, self._is_closed, self._lock = threading.Event(), threading.Event(), threading.Lock()
         self._start()
@@ -80,9 +83,10 @@ class Follower:
         self.close()
 
     def _start(self) -> None:
+        numbers = os.getpid(), self._cap_bytes, int(self._gives_way)
         with suppress(OSError):
             self._process = subprocess.Popen(
-                [sys.executable, "-P", "-m", __name__, str(os.getpid()), str(self._cap_bytes)],
+                [sys.executable, "-P", "-m", __name__, *map(str, numbers)],
                 stdin=subprocess.PIPE,
                 stdout=subprocess.PIPE,
                 stderr=subprocess.DEVNULL,
@@ -221,8 +225,9 @@ def _audit(directory: Path, is_capped: bool, ended: int) -> None:
 if __name__ == "__main__":
     die_with_parent()
     if os.getppid() == int(sys.argv[1]):
+        if int(sys.argv[3]):
+            os.nice(19)
+            with suppress(OSError):
+                os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
         name_process("lc audit")
-        os.nice(19)
-        with suppress(OSError):
-            os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
         _Watch(int(sys.argv[2])).run()

@@ -18,6 +18,7 @@ from lanterncast.emulator.faults.order_client import OrderClient
 from lanterncast.emulator.machines.misconfiguring import misconfigured
 from lanterncast.emulator.simulation import costs
 from lanterncast.emulator.simulation.agenda import Agenda, Process
+from lanterncast.emulator.simulation.commit_log import CommitLog
 from lanterncast.emulator.simulation.controllers import Controllers
 from lanterncast.emulator.simulation.head_ends import HeadEnds
 from lanterncast.emulator.simulation.rooftops import Rooftops
@@ -79,7 +80,7 @@ class Simulation:
         self.mesh, self.scenario, self.record = mesh, scenario, record
         record.info.head_ends = scenario.head_ends
         self.world = World(mesh, scenario.controllers, head_ends=scenario.head_ends)
-        self.commits: dict[int, Commit] = {}
+        self.commits = CommitLog()
         self.first_frame: int | None = None
         self.first_plan_left_frame: int | None = None
         """When a second epoch began to run."""
@@ -336,7 +337,7 @@ class Simulation:
         return run_job(self.mesh, job, self._options.planner)
 
     def _committed(self, commit: Commit) -> None:
-        self.commits[commit.plan.epoch] = commit
+        self.commits.add(commit)
         if mesh := self.installer.hear_stored(commit.plan.epoch, commit.orders):
             self.record.mesh_from(commit.plan.epoch, mesh)
             self._roofs.grow(self.world.mesh, self.installer.births)

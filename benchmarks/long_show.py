@@ -1,179 +1,250 @@
-"""The audit's cost as it follows a long show: `python -m benchmarks.long_show [--hours H] [--relays N]`.
+"""Plays a whole show on a rough night with a failure every minute, and samples all that could grow.
 
-One simulated minute of changing asks on lossy links is written again and again, far faster than real time and
-with all its transmissions. The second minute has one collision, which the cap removes long before the end.
+    python -m benchmarks.long_show simulated --minutes 360 --seed 3 --cap-mb 600 --out DIR
+    python -m benchmarks.long_show real --minutes 60 --seed 2 --cap-mb 400 --out DIR
+
+A real show also has backhaul, two head-ends, real viewers who check every byte, and an order every minute.
+Each minute, DIR/samples.jsonl gets each role's memory and descriptors, and the sizes of the store and the
+record. At the end it prints the peak of each in each sixth of the show, and the verdict.
 """
 
 import argparse
+import asyncio
+import dataclasses
+import itertools
 import json
-import multiprocessing
-import resource
-import shutil
+import math
+import random
 import subprocess
-import tempfile
+import sys
 import time
+import urllib.request
+from collections import Counter, defaultdict
+from contextlib import suppress
 from pathlib import Path
 
-import numpy as np
-import pyarrow as pa
-import pyarrow.compute as pc
-import pyarrow.parquet as pq
+import psutil
+from msgspec import structs
 
-from benchmarks.long_audit import COMMAND, SEQS, lines
-from lanterncast.record.tables import COLUMNS, Name, trim
-from lanterncast.system.durable import FOREVER
-from lanterncast.system.garbage import collect_rarely
-from lanterncast.tools.audit.following import Following
+from benchmarks.long_audit import lines
+from benchmarks.viewer_crowd import Tally, watch
+from lanterncast import api
+from lanterncast.model.backhaul import Backhaul
+from lanterncast.tools.maps.nights.nights import generate_night
 
-MINUTES_A_ROUND = 10
-
-
-def simulate(folder, relays):
-    def run(words):
-        subprocess.run([COMMAND, *words.split()], cwd=folder, check=True, capture_output=True)
-
-    run(f"generate city --relays {relays} --seed 1 --lossy-share 1 --out city.json")
-    run("generate festival city.json --out festival.jsonl")
-    asks = [line for line in lines(folder / "festival.jsonl") if line.get("do") in (None, "viewers")]
-    (folder / "asks.jsonl").write_text("".join(json.dumps(line) + "\n" for line in asks))
-    run("simulate city.json --scenario asks.jsonl --out minute")
+COMMAND = sys.executable, "-m", "lanterncast"
+BACKHAUL_LINKS, STAYERS, VISITORS_A_MINUTE = 4, 20, 20
+HEAD_END_DIES_EVERY_S = 600
+FIGURES = (
+    *("verdicts", "breach_counts", "whole", "air_checked_from_frame", "first_frame", "last_frame"),
+    *("frozen_share_p99", "worst_served_mbps", "longest_outage_s", "real_time_factor", "transmissions"),
+)
 
 
-def shifted(table, **shifts):
-    for name in shifts.keys() & set(table.column_names):
-        column = table[name].combine_chunks()
-        if name == "covers":
-            pairs = column.values
-            numbers = pairs.values.to_numpy() + np.arange(len(pairs.values)) % 2 * shifts[name]
-            pairs = pa.ListArray.from_arrays(pairs.offsets, numbers)
-            column = pa.ListArray.from_arrays(column.offsets, pairs, mask=column.is_null())
-        else:
-            column = pc.add(column, shifts[name])
-        table = table.set_column(table.column_names.index(name), name, column)
-    return table
+def draw(args):
+    """Writes the mesh and the scenario, and returns the mesh."""
+    seconds = 60 * args.minutes
+    mesh, scenario = generate_night("rough", args.seed, args.relays, seconds, fault_every_s=60)
+    if args.kind == "real":
+        roofs = sorted(set(range(len(mesh.relays))) - set(mesh.gateways))
+        ends = random.Random(args.seed).sample(roofs, BACKHAUL_LINKS)
+        dishes = (Backhaul((mesh.gateways[0], roof), 20, 0.01, 0.01, 2) for roof in ends)
+        mesh, events = dataclasses.replace(mesh, backhaul=tuple(dishes)), list(scenario.events)
+        for at in range(150, seconds - 20, HEAD_END_DIES_EVERY_S):
+            events.append(api.Event(at, "kill", head_ends=("active",)))
+            events.append(api.Event(at + 10, "restart", head_ends=("all",)))
+        events.sort(key=lambda event: event.at)
+        scenario = structs.replace(scenario, head_ends=2, events=tuple(events))
+    api.save_mesh(args.out / "mesh.json", mesh)
+    api.save_scenario(args.out / "scenario.jsonl", scenario)
+    return mesh
 
 
-class Repeater:
-    def __init__(self, minute, record, cap_bytes):
-        self.record, self.cap_bytes, self.info = (
-            record,
-            cap_bytes,
-            json.loads((minute / "run.json").read_text()),
-        )
-        self.plans = [json.loads(path.read_text()) for path in minute.glob("epochs/*.json")]
-        self.commits, self.asks = lines(minute / "commits.jsonl"), lines(minute / "events.jsonl")
-        paths = {name: sorted(minute.glob(f"{name}/*.parquet")) for name in COLUMNS}
-        self.files = {name: list(map(pq.read_table, own)) for name, own in paths.items()}
-        cycle = int(np.lcm.reduce([plan["cycle_frames"] for plan in self.plans]))
-        self.length = (Name.of(paths["sent"][-1]).last_frame // cycle + 1) * cycle
-        served = [table.filter(pc.less(table["frame"], self.length)) for table in self.files["served"]]
-        relays = np.unique(pa.concat_tables(served)["relay"].to_numpy())
-        launch = {"frame": 0 * relays, "relay": relays, "layers": 0 * relays, "picture": [None] * len(relays)}
-        self.files["served"] = [
-            pa.concat_tables([pa.table(launch, served[0].schema), served[0]]),
-            *served[1:],
+def size_mb(folder):
+    total = 0
+    for path in folder.rglob("*"):
+        with suppress(OSError):
+            total += path.stat().st_size
+    return round(total / 1e6, 2)
+
+
+def sample(show, out):
+    """Memory is each role's proportional share, since forked processes have pages in common."""
+    roles = defaultdict(Counter)
+    with suppress(psutil.Error):
+        for process in (command := psutil.Process(show.pid), *command.children(recursive=True)):
+            with suppress(psutil.Error):
+                role = "command" if process is command else process.name().rstrip("0123456789 :.")
+                memory = process.memory_full_info()
+                roles["relay" if role.startswith("relay ") else role].update(
+                    processes=1, mb=memory.pss / 1e6, descriptors=process.num_fds()
+                )
+    rounded = {role: {name: round(n, 1) for name, n in own.items()} for role, own in roles.items()}
+    marks = (path.name.rpartition("-")[2] for path in out.glob("record/whole/air-*-*"))
+    return {
+        "frame": min(map(int, marks), default=0),
+        "record_mb": size_mb(out / "record"),
+        "store_mb": size_mb(out / "store"),
+        "roles": rounded,
+    }
+
+
+async def keep_sampling(show, out):
+    began_s = time.monotonic()
+    with (out / "samples.jsonl").open("w") as file:
+        for minute in itertools.count(1):
+            await asyncio.sleep(began_s + 60 * minute - time.monotonic())
+            print(
+                json.dumps({"minute": minute} | await asyncio.to_thread(sample, show, out)),
+                file=file,
+                flush=True,
+            )
+
+
+def get(url):
+    with urllib.request.urlopen(url, timeout=15) as answer:
+        return json.load(answer)
+
+
+def orders(mesh, url, out, chance):
+    """Yields the words of one command after another. Each order is withdrawn a minute later."""
+    for number in itertools.count():
+        roof = chance.choice([site.id for site in mesh.relays if not site.gateway])
+        yield "drain", roof
+        yield "undrain", roof
+        screen = chance.choice(mesh.access_points).id
+        yield "guarantee", screen, "1.2"
+        yield "guarantee", screen, "0"
+        yield "notice", f"en=Notice {number}: the bar is open", "--seconds", "30"
+        for is_added in (True, False):
+            points = (document := get(f"{url}/mesh"))["access_points"]
+            points = [*points, points[0] | {"id": f"tent{number}"}] if is_added else points[:-1]
+            (out / "applied.json").write_text(json.dumps(document | {"access_points": points}))
+            yield "apply", str(out / "applied.json")
+
+
+async def give_orders(mesh, url, out, chance):
+    began_s, coming = time.monotonic(), orders(mesh, url, out, chance)
+    with (out / "orders.jsonl").open("w") as file:
+        for minute in itertools.count():
+            await asyncio.sleep(began_s + 60 * minute + chance.uniform(0, 45) - time.monotonic())
+            words, asked_s = await asyncio.to_thread(next, coming), time.monotonic()
+            ended = await asyncio.to_thread(
+                subprocess.run, [*COMMAND, *words, "--url", url], capture_output=True, text=True
+            )
+            line = {"minute": minute, "order": words, "exit": ended.returncode}
+            line |= {"s": round(time.monotonic() - asked_s, 2), "said": (ended.stdout + ended.stderr).strip()}
+            print(json.dumps(line), file=file, flush=True)
+
+
+async def keep_watching(mesh, url, seconds, chance):
+    """Some viewers stay for the whole show, and others come each minute for up to two."""
+    tally, until_s = Tally(), time.monotonic() + seconds
+
+    def viewer(delay_s, stay_s):
+        urls = [
+            f"{url}/watch/{chance.choice(mesh.access_points).id}?layers={(layers := chance.randint(1, 5))}"
         ]
-        self.files = {name: list(filter(len, own)) for name, own in self.files.items()}
-        for name in ("epochs", "whole", *COLUMNS):
-            (record / name).mkdir(parents=True)
-        shutil.copy(minute / "mesh.json", record)
-        (record / "run.json").write_text(json.dumps(self.info | {"last_frame": None, "keeps_outages": True}))
+        return watch(tally, urls, layers, delay_s, min(until_s, time.monotonic() + delay_s + stay_s), True)
 
-    def write(self, number):
-        frame, seq, epoch = number * self.length, number * SEQS, number * len(self.commits)
-        seqs = dict.fromkeys(("seq", "covers", "first_seq", "last_seq"), seq)
-        for name, tables in self.files.items():
-            for at, table in enumerate(tables):
-                if (name, number, at) == ("sent", 1, 0):
-                    table = pa.concat_tables([table.slice(0, 1), table])
-                table = shifted(table, frame=frame, picture=frame, epoch=epoch, **seqs)
-                first, last = pc.min_max(table["frame"]).as_py().values()
-                pq.write_table(table, unfinished := self.record / name / ".next", use_dictionary=False)
-                unfinished.rename(self.record / name / str(Name("0", number * len(tables) + at, last, first)))
-        for plan in self.plans:
-            own = plan["epoch"] + epoch
-            (self.record / f"epochs/{own}.json").write_text(json.dumps(plan | {"epoch": own}))
-        self.log("commits", (line | {"epoch": line["epoch"] + epoch} for line in self.commits), frame)
-        self.log(
-            "viewers", ({key: ask[key] for key in ("frame", "ap", "counts")} for ask in self.asks), frame
-        )
-        self.log(
-            "pacing", ({"frame": f, "wall_s": (frame + f) / 100} for f in range(0, self.length, 10)), frame
-        )
-        self.mark(frame + self.length)
-
-    def log(self, name, rows, frame):
-        with (self.record / f"{name}.jsonl").open("a") as file:
-            file.writelines(json.dumps(row | {"frame": row["frame"] + frame}) + "\n" for row in rows)
-
-    def mark(self, frame):
-        for share in ("air", "main"):
-            path = self.record / f"whole/{share}-0-{frame}"
-            before = next(self.record.glob(f"whole/{share}-*"), None)
-            before.rename(path) if before else path.touch()
-
-    def end(self, minutes):
-        last = self.info["last_frame"] + (minutes - 1) * self.length
-        (self.record / "run.json").write_text(
-            json.dumps(self.info | {"last_frame": last, "keeps_outages": True})
-        )
-        self.mark(FOREVER)
+    async with asyncio.TaskGroup() as crowd:
+        for _ in range(STAYERS):
+            crowd.create_task(viewer(0, math.inf))
+        while until_s - time.monotonic() > 70:
+            for _ in range(VISITORS_A_MINUTE):
+                crowd.create_task(viewer(chance.uniform(0, 60), chance.uniform(10, 120)))
+            await asyncio.sleep(60)
+            for copies in (tally.seen, tally.sounds):
+                for key in [key for key in copies if key[0] < tally.latest_ms - 30_000]:
+                    del copies[key]
+    tally.add_up()
+    watched_s = sum(each.shown_s - each.first_s for each in tally.viewers if each.first_s)
+    frozen_s = sum(seconds * count for (_, _, seconds), count in tally.freezes.items())
+    return {
+        "viewers": len(tally.viewers),
+        "pictures": tally.counts["pictures"],
+        "reconnections": tally.counts["reconnections"],
+        "frozen_share": round(frozen_s / watched_s, 5),
+        "faults": tally.faults,
+    }
 
 
-def write_show(minute, record, args, line):
-    """It writes a round's minutes while the audit plays the round before."""
-    repeater = Repeater(minute, record, args.cap_mb * 1_000_000)
-    minutes = round(args.hours * 360_000 / repeater.length)
-    for number in range(minutes):
-        repeater.write(number)
-        if number % MINUTES_A_ROUND == 0 or number == minutes - 1:
-            line.send(True)
-            line.recv()
-            trim(record, repeater.cap_bytes)
-    line.send(False)
-    line.recv()
-    repeater.end(minutes)
+def stop(task):
+    """Raises whatever has ended it early."""
+    if not task.cancel():
+        task.result()
+
+
+async def attend(show, mesh, args):
+    """Watches and gives orders from when the show counts until just before its end."""
+    url, events = f"http://127.0.0.1:{args.port}", args.out / "record/events.jsonl"
+    while not (events.exists() and events.stat().st_size):
+        if show.poll() is not None:
+            return None
+        await asyncio.sleep(0.5)
+    ordering = asyncio.create_task(give_orders(mesh, url, args.out, random.Random(args.seed)))
+    try:
+        return await keep_watching(mesh, url, 60 * args.minutes - 10, random.Random(args.seed))
+    finally:
+        stop(ordering)
+
+
+async def play(args):
+    mesh, out = draw(args), args.out
+    words = [out / "mesh.json", "--scenario", out / "scenario.jsonl", "--out", out / "record"]
+    words += ["--cap-mb", str(args.cap_mb)]
+    if args.kind == "real":
+        words = ["run", *words, "--state", out / "store", "--port", str(args.port), "--encoding", "replay"]
+    else:
+        words = ["simulate", *words]
+    began_s = time.monotonic()
+    with (out / "log.txt").open("w") as log:
+        show = subprocess.Popen([*COMMAND, *words], stdout=log, stderr=log)
+    sampling = asyncio.create_task(keep_sampling(show, out))
+    try:
+        viewers = await attend(show, mesh, args) if args.kind == "real" else None
+        await asyncio.to_thread(show.wait)
+    finally:
+        show.terminate()
+        stop(sampling)
+    return {"exit": show.returncode, "wall_s": round(time.monotonic() - began_s), "viewers": viewers}
+
+
+def peaks(samples, parts=6):
+    """Returns, for each thing that was sampled, its peak in each part of the show."""
+    found = defaultdict(lambda: [0] * parts)
+    for number, each in enumerate(samples):
+        figures = {"record MB": each["record_mb"], "store MB": each["store_mb"]}
+        for role, own in each["roles"].items():
+            figures |= {f"{role} MB": own["mb"], f"{role} descriptors": own["descriptors"]}
+        for name, value in figures.items():
+            part = number * parts // len(samples)
+            found[name][part] = max(found[name][part], round(value))
+    return found
+
+
+def print_results(out):
+    for name, values in peaks(lines(out / "samples.jsonl")).items():
+        print(f"{name:28}", *(f"{value:6}" for value in values))
+    if (out / "orders.jsonl").exists():
+        print("orders by exit code:", dict(Counter(line["exit"] for line in lines(out / "orders.jsonl"))))
+    report = json.loads((out / "record/report.json").read_text())
+    print(json.dumps({name: report[name] for name in FIGURES}))
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--hours", type=float, default=6)
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("kind", choices=("simulated", "real"))
+    parser.add_argument("--out", type=Path, required=True, help="a new folder")
+    parser.add_argument("--minutes", type=int, default=60)
     parser.add_argument("--relays", type=int, default=100)
-    parser.add_argument("--cap-mb", type=int, default=1000)
-    parser.add_argument("--folder", type=Path, help="keeps the minute for the next run, and the last record")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--cap-mb", type=int, default=500)
+    parser.add_argument("--port", type=int, default=8800)
     args = parser.parse_args()
-    with tempfile.TemporaryDirectory() as scratch:
-        folder = args.folder or Path(scratch)
-        if not (folder / "minute").exists():
-            simulate(folder, args.relays)
-        shutil.rmtree(record := folder / "record", ignore_errors=True)
-        ours, theirs = multiprocessing.Pipe()
-        writer = multiprocessing.Process(target=write_show, args=(folder / "minute", record, args, theirs))
-        writer.start()
-        theirs.close()
-        collect_rarely()
-        following, peaks_mb = Following(record, is_capped=True), []
-        while ours.recv():
-            following.read()
-            ours.send(None)
-            following.play()
-            peaks_mb.append(resource.getrusage(resource.RUSAGE_SELF).ru_maxrss // 1000)
-        ours.send(None)
-        writer.join()
-        began_s = time.monotonic()
-        (audit := following.finish()).keep()
-        figures = {
-            "last_wait_s": round(time.monotonic() - began_s, 1),
-            "cpu_s": round(time.process_time()),
-            "peak_mb": [
-                *peaks_mb[:: len(peaks_mb) // 6 or 1],
-                resource.getrusage(resource.RUSAGE_SELF).ru_maxrss // 1000,
-            ],
-            "record_mb": sum(path.stat().st_size for path in record.rglob("*")) // 1_000_000,
-            "beginnings": following.beginnings,
-        }
-        names = "whole", "last_frame", "air_checked_from_frame", "transmissions", "breach_counts", "notes"
-        print(json.dumps(figures | {name: getattr(audit.report, name) for name in names}))
+    args.out.mkdir(parents=True)
+    print(json.dumps(asyncio.run(play(args))))
+    print_results(args.out)
 
 
 if __name__ == "__main__":

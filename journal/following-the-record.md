@@ -29,7 +29,7 @@ All are from a shared machine whose load was about 100 on 32 cores, and are sing
 
 | Case | Result |
 |---|---|
-| `python -m benchmarks.long_show`: six hours of 100 relays, under a cap of 1,000 MB | All 687 million transmissions were checked in 405 core-seconds, and the collision of the second minute was reported. The record kept the last 34 minutes of air. |
+| `python -m benchmarks.following_audit`: six hours of 100 relays, under a cap of 1,000 MB | All 687 million transmissions were checked in 405 core-seconds, and the collision of the second minute was reported. The record kept the last 34 minutes of air. |
 | Its peak memory, hour by hour | 491 MB at first, and then 623, 645, 686, 711, 739 and 739 |
 | Its wait after the end | 12.7 s. `audit` then gave the same report in 59 s. |
 | 49.6 s of 4,000 lossy relays, on one core | 12 s for the logs and 41 s for the air, which a follower does during the show. It leaves 12 s for the end. |

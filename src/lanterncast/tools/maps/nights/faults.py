@@ -90,13 +90,13 @@ class RoughFaults(_Faults):
         ]
         self.trunks = beside_gateways or self.roofs
 
-    def in_a_night(self, seconds: float) -> Iterator[Event | Interference]:
-        """One begins about every 11 s, and no kind comes again before all have come."""
+    def in_a_night(self, seconds: float, every_s: int) -> Iterator[Event | Interference]:
+        """One begins about every `every_s`, and no kind comes again before all have come."""
         kinds: list[Callable[[float], Iterator[Event | Interference]]]
         kinds = [self.deaf, self.mute, self.jammer, self.lorries, self.brownout, self.trunk_hangs]
         kinds += [self.gateway_dies] * (len(self.gateways) > 1)
         due: list[Callable[[float], Iterator[Event | Interference]]] = []
-        for at in range(4, int(seconds) - 10, 11):
+        for at in range(4, int(seconds) - 10, every_s):
             due = due or self.chance.sample(kinds, len(kinds))
             yield from due.pop(0)(at + self.chance.random())
 

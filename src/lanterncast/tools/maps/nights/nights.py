@@ -6,7 +6,9 @@ the draws is therefore fixed, here and in the modules beside this one.
 
 import dataclasses
 import math
+from bisect import bisect_left, bisect_right, insort
 from collections.abc import Iterable
+from operator import attrgetter
 from random import Random
 from typing import NamedTuple
 
@@ -29,6 +31,7 @@ ROUGH_RELAYS, ORDINARY_RELAYS = 500, (300, 500, 900)
 _ORDINARY_SHAPES = ("town", "river", "grid", "strip", "ring", "hub-and-spoke")
 _EVENTS_PER_RELAY_S = 0.5
 """In the cities that have the most links."""
+_AT = attrgetter("at")
 
 
 class Night(NamedTuple):
@@ -37,9 +40,16 @@ class Night(NamedTuple):
 
 
 def generate_night(
-    kind: str = "rough", seed: int = 0, relays: int | None = None, seconds: float = 60
+    kind: str = "rough",
+    seed: int = 0,
+    relays: int | None = None,
+    seconds: float = 60,
+    fault_every_s: int = 11,
 ) -> Night:
-    """A rough night has lossy links and harder faults than an ordinary one. docs/comparing.md lists them."""
+    """A rough night has lossy links and harder faults than an ordinary one. docs/simulation.md lists them.
+
+    `fault_every_s` spaces the faults of a rough night.
+    """
     if kind not in NIGHTS:
         raise UserError(f"no kind of night is called {kind!r}; there are {', '.join(NIGHTS)}")
     check_seed_and_length(seed, seconds)
@@ -47,8 +57,10 @@ def generate_night(
         check_whole(relays, "a night's relays", least=FEWEST_RELAYS, most=MOST_RELAYS)
     if (relays or max(ORDINARY_RELAYS)) * seconds * _EVENTS_PER_RELAY_S > MAX_EVENTS:
         raise UserError(f"that night could pass the limit of {MAX_EVENTS:,} events; make it shorter")
-    mesh, events = (_rough if kind == "rough" else _ordinary)(seed, relays, seconds)
-    in_time = sorted((event for event in events if event.at < seconds - 0.1), key=lambda event: event.at)
+    mesh, events = (
+        _rough(seed, relays, seconds, fault_every_s) if kind == "rough" else _ordinary(seed, relays, seconds)
+    )
+    in_time = sorted((event for event in events if event.at < seconds - 0.1), key=_AT)
     return Night(mesh, Scenario(seconds, seed, events=tuple(_rounded(in_time))))
 
 
@@ -69,7 +81,7 @@ def _ordinary(seed: int, relays: int | None, seconds: float) -> tuple[Mesh, list
     return mesh, events
 
 
-def _rough(seed: int, relays: int | None, seconds: float) -> tuple[Mesh, list[Event]]:
+def _rough(seed: int, relays: int | None, seconds: float, fault_every_s: int) -> tuple[Mesh, list[Event]]:
     chance = Random(seed)
     places, links, gateways, interference_m = (masts, streets, omnis)[seed % 3](
         chance, relays or ROUGH_RELAYS
@@ -89,29 +101,31 @@ def _rough(seed: int, relays: int | None, seconds: float) -> tuple[Mesh, list[Ev
     mesh, losses = with_weather(Random(seed), dry, seconds, (REAL, FAIR)[seed // 3 % 2])
     minutes = range(0, math.ceil(seconds), ROUND_S)
     others = [event for start_s in minutes for event in viewers(chance, mesh, demand, start_s)]
-    for fault in RoughFaults(chance, mesh).in_a_night(seconds):
+    for fault in RoughFaults(chance, mesh).in_a_night(seconds, fault_every_s):
         if isinstance(fault, Interference):
-            losses = _overlaid(mesh, losses, fault)
+            _overlay(mesh, losses, fault)
         else:
             others.append(fault)
     return mesh, losses + _rounded(others)
 
 
-def _overlaid(mesh: Mesh, losses: list[Event], noise: Interference) -> list[Event]:
-    """When the interference ends, each direction has the loss that the weather last gave it."""
-    index, kept = mesh.relay_index, []
-    after = {(a, b): (mesh.way_loss.get((index[a], index[b]), 0.0), 0.0) for a, b in sorted(noise.ways)}
-    for event in sorted(losses, key=lambda event: event.at):
-        way = event.links and event.links[0]
-        assert way and isinstance(way, tuple) and event.rate is not None
-        if way in after and event.at <= noise.end_s:
-            after[way] = event.rate, event.burst_ms
-        if not (way in after and noise.start_s <= event.at <= noise.end_s):
-            kept.append(event)
-    for way, loss in after.items():
-        kept.append(one_way_loss(noise.start_s, way, noise.rate, noise.burst_ms))
-        kept.append(one_way_loss(noise.end_s, way, *loss))
-    return kept
+def _overlay(mesh: Mesh, losses: list[Event], noise: Interference) -> None:
+    """Changes `losses`, which are in time order and stay so.
+
+    When the interference ends, each direction has the loss that the weather last gave it.
+    """
+    ways, index = {(way,) for way in noise.ways}, mesh.relay_index
+    first, end = bisect_left(losses, noise.start_s, key=_AT), bisect_right(losses, noise.end_s, key=_AT)
+    changes = []
+    for a, b in sorted(set(noise.ways)):
+        earlier = (losses[number] for number in reversed(range(end)))
+        at_launch = one_way_loss(0, (a, b), mesh.way_loss.get((index[a], index[b]), 0.0), 0.0)
+        last = next((event for event in earlier if event.links == at_launch.links), at_launch)
+        changes.append(one_way_loss(noise.start_s, (a, b), noise.rate, noise.burst_ms))
+        changes.append(replace(last, at=round(noise.end_s, 2)))
+    losses[first:end] = [event for event in losses[first:end] if event.links not in ways]
+    for event in changes:
+        insort(losses, event, key=_AT)
 
 
 def _rounded(events: Iterable[Event]) -> list[Event]:

@@ -12,7 +12,8 @@ from lanterncast.cli.progress import progress_bar
 from lanterncast.model.terms import TERMS
 from lanterncast.system.garbage import collect_rarely
 from lanterncast.tools.audit import Audit, Report, examine
-from lanterncast.tools.audit.report import PROMISES, as_sentence
+from lanterncast.tools.audit.findings import PROMISES
+from lanterncast.tools.audit.report import as_sentence
 from lanterncast.tools.audit.run import save_report
 from lanterncast.tools.follower import Follower
 

@@ -12,7 +12,8 @@ from lanterncast.cli.audit_command import examine_with_progress
 from lanterncast.model.errors import UNJUDGEABLE, UserError
 from lanterncast.nodes.standalone.network import is_network
 from lanterncast.record.record import RUN_MARK
-from lanterncast.tools.audit.report import Verdict, as_sentence
+from lanterncast.tools.audit.findings import Verdict
+from lanterncast.tools.audit.report import as_sentence
 from lanterncast.tools.audit.run import recall
 from lanterncast.tools.web.logbook import SUFFIX, night_files
 from lanterncast.tools.web.report import audience, sheets

@@ -9,7 +9,7 @@ from lanterncast.model.mesh import Link
 from lanterncast.tools.audit.chapters import Chapter, Watched, unpacked
 from lanterncast.tools.audit.decoding import Chains
 from lanterncast.tools.audit.evidence import Evidence
-from lanterncast.tools.audit.report import Found
+from lanterncast.tools.audit.findings import Found
 from lanterncast.tools.audit.schedule import Suspects
 from lanterncast.tools.audit.shelf import Running
 from lanterncast.tools.audit.spans import Span, covers, union

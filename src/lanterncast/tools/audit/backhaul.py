@@ -7,8 +7,8 @@ from lanterncast.model.backhaul import backhaul_link
 from lanterncast.model.mesh import Mesh
 from lanterncast.system.native import native
 from lanterncast.tools.audit.evidence import Evidence
+from lanterncast.tools.audit.findings import Clause, Findings
 from lanterncast.tools.audit.hearing import Hearing
-from lanterncast.tools.audit.report import Clause, Findings
 from lanterncast.tools.audit.spans import covers, held_at
 from lanterncast.tools.audit.tables import Ints, Rows, pick
 from lanterncast.tools.audit.window import ON_AIR, Sent, within

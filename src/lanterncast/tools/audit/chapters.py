@@ -22,7 +22,7 @@ from lanterncast.model.mesh import Link
 from lanterncast.model.plan import Plan
 from lanterncast.record.tables import AUDITS_FILES
 from lanterncast.system.durable import make_folder, write_durably
-from lanterncast.tools.audit.report import Found
+from lanterncast.tools.audit.findings import Found
 from lanterncast.tools.audit.spans import Span, union
 from lanterncast.tools.audit.tables import Ints
 

@@ -3,7 +3,7 @@
 import numpy as np
 
 from lanterncast.tools.audit.events import Events
-from lanterncast.tools.audit.report import Findings
+from lanterncast.tools.audit.findings import Findings
 from lanterncast.tools.audit.spans import (
     FOREVER,
     Span,

@@ -6,7 +6,7 @@ from scipy.sparse.csgraph import reverse_cuthill_mckee
 
 from lanterncast.model.mesh import Mesh
 from lanterncast.system.native import native
-from lanterncast.tools.audit.report import Clause, Findings
+from lanterncast.tools.audit.findings import Clause, Findings
 from lanterncast.tools.audit.tables import Ints
 from lanterncast.tools.audit.window import Sent
 

@@ -21,8 +21,8 @@ from lanterncast.record.tree import tree_link
 from lanterncast.tools.audit.chapters import Chapters
 from lanterncast.tools.audit.events import frame_of
 from lanterncast.tools.audit.extent import Extent, Outdated, Place
+from lanterncast.tools.audit.findings import PROMISES_PROPER, Clause, Findings
 from lanterncast.tools.audit.growth import Growth
-from lanterncast.tools.audit.report import PROMISES_PROPER, Clause, Findings
 from lanterncast.tools.audit.shelf import RowShelf
 from lanterncast.tools.audit.spans import FOREVER
 

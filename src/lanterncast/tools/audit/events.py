@@ -16,10 +16,10 @@ from lanterncast.model.resolving import resolve
 from lanterncast.model.scenario import FIELDS, MAX_CONTROLLERS, Event, applied_mesh, parse_event
 from lanterncast.model.world import Action, World
 from lanterncast.tools.audit.extent import Extent, Outdated, Place
+from lanterncast.tools.audit.findings import Clause
 from lanterncast.tools.audit.growth import Growth
 from lanterncast.tools.audit.housing import Housing
 from lanterncast.tools.audit.refusals import Refusal, take_backs
-from lanterncast.tools.audit.report import Clause
 from lanterncast.tools.audit.spans import FOREVER, Span, held_at, lasting, only_changes, spans_by_member
 from lanterncast.tools.audit.spool import Spool
 from lanterncast.tools.audit.tables import Ints

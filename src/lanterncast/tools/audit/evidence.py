@@ -12,10 +12,10 @@ from lanterncast.tools.audit.claims import Claims
 from lanterncast.tools.audit.commits import Commits
 from lanterncast.tools.audit.events import Events
 from lanterncast.tools.audit.extent import Extent, Outdated
+from lanterncast.tools.audit.findings import PROMISES_PROPER, Findings
 from lanterncast.tools.audit.history import History
 from lanterncast.tools.audit.pictures import Footage
 from lanterncast.tools.audit.playout import Playout
-from lanterncast.tools.audit.report import PROMISES_PROPER, Findings
 from lanterncast.tools.audit.seals import Seals
 from lanterncast.tools.audit.spans import Span, union
 from lanterncast.tools.audit.timing import infer_first_frame

@@ -18,8 +18,8 @@ from lanterncast.system.durable import whole_spans
 from lanterncast.tools.audit.aired import Aired
 from lanterncast.tools.audit.chapters import Chapters
 from lanterncast.tools.audit.evidence import Evidence
+from lanterncast.tools.audit.findings import Clause, Found
 from lanterncast.tools.audit.replay import Replay
-from lanterncast.tools.audit.report import Clause, Found
 from lanterncast.tools.audit.run import Audit, chapters_needed, finish
 from lanterncast.tools.audit.spans import intersect, subtract, union
 from lanterncast.tools.audit.unrecorded import NOTICE_S

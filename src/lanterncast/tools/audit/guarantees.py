@@ -13,10 +13,11 @@ from typing import NamedTuple
 from lanterncast.model.plan import ladder_of
 from lanterncast.model.score import received_layers
 from lanterncast.tools.audit.commits import path_up
+from lanterncast.tools.audit.findings import Clause
 from lanterncast.tools.audit.history import History
 from lanterncast.tools.audit.housing import Stay
 from lanterncast.tools.audit.outages import MAX_OUTAGE_S
-from lanterncast.tools.audit.report import Clause, Guarantee, GuaranteeSpell
+from lanterncast.tools.audit.report import Guarantee, GuaranteeSpell
 from lanterncast.tools.audit.room import Room
 from lanterncast.tools.audit.shortfalls import NO_ROOM, Shortfalls
 from lanterncast.tools.audit.spans import lasting, union

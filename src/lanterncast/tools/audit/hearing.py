@@ -18,8 +18,8 @@ from lanterncast.record.tables import COVER_LAYERS, MAX_COVERS
 from lanterncast.system.native import native
 from lanterncast.tools.audit.delivery import HAD, MAX_BLOCK, TOO_SOON, UNHEARD, Holdings, deliver, false_xors
 from lanterncast.tools.audit.evidence import Evidence
+from lanterncast.tools.audit.findings import Clause, Findings
 from lanterncast.tools.audit.pictures import MAX_SEQ, SEQ_BITS, packet_keys
-from lanterncast.tools.audit.report import Clause, Findings
 from lanterncast.tools.audit.spans import FOREVER, lasting, only_changes, subtract
 from lanterncast.tools.audit.tables import Ints
 from lanterncast.tools.audit.window import Losses, Sent

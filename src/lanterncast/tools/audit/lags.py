@@ -3,8 +3,8 @@
 from itertools import groupby
 from operator import itemgetter
 
+from lanterncast.tools.audit.findings import Clause, Findings
 from lanterncast.tools.audit.history import History
-from lanterncast.tools.audit.report import Clause, Findings
 from lanterncast.tools.audit.schedule import Suspects, rows_of
 from lanterncast.tools.audit.spans import Span, covers
 

@@ -11,10 +11,11 @@ from lanterncast.model.world import Why
 from lanterncast.tools.audit.beyond_the_air import without_disks
 from lanterncast.tools.audit.commits import Commits
 from lanterncast.tools.audit.extent import Extent
+from lanterncast.tools.audit.findings import Clause, Findings
 from lanterncast.tools.audit.history import History
 from lanterncast.tools.audit.outages import MAX_OUTAGE_S
 from lanterncast.tools.audit.paths import Paths
-from lanterncast.tools.audit.report import Clause, Drain, Findings
+from lanterncast.tools.audit.report import Drain
 from lanterncast.tools.audit.shelf import Running, running_in
 from lanterncast.tools.audit.shortfalls import FAILING
 from lanterncast.tools.audit.spans import (

@@ -10,10 +10,11 @@ from lanterncast.model.plan import Plan
 from lanterncast.record.history_cap import MAX_OUTAGE_S as MAX_OUTAGE_S
 from lanterncast.tools.audit.commits import Commits
 from lanterncast.tools.audit.extent import Extent
+from lanterncast.tools.audit.findings import Clause, Findings
 from lanterncast.tools.audit.forest import Passes, unless_drained
 from lanterncast.tools.audit.head_end_waits import HeadEndWaits, without_majority
 from lanterncast.tools.audit.history import History, Situation
-from lanterncast.tools.audit.report import Clause, Excuse, Findings
+from lanterncast.tools.audit.report import Excuse
 from lanterncast.tools.audit.shelf import Running, running_in
 from lanterncast.tools.audit.spans import (
     FOREVER,

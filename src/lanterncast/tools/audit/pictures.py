@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lanterncast.model.mesh import Mesh
-from lanterncast.tools.audit.report import Clause, Findings, Found
+from lanterncast.tools.audit.findings import Clause, Findings, Found
 from lanterncast.tools.audit.shelf import BlobShelf
 from lanterncast.tools.audit.spans import FOREVER, Span
 from lanterncast.tools.audit.tables import Ints, Rows, TableReader, pick

@@ -21,8 +21,8 @@ from lanterncast.tools.audit.chapters import Chapter, Outline, Watched, packed
 from lanterncast.tools.audit.collisions import CollisionCheck
 from lanterncast.tools.audit.decoding import Chains, Decoding
 from lanterncast.tools.audit.evidence import Evidence
+from lanterncast.tools.audit.findings import Findings, Found
 from lanterncast.tools.audit.hearing import Hearing
-from lanterncast.tools.audit.report import Findings, Found
 from lanterncast.tools.audit.schedule import ScheduleCheck, Suspects
 from lanterncast.tools.audit.spans import FOREVER, Span, union
 from lanterncast.tools.audit.tables import Rows, windows

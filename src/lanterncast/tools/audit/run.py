@@ -26,6 +26,7 @@ from lanterncast.tools.audit.chapters import Chapter, Chapters
 from lanterncast.tools.audit.darkness import Darkness
 from lanterncast.tools.audit.decoding import Chains
 from lanterncast.tools.audit.evidence import Evidence
+from lanterncast.tools.audit.findings import Clause
 from lanterncast.tools.audit.guarantees import Guarantees
 from lanterncast.tools.audit.head_end_waits import HeadEndWaits
 from lanterncast.tools.audit.history import SETTLE_S, History, clear_of
@@ -38,7 +39,7 @@ from lanterncast.tools.audit.paths import Paths
 from lanterncast.tools.audit.pictures import LATE_S
 from lanterncast.tools.audit.repairs import Repairs, blame_of, near_failures
 from lanterncast.tools.audit.replay import WARM_UP_S, Progress, Replay
-from lanterncast.tools.audit.report import Clause, Excuse, Repair, Report
+from lanterncast.tools.audit.report import Excuse, Repair, Report
 from lanterncast.tools.audit.schedule import rows_of
 from lanterncast.tools.audit.service import Leeway, verified_service
 from lanterncast.tools.audit.shortfalls import Shortfalls

@@ -17,9 +17,9 @@ from lanterncast.model.score import layers_passed
 from lanterncast.system.native import native
 from lanterncast.tools.audit.backhaul import Ways
 from lanterncast.tools.audit.evidence import Evidence
+from lanterncast.tools.audit.findings import Clause, Findings
 from lanterncast.tools.audit.history import clear_of
 from lanterncast.tools.audit.paths import SwitchPaths
-from lanterncast.tools.audit.report import Clause, Findings
 from lanterncast.tools.audit.shelf import Running
 from lanterncast.tools.audit.spans import FOREVER, Span, covers, intersect, subtract
 from lanterncast.tools.audit.tables import Ints

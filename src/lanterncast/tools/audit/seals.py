@@ -10,7 +10,7 @@ from pathlib import Path
 
 from lanterncast.record.tables import AUDITS_FILES
 from lanterncast.tools.audit.chapters import read, spanned, write
-from lanterncast.tools.audit.report import Found
+from lanterncast.tools.audit.findings import Found
 
 SEALED = AUDITS_FILES + "sealed"
 

@@ -11,8 +11,8 @@ from lanterncast.model.mesh import Mesh, Radio
 from lanterncast.tools.audit.claims import Claims
 from lanterncast.tools.audit.decoding import Chains
 from lanterncast.tools.audit.extent import Extent
+from lanterncast.tools.audit.findings import Clause, Findings
 from lanterncast.tools.audit.pictures import LATE_S, Footage
-from lanterncast.tools.audit.report import Clause, Findings
 from lanterncast.tools.audit.spans import Span, at_least, covers, intersect, stacked, subtract, union
 from lanterncast.tools.audit.spool import Service
 from lanterncast.tools.audit.unrecorded import Unrecorded

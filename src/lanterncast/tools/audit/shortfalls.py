@@ -5,8 +5,8 @@ from functools import lru_cache
 from itertools import groupby
 
 from lanterncast.tools.audit.commits import Commits
+from lanterncast.tools.audit.findings import Clause, Findings
 from lanterncast.tools.audit.history import History
-from lanterncast.tools.audit.report import Clause, Findings
 from lanterncast.tools.audit.room import Room
 from lanterncast.tools.audit.shelf import Running
 from lanterncast.tools.audit.spans import Span, intersect, subtract, value_at

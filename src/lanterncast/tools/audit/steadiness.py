@@ -10,9 +10,9 @@ from functools import cached_property
 from lanterncast.model.mesh import Link
 from lanterncast.record.tree import uplinks
 from lanterncast.tools.audit.commits import Commits
+from lanterncast.tools.audit.findings import Clause, Findings
 from lanterncast.tools.audit.history import History
 from lanterncast.tools.audit.quality import MAX_SWITCHES_PER_MIN, busiest_minute
-from lanterncast.tools.audit.report import Clause, Findings
 from lanterncast.tools.audit.shelf import Running
 from lanterncast.tools.audit.spans import Span, covers, lasting, subtract, union
 

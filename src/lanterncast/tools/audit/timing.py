@@ -13,10 +13,10 @@ from lanterncast.model.mesh import Radio
 from lanterncast.record.history_cap import MAX_OUTAGE_S
 from lanterncast.tools.audit.claims import Claims
 from lanterncast.tools.audit.extent import Extent
+from lanterncast.tools.audit.findings import Clause, Findings
 from lanterncast.tools.audit.history import History
 from lanterncast.tools.audit.outages import LAUNCH_S, find_outages
 from lanterncast.tools.audit.quality import WORST_WINDOW_S
-from lanterncast.tools.audit.report import Clause, Findings
 from lanterncast.tools.audit.spans import Span, subtract, union
 from lanterncast.tools.audit.wall_clock import WallClock
 

@@ -15,8 +15,8 @@ from numpy.typing import NDArray
 from lanterncast.tools.audit.delivery import Frames
 from lanterncast.tools.audit.events import Events
 from lanterncast.tools.audit.extent import Extent
+from lanterncast.tools.audit.findings import Findings
 from lanterncast.tools.audit.pictures import SEQ_BITS, Footage
-from lanterncast.tools.audit.report import Findings
 from lanterncast.tools.audit.spans import FOREVER, Span, union
 from lanterncast.tools.audit.tables import Ints
 

@@ -6,8 +6,8 @@ witness (`room`), over links that lose singly.
 
 from functools import partial
 
+from lanterncast.tools.audit.findings import Clause
 from lanterncast.tools.audit.history import History
-from lanterncast.tools.audit.report import Clause
 from lanterncast.tools.audit.room import Room
 from lanterncast.tools.audit.shortfalls import NO_ROOM, Shortfalls
 from lanterncast.tools.audit.spans import Span, at_least, covers, intersect, subtract, union

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from lanterncast.model.mesh import Mesh
 from lanterncast.system.native import native
-from lanterncast.tools.audit.report import Clause, Findings
+from lanterncast.tools.audit.findings import Clause, Findings
 from lanterncast.tools.audit.tables import XORS, Ints, Rows, joined, pick
 
 ON_AIR = -1

@@ -11,8 +11,9 @@ from lanterncast.model.left_out import leaves_out
 from lanterncast.model.world import Why
 from lanterncast.tools.audit import Audit, Report
 from lanterncast.tools.audit.darkness import Spell
+from lanterncast.tools.audit.findings import PROMISES
 from lanterncast.tools.audit.quality import rate_mbps
-from lanterncast.tools.audit.report import PROMISES, as_sentence
+from lanterncast.tools.audit.report import as_sentence
 from lanterncast.tools.audit.spans import Span, intersect, lasting, subtract, union, value_at
 from lanterncast.tools.web.report.charts import Chart
 from lanterncast.tools.web.report.events import events_section

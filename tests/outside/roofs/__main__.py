@@ -1,6 +1,6 @@
 """Checks a network without the emulator from outside, while its machines fail. It needs root and four cores.
 
-Each story runs on a new network of ten roofs over plain IP. See docs/checking.md.
+Each story runs on a new network of ten roofs over plain IP. See tests/outside/README.md.
 """
 
 import argparse

@@ -18,8 +18,6 @@ ROUNDING_S = 0.2  # of the seconds that a notice has left
 CAUSE_S = DELAY_S + 1.5
 """A wait is charged to what happened within so long before it."""
 NO_WORD = "no word from any gateway"  # By docs/field.md, a roof that is cut off restarts.
-HEADERS_MBPS = 0.2
-"""Half of a base layer. A link that carries less has no video on it."""
 
 
 class Judge:
@@ -101,7 +99,7 @@ class Judge:
             causes = [event[1:3] for event in events][:8]
             what = f"{roof} waited {end - start:.2f} s, {owed_s:.2f} of them reachable, after {causes}"
             if launches := [e[0] for e in truth.between(start - LAUNCH_S, end) if e[1] == "launch"]:
-                owed_s = end - launches[-1]
+                owed_s = (end - launches[-1]) * bool(owed_s)
                 self._most("wait_after_a_power_cut_s", owed_s)
                 self._hold(
                     "P23 video within 10 s of a launch", owed_s <= LAUNCH_S, end - owed_s, what, owed_s
@@ -257,15 +255,20 @@ class Judge:
                     self._hold(f"P112 a dark roof is listed {when}", is_listed, sent, what)
 
     def _check_links(self):
-        for (start, before), (end, after) in zip(
-            self._seen["counters"], self._seen["counters"][3:], strict=False
-        ):
+        counters = self._seen["counters"]
+        for (start, before), (end, after) in zip(counters, counters[3:], strict=False):
             for way in after:
-                mbps, (sender, _) = (after[way] - before[way]) * 8e-6 / (end - start), way.split("_")
-                most = LINKS["-".join(sorted(way.split("_")))]
-                self._hold("B1 a link is sent no more than its rate", mbps <= most * 1.05, start, (way, mbps))
-                if self._orders.allowed(("drain", sender), start - 1, end) == {True}:
-                    self._hold("P68 a drained roof sends no video", mbps < HEADERS_MBPS, start, (way, mbps))
+                sender, hearer, *is_video = way.split("_")
+                mbps = (after[way] - before[way]) * 8e-6 / (end - start)
+                if not is_video:
+                    most = LINKS["-".join(sorted([sender, hearer]))]
+                    self._hold(
+                        "B1 a link is sent no more than its rate", mbps <= most * 1.05, start, (way, mbps)
+                    )
+                elif self._orders.allowed(("drain", sender), start - 1, end) == {True}:
+                    self._hold("P68 a drained roof sends no video", not mbps, start, (way, mbps))
+                else:
+                    self._most("video_on_a_link_mbps", mbps)
 
     def _check_processes(self):
         end = self._truth.end

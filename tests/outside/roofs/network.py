@@ -28,6 +28,8 @@ LINKS = {
 }
 """Each link's Mbps, by its ends in alphabetical order."""
 LOSS, PORT, PAGE = 0.05, 17000, "http://127.0.0.1:17001"
+_HAS_VIDEO = "udp length > 64 @th,160,8 & 0x78 != 0"
+"""A packet's layer is bits 99 to 102 of its header, and 0 without video. A handshake is shorter than this."""
 _BOOT = 'mount --bind "$0/shm" /dev/shm && mount --bind "$0/id" /proc/sys/kernel/random/boot_id && exec "$@"'
 
 
@@ -90,7 +92,9 @@ class Network:
                 steps = f"link set lo up\naddress add {host}/24 dev {bridge}\nlink set {bridge} up\n"
                 await shell("ip", "-netns", name, "-batch", "-", text=steps)
         ways = [way for link in LINKS for way in (link.split("-"), link.split("-")[::-1])]
-        chains = " ".join(f"counter {a}_{b} {{}}; chain {a}_{b} {{}};" for a, b in ways)
+        chains = " ".join(
+            f"counter {a}_{b} {{}}; counter {a}_{b}_video {{}}; chain {a}_{b} {{}};" for a, b in ways
+        )
         jumps = ", ".join(f'"links-{a}" . "links-{b}" : goto {a}_{b}' for a, b in ways)
         forward = f"ether type arp accept; iifname cables-* accept; iifname . oifname vmap {{ {jumps} }};"
         hook = "type filter hook forward priority 0; policy drop;"
@@ -208,13 +212,14 @@ class Network:
         for a, b in (ends, ends[::-1]):
             add = f"add rule bridge city {a}_{b}"
             rules += [f"flush chain bridge city {a}_{b}", f"{add} ip daddr {address(b)} counter name {a}_{b}"]
+            rules += [f"{add} ip daddr {address(b)} {_HAS_VIDEO} counter name {a}_{b}_video"]
             rules += [f"{add} limit rate over {round(mbps * 125_000)} bytes/second drop"] * bool(mbps)
             rules += [f"{add} numgen random mod 1000 >= {round(loss * 1000)} accept"] * (loss < 1)
         await shell("nft", "-f", "-", text="\n".join(rules) + "\n")
         self.note("link", (link, loss, mbps))
 
     async def sent_bytes(self) -> dict[str, int]:
-        """By way, all that its sender has offered it."""
+        """By way, all that was offered to it, and with `_video` after the name, all that had video."""
         listed = json.loads(await shell("nft", "--json", "list", "counters"))["nftables"]
         return {each["counter"]["name"]: each["counter"]["bytes"] for each in listed if "counter" in each}
 

@@ -150,7 +150,7 @@ class Stories:
             await sleep(2)
             await asyncio.gather(command("undrain", "g0"), command("undrain", "park"), first)
         await self.expect("P35", "the majority is back", self.is_well)
-        await sleep(3)
+        await self.expect("O2", "the orders that waited are carried out", lambda s: not s["drained"], 5)
         await self.must("P66", "drain", "park")
         await self._add_roof()
         await self.fail("power", *CONTROLLERS, seconds=1, rest_s=0)
@@ -162,7 +162,14 @@ class Stories:
         self.net.note("remove", "pier", planned=True)
         await self.net.stop("pier")
         await self.expect("P74", "all is well without the roof", self.is_well)
-        await sleep(4)
+        await self.must("P66", "drain", "mill")
+        await self._cut_all_power()
+        await self.expect("P66", "the mesh is as applied", lambda s: s["access_points"] == len(ROOFS) - 1)
+
+    async def _cut_all_power(self) -> None:
+        await self.fail("power", *(name for name in self.net.running if name != "page"), seconds=2, rest_s=0)
+        self.net.note("launch", "all")
+        await self.expect("P66", "the network is back after a power cut", self.is_well)
 
     def _file(self, *without: str) -> object:
         (file := self.net.out / f"without-{'-'.join(without)}.json").write_text(
@@ -285,9 +292,7 @@ class Stories:
         await self.fail("kill", "page", *CONTROLLERS, seconds=0, rest_s=0)
         await self.expect("P35", "the store is back", self.is_well)
         await sleep(4)
-        await self.fail("power", *CONTROLLERS, *HEAD_ENDS, *ROOFS[:-1], seconds=2, rest_s=0)
-        self.net.note("launch", "all")
-        await self.expect("P66", "the network is back after a power cut", self.is_well)
+        await self._cut_all_power()
         await sleep(8)
 
     async def chance(self) -> None:

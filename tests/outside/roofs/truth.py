@@ -37,6 +37,7 @@ class Orders:
             is_confirmed = order["code"] == (200 if "ask" in order else 0)
             may_hold = order["code"] is None or NOT_STORED in said or "no running cluster" in said
             may_hold |= "words" in order and order["code"] == 1
+            is_confirmed |= "`undrain` ends the drain" in said
             if is_confirmed or may_hold:
                 for key, value, *seconds in _written(order):
                     self.writes[key].append(Write(order["sent"], answered, is_confirmed, value, *seconds))

@@ -241,8 +241,7 @@ class Hearing:
         booting, spoke = np.zeros(record.frames, bool), self._sent["frame"][self._sent_by[relay]]
         for restart in self._world.frames_of("restart", relay):
             booting[restart : spoke[spoke > restart].min(initial=restart + BOOT_S * record.second)] = True
-        way, frame = record.way(record.sent["relay"][rows], relay), frame[in_reach]
-        self._losses.add(*way, frame, missed, booting[frame])
+        self._losses.add(relay, rows, missed, booting[frame[in_reach]])
         return rows[~missed]
 
     def _decodable(self, arrival):

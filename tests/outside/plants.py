@@ -271,6 +271,19 @@ def bursts_come_one_packet_at_a_time(record):
     lose_some(record, burst_ms=100)
 
 
+def bursts_spare_a_packet_in_their_midst(record):
+    """They last 20 frames, and take a tenth of the time."""
+    befall(record, {"frame": 0, "do": "loss", "rate": 0.1, "links": [["gate", "a"]], "burst_ms": 200})
+    rows = np.flatnonzero((record.sent["relay"] == GATE) & (record.sent["frame"] % 200 // 20 == 5))
+    rows = np.delete(rows, 30)
+    frame, slot = record.sent["frame"][rows], record.sent["slot"][rows]
+    record.lost = {"frame": frame, "slot": slot, "relay": 0 * rows + 1, "sender": 0 * rows}
+
+
+def bursts_never_come(record):
+    befall(record, {"frame": 0, "do": "loss", "rate": 0.6, "burst_ms": 20})
+
+
 def a_clean_link_loses_packets(record):
     lose_some(record, links=[["c", "d"]])
 
@@ -312,6 +325,8 @@ PLANTED = [
     (quality_flaps_on_a_link_that_was_always_lossy, {"steady-quality-on-lossy-links"}),
     (quality_flaps_long_after_a_failure, {"steady-quality"}),
     (bursts_come_one_packet_at_a_time, {"model bursts"}),
+    (bursts_spare_a_packet_in_their_midst, {"model bursts"}),
+    (bursts_never_come, {"model loss-rate"}),
     (a_clean_link_loses_packets, {"1 nothing-lost-without-loss"}),
     (a_node_crashes, {"node neither-crashes-nor-hangs"}),
     (the_air_stands_still, {"4 air-moves", "report longest_stall_s"}),

@@ -10,6 +10,7 @@ from .record import Breach, Record, World, longest, stretches, widened
 from .service import head_end_is_new
 
 MANY_RELAYS, LONG_DARK_S, CAUSE_S = 20, 1, 3
+SMALL_SHARE = 0.1  # While a leader can plan, trouble in less of the city never calls it.
 WAY_BACK_S, LONGEST_STAY_S = 2, 12
 ONE_RELAY_EVERY_S, COMMIT_TO_AIR_S = 30, 3
 LEASE_S = 0.25  # A rescue is on the air one lease after it was called.
@@ -42,7 +43,9 @@ def check_rescue(record: Record, world: World, dark: np.ndarray, received: np.nd
         storm = stormy[called].any() and (dark & world.live)[:, frames].any()
         restarts = [frame for node in world.head_ends for frame in world.frames_of("restart", node)]
         too_new_to_take_over = len(unlit) and any(frames.start <= frame <= start for frame in restarts)
-        if not (new[frames].any() or too_new_to_take_over or long_dark or disaster or storm):
+        is_grave = _may_lack_a_leader(record, world, frames) or stormy[frames].any()
+        is_grave |= _troubled_share(record, world, dark, running, frames) >= SMALL_SHARE
+        if not (new[frames].any() or too_new_to_take_over or storm or (is_grave and (long_dark or disaster))):
             yield Breach("rescue has-a-cause", f"nobody has a second layer from frame {start}")
     for earlier, later in pairwise(starts):
         frames = slice(max(record.first, earlier - CAUSE_S * record.second), later)
@@ -76,6 +79,23 @@ def _reachable_as_committed(record, world):
         ways = world.live[:, start], world.usable[:, start], ~known
         reachable[:, start:end] |= record.flood(*ways, cabled=world.cabled[:, start])[:, None]
     return reachable
+
+
+def _may_lack_a_leader(record, world, frames):
+    """The record does not say who led, so a failure of any controller, head-end or cable counts."""
+    since = frames.start - CAUSE_S * record.second
+    lately = (event for event in world.faults if since <= event["frame"] < frames.stop)
+    is_hit = any(event.get("controllers") or event.get("head_end") or event.get("cables") for event in lately)
+    return is_hit or not (world.majority & world.head_end_live)[frames].all()
+
+
+def _troubled_share(record, world, dark, running, frames):
+    """Of the relays that were in reach, those that were dark, or lost their path in a plan that ran."""
+    troubled = (dark | ~world.reachable)[:, frames].any(1)
+    for epoch in set(running[frames].tolist()) & record.plans.keys():
+        troubled |= _below(record, world, record.plans[epoch], frames)
+    reached = world.reachable[:, frames].any(1)
+    return (troubled & reached).sum() / max(1, reached.sum())
 
 
 def _is_a_disaster(record, world, dark, plan, frames):

@@ -54,6 +54,7 @@ def killed(*relays, **others):
 
 
 RAIN = [(480, "loss", {"rate": 0.1})]
+NO_MAJORITY = [(100, "kill", {"controllers": [0, 1]})]
 OLD_STORM = [(100, "loss", {"rate": 0.3})]
 
 
@@ -78,8 +79,11 @@ def storm_until(frame):
         pytest.param(OLD_STORM, [(["leaf0"], 480, 500)], True, id="a standing storm that does"),
         pytest.param(storm_until(497), [(["leaf0"], 450, 470)], True, id="L101: it ends within the lease"),
         pytest.param(storm_until(470), [(["leaf0"], 450, 470)], False, id="it ended before that"),
-        pytest.param([], [(["leaf0"], 401, 500)], False, id="dark for 0.99 s"),
-        pytest.param([], [(["leaf0"], 400, 500)], True, id="dark for 1 s"),
+        pytest.param([], [(LEAVES[:3], 401, 500)], False, id="a tenth dark for 0.99 s"),
+        pytest.param([], [(LEAVES[:3], 400, 500)], True, id="a tenth dark for 1 s"),
+        pytest.param([], [(LEAVES[:2], 200, 500)], False, id="under a tenth, while a leader can plan"),
+        pytest.param(NO_MAJORITY, [(["leaf0"], 401, 500)], False, id="no leader, and dark for 0.99 s"),
+        pytest.param(NO_MAJORITY, [(["leaf0"], 400, 500)], True, id="no leader, and dark for 1 s"),
         pytest.param([(480, "restart", {"head_end": True})], [], True, id="a new head-end"),
     ],
 )
@@ -115,7 +119,7 @@ def test_one_at_launch_ends_2_s_after_the_city_is_lit(fan, end, allowed):
 def test_one_relay_cannot_keep_calling_it(fan, second, allowed):
     faults = [(frame, "loss", {"rate": 0.2, "links": [["trunk", "leaf0"]]}) for frame in (390, 1390)]
     dark = [(["leaf0"], 400, 550), ([second], 1400, 1550)]
-    assert clauses(fan, [(500, 600), (1500, 1600)], faults, dark) == (set() if allowed else {ONCE})
+    assert clauses(fan, [(500, 600), (1500, 1600)], faults, dark) == ({CAUSE} if allowed else {CAUSE, ONCE})
 
 
 def test_w932_a_former_gateway_does_not_hide_a_storm(fan):

@@ -19,6 +19,7 @@ from .draw import FIRST_DISASTER_SEED, FIRST_ODD_SEED, FIRST_ROUGH_SEED, FIRST_S
 from .figures import SHOWN_FACTOR
 from .maintenance import with_growth, with_maintenance
 from .schedule import EPISODES
+from .sides import draw_captions, with_notices
 from .trial import play, simulate
 from .verdict import judge_folder
 from .weather import WEATHER, made_one_way
@@ -89,6 +90,7 @@ def _arguments():
     parser.add_argument("--maintenance", action="store_true", help="also drain and undrain relays")
     parser.add_argument("--growth", action="store_true", help="also add roofs, links and gateways")
     parser.add_argument("--backhaul", action="store_true", help="also draw backhaul links, and their faults")
+    parser.add_argument("--notices", action="store_true", help="also give notices, and send captions")
     parser.add_argument("--simulate", action="store_true", help="on the virtual clock: no viewers or signals")
     parser.add_argument("--encoding", choices=("live", "replay"), help="passed on to run")
     parser.add_argument("--real-time", action="store_true", help="fail a trial that ran slower than that")
@@ -121,6 +123,8 @@ def _try_city(folder, seed, args):
         schedule = with_maintenance(seed, mesh, schedule)
     if args.growth:
         schedule = with_growth(seed, mesh, schedule)
+    if args.notices:
+        schedule = with_notices(seed, mesh, schedule)
     if args.simulate:
         simulate(folder, mesh, schedule)
     else:
@@ -130,7 +134,8 @@ def _try_city(folder, seed, args):
             order["target"].startswith("lc ") for order in schedule.signals
         ):
             options += ["--shards", "3"]  # so that the rest of the city goes on
-        play(folder, mesh, schedule, crowd, options)
+        captions = draw_captions(schedule.header["seconds"]) if args.notices else ()
+        play(folder, mesh, schedule, crowd, options, captions)
     return judge_folder(folder)
 
 

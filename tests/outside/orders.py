@@ -139,6 +139,9 @@ def _carried_out(record, world, order, events, soon, later_orders):
         return any(
             (event["ap"], event["least_mbps"]) == (order["ap"], order["least_mbps"]) for event in events
         )
+    if verb == "notice":
+        places = set(order.get("aps", ()))
+        return any((event["text"], set(event.get("aps", ()))) == (order["text"], places) for event in events)
     if verb == "apply":
         return any(len(event["mesh"]["links"]) == len(order["mesh"]["links"]) for event in events)
     if verb == "hand_over":

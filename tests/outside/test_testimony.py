@@ -28,15 +28,37 @@ def test_a_real_run_is_believed_only_as_far_as_its_viewers_agree(tmp_path, uncol
     trial = tmp_path / "trial"
     schedule = Schedule(
         {"seconds": 9},
-        events=[{"at": 2, "do": "cut", "links": [["gate", "d"]]}, {"at": 3, "do": "mend", "links": ["all"]}],
+        events=[
+            {"at": 0.5, "do": "notice", "text": {"en": "The gate is shut"}, "seconds": 60},
+            {"at": 2, "do": "cut", "links": [["gate", "d"]]},
+            {"at": 3, "do": "mend", "links": ["all"]},
+        ],
         signals=[{"at": 6, "signal": "SIGKILL", "target": "relay a"}],
     )
     crowd = [Viewer("at-gate", 2, 0, 9), Viewer("at-b", 2, 0, 9), Viewer("at-d", 1, 1, 8)]
-    play(trial, RING, schedule, crowd, ["--encoding", "replay"])
+    play(
+        trial,
+        RING,
+        schedule,
+        crowd,
+        ["--encoding", "replay"],
+        [{"at": 1, "text": {"en": "Good evening to you all, and welcome"}}],
+    )
     breaches, figures = judge_folder(trial)
     assert breaches == []
     assert figures["signals"] == 1
     assert figures["decoded"] > 400
+    assert figures["pictures_with_sides"] > 1
+
+    # Bytes may be missing only for words that were sent, and only as often as those are repeated.
+    record = Record(trial / "record")
+    record.events = [event for event in record.events if event["do"] != "notice"]
+    assert "watch made-by-the-head-end" in clauses_of(record, trial)
+    record = Record(trial / "record")
+    pictures = record.pictures
+    may_have_sides = (pictures["layer"] == 1) & (pictures["keyframe"] == 0)
+    pictures["bytes"][may_have_sides & (pictures["frame"] > record.first + 100)] += 40
+    assert "watch made-by-the-head-end" in clauses_of(record, trial)
 
     record = Record(trial / "record")
     keep_rows(record.pictures, record.pictures["picture"] % 8 > 0)

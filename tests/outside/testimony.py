@@ -15,6 +15,7 @@ from .hearing import GAP_S, Hearing
 from .orders import check_orders
 from .record import NEVER, Breach, Record, World, longest, read_lines, stretches, widened
 from .service import NOTICE_S, OUTAGE_S, Service
+from .sides import Sides
 from .takeover import changing_head_end, overlong_freezes
 
 PAGE_LAG_S = 2
@@ -51,8 +52,11 @@ class Testimony:
         self.seen = json.loads((folder / "witness.json").read_text())
         self._wall, self._frame = np.array([(row[0], row[2]) for row in self.seen["status"]], float).T
         self._checksums, (self._sizes, self._firsts) = defaultdict(set), _watched(hearing)
+        lines = [(int(self._frame_at(line["wall"])), line["text"]) for line in self.seen.get("captions", ())]
+        self._sides = Sides(record, hearing.made, hearing.keyframe, lines)
         self.figures = {
             "viewer_pictures": 0,
+            "pictures_with_sides": 0,
             "decoded": 0,
             "viewer_gap_s": 0.0,
             "viewer_wall_gap_s": 0.0,
@@ -226,21 +230,31 @@ class Testimony:
             soonest = max(after, np.searchsorted(hearing.made[keyframes], due))
             near = keyframes[min(soonest, len(keyframes) - 1) :][:4]
             ahead = size[place : place + 4]
-            made = self._sizes.take(near[:, None] + np.arange(len(ahead)), axis=1, mode="clip")
-            fits = (np.abs(made - ahead) <= FRAMING_BYTES).any(0).cumprod(1).sum(1)
+            columns = (near[:, None] + np.arange(len(ahead))).clip(0, len(hearing.numbers) - 1)
+            fits = self._fits(columns, ahead).any(0).cumprod(1).sum(1)
             column[place:] = near[fits.argmax()] + np.arange(len(size) - place)
         return column.clip(0, len(hearing.numbers) - 1)
+
+    def _fits(self, column, size, with_sides=True):
+        """By layer count and picture, whether it has that size. Only a chain with the base can have sides."""
+        lacks = self._sizes[:, column] - size
+        may_lack = self._sides.most_bytes[column] * (self._firsts[:, column] == 0) * with_sides
+        return (lacks >= -FRAMING_BYTES) & (lacks <= FRAMING_BYTES + may_lack)
 
     def _check_pictures(self, viewer, connection, stamp_ms, keyframe, size, checksum):
         """A picture's size tells how many layers it has: between `fewest` and `most`."""
         record, hearing, relay = self._record, self._hearing, self._record.home[viewer["ap"]]
         column = self._identify(stamp_ms, keyframe, size)
-        fits = np.abs(self._sizes[:, column] - size) <= FRAMING_BYTES
+        fits = self._fits(column, size)
+        had_side = fits.any(0) & ~self._fits(column, size, with_sides=False).any(0)
+        self.figures["pictures_with_sides"] += had_side.sum()
+        too_often = had_side.copy()
+        too_often[had_side] = self._sides.are_too_many(column[had_side])
         fewest, most = fits.argmax(0) + 1, record.top - fits[::-1].argmax(0)
         chain = np.cumsum(keyframe)
         lowest_yet = np.minimum.accumulate(most - chain * record.top) + chain * record.top
         faults = {
-            "watch made-by-the-head-end": ~fits.any(0) | (hearing.keyframe[column] != keyframe),
+            "watch made-by-the-head-end": ~fits.any(0) | (hearing.keyframe[column] != keyframe) | too_often,
             "watch same-bytes": self._differs(stamp_ms, size, checksum, self._firsts[:, column], fits),
             "watch up-to-k-layers": fewest > viewer["layers"],
             "watch decodable-order": (np.diff(stamp_ms, prepend=-1) <= 0)

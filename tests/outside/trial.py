@@ -9,6 +9,7 @@ import subprocess
 import time
 import zlib
 from collections import Counter
+from collections.abc import Sequence
 from pathlib import Path
 
 import aiohttp
@@ -22,16 +23,24 @@ POLL_S = 0.05
 HUNG_S = 240
 
 
-def play(folder: Path, mesh: dict, schedule: Schedule, crowd: list[Viewer], options: list[str]) -> None:
+def play(
+    folder: Path,
+    mesh: dict,
+    schedule: Schedule,
+    crowd: list[Viewer],
+    options: list[str],
+    captions: Sequence[dict] = (),
+) -> None:
     write_inputs(folder, mesh, schedule.header, schedule.events)
     with Launch(folder, "--scenario", "scenario.jsonl", *options) as launch:
         witness = _Witness(launch, mesh)
-        asyncio.run(witness.attend(schedule.signals, crowd))
+        asyncio.run(witness.attend(schedule.signals, crowd, captions))
         seen = {
             "exit_code": launch.launcher.poll(),
             "left_behind": launch.left_behind(),
             "status": witness.status_log,
             "signals": witness.signals,
+            "captions": witness.captions,
             "dark": witness.dark_log,
             "source_up": witness.source_log,
             "plans": witness.plans,
@@ -58,14 +67,16 @@ class _Witness:
         self.launch, self.frames_per_s = launch, 1000 / mesh["radio"]["frame_ms"]
         self.status, self.first_frame = {}, None
         self.status_log, self.signals = [], []  # (wall time, ready, frame, epoch); what was sent to whom
+        self.captions = []  # the lines that were sent, each with its wall time
         self.dark_log = []  # (page, frame, the dark access points that it showed)
         self.source_log = []  # (frame, lanterncast_source_up)
         self.plans = {}  # each epoch's checksum when its file first appeared
 
-    async def attend(self, signals, crowd):
+    async def attend(self, signals, crowd, captions):
         connector, timeout = aiohttp.TCPConnector(limit=0), aiohttp.ClientTimeout(total=None)
         async with aiohttp.ClientSession(self.launch.url, connector=connector, timeout=timeout) as http:
             tasks = [asyncio.create_task(self._send(order)) for order in signals]
+            tasks += [asyncio.create_task(self._caption(http, line)) for line in captions]
             tasks += [asyncio.create_task(self._view(http, *numbered)) for numbered in enumerate(crowd)]
             tasks.append(asyncio.create_task(self._count_processes()))
             tasks.append(asyncio.create_task(self._scrape(http)))
@@ -129,6 +140,12 @@ class _Witness:
             watching.cancel()
             with contextlib.suppress(asyncio.CancelledError):
                 await watching
+
+    async def _caption(self, http, line):
+        await self._until(line["at"])
+        self.captions.append({"wall": time.monotonic(), "text": line["text"]})
+        with contextlib.suppress(aiohttp.ClientError):
+            (await http.post("/captions", json={"text": line["text"]})).release()
 
     async def _send(self, order):
         await self._until(order["at"])

@@ -1,5 +1,6 @@
 """An audit that follows a record as it grows finds what one audit of the finished record does."""
 
+import gc
 import json
 from contextlib import nullcontext
 from dataclasses import replace
@@ -16,6 +17,7 @@ from lanterncast.record.record import RecordWriter
 from lanterncast.system import durable
 from lanterncast.tools.audit import examine, following, replay, run, schedule, tables
 from lanterncast.tools.audit.following import Following
+from lanterncast.tools.audit.pictures import Footage
 from lanterncast.tools.web.report.night_page import Chapter
 from tests.audit.stage import CYCLE, FIRST_PLAN, Stage, revised
 
@@ -122,6 +124,24 @@ def spoilt(directory, frames, cap_bytes=None):
 
 
 SPOILT = {"slot-not-given": 2, "collision": 2, "served-unheard-video": 2}
+
+
+def test_z1743_what_earlier_rounds_have_read_is_let_go(tmp_path):
+    """It is held in cycles, and a follower's collector seldom gets as far as those."""
+    show, held = Show(tmp_path, 9000), []
+
+    def follow_and_count(frame):
+        show.follow(frame)
+        if frame % 1000 == 0:
+            held.append(sum(type(each) is Footage for each in gc.get_objects()))
+
+    gc.collect()
+    gc.disable()
+    try:
+        show.write(follow_and_count)
+    finally:
+        gc.enable()
+    assert max(held) <= 16  # There are 45 rounds, and 15 in each 30 s.
 
 
 class OneThread(nullcontext):

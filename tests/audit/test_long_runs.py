@@ -2,7 +2,6 @@
 
 import json
 import tracemalloc
-from concurrent.futures import Executor, Future
 from dataclasses import replace
 from functools import partial
 from unittest import mock
@@ -15,6 +14,7 @@ from lanterncast.record.tables import TRIMMED, TRIMMED_PLANS, TableWriter
 from lanterncast.tools.audit import claims, examine, replay, shelf, spool, tables, timeline, timing
 from lanterncast.tools.web.report.night_page import Chapter
 from tests.audit.stage import FIRST_FRAME, FIRST_PLAN, Stage, revised
+from tests.audit.test_following import OneThread
 
 AIR_FRAMES = 300
 
@@ -59,18 +59,11 @@ def peak_bytes(record):
     return min(traced_audit(record), traced_audit(record))
 
 
-class AtOnce(Executor):
-    """With threads the peak depends on how far one has read ahead of another, by some 70 kB."""
-
-    def submit(self, call, *arguments):
-        (done := Future()).set_result(call(*arguments))
-        return done
-
-
 def traced_audit(record):
+    """It uses no threads, since how far one has read ahead of another moves the peak by some 70 kB."""
     tracemalloc.start()
     try:
-        with mock.patch.object(replay, "ThreadPoolExecutor", lambda _: AtOnce()):
+        with mock.patch.object(replay, "ThreadPoolExecutor", lambda _: OneThread(is_eager=True)):
             report = examine(record).report
         peak = tracemalloc.get_traced_memory()[1]
     finally:

@@ -7,6 +7,7 @@ was wrong. The result is then the same as that of one audit of the finished reco
 Under a size cap, what it has found goes into the record as `chapters`, ahead of the cap.
 """
 
+import gc
 import hashlib
 from bisect import bisect_left
 from contextlib import suppress
@@ -15,6 +16,7 @@ from pathlib import Path
 from lanterncast.model.errors import UserError
 from lanterncast.record.tables import SCHEMAS
 from lanterncast.system.durable import whole_spans
+from lanterncast.system.garbage import release_free_memory
 from lanterncast.tools.audit.aired import Aired
 from lanterncast.tools.audit.chapters import Chapters
 from lanterncast.tools.audit.evidence import Evidence
@@ -30,6 +32,8 @@ CHAPTERS_A_CAP = 8
 """So many are written while the cap replaces all of the air."""
 SEAL_BEHIND_S = 60
 """A breach may come to light so long after its frame."""
+COLLECT_EVERY_S = 30
+"""Of the show. What earlier rounds have read is held in cycles, along with their temporary files."""
 _PARTS = (*SCHEMAS, "events.jsonl", "commits.jsonl")
 
 
@@ -41,6 +45,7 @@ class Following:
         self._chapters: Chapters | None = None
         self._guess: object = None
         self._marks: object = None
+        self._collected_frame = 0
         self.beginnings = 0
         """How often it has had to begin."""
 
@@ -55,7 +60,7 @@ class Following:
             return
         try:
             self._marks = marks
-            self._read()
+            self._collect_if_due(self._read())
         except (UserError, OSError):  # It has not begun, or a file has just been replaced or removed.
             self._evidence = None
 
@@ -96,6 +101,14 @@ class Following:
             self._directory, self._chapters, earlier, self._replay.spans if self._replay else ()
         )
         return self._evidence
+
+    def _collect_if_due(self, evidence: Evidence) -> None:
+        if (frame := evidence.extent.sent_end) >= self._collected_frame + evidence.mesh.radio.frames(
+            COLLECT_EVERY_S
+        ):
+            self._collected_frame = frame
+            gc.collect()
+            release_free_memory()
 
     def _resume(self, evidence: Evidence) -> Replay | None:
         """Returns None if the guess was wrong, so that the record must be read again."""

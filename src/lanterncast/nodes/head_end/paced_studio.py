@@ -16,18 +16,26 @@ from lanterncast.video.stream.keyframes import KeyframeRequest
 from lanterncast.video.stream.picture import PICTURES_PER_S, EncodedPicture, tick_at
 
 MAX_PICTURES_BEHIND = 7
-"""An encoder that falls behind hurries. If even that is not enough, the air waits for it."""
+"""An encoder that falls behind hurries. If even that is not enough, the air waits for it.
+
+Real air cannot wait, and a head-end that did would hold up its stamps and make its lines seem thin. There a
+later picture is dated as if the air had waited, so that the delay hides it."""
+MAX_PICTURES_OWED = 24
+"""On real air, no picture is begun while so many are unfinished."""
 
 
 class PacedStudio:
-    def __init__(self, mesh: Mesh, video: Video, clip: Clip | None = None) -> None:
-        """With a clip it replays that."""
+    def __init__(self, mesh: Mesh, video: Video, clip: Clip | None = None, *, air_waits: bool = True) -> None:
+        """With a clip it replays that. Only the emulator's `air_waits`."""
+        self._air_waits = air_waits
         self._radio, self._captioner = mesh.radio, Captioner(mesh)
         self._thread = ThreadPoolExecutor(1, "studio")
         self._studio = self._thread.submit(
             open_studio, mesh.radio, mesh.layers, video, clip or False, SOURCE_DOWN_S
         )
         self._shots: deque[Future[Future[Shot]]] = deque()
+        self._overdue_frames: deque[int] = deque()
+        """For each of the oldest shots, the frame in which the air would have had to wait for it."""
         self._tick = -1
         self._number = 0
         self._started = False
@@ -66,6 +74,7 @@ class PacedStudio:
         """A standby's call in every frame, in place of `pictures`. It keeps up with the sources, and with
         the `places` of the active head-end."""
         self._shots.clear()
+        self._overdue_frames.clear()
         self._started = False
         if self._studio.done() and (switcher := self._studio.result().switcher):
             self._attend_to_sources(standing_by=True)
@@ -88,14 +97,18 @@ class PacedStudio:
                 if self._shots:
                     break  # the first picture is slow to make, and the air should not wait for it
                 self._number = tick  # an earlier head-end numbered no picture above its tick
+            if len(self._shots) >= MAX_PICTURES_OWED:
+                break
             self._shots.append(self._thread.submit(self._begin, tick))
         pictures = []
-        while self._shots and (self._is_done(self._shots[0]) or len(self._shots) > MAX_PICTURES_BEHIND):
+        self._overdue_frames += [frame] * (len(self._shots) - MAX_PICTURES_BEHIND - len(self._overdue_frames))
+        while self._shots and (self._is_done(self._shots[0]) or (self._overdue_frames and self._air_waits)):
+            dated = self._overdue_frames.popleft() if self._overdue_frames else frame
             shot = await asyncio.wrap_future(await asyncio.wrap_future(self._shots.popleft()))
             base = self._captioner.add_to(shot.layers[0], shot.subtitles, keyframe=shot.keyframe)
             layers = [base, *shot.layers[1:]]
             pictures.append(
-                EncodedPicture(self._number, frame, shot.keyframe, layers, shot.ladder, shot.shows)
+                EncodedPicture(self._number, dated, shot.keyframe, layers, shot.ladder, shot.shows)
             )
             self._number += 1
             self._started = True

@@ -92,7 +92,7 @@ class _Shell:
         self._watch = WatchProcess(mesh) if len(mesh.relays) >= MANY_RELAYS else None
         file = cluster.settings.record
         self._recording = Recording(Path(file), picture_size(mesh.layers)) if file else None
-        self._studio = PacedStudio(mesh, videos_of(cluster, head_end_index), clip)
+        self._studio = PacedStudio(mesh, videos_of(cluster, head_end_index), clip, air_waits=airing is None)
         self._cables = Cables(cluster, HEAD_END, head_end_index, self._hear)
         self._cables.hear_operator, self._cables.hear_captioner = self._hear_operator, self._hear_captioner
         self._last_typed: deque[int] = deque(maxlen=KEPT_LINES)

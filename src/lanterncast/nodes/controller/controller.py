@@ -122,6 +122,7 @@ class Controller:
                 self.beliefs = Beliefs(mesh)
                 self._policy = Policy(self._installation, self._run_id, self.beliefs)
         self._policy.obeying.hear(orders)
+        self.beliefs.links.note_drains(orders.drained_in(self._installation.mesh))
 
     def step(self, frame: int, event: Message | Answer | None) -> list[Effect]:
         effects: list[Effect] = []

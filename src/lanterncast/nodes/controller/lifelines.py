@@ -16,12 +16,14 @@ def lifelines(
     unreported: Container[Link],
     flapping: Container[Link],
     presumed: Set[int] = frozenset(),
+    drained: Container[int] = (),
 ) -> Set[Link]:
     """As few doubtful links as join all but the dead, so that no route crosses one needlessly.
 
     The best are those that nobody has lost in all the time that news takes. If one is down after all, that
     will be reported. Next come those that flap, and last those that may still be down, which would be no
     news. The search covers only those whom the `sure` paths, with no doubtful link, do not reach.
+    No way leads through the `drained`.
 
     A relay that is `presumed` dead and is needed all the same serves whom it can, if it lives at all. So its
     other links are needed too, or its roofs would be fed from each other, in slots that the city must find.
@@ -30,7 +32,7 @@ def lifelines(
     todo, likely, flappers, last_resorts = (deque[tuple[int, int, Link]]() for _ in range(4))
 
     def go_on_from(relay: int) -> None:
-        for other, pair in mesh.links_from[relay]:
+        for other, pair in () if relay in drained else mesh.links_from[relay]:
             if other in apart and other not in parents and pair not in down:
                 if pair not in doubtful:
                     todo.append((other, relay, pair))

@@ -65,6 +65,7 @@ class Links:
         self._reported_down: dict[Link, int] = {}
         """And since when."""
         self._inherited: set[Link] = set()
+        self._drained: frozenset[int] = frozenset()
         self._lost_at_last = 0
         self._failed_alone: Link | None = None
         """The last link to go down, if no other had just before."""
@@ -104,6 +105,16 @@ class Links:
     def unreported(self) -> Set[Link]:
         """New links, and others that are doubted until there is a report about them."""
         return self._inherited
+
+    @property
+    def flapping(self) -> Set[Link]:
+        """Those that are up, but that plans avoid while there is another way."""
+        return self._flapping_until.keys() - self.reported - self.losses.unusable - self.poor_backhaul.links
+
+    def note_drains(self, drained: frozenset[int]) -> None:
+        """No way leads through those relays, so other links may now be lifelines."""
+        if drained != self._drained:
+            self._drained, self._review_at = drained, 0
 
     def is_wary(self, frame: int) -> bool:
         """Whether bursts are about, so that a link is down only once it has stayed so."""
@@ -214,11 +225,19 @@ class Links:
         lossy, choices = self.losses.avoided, self._choices(down, doubtful)
         broken = down | doubtful
         if doubtful:
-            paths = self._by_sure_links.follow(Barred(frozenset(broken), lossy, choices))
+            paths = self._by_sure_links.follow(Barred(frozenset(broken), lossy, choices), self._drained)
             unusable = Barred(self.reported, lossy, choices | doubtful)
             dead = {r for r, at in verdicts.items() if at > frame}
             broken -= lifelines(
-                mesh, paths, doubtful, unusable, dead, self._inherited, self._flapping_until, verdicts.keys()
+                mesh,
+                paths,
+                doubtful,
+                unusable,
+                dead,
+                self._inherited,
+                self._flapping_until,
+                verdicts.keys(),
+                self._drained,
             )
         if broken != self.broken:
             self.broken, self.changed_at = frozenset(broken), frame

@@ -47,7 +47,7 @@ def of_request(
     hoped = {*new_links(before, goal), *map(cable, plugged)}
     loses_a_cable = not _feeding(before, commit.plan.drained) <= _feeding(goal, drained)
     weak = set(map(cable, beliefs.lines.starved(frame))) if loses_a_cable else set()
-    down = (believed.down_links | weak) - hoped
+    down = (believed.down_links - beliefs.links.flapping | weak) - hoped
     owed = _joined(before, believed.down_links, commit.plan.drained) | _joined(goal, down, drained)
     return _trial(orders, commit, beliefs, believed, down, owed)
 

@@ -1,0 +1,17 @@
+"""A link that has just flapped is avoided only while another way exists, and a drained relay is none."""
+
+from tests.simulation.stories import running, sketch
+
+RING = sketch("gabc", "gdc", asks=2)
+
+
+def test_k1722_a_drain_is_not_refused_for_a_link_that_is_back(tmp_path):
+    with running(RING, tmp_path) as city:
+        city.do("cut", links=[["g", "a"]])
+        city.wait(1.2)
+        city.do("mend", links=[["g", "a"]])
+        city.wait(4)
+        city.do("drain", relays=["d"], may_strand=[])
+        city.wait(5)
+        assert city.plan.drained == {RING.relay_index["d"]}
+        assert all(map(city.layers, range(len(RING.relays))))

@@ -110,7 +110,10 @@ def run_rooftop(
         log.info("relay %s has its backhaul on UDP port %d", site.id, site.backhaul_port)
     mains |= {f"relay {site.id}": lambda: run_watched(relay()), "lc state": note_state}
     if not config.plan_key:
-        log.warning("this site file is too old to check plans by; run `setup` again, and copy the new one")
+        log.warning(
+            "this site file is too old to check signatures by, so this roof would take forged plans, video, "
+            "captions and notices; run `setup` again, and copy the new one"
+        )
     if site.access_points:
         mains[VIEWERS] = viewers
         log.info("its viewers are served on %s", site.viewers)

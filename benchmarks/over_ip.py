@@ -15,6 +15,7 @@ import subprocess
 import sys
 import time
 from collections import Counter, defaultdict
+from collections.abc import Set
 from contextlib import suppress
 from itertools import accumulate
 from pathlib import Path
@@ -29,7 +30,7 @@ from lanterncast.emulator.trial.namespaces import end_with_outside, run_enclosed
 from lanterncast.emulator.trial.nodes import Nodes
 from lanterncast.emulator.trial.wiring import Wiring, backhaul_address
 from lanterncast.model.backhaul import Backhaul
-from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Mesh, Site
+from lanterncast.model.mesh import DEFAULT_LAYERS, AccessPoint, Link, Mesh, Site
 from lanterncast.model.mesh_file import mesh_json
 from lanterncast.model.plan import relays_below
 from lanterncast.nodes.standalone.backhaul_socket import OVERHEAD_BYTES
@@ -58,13 +59,13 @@ def city(relays: int, seed: int, tree: int = 0) -> Mesh:
     return Mesh("over-ip", IP_RADIO, DEFAULT_LAYERS, sites, (), points, backhaul=tuple(links))
 
 
-def layers_allowed(mesh: Mesh) -> Counter[int]:
+def layers_allowed(mesh: Mesh, cut: Set[Link] = frozenset(), dead: Set[int] = frozenset()) -> Counter[int]:
     """By relay, the whole layers whose packets and repairs fit the thinnest link of its widest path."""
     packet_mbps = (mesh.radio.slot_bytes + OVERHEAD_BYTES) * 8 / mesh.radio.frame_ms / 1000 / (1 - LOSS)
     allowed = Counter[int]()
     for slots in accumulate(mesh.whole_ladder):
         thin = {link.name for link in mesh.backhaul if link.mbps < slots * packet_mbps}
-        allowed.update(mesh.hops(thin).keys())
+        allowed.update(mesh.hops(thin | cut, dead).keys())
     return allowed
 
 
@@ -117,7 +118,7 @@ class Show(Course):
             else:
                 dead.add(relay)
                 self.nodes.kill(Wiring.of_relay(relay))
-            await self.play_for(FAILURE_S)
+            await self._count_layers(tally, FAILURE_S, layers_allowed(mesh, cut, dead))
             owed = {f"ap{n}" for n in mesh.hops(cut, dead)}
             freezes = [s for place, at_s, s in tally.freezes if place in owed and at_s >= began_s]
             freezes += (time.time() - (each.shown_s or 0) for each in tally.viewers if each.place in owed)
@@ -165,23 +166,33 @@ class Show(Course):
         log.info(words, took_s, cpu_s([keeper]))
         await self.play_for(FAILURE_S)
 
+    async def _count_layers(self, tally: Tally, seconds: float, allowed: Counter[int]) -> None:
+        """Plays for so long, and says which viewers got fewer layers than their paths allow."""
+        before = {each.place: (each._layers, each._pictures) for each in tally.viewers}
+        await self.play_for(seconds)
+        lacks = {}
+        for viewer in tally.viewers:
+            layers, pictures = before[viewer.place]
+            if owed := allowed[int(viewer.place[2:])]:
+                lacks[viewer.place] = max(
+                    0, owed - (viewer._layers - layers) / max(1, viewer._pictures - pictures)
+                )
+        short = [f"{place} {lack:.2f}" for place, lack in lacks.items() if lack > 0.05]
+        words = "in %d s, %d of %d viewers lacked layers that their paths allow, %.3f each over all: %s"
+        log.info(
+            words, seconds, len(short), len(lacks), statistics.fmean(lacks.values()), ", ".join(short[:8])
+        )
+
     async def _calm(self, tally: Tally) -> None:
         keepers = [psutil.Process(self.nodes.running[f"relay{n}"].pid) for n in range(len(self.mesh.relays))]
         families = [[keeper, *keeper.children(recursive=True)] for keeper in keepers]
         radios = [[each for each in family if each.name() != "lc viewers"] for family in families]
-        before = {each.place: (each._layers, each._pictures) for each in tally.viewers}
         spent_s, began_s = [*map(cpu_s, radios)], time.monotonic()
-        await self.play_for(CALM_S)
-        took_s, allowed, short = time.monotonic() - began_s, layers_allowed(self.mesh), []
-        for viewer in tally.viewers:
-            layers, pictures = before[viewer.place]
-            got = (viewer._layers - layers) / max(1, viewer._pictures - pictures)
-            if got < (owed := allowed[int(viewer.place[2:])]) - 0.05:
-                short.append(f"{viewer.place} {got:.2f} of {owed}")
+        await self._count_layers(tally, CALM_S, allowed := layers_allowed(self.mesh))
+        took_s = time.monotonic() - began_s
         log.info(
             "viewers by the layers that their paths allow: %s", sorted(Counter(allowed.values()).items())
         )
-        log.info("%d of %d got fewer: %s", len(short), len(tally.viewers), ", ".join(short[:12]))
         assert self._plan
         costs = defaultdict(list)
         for relay, row in enumerate(self._plan.rows):

@@ -109,6 +109,41 @@ def test_a_link_that_is_thinner_than_its_file_costs_upper_layers_until_it_is_wid
     assert sent[sent.frame.between(since, until)].bytes.sum() * 8e-7 < 1.2 * mbps
 
 
+def test_plans_go_round_a_link_that_is_thinner_than_its_file_and_come_back_once_it_is_wide(tmp_path):
+    with running(wired(*"gabc", ga=100, gb=2.5, ab=100, ac=100), tmp_path) as city:
+        assert (layers(city, "abc"), parent_of(city, "a")) == ([4] * 3, "g")
+        city.do("throttle", backhaul=[["g", "a"]], mbps=0.9)
+        city.wait(8)
+        assert (layers(city, "abc"), parent_of(city, "a")) == ([3] * 3, "b")
+        city.do("throttle", backhaul=["all"])
+        city.wait(14)
+        assert (layers(city, "abc"), parent_of(city, "a")) == ([4] * 3, "g")
+    commits = map(json.loads, (tmp_path / "commits.jsonl").read_text().splitlines())
+    kinds = {change["kind"] for commit in commits for change in commit.get("reason", ())}
+    assert city.report.longest_outage_s == 0 and {"less capacity", "more capacity"} <= kinds
+
+
+def test_the_air_takes_over_from_a_dish_that_is_thinner_than_its_file(tmp_path):
+    with running(wired("gab", "c", gb=100, bc=100), tmp_path) as city:
+        city.do("throttle", backhaul=[["g", "b"]], mbps=0.9)
+        city.wait(9)
+        assert (layers(city, "bc"), parent_of(city, "b")) == ([4, 4], "a")
+
+
+@pytest.mark.long
+def test_what_a_sender_has_found_does_not_outlast_its_restart_but_outlasts_a_leader(tmp_path):
+    with running(wired(*"gabc", gc=100, ca=100, gb=2.5, ab=100), tmp_path) as city:
+        city.do("throttle", backhaul=[["c", "a"]], mbps=0.9)
+        city.wait(6)
+        city.do("restart", controllers=["leader"])
+        city.wait(6)
+        assert (layers(city, "ab"), parent_of(city, "a")) == ([3, 3], "b")
+        city.do("throttle", backhaul=["all"])
+        city.do("restart", relays=["c"])
+        city.wait(36)
+        assert (layers(city, "ab"), parent_of(city, "a")) == ([4, 4], "c")
+
+
 def test_apply_adds_changes_and_removes_backhaul(tmp_path):
     mesh = sketch("gab", asks=4)
     file = json.loads(mesh_json(mesh))

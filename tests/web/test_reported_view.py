@@ -195,6 +195,6 @@ def test_w741_a_gateway_without_its_cable_feeds_nobody(city, words):
 def test_w841_a_step_of_the_networks_clocks_neither_counts_as_darkness_nor_stops_the_count(step):
     (city := City(has_hub=False)).after(4)
     city.survey = replace(city.survey, dark=frozenset([FAR]))
-    city.after(1)
+    city.after(1 + city.reported_view.delay_s)  # Viewers play on for the delay.
     city.survey = replace(city.survey, frame=city.survey.frame + step)
     assert 4 <= city.after(4)["dark_ap_s"] <= 5

@@ -21,6 +21,9 @@ FORWARD_SLOTS = 2
 Ladder = tuple[int, ...]
 """The slots that each layer takes, city-wide."""
 
+Capacities = tuple[tuple[Link, int], ...]
+"""Each backhaul link that has been found thinner than the mesh file says, with the whole layers that fit."""
+
 
 class Plan(Struct, frozen=True):
     epoch: int
@@ -63,6 +66,7 @@ class Conditions(Struct, frozen=True):
     least_mbps: tuple[tuple[int, float], ...] = ()
     """Each access point that has a guarantee, with it."""
     patience: Patience = Patience()
+    capacities: Capacities = ()
 
     @staticmethod
     def of(mesh: Mesh) -> "Conditions":

@@ -17,6 +17,8 @@ Kind = Literal[
     "recovery",
     "more loss",
     "less loss",
+    "less capacity",
+    "more capacity",
     "darkness",
     "rescue",
     "demand",

@@ -10,6 +10,7 @@ from collections.abc import Set
 
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions
+from lanterncast.nodes.controller.capacities import FoundCapacities
 from lanterncast.nodes.controller.line_proofs import LineProofs
 from lanterncast.nodes.controller.links import Links
 from lanterncast.protocol.messages.cable import (
@@ -18,6 +19,7 @@ from lanterncast.protocol.messages.cable import (
     LEAN,
     REPORT_EVERY_FRAMES,
     AskFact,
+    CapacityFact,
     Light,
     LinksFact,
     Report,
@@ -35,6 +37,7 @@ LAG_REPORTS = 20
 class Beliefs:
     def __init__(self, mesh: Mesh) -> None:
         self.links, self.lines = Links(mesh), LineProofs(mesh.radio)
+        self.capacities = FoundCapacities(mesh)
         self._new_cables: dict[int, bool] = {}
         """The gateways whose cables have yet to be proven, and whether each has been late meanwhile."""
         self._asks = [point.asks for point in mesh.access_points]
@@ -117,6 +120,8 @@ class Beliefs:
                 elif isinstance(fact, LinksFact) and fact.first >= 0:
                     self.links.hear(fact)
                     self._hear_light(frame, fact)
+                elif isinstance(fact, CapacityFact):
+                    self.capacities.hear(self._mesh, fact)
 
     def _hear_lag(self, gateway: int, lag: int) -> None:
         self._lags[gateway].append(lag)
@@ -187,6 +192,7 @@ class Beliefs:
         silent = {g for g in silent if not self.has_spoken_by_air(g)}
         silent, unfed = (some - self._mesh.uncabled for some in (silent, set(self._useless) - silent))
         self.links.judge(frame, silent, unfed, starving=starving, dark=self.lights.keys())
+        self.capacities.review(self._mesh, frame)
         self.links.losses.forget_the_absent(frame, self.links.absent)
 
     def conditions(self, unheard: Set[int] = frozenset()) -> Conditions:
@@ -199,7 +205,12 @@ class Beliefs:
             asks = tuple(lowered)
         losses = self.links.losses
         return Conditions(
-            asks, tuple(self._viewers), self.links.down, losses.rates, lesser_losses=losses.lesser_rates
+            asks,
+            tuple(self._viewers),
+            self.links.down,
+            losses.rates,
+            lesser_losses=losses.lesser_rates,
+            capacities=self.capacities.found,
         )
 
     def _heard_at(self, frame: int) -> dict[int, int]:

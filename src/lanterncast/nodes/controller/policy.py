@@ -17,7 +17,7 @@ from typing import NamedTuple
 from msgspec import structs
 
 from lanterncast.model.mesh import Link, Losses
-from lanterncast.model.plan import Conditions, Plan, ladder_of, padded
+from lanterncast.model.plan import Capacities, Conditions, Plan, ladder_of, padded
 from lanterncast.model.score import rate_table, reachable
 from lanterncast.model.standing_orders import StandingOrders
 from lanterncast.nodes.controller.beliefs import Beliefs
@@ -54,6 +54,7 @@ class _Links(NamedTuple):
     orders: StandingOrders = StandingOrders()
     least_mbps: tuple[tuple[int, float], ...] = ()
     unheard: frozenset[int] = frozenset()
+    capacities: Capacities = ()
 
 
 class Policy:
@@ -321,6 +322,7 @@ class Policy:
             self.obeying.orders,
             self.obeying.least_mbps,
             self.watch.darkness.unheard,
+            self._beliefs.capacities.found,
         )
 
     def _improvement(self, frame: int, newest: Commit, settled: bool) -> PlanJob | None:
@@ -356,7 +358,10 @@ class Policy:
 
     def _conditions(self) -> Conditions:
         believed = self.obeying.conditions(self._beliefs.conditions(self._reach.returned()))
-        return structs.replace(believed, down_links=self._links.down, losses=self._links.losses)
+        links = self._links
+        return structs.replace(
+            believed, down_links=links.down, losses=links.losses, capacities=links.capacities
+        )
 
     def _is_current(self, job: PlanJob, running: Commit | None) -> bool:
         if job.plan is None or running is None:
@@ -379,7 +384,7 @@ class Policy:
 
     def _settle(self, epoch: int, job: PlanJob) -> None:
         now = job.conditions
-        links = _Links(now.down_links, now.losses, job.orders, now.least_mbps, job.unheard)
+        links = _Links(now.down_links, now.losses, job.orders, now.least_mbps, job.unheard, now.capacities)
         self._settled = epoch, links
 
     def _start(self, kind: JobKind, newest: Commit | None, frame: int) -> PlanJob | None:

@@ -159,7 +159,7 @@ class _Shell:
             self._cables.send(CONTROLLER, heartbeat)  # The head-end is left to watch for darkness meanwhile.
         await self._thread.tick(frame, step)
 
-    async def _survey(self) -> Survey:
+    async def _survey(self) -> Survey | None:
         return await self._thread.ask(partial(self._surveyor.survey, self._frame or 0))
 
     def _isolate(self, isolated: bool) -> None:

@@ -69,6 +69,7 @@ class Reasons:
             *_orders(mesh, running.orders, job.orders),
             *_links(mesh, running, job.conditions.down_links, idle),
             *_losses(mesh, before.conditions, job.conditions),
+            *_capacities(mesh, before.conditions, job.conditions),
             *_of_relays("darkness", _names(mesh, job.dark)),
             *[Change("rescue")] * job.ends_rescue,
         ]
@@ -156,6 +157,15 @@ def _losses(mesh: Mesh, before: Conditions, now: Conditions) -> Iterator[Change]
         if most := [ends for _, ends in nlargest(MOST_NAMED, steps)]:
             loss = round(new.get(most[0], 0), 3)
             yield Change(kind, links=_ends(mesh, most), more=len(steps) - len(most), loss=loss)
+
+
+def _capacities(mesh: Mesh, before: Conditions, now: Conditions) -> Iterator[Change]:
+    old, new, top = dict(before.capacities), dict(now.capacities), len(mesh.layers)
+    ways: tuple[tuple[Kind, int], ...] = ("less capacity", -1), ("more capacity", 1)
+    for kind, sign in ways:
+        moved = [ends for ends in old | new if sign * (new.get(ends, top) - old.get(ends, top)) > 0]
+        if named := _ends(mesh, nsmallest(MOST_NAMED, moved)):
+            yield Change(kind, links=named, more=len(moved) - len(named))
 
 
 def _unmet(mesh: Mesh, done: PlanDone) -> Iterator[tuple[str, float]]:

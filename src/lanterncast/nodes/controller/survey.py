@@ -3,8 +3,13 @@
 from lanterncast.model.mesh import Mesh, Way
 from lanterncast.nodes.controller.cables import radio_links, unfed_gateways
 from lanterncast.nodes.controller.controller import Controller
-from lanterncast.protocol.messages.cable import ReleaseFact, Report
+from lanterncast.protocol.messages.cable import ReleaseFact, Report, SpellFact
 from lanterncast.protocol.net.bulletins import EVERY_S, LOSS_STEPS, Survey, Verdicts, backhaul_ways
+
+SPELLS_S = 60
+"""For so long a spell of darkness is in the surveys."""
+DIALLING_S = 3
+"""A controller that has just started or woken may take so long to hear a gateway."""
 
 
 class Surveyor:
@@ -15,17 +20,30 @@ class Surveyor:
         self._steps_for: tuple[Mesh, float] | None = None
         self._epoch = 0
         self._reported_at = dict.fromkeys(mesh.gateways, 0)
+        self._spells: dict[int, SpellFact] = {}
+        self._asked_at = self._listening_since = 0
 
     def hear(self, frame: int, report: Report) -> None:
         self._epoch, self._reported_at[report.gateway] = max(self._epoch, report.epoch), frame
         for fact in report.facts:
             if isinstance(fact, ReleaseFact) and fact.frame <= report.frame:
                 self._controller.releases.hear_fact(fact)
+            elif isinstance(fact, SpellFact) and fact.frame <= report.frame:
+                self._spells[fact.origin] = max(
+                    self._spells.get(fact.origin, fact), fact, key=lambda spell: spell.frame
+                )
 
-    def survey(self, frame: int) -> Survey:
-        """Observers that ask at about the same time share one."""
-        if not (self._last and frame - self._last.frame < self._mesh.radio.frames(EVERY_S * 0.8)):
-            beliefs = self._controller.beliefs
+    def survey(self, frame: int) -> Survey | None:
+        """Observers that ask at about the same time share one. It has none until it has had time to hear."""
+        frames, beliefs = self._mesh.radio.frames, self._controller.beliefs
+        if not self._asked_at or frame > self._asked_at + frames(DIALLING_S):
+            self._listening_since = frame
+        self._asked_at = frame
+        is_cabled = len(self._silent(frame)) < len(beliefs.mesh.gateways)
+        if not is_cabled and frame < self._listening_since + frames(DIALLING_S):
+            return None
+        if not (self._last and frame - self._last.frame < frames(EVERY_S * 0.8)):
+            self._spells = {r: s for r, s in self._spells.items() if s.frame > frame - frames(SPELLS_S)}
             self._last = Survey(
                 self._mesh.digest,
                 frame,
@@ -35,8 +53,9 @@ class Surveyor:
                 beliefs.asks,
                 beliefs.conditions().viewers,
                 self._verdicts(frame) if self._controller.leading else None,
-                is_cabled=len(self._silent(frame)) < len(beliefs.mesh.gateways),
+                is_cabled=is_cabled,
                 releases=tuple(self._controller.releases.stated(frame)),
+                spells=tuple(self._spells.values()),
             )
         return self._last
 

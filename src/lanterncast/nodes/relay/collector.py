@@ -11,6 +11,7 @@ from collections import defaultdict, deque
 from lanterncast.nodes.relay.streams import TIMELY_SHARE
 from lanterncast.protocol.messages.cable import (
     REPORT_EVERY_FRAMES,
+    CapacityFact,
     Claim,
     Fact,
     Feed,
@@ -54,14 +55,21 @@ class _Claims:
             self._steady_lags.append(most if wanders else least)
 
 
+def _part_of(fact: Fact) -> int:
+    """Tells apart one relay's facts of one kind."""
+    if isinstance(fact, LinksFact):
+        return fact.first
+    return fact.far if isinstance(fact, CapacityFact) else -1
+
+
 class Collector:
     """It keeps replaying what it knows, for controllers that were away."""
 
     def __init__(self, gateway: int, layer_count: int, delay_frames: int = 0) -> None:
         self._gateway, self._layer_count = gateway, layer_count
-        self._known: dict[tuple[int, int], Fact] = {}
+        self._known: dict[tuple[int, int, int], Fact] = {}
         self._news: list[Fact] = []
-        self._replay: deque[tuple[int, int]] = deque()
+        self._replay: deque[tuple[int, int, int]] = deque()
         self._report_frame, self._awake_since = -REPORT_EVERY_FRAMES, 0
         self._feed_lag: int | None = None
         self._feed_cap: int | None = None
@@ -97,7 +105,7 @@ class Collector:
 
     def hear(self, kind: int, body: bytes, frame: int) -> None:
         if fact := read_fact(kind, body, frame, self._layer_count):
-            key = (fact.origin, fact.first if isinstance(fact, LinksFact) else -kind)
+            key = (fact.origin, kind, _part_of(fact))
             if key not in self._known or fact.frame > self._known[key].frame:
                 self._known[key] = fact
                 self._news.append(fact)

@@ -7,6 +7,9 @@ the sender stops the layers that do not fit. It also stops its top layer if a qu
 Now and then it *probes*: it pads the link to the rate of one more layer, and asks what gets through. So it
 takes a layer up again only once that fits, and a probe that fails changes nothing for viewers.
 
+It reports what it finds, so that plans go round the link or ask no more of it. It goes on probing under such
+a plan, since nobody else could tell that the link has recovered.
+
 Invariant: it never stops the base layer, and always leaves room to mend that.
 """
 
@@ -35,12 +38,16 @@ PROBE_LOOKS = 4
 """A probe asks at each look, and ends after so many if it has no answer."""
 FIRST_HOLD_S, LONGEST_HOLD_S = 8.0, 64.0
 """Between probes. That doubles each time that a layer passes its probe, and then does not fit after all."""
+QUEUE_SHARE = 0.4
+"""Of the delay. A shorter queue is borne, since a failure leaves one that a tight link is slow to drain."""
 _LONG_AGO = -(1 << 40)
 
 
 class _Outlet:
-    def __init__(self) -> None:
-        self.planned, self.most = 0, MAX_LAYERS
+    def __init__(self, far: int) -> None:
+        self.far, self.planned, self.most = far, 0, MAX_LAYERS
+        self.wanted = self.reported = 0
+        """While it is held back: the most layers that a plan has asked of it, and those that it reported."""
         self.hold_frames = self.probe_frame = 0
         self.is_probing = False
         """It probes from `probe_frame` on."""
@@ -57,6 +64,10 @@ class _Outlet:
     def layers(self) -> int:
         return min(self.planned, self.most)
 
+    @property
+    def is_held_back(self) -> bool:
+        return self.most < self.wanted
+
     def count_afresh(self, frame: int) -> None:
         self.looked_frame, self.packets, self.missed, self.had_burst = frame, 0, 0, False
 
@@ -69,22 +80,26 @@ class Outlets:
         self._packets = [0, *accumulate(layer.slots for layer in config.layers)]
         """What 0, 1, 2, ... whole layers take in a frame."""
         self._look_frames = max(1, radio.frames(LOOK_S))
+        self._queue_frames = max(self._look_frames, radio.frames(QUEUE_SHARE * config.delay_s))
         self._first_hold, self._longest_hold = radio.frames(FIRST_HOLD_S), radio.frames(LONGEST_HOLD_S)
         self._outlets: dict[int, _Outlet] = {}
         self._items: dict[bool, bytes] = {}
+        self.findings: dict[int, int] = {}
+        """By far end, the `layers` of a `CapacityFact` that is news. The caller drains it."""
         self.add(config.neighbours)
 
     def add(self, neighbours: Sequence[int]) -> None:
         """Takes those that are across backhaul, and new."""
         for far in neighbours:
             if far >= ACROSS and far not in self._outlets:
-                self._outlets[far], self.is_empty = _Outlet(), False
+                self._outlets[far], self.is_empty = _Outlet(far), False
                 self._items.clear()
 
     def use(self, layers: dict[int, int]) -> None:
         """Takes what the running epoch has it send to each neighbour."""
         for far, outlet in self._outlets.items():
             outlet.planned = layers.get(far, 0)
+            outlet.wanted = max(outlet.planned, outlet.wanted * (outlet.most < MAX_LAYERS))
         self._items.clear()
 
     def items(self, streams: bool) -> bytes:
@@ -137,8 +152,9 @@ class Outlets:
         _, is_answer, packets, missed, frames = CARRIED_BODY.unpack(body)
         if is_answer and outlet.is_probing:
             sent = packets + missed
-            fits = missed <= PASSING_LOSS * sent and sent >= frames * self._packets[outlet.layers]
-            self._end_probe(outlet, frame, fits=fits)
+            fits = missed <= PASSING_LOSS * sent
+            if not fits or sent >= frames * self._packets[outlet.most]:  # Or it is from before the padding.
+                self._end_probe(outlet, frame, fits=fits)
         elif not (is_answer or outlet.is_probing) and frame >= outlet.lowered_frame + 2 * self._look_frames:
             self._lower(outlet, sum([count * frames <= packets for count in self._packets[1:]]), frame)
 
@@ -154,11 +170,11 @@ class Outlets:
         outlet.count_afresh(frame)
 
     def _judge_sending(self, far: int, outlet: _Outlet, frame: int) -> None:
-        if outlet.waiting >= outlet.waited > self._look_frames * self._packets[outlet.layers]:
+        if outlet.waiting >= outlet.waited > self._queue_frames * self._packets[outlet.layers]:
             self._lower(outlet, outlet.layers - 1, frame)
         elif outlet.is_probing and frame >= outlet.probe_frame + PROBE_LOOKS * self._look_frames:
             self._end_probe(outlet, frame, fits=False)
-        elif outlet.most < outlet.planned and not outlet.is_probing and frame >= outlet.probe_frame:
+        elif outlet.is_held_back and outlet.planned and not outlet.is_probing and frame >= outlet.probe_frame:
             outlet.is_probing, outlet.probe_frame = True, frame
             self._items.clear()
         if outlet.is_probing:
@@ -177,16 +193,20 @@ class Outlets:
         self._end_probe(outlet, frame, fits=False)
 
     def _end_probe(self, outlet: _Outlet, frame: int, *, fits: bool) -> None:
+        """One that fits is followed by the next at once. Only the last is reported, which saves plans."""
         outlet.is_probing, outlet.probe_frame = False, frame + (0 if fits else outlet.hold_frames)
         if fits:
-            outlet.most = outlet.most + 1 if outlet.most + 1 < outlet.planned else MAX_LAYERS
+            outlet.most = outlet.most + 1 if outlet.most + 1 < outlet.wanted else MAX_LAYERS
             outlet.raised_frame = frame
+        found = outlet.most * outlet.is_held_back
+        if found != outlet.reported and not (fits and found):
+            self.findings[outlet.far - ACROSS] = outlet.reported = found
         self._items.clear()
 
     def _item(self, far: int, outlet: _Outlet, streams: bool) -> bytes:
-        is_padded = outlet.is_probing and outlet.most < outlet.planned
-        packets = self._packets[outlet.layers + is_padded] * (
-            HEADROOM if outlet.most < outlet.planned else CATCH_UP
+        is_padded = outlet.is_probing and outlet.is_held_back
+        packets = self._packets[outlet.most + 1 if is_padded else outlet.layers] * (
+            HEADROOM if outlet.is_held_back else CATCH_UP
         )
         frame_bytes = int(self._slot_bytes * max(packets, CATCH_UP * self._packets[1]))
         return item(OUTLET, (outlet.layers | PADDED * is_padded) * streams, far, COUNT.pack(frame_bytes))

@@ -136,6 +136,13 @@ class Relay:
         """Has it say so among its facts from now on."""
         self._reports.release = release
 
+    def take_served(self) -> list[tuple[int, int, int]]:
+        """Returns the changes in what its viewers get, as `Reassembler.served` has them, and reports them."""
+        served, self.pictures.served = self.pictures.served, []
+        for frame, layers, _ in served:
+            self._reports.note_served(frame, layers)
+        return served
+
     def step(self, inbox: bytes) -> bytes:
         """Takes an inbox, and gives the order that starts after the frame in which it thinks."""
         (
@@ -264,7 +271,9 @@ class Relay:
             boot_frame = self.clock.frame_at(self._boot_ns)
             self._leases, self._rebooted = Leases(self.frame), boot_frame > LAUNCH_FRAMES
             if self._rebooted:
-                self.pictures.playout.reboot(boot_frame - self.config.radio.frames(self.config.waited_s))
+                started_frame = boot_frame - self.config.radio.frames(self.config.waited_s)
+                self.pictures.playout.reboot(started_frame)
+                self._reports.note_served(started_frame, 0)
             else:
                 self.pictures.playout.launch()
         return self._leases
@@ -464,6 +473,8 @@ class Relay:
         frame, timetable, held = self.frame, self._timetable, self._table.whole_epoch
         blank = held < timetable.epoch - 1 if timetable.rescuing else self._rebooted and not held
         self._reports.note_refusal(frame, self._table.unread_format > 0)
+        while self._outlets.findings:
+            self._reports.note_capacity(frame, *self._outlets.findings.popitem())
         self._reports.note_strain(frame, self._streams.is_strained, self._streams.failing_feeder)
         self._reports.look(
             frame, dark=self._streams.is_dark(frame), serving=not self.pictures.is_seeking, blank=blank

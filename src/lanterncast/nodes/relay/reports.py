@@ -19,14 +19,18 @@ from lanterncast.protocol.messages.cable import (
     ReleaseFact,
 )
 from lanterncast.protocol.messages.facts import (
+    CAPACITY_BODY,
+    CAPACITY_PAGES,
     PAGE_LINKS,
     RELEASE_PAGE,
+    SPELL_BODY,
+    SPELL_PAGE,
     ask_summary,
     head,
     link_byte,
     release_summary,
 )
-from lanterncast.protocol.messages.notes import ASKS, LINKS, RELEASE
+from lanterncast.protocol.messages.notes import ASKS, FINDING, LINKS, RELEASE
 
 FIRST_REPEAT_FRAMES, REPEAT_GROWTH = 12, 4
 """Only urgent news is repeated so soon."""
@@ -46,6 +50,8 @@ class _Subject:
     """Since it was last said, or 0 if it is news."""
     frame: int = 0
     repeats: int = 0
+    finding: bytes = b""
+    """The body, if it is one."""
 
 
 class Reports:
@@ -71,6 +77,11 @@ class Reports:
         """What it states that it runs, on a real roof."""
         self._release_subject, self._joined_frame, self._frame_s = _Subject(), 0, radio.frame_ms / 1000
         self._is_refused = False
+        self._findings: dict[int, _Subject] = {}
+        """By page."""
+        self._thin_ends: list[int] = []
+        """The far end of each backhaul link that has ever been found thin."""
+        self._dark_since, self._has_served = 0, False
 
     @property
     def is_overdue(self) -> bool:
@@ -121,6 +132,29 @@ class Reports:
             place = self._neighbours.relays.index(feeder) if feeder in self._neighbours.relays else 0
             self._mark(place // PAGE_LINKS, frame, alerts=words < STRAIN_ALERTS)
 
+    def note_capacity(self, frame: int, far: int, layers: int) -> None:
+        """Takes the fields of a `CapacityFact`."""
+        self._thin_ends += [far] * (far not in self._thin_ends)
+        page = CAPACITY_PAGES[self._thin_ends.index(far) % len(CAPACITY_PAGES)]
+        self._find(page, frame, CAPACITY_BODY.pack(far, layers), alerts=1)
+
+    def note_served(self, frame: int, layers: int) -> None:
+        """Takes each change in what viewers get, and first the boot, with no layers.
+
+        A real roof reports each spell of darkness once it is over, since nobody else can measure it.
+        """
+        if not layers:
+            self._dark_since = self._dark_since or frame
+        elif self._dark_since:
+            if self.release:
+                body = SPELL_BODY.pack(max(0, frame - self._dark_since), not self._has_served)
+                self._find(SPELL_PAGE, frame, body, alerts=0)
+            self._dark_since, self._has_served = 0, True
+
+    def _find(self, page: int, frame: int, body: bytes, *, alerts: int) -> None:
+        self._findings[page] = _Subject(due_frame=frame, alerts=alerts, finding=body)
+        self.due_frame = min(self.due_frame, frame)
+
     def look(self, frame: int, *, dark: bool, serving: bool, blank: bool) -> None:
         """Call while in touch. `serving`: it has pictures to play."""
         if serving and not dark:
@@ -149,6 +183,12 @@ class Reports:
             if subject.due_frame <= frame
         ]
         self.due_frame = min(subject.due_frame for subject in self._subjects)
+        for page, subject in list(self._findings.items()):
+            if subject.due_frame <= frame:
+                due.append(self._say(page, subject, frame))
+            if page == SPELL_PAGE and subject.gap_frames >= self._refresh_frames:
+                del self._findings[page]  # Said afresh, it would be taken for another spell.
+            self.due_frame = min(self.due_frame, subject.due_frame)
         if self.release:
             self._joined_frame = self._joined_frame or frame
             if self._release_subject.due_frame <= frame:
@@ -174,6 +214,8 @@ class Reports:
         subject.due_frame = frame + subject.gap_frames - self._relay * 37 % (subject.gap_frames // 2 + 1)
         light, turned, subject.turned = self._said_light, subject.turned, False
         opening = head(self._relay, subject.frame, page, light, subject.repeats, self._strained, turned)
+        if subject.finding:
+            return route, FINDING, opening + subject.finding
         if self.release and page == RELEASE_PAGE:
             up_s = (subject.frame - self._joined_frame) * self._frame_s
             return route, RELEASE, opening + release_summary(self.release, up_s)

@@ -97,9 +97,8 @@ class Shell:
         if self.relay.misconfigured and not self._complained:
             self._complained = True
             tell_conductor(Misconfigured(self._index))
-        if served := self.relay.pictures.served:
-            tell_conductor(Served(self._index, served))
-            served.clear()
+        if self.relay.pictures.served:
+            tell_conductor(Served(self._index, self.relay.take_served()))
         return order
 
     def tend(self) -> None:

@@ -19,19 +19,21 @@ from lanterncast.model.plan import Conditions, Plan, ladder_of
 from lanterncast.model.row import Row
 from lanterncast.model.score import (
     all_unusable,
-    backhaul_under,
     is_across,
     is_usable,
     received_layers,
 )
 from lanterncast.planner import work
-from lanterncast.planner.backhaul.capacity import layers_within, video_mbps
+from lanterncast.planner.backhaul.capacity import backhaul_as_found, layers_within, video_mbps
 from lanterncast.planner.backhaul.ports import ported
 from lanterncast.planner.drains import as_leaves
 from lanterncast.planner.turns import Turns
 
 BARELY_UNUSABLE = USABLE_LOSS + 0.01
 """The loss that stands for being too thin, so that such a link is taken only where no other leads."""
+AMPLE = 2
+"""Of two ways with the same layers the wider is better, up to so many times the stream's rate. One with no
+room to spare cannot catch up after a failure, and loses a layer."""
 CLEAR, WEAK, UNPAID, DOWN = range(4)
 """The worst link on a way from a gateway. An unpaid one is lossy, and has no slots for repairs."""
 
@@ -58,7 +60,7 @@ class _Way(NamedTuple):
 class View:
     def __init__(self, real: Mesh, conditions: Conditions, taps: Iterable[Way] = ()) -> None:
         self.real, self.now = real, conditions
-        self._backhaul = {each.pair: each for each in backhaul_under(real, conditions)}
+        self._backhaul = {each.pair: each for each in backhaul_as_found(real, conditions)}
         self._down = conditions.down_links | real.retired_links | real.links_at(conditions.dead_relays)
         drained = conditions.drained.intersection(real.backhaul_at)
         self.taps = frozenset(tap for tap in taps if drained.isdisjoint(tap))
@@ -164,7 +166,7 @@ class View:
     ) -> dict[int, tuple[int | None, int, bool]]:
         """For each relay that anything reaches: its parent, its layers, and whether they come by backhaul."""
         tree: dict[int, tuple[int | None, int, bool]] = dict.fromkeys(self.real.gateways, (None, top, False))
-        start = _Way(CLEAR, -top, -self.real.layers[-1].mbps, is_new=False, hops=0, is_across=False)
+        start = _Way(CLEAR, -top, -AMPLE * self.real.layers[-1].mbps, is_new=False, hops=0, is_across=False)
         queue = sorted((start._replace(grade=DOWN * (g in self.now.dead_relays)), g, -1) for g in tree)
         while queue:
             way, relay, parent = heapq.heappop(queue)

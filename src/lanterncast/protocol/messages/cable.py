@@ -151,7 +151,27 @@ class ReleaseFact(Struct, frozen=True, tag=True, array_like=True, gc=False):
     """For how long it had been on the air, unless that is over a minute."""
 
 
-Fact = LinksFact | AskFact | ReleaseFact
+class CapacityFact(Struct, frozen=True, tag=True, array_like=True, gc=False):
+    """What the backhaul link from `origin` to the relay `far` has been found to carry."""
+
+    origin: int
+    frame: int
+    far: int
+    layers: int
+    """The whole layers that fit, or 0 once it again carries all that it was asked to."""
+
+
+class SpellFact(Struct, frozen=True, tag=True, array_like=True, gc=False):
+    """A relay on a real roof has had no picture for its viewers, until about `frame`."""
+
+    origin: int
+    frame: int
+    frames: int
+    since_boot: bool
+    """It counts from the relay's start, so the viewers may have waited longer."""
+
+
+Fact = LinksFact | AskFact | ReleaseFact | CapacityFact | SpellFact
 
 
 class Advisory(Struct, frozen=True, array_like=True):

@@ -15,6 +15,7 @@ from msgspec import Struct
 
 from lanterncast.model.backhaul import ACROSS, is_backhaul
 from lanterncast.model.mesh import Link, Mesh, Way
+from lanterncast.protocol.messages.cable import SpellFact
 from lanterncast.protocol.net.config import Address
 from lanterncast.protocol.net.connections import dial
 from lanterncast.protocol.net.processes import first_of
@@ -88,6 +89,8 @@ class Survey(Struct, frozen=True, array_like=True):
     is_cabled: bool = True
     """Whether it hears any gateway. Nobody leads who does not."""
     releases: tuple[Stated, ...] = ()
+    spells: tuple[SpellFact, ...] = ()
+    """The last of each relay that has lately been dark."""
 
 
 class Bulletin(Struct, frozen=True, array_like=True):

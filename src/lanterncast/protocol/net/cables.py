@@ -66,7 +66,7 @@ class Cables:
         """While set, nothing goes in or out."""
         self.cut: frozenset[str] = frozenset()
         """The same for these kinds of peer, and for the cables to these peers."""
-        self.survey: Callable[[], Awaitable[Survey]] | None = None
+        self.survey: Callable[[], Awaitable[Survey | None]] | None = None
         """For a controller's bulletins."""
         self.hear_operator: Callable[[Request | Choice], None] = lambda _: None
         self.hear_captioner: Callable[[Typed], None] = lambda _: None

@@ -16,8 +16,9 @@ from lanterncast.model.reason import Change, Kind, Reason
 MOST_NAMED = 3
 EPOCHS_KEPT = 4096
 _GRAVEST_FIRST: tuple[Kind, ...] = ("guarantee", "drain", "apply", "failure")
-_THEN: tuple[Kind, ...] = ("more loss", "darkness", "rescue")
+_THEN: tuple[Kind, ...] = ("more loss", "less capacity", "darkness", "rescue")
 _UNDOES: dict[Kind, Kind] = {"undrain": "drain", "recovery": "failure", "less loss": "more loss"}
+_UNDOES["more capacity"] = "less capacity"
 _PLAIN: dict[Kind, str] = {
     "launch": "the launch",
     "apply": "a change of the mesh",
@@ -101,6 +102,8 @@ def in_words(change: Change) -> str:
         case "more loss" | "less loss":
             rate = f", now {change.loss:.0%}" if count == 1 and change.loss is not None else ""
             return f"{change.kind} on {who or 'most links'}{rate}"
+        case "less capacity" | "more capacity":
+            return f"{change.kind} on {who}"
         case "darkness":
             return f"darkness at {who}"
         case "demand":

@@ -27,6 +27,8 @@ class Belief(NamedTuple):
     """When those were surveyed, by the nodes' count of frames."""
     format: int = FIRST
     """The one in use."""
+    is_measured: bool = False
+    """Whether relays measure their darkness, so that nothing else believed of them decides it."""
 
 
 class Believed:

@@ -5,7 +5,7 @@ line of its own, so the lines add up to the darkness of the run, less the wait f
 """
 
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Mapping, Set
 
 import numpy as np
 from msgspec import Struct
@@ -132,9 +132,22 @@ class Ledger:
         """Those whose cost may still grow."""
         return list(self._open.values())
 
-    def add(self, text: str, *, stops_video: bool, undone: Action | None = None) -> Failure:
-        """`undone` is its event, if that has come and gone since the last sample."""
+    def add(
+        self,
+        text: str,
+        *,
+        stops_video: bool,
+        undone: Action | None = None,
+        keeps_down: Set[int] = frozenset(),
+    ) -> Failure:
+        """`undone` is its event, if that has come and gone since the last sample.
+
+        The relays that it `keeps_down` are its doing from now on, though another failure stopped them.
+        """
         self._open[len(self._texts)] = failure = Failure(self._monitor, text)
+        if keeps_down:
+            before = self._noted_amiss
+            self._blame.note(self._frame, before._replace(relays=before.relays - keeps_down).about(()))
         if undone:
             self._blame.note(self._frame, self._amiss_with(undone), len(self._texts), stops_video=stops_video)
             self._note(NOBODY, stops_video=False)

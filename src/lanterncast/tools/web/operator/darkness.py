@@ -37,6 +37,8 @@ class Darkness:
         self.now = np.zeros(len(homes), dtype=bool)
         self.spell_s = np.zeros(len(homes))
         """How long each has been dark without a break."""
+        self.length_s = np.zeros(len(homes))
+        """The same, and the whole length of each spell that the last sample ended."""
         self.added_s = np.zeros(len(homes))
         """What the last sample added to that. It is negative when news comes late of a spell's end."""
         self.why = np.zeros(len(homes), dtype=np.intp)
@@ -68,10 +70,13 @@ class Darkness:
         since_s: NDArray[np.float64],
         unserved: Set[int],
         installing: Set[int],
+        *,
+        is_measured: bool = False,
     ) -> None:
         """`since_s` is how long ago each began to get its `layers`, or 0 if that is unknown.
 
         News comes late, so that is where a spell starts or ends. If unknown, it is at the sample before.
+        If darkness `is_measured`, it is never unknown, and an end may be dated ahead.
         """
         world, why_before = self._world, self.why
         if world.reachable() is not self._explained:  # Every event makes a new one.
@@ -83,7 +88,7 @@ class Darkness:
         self.why[np.isin(self._homes, list(installing))] = WHYS.index(STARTING)
         was_dark, self.now = self.now, layers == 0
         began, ended = self.now & ~was_dark, was_dark & ~self.now
-        since_s = np.where(since_s > 0, since_s, counted_s)
+        since_s = np.where((since_s > 0) | is_measured, since_s, counted_s)
         self.added_s = np.select(
             [began, ended, self.now],
             [
@@ -93,7 +98,8 @@ class Darkness:
             ],
         )
         self._lit_s = np.where(self.now, 0, self._lit_s + counted_s - self.added_s)
-        self.spell_s = (self.spell_s + self.added_s) * self.now
+        self.length_s = (self.spell_s + self.added_s) * (self.now | ended)
+        self.spell_s = self.length_s * self.now
         self._same_why_s = (self._same_why_s * (self.why == why_before) + self.added_s) * self.now
         self.total_s += np.bincount(np.where(ended, why_before, self.why), self.added_s, minlength=len(WHYS))
         self.peak_total_s = np.maximum(self.peak_total_s, self.total_s)

@@ -5,8 +5,9 @@ from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 from lanterncast.model.backhaul import is_backhaul
-from lanterncast.model.mesh import Link, Site
+from lanterncast.model.mesh import Link, Mesh, Site
 from lanterncast.model.world import Action, State
+from lanterncast.protocol.net.bulletins import RELAY
 from lanterncast.protocol.net.releases import REFUSED
 from lanterncast.record.lines import LINE_WORDS
 from lanterncast.tools.web.operator.monitor import Monitor
@@ -89,6 +90,12 @@ def faults_in(action: Action, monitor: Monitor) -> Iterator[Fault]:
         yield Fault("controller", str(controller), state)
     for ends in (ends for ends in action.links or () if ends not in monitor.mesh.retired_links):
         yield _link_fault(sites, ends, state)
+
+
+def refused_relays(faults: Iterable[Fault], mesh: Mesh) -> set[int]:
+    """Returns the relays that these faults refuse for their releases."""
+    roles = (fault.name.partition(" ") for fault in faults if fault.state.startswith(REFUSED))
+    return {mesh.relay_index[name] for kind, _, name in roles if kind == RELAY}
 
 
 def _in_maintenance(monitor: Monitor) -> set[int]:

@@ -16,7 +16,15 @@ from lanterncast.model.world import World
 from lanterncast.tools.web import causes
 from lanterncast.tools.web.operator import lossy_links
 from lanterncast.tools.web.operator.costs import NO_KNOWN_CAUSE, WINDOW_S, Cost, Failure, Ledger
-from lanterncast.tools.web.operator.down import Fault, ailments_of, faults_in, faults_of, in_words, sentence
+from lanterncast.tools.web.operator.down import (
+    Fault,
+    ailments_of,
+    faults_in,
+    faults_of,
+    in_words,
+    refused_relays,
+    sentence,
+)
 from lanterncast.tools.web.operator.monitor import Monitor
 from lanterncast.tools.web.operator.plan_costs import Taken
 from lanterncast.tools.web.operator.reasons import thinning
@@ -141,7 +149,8 @@ class Log:
         self._loss = loss
         if failed := [fault for fault in new if fault.state != "too lossy"]:
             self._routine, stops_video = None, any(fault.stops_video for fault in failed)
-            line = self._ledger.add(sentence(in_words(failed)), stops_video=stops_video)
+            refused = refused_relays(failed, self._monitor.mesh)
+            line = self._ledger.add(sentence(in_words(failed)), stops_video=stops_video, keeps_down=refused)
             self._before_their_events |= dict.fromkeys(failed, line)
         if worse:
             self._follow_weather([fault for fault in new if fault.state == "too lossy"], worse)

@@ -48,7 +48,7 @@ class Stretches:
         self._peak, self._viewer_s = max(self._peak, viewers), self._viewer_s + viewers * (now_s - last_s)
         for point in np.flatnonzero(darkness.added_s).tolist():
             self._dark_s[name := points[point].id] += float(darkness.added_s[point])
-            self._spells_s[name] = max(self._spells_s.get(name, 0), round(float(darkness.spell_s[point]), 2))
+            self._spells_s[name] = max(self._spells_s.get(name, 0), round(float(darkness.length_s[point]), 2))
         if now_s - self._start_s < STRETCH_S:
             return None
         ended = self._end(monitor, entries, now_s)

@@ -271,7 +271,8 @@ class Monitor:
         self.reachable[list(world.reachable())] = True
         self._pathless &= ~self.reachable
         self.served[:] = run.served
-        self.served[[state is not State.LIVE for state in world.relays]] = 0
+        if not self.belief.is_measured:
+            self.served[[state is not State.LIVE for state in world.relays]] = 0
         self._doubt_the_resumed()
         self._follow_installing()
         self._follow_asks()
@@ -281,7 +282,12 @@ class Monitor:
         since = np.maximum(since, np.where(self.served, self._paused_at, 0))
         since_s = self.seconds(1) * (self.frame - since) * (self.served == run.served)
         self.darkness.sample(
-            self.served[self.homes], self.counted_s, since_s[self.homes], run.unserved, self.installing
+            self.served[self.homes],
+            self.counted_s,
+            since_s[self.homes],
+            run.unserved,
+            self.installing,
+            is_measured=self.belief.is_measured,
         )
         self._time_outages(passed_s, launching=launching)
         if run.first_frame is not None:

@@ -32,6 +32,7 @@ from lanterncast.tools.web.operator.believed import Belief, Believed
 from lanterncast.tools.web.operator.ordering import Ordering
 from lanterncast.tools.web.operator.releases import refusals
 from lanterncast.tools.web.operator.run import Ailment, running_rescue
+from lanterncast.tools.web.operator.spells import Spells
 from lanterncast.tools.web.operator.standing import Standing
 
 SILENT_S = 4 * EVERY_S
@@ -77,12 +78,14 @@ class ReportedView:
         self._sources: dict[int, Sourced] = {}
         self._imagined: object = None
         self._cut_off_at: dict[int, int] = {}
+        self._spells = Spells(mesh.radio, self.delay_s)
+        self._aired_at: int | None = None
         self._planned_for: tuple[Plan | None, frozenset[Link], frozenset[int]] | None = None
         self._planned, self._joined = [1] * len(mesh.relays), set[int]()
 
     @property
     def belief(self) -> Belief:
-        belief = self._believed.belief
+        belief = self._believed.belief._replace(is_measured=not self._has_hub)
         if self._survey and not self._survey.is_cabled:
             return belief._replace(dead=belief.dead.union(self._mesh.gateways))
         return belief
@@ -237,7 +240,12 @@ class ReportedView:
         return max(self.frame, survey.frame if self._has_hub else radio.frames(now_s - self._frame_0_s))
 
     def _is_under_way(self) -> bool:
-        late = self.frame > self._mesh.radio.frames(LAUNCH_S)
+        """A real network counts its frames from `setup`, so its launch counts from its first epoch."""
+        if not self.commits:
+            return False
+        if self._aired_at is None and (self._has_hub or self.running_epoch):
+            self._aired_at = 0 if self._has_hub else self.frame
+        late = self._aired_at is not None and self.frame > self._aired_at + self._mesh.radio.frames(LAUNCH_S)
         return late or all(self.served[relay] for relay in self.world.reachable() or [0])
 
     def _imagine(self) -> None:
@@ -279,6 +287,21 @@ class ReportedView:
             self._planned_for, self._joined = now, set(mesh.hops(down, belief.dead, belief.unfed))
             self._planned = heard_layers(mesh, plan, down, unfed=belief.unfed) if plan else self._planned
         has_video = survey.is_fed and survey.epoch > 0
+        signs = [
+            min(word.layers, len(mesh.layers)) * (relay in self._joined or bool(word.viewers))
+            if (word := words.get(relay))
+            else planned * (has_video and relay in self._joined and relay not in belief.dark)
+            for relay, planned in enumerate(self._planned)
+        ]
+        watched = {relay for relay, word in words.items() if word.viewers}
+        if self._has_hub:
+            self._follow_signs(signs, watched, has_video=has_video)
+        else:
+            self._follow_spells(signs, watched, survey)
+
+    def _follow_signs(self, signs: Sequence[int], watched: Set[int], *, has_video: bool) -> None:
+        """The emulator's relays report no spells, since its record has them."""
+        mesh, belief = self._mesh, self.belief
         has_lost_no_feed = has_video and (belief.dead | belief.unfed).isdisjoint(
             set(mesh.gateways) - self.world.drained
         )
@@ -287,20 +310,24 @@ class ReportedView:
             r for r, layers in enumerate(self.served) if layers and r not in self._joined
         } - belief.dead
         self._cut_off_at = {relay: self._cut_off_at.get(relay, self.frame) for relay in cut_off}
-        for relay, planned in enumerate(self._planned):
-            word = words.get(relay)
+        for relay, layers in enumerate(signs):
             if (
                 relay in cut_off
                 and self.frame < self._cut_off_at[relay] + hidden_frames
-                and not (word and word.viewers)
+                and relay not in watched
             ):
                 continue  # It still plays what the delay has kept, and the break may be over by then.
-            if word:
-                layers = min(word.layers, len(mesh.layers)) * (relay in self._joined or bool(word.viewers))
-            else:
-                layers = planned * (has_video and relay in self._joined and relay not in belief.dark)
             if layers != self.served[relay]:
                 self.served[relay], self.served_since[relay] = layers, self.frame
+
+    def _follow_spells(self, signs: Sequence[int], watched: Set[int], survey: Survey) -> None:
+        """A silent gateway may only have lost its cable, so its death is a sign like any other."""
+        self._spells.hear(survey, self.frame)
+        sure = self.belief.dead.difference(self._mesh.gateways) | watched
+        for relay, layers in enumerate(signs):
+            self.served[relay], self.served_since[relay] = self._spells.follow(
+                relay, layers, self.frame, is_sure=relay in sure
+            )
 
     def _count_viewers(self, survey: Survey, words: Mapping[int, Service]) -> None:
         mesh = self._mesh

@@ -77,6 +77,8 @@ class Epochs:
             yield from ((action.do, name) for name in names if not action.is_works)
         elif action.do == "loss":
             yield from (("loss", ends) for ends in ([_EVERY_LINK] if action.links is None else action.links))
+        elif action.do == "throttle":
+            yield from (("throttle", ends) for ends in action.links or () if action.mbps)
         elif action.do in ("kill", "pause", "cut"):
             yield from (("down", each) for each in (*action.relays, *(action.links or ())))
             yield from (("down", (to, to)) for _, to in action.cables)
@@ -86,12 +88,14 @@ class Epochs:
         if change.kind in ("drain", "guarantee", "apply"):
             names = change.relays + change.aps or ("",)
             return max(self._last((change.kind, name), frame) for name in names)
-        if change.kind not in ("failure", "more loss"):
+        if change.kind not in ("failure", "more loss", "less capacity"):
             return PLANNER if change.kind in ("demand", "search") else NOBODY
         mesh, history, index = self._mesh, self._audit.history, self._mesh.relay_index
         relays = [index[name] for name in change.relays if name in index]
         links = [(index[a], index[b]) for a, b in change.links if a in index and b in index]
         links += sorted(mesh.links_at(relays))
+        if change.kind == "less capacity":
+            return max((self._last(("throttle", ends), frame) for ends in links), default=NOBODY)
         if change.kind == "failure":
             stopped = history.situation_at(frame).down
             down = [r for r in (*relays, *(end for ends in links for end in ends)) if r in stopped]

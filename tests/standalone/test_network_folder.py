@@ -7,10 +7,12 @@ import time
 from base64 import b64encode
 from dataclasses import replace
 from datetime import UTC, datetime
+from unittest.mock import Mock
 
 import pytest
 from msgspec import structs
 
+from lanterncast.cli import prepare_command
 from lanterncast.cli.main import main
 from lanterncast.emulator.trial.builtin_mesh import RADIO, village
 from lanterncast.model.mesh_file import load_mesh, mesh_json
@@ -19,6 +21,7 @@ from lanterncast.nodes.standalone.cabled import CabledNodes
 from lanterncast.nodes.standalone.network import Keys, load, load_site
 from lanterncast.protocol.messages.signing import public_key, signing_key
 from lanterncast.tools.web.front.entrance import Ways
+from lanterncast.video.encoding import clip
 
 PLACES = ["--interface", "radio0", "--head-end", "studio", "--controllers", "a", "b", "c"]
 
@@ -128,3 +131,14 @@ def test_a_network_has_none_of_the_emulators_roles(folder, capsys):
     set_up(folder)
     assert main(["node", str(folder), "air"]) == main(["node", str(folder), "shard:0"]) == 2
     assert "only head-end, controller:0, controller:1, controller:2\n" in capsys.readouterr().err
+
+
+def test_w1588_prepare_encodes_the_clip_that_a_head_end_will_replay(folder, tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    monkeypatch.setattr(clip, "CLIP_SECONDS", 1)
+    for slow in ("load_code", "_prepare_the_rest", "compileall"):
+        monkeypatch.setattr(prepare_command, slow, Mock())
+    assert set_up(folder, "--encoding=replay", mesh=village(layers=1)) == main(["prepare", str(folder)]) == 0
+    mesh = load_mesh(folder / "mesh.json")
+    monkeypatch.setattr(clip, "_make_master", Mock(side_effect=AssertionError("it was not prepared")))
+    assert clip.Clip(mesh.radio, mesh.layers, None).stored(mesh.whole_ladder, clip.Group(0, clip.LONG_TICKS))

@@ -152,7 +152,7 @@ def prepare_studio(radio: Radio, layers: Sequence[Layer], video: Video, replay: 
 def prepare_again(radio: Radio, layers: Sequence[Layer], video: Video, replay: bool) -> Clip | None:
     """While viewers may be waiting. A file that is away cannot be replayed, so it is awaited live."""
     check_encodable(radio, layers)
-    if not _can_be_replayed(video):
+    if not can_be_replayed(video):
         return None
     only = next(iter(listed(video)), None)
     if not replay:  # An encoder opened here would only keep the city dark for longer after a restart.
@@ -173,7 +173,7 @@ def open_studio(
     videos = listed(video) or (None,)
     if isinstance(replay, Clip):
         return _Replay(radio, layers, replay)
-    if replay and _can_be_replayed(video):
+    if replay and can_be_replayed(video):
         return _Replay(radio, layers, Clip(radio, layers, videos[0]))
     return _Live(radio, layers, videos, patience_s)
 
@@ -182,7 +182,7 @@ def listed(video: Video) -> tuple[str, ...]:
     return (video,) if isinstance(video, str) else tuple(video or ())
 
 
-def _can_be_replayed(video: Video) -> bool:
+def can_be_replayed(video: Video) -> bool:
     return len(listed(video)) <= 1 and not any(map(is_live, listed(video)))
 
 

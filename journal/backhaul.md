@@ -131,7 +131,6 @@ In NYC Mesh one job of 112 took 1.8 s of wall time against a charge of 0.7 s, on
 
 ### Left as it is
 
-- The controller never learns a throttled link's capacity, so it does not move viewers to a wider path.
 - One slow link on a way to a gateway lengthens every relay's lease.
 
 ## The rules in 0.5.0
@@ -158,4 +157,4 @@ After 8 s, and up to 64 s if a rise has proved to be in vain, it pads the link f
 |---|---|---|---|---|---|
 | Layers beyond it | 1 | 2 | 3 | 4 | 4 |
 
-The controller routes round a link that is cut, or that keeps losing well over 20%.
+The sender also reports what fits, and a link that has a way round is then [planned as that thin](backhaul-capacity.md). The controller routes round a link that is cut, or that keeps losing well over 20%.

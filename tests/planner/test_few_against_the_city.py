@@ -67,3 +67,20 @@ def test_f1422_a_mast_behind_a_weak_link_gets_its_upper_layers_in_slots_that_ano
     repaired = repair(mesh, plan, replace(Conditions.of(mesh), losses=((link(gateway, mast), 0.33),)))
     assert not list(broken_rules(mesh, repaired)) and repaired.ladder is None
     assert set(received_layers(mesh, repaired)) == {4}
+
+
+@pytest.mark.parametrize("is_hopeless", [False, True])
+def test_f1660_the_first_repair_gives_a_large_district_that_returns_the_floor(is_hopeless):
+    mesh = sketch("gab", *(f"gm{roof}" for roof in "ABCDEFGHIJKL"), asks=4, radio=Radio(slots=40))
+    gateway, mast = (mesh.relay_index[name] for name in "gm")
+    whole, trunk = Conditions.of(mesh), link(gateway, mast)
+    plan = find_plan(mesh, steps=5)
+    away = (
+        replace(whole, losses=((trunk, 0.9),))
+        if is_hopeless
+        else replace(whole, down_links=frozenset({trunk}))
+    )
+    rows = list(repair(mesh, plan, away).rows)
+    rows[mast] = replace(rows[mast], slots=rows[mast].slots[:1])
+    returned = repair(mesh, replace(plan, rows=tuple(rows)), whole, hurried=True)
+    assert min(received_layers(mesh, returned)) >= 4

@@ -156,6 +156,13 @@ def test_f1241_a_raise_whose_improvement_was_overtaken_is_handed_to_the_next_rep
     assert leader.improving.guarded(leader.frame, REPAIR).raises
 
 
+def test_f1662_a_repair_that_will_void_an_improvement_serves_its_raises():
+    leader = Leader()
+    leader.finish(beside_a_search(leader, (4,) * len(CALM.asks), (4,) * len(SERVED)))
+    job = beside_a_search(leader, (5,) * len(CALM.asks), (4,) * len(SERVED))
+    assert job.raises and leader.improving.guarded(leader.frame, REPAIR).raises
+
+
 def test_few_epochs_a_minute_go_to_steps_that_raise_no_rate():
     leader, chores = Leader(floor_mbps=6.0), []
     leader.finish(leader.job())

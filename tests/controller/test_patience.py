@@ -5,12 +5,12 @@ import math
 import numpy as np
 import pytest
 
-from lanterncast.nodes.controller.arrears import MOST_MEGABITS, Arrears
-from lanterncast.nodes.controller.weak_district import LONGEST_S, WeakDistrict
+from lanterncast.nodes.controller.arrears import FAINT_S, MOST_MEGABITS, Arrears
 from lanterncast.tools.maps.generate import generate_city
 
 MESH = generate_city(200)
 SIZE, LADDER, SECOND = len(MESH.relays), (1, 2, 2, 4, 3), MESH.radio.frames(1)
+ALL = frozenset(range(SIZE))
 
 
 def serve(arrears, short, asks=5):
@@ -26,7 +26,7 @@ def pressing_at(arrears, seconds):
 
 def test_a_relay_is_pressing_the_sooner_the_more_it_lacks():
     serve(arrears := Arrears(MESH), {7: 1, 8: 4})
-    assert (arrears.patience.layers, arrears.usual_mbps) == (5, 4.8)
+    assert arrears.patience.layers == 5
     assert pressing_at(arrears, MOST_MEGABITS / 4.4 - 0.1) == set()
     assert pressing_at(arrears, MOST_MEGABITS / 4.4 + 0.1) == {7}
     assert pressing_at(arrears, MOST_MEGABITS / 1.2 + 0.1) == {7, 8}
@@ -61,32 +61,43 @@ def test_a_raise_does_not_wait():
 
 def test_a_district_behind_weak_links_does_not_lower_the_floor():
     arrears = Arrears(MESH)
-    arrears.note_present(frozenset(range(SIZE // 2)))
+    arrears.note_reach(0, ALL, frozenset(range(SIZE // 2)))
     serve(arrears, dict.fromkeys(range(SIZE // 2, SIZE), 1))
     assert arrears.patience.layers == 5 and pressing_at(arrears, 10) == set()
 
 
-@pytest.mark.parametrize(("away", "most_mbps"), [(5, math.inf), (40, 4.8)])
-def test_f1421_the_slots_of_a_district_whose_link_has_turned_weak_raise_no_rate(away, most_mbps):
-    district = WeakDistrict(MESH)
-    district.note(1000, 0, 4.8)
-    district.note(1020, 0, 4.0)
-    district.note(1050, away, 4.0)
-    assert district.most_mbps == most_mbps
+def most_mbps_at(arrears, seconds, faint, ladder=LADDER):
+    """So many relays are faint, and the others get all of this ladder."""
+    arrears.note_reach(round(seconds * SECOND), ALL, frozenset(range(faint, SIZE)))
+    arrears.advance(round(seconds * SECOND))
+    arrears.note_service(ladder, *np.full((2, SIZE), 5, np.uint8))
+    return arrears.most_mbps
 
 
-@pytest.mark.parametrize(("faint", "seconds"), [(0, 1), (40, LONGEST_S + 1)])
+@pytest.mark.parametrize(("faint", "most_mbps"), [(5, math.inf), (40, 4.8)])
+def test_f1421_the_slots_of_a_district_whose_link_has_turned_weak_raise_no_rate(faint, most_mbps):
+    arrears, thinner = Arrears(MESH), (1, 2, 2, 4, 1)
+    most_mbps_at(arrears, 10, 0)
+    most_mbps_at(arrears, 10.2, 0, thinner)
+    assert most_mbps_at(arrears, 10.5, faint, thinner) == most_mbps
+
+
+@pytest.mark.parametrize(("faint", "seconds"), [(0, 1), (40, FAINT_S + 1)])
 def test_that_ends_when_the_link_recovers_or_has_stayed_weak(faint, seconds):
-    district = WeakDistrict(MESH)
-    district.note(1000, 0, 4.8)
-    district.note(1010, 40, 4.8)
-    for frame in range(2):
-        district.note(1000 + round(seconds * SECOND) + frame, faint, 4.8)
-    assert district.most_mbps == math.inf
+    most_mbps_at(arrears := Arrears(MESH), 10, 0)
+    assert most_mbps_at(arrears, 10.1, 40) == 4.8
+    assert most_mbps_at(arrears, 10 + seconds, faint) == math.inf
 
 
 def test_links_that_were_weak_from_the_launch_hold_nothing_back():
-    district = WeakDistrict(MESH)
-    for frame in (50, 60):
-        district.note(frame, 40, 4.8)
-    assert district.most_mbps == math.inf
+    arrears = Arrears(MESH)
+    assert [most_mbps_at(arrears, seconds, 40) for seconds in (0.5, 0.6)] == [math.inf] * 2
+
+
+def test_f1661_an_apply_cancels_no_arrears_and_frees_no_districts_slots():
+    most_mbps_at(arrears := Arrears(MESH), 0, 0)
+    arrears.note_reach(0, ALL, frozenset(range(40, SIZE)))
+    serve(arrears, {50: 1})
+    assert pressing_at(arrears, 2) == set()
+    arrears.take_mesh(generate_city(SIZE + 1))
+    assert pressing_at(arrears, 3) == {50} and arrears.most_mbps == 4.8

@@ -23,7 +23,6 @@ from lanterncast.model.plan import Conditions, Ladder, Plan, ladder_of
 from lanterncast.nodes.controller.arrears import Arrears
 from lanterncast.nodes.controller.cables import radio_links
 from lanterncast.nodes.controller.effects import JobKind, PlanDone, PlanFailed, PlanJob
-from lanterncast.nodes.controller.weak_district import WeakDistrict
 from lanterncast.planner.local.climb import STYLES
 from lanterncast.protocol.messages.cable import PROMISE_S, STEADY_S, Commit
 
@@ -74,7 +73,7 @@ class Improving:
         self._broken = self._down_links
         self._returned = False
         """Some link has, since the last repair began."""
-        self._failure, self._arrears, self._weak_district = _Failure(), Arrears(mesh), WeakDistrict(mesh)
+        self._failure, self._arrears = _Failure(), Arrears(mesh)
         self._earlier: list[Commit] = []
         self._found: PlanDone | None = None
         """By the last search, until it is committed. Another epoch may have overtaken it."""
@@ -90,6 +89,8 @@ class Improving:
         """No chore was found, and nothing has changed since. Looking again would only hold up raises."""
         self.has_raise = False
         """Somebody has come to ask for a layer that most get, and no job has yet answered that."""
+        self._is_raising = False
+        """An improvement is under way for such a raise. A repair's epoch would void it."""
         self._asks_at = 0
         self._renew_at = self._frames(STEADY_S)
         self._spared_until: dict[int, int] = {}
@@ -99,7 +100,8 @@ class Improving:
     def take_mesh(self, mesh: Mesh) -> None:
         if mesh.uncabled != self._mesh.uncabled:  # Their trees have other roots.
             self._earlier, self._found = [], None
-        self._arrears, self._weak_district = Arrears(mesh), WeakDistrict(mesh)
+        self._arrears.take_mesh(mesh)
+        self.has_raise, self._is_raising = self.has_raise or self._is_raising, False
         self._added |= dict.fromkeys(links_since(mesh, self._mesh))
         self._mesh, self._asks, self._relays = mesh, Conditions.of(mesh).asks, _relays_of_points(mesh)
 
@@ -116,8 +118,7 @@ class Improving:
 
     def note_reach(self, frame: int, reachable: Set[int], usable: Set[int]) -> None:
         """The relays that any links reach, and those that usable ones do."""
-        self._arrears.note_present(usable)
-        self._weak_district.note(frame, len(reachable) - len(usable), self._arrears.usual_mbps)
+        self._arrears.note_reach(frame, reachable, usable)
 
     def disturbed(self, frame: int) -> None:
         """The links or their losses have changed."""
@@ -135,7 +136,7 @@ class Improving:
         if job.kind == "repair":
             self._failure.needed_repair |= changed is not None
         elif job.kind == "improve":
-            self._improved_at = frame
+            self._improved_at, self._is_raising = frame, False
             if (
                 job.chores
                 and not changed
@@ -198,8 +199,9 @@ class Improving:
 
     def guarded(self, frame: int, job: PlanJob) -> PlanJob:
         """The job, with whom it may take no layer from, who may wait, and the raises that are waiting."""
-        raises = self.has_raise and job.kind in ("repair", "improve")
-        self.has_raise &= job.kind != "improve"
+        raises = (self.has_raise or self._is_raising) and job.kind in ("repair", "improve")
+        if job.kind == "improve":
+            self.has_raise, self._is_raising = False, raises
         spared = frozenset(relay for relay, until in self._spared_until.items() if until > frame)
         if job.conditions.losses and not job.ends_rescue:
             conditions = structs.replace(job.conditions, patience=self._arrears.patience)
@@ -225,7 +227,7 @@ class Improving:
         kind = self._due(frame, busy, mending)
         if kind is None:
             return None
-        most_mbps = self._weak_district.most_mbps
+        most_mbps = self._arrears.most_mbps
         has_chores = not self.has_raise and frame >= max(self._chores_at, self._tidy_until)
         job = PlanJob(
             kind,
@@ -295,7 +297,7 @@ class Improving:
                 self._idle_frames = min(self._idle_frames, self._frames(RAISE_WAIT_S))
 
     def _due(self, frame: int, busy: Set[JobKind], mending: bool) -> JobKind | None:
-        wanted = self._lowest_mbps < min(self._mesh.layers[-1].mbps, self._weak_district.most_mbps)
+        wanted = self._lowest_mbps < min(self._mesh.layers[-1].mbps, self._arrears.most_mbps)
         wait_s = min(SHORTEST_WAIT_S * (self._misses // len(STYLES)), LONGEST_WAIT_S)
         may_search = self._found or (wanted and frame >= self._searched_at + self._frames(wait_s))
         if may_search and "search" not in busy:
@@ -304,7 +306,7 @@ class Improving:
             return None
         if self.has_raise or frame >= self._improved_at + self._idle_frames:
             return "improve"
-        is_whole = self._weak_district.most_mbps == math.inf
+        is_whole = self._arrears.most_mbps == math.inf
         return "renew" if frame >= self._renew_at and is_whole and "renew" not in busy else None
 
     def _best_earlier(self, newest: Commit) -> Commit | None:

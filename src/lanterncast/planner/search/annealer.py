@@ -24,6 +24,8 @@ FIRST_PRICE = 10
 PRICE_MEMORY_STEPS = 25
 MOST_MARGIN_PERCENT = 10
 MARGIN_MEMORY_STEPS = 12
+NEARLY_COLOURED = 0.15
+"""Slots lacking, for each sender."""
 
 
 class Pace(NamedTuple):
@@ -35,6 +37,8 @@ class Pace(NamedTuple):
     """In rises."""
     first_margin_percent: int = 4
     changes_limits: bool = False
+    last_evictions: int = 0
+    """So many more for each sender, if the levels are `NEARLY_COLOURED`."""
 
 
 USUAL_PACE = Pace()
@@ -109,7 +113,11 @@ class Annealer:
 
     def colour(self, level: Ints, held: Flags) -> Flags:
         """Moves `held` toward slots for `level`. Returns the senders that are left lacking."""
-        return fill_slots(self.problem.clash, self.barred, self.load(level), held, self.dice) > 0
+        problem = self.problem.clash, self.barred, self.load(level), held, self.dice
+        lacking, senders = fill_slots(*problem), int(np.count_nonzero(level))
+        if self.pace.last_evictions and 0 < lacking.sum() < NEARLY_COLOURED * senders:
+            lacking = fill_slots(*problem, self.pace.last_evictions * senders)
+        return lacking > 0
 
     def try_slots(self, running: Running | None = None) -> Flags:
         """Colours its own levels, and widens the margin wherever the crowds gave no warning of failure."""

@@ -2,12 +2,12 @@
 
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from itertools import takewhile
+from itertools import islice, takewhile
 from typing import TypeVar
 
 from lanterncast.planner.graphs import Dice, Flags, Ints, new_dice
 from lanterncast.planner.search.budget import Budget
-from lanterncast.planner.search.cover import Cover
+from lanterncast.planner.search.cover import QUICK, Cover, Tuning
 from lanterncast.planner.search.schedule import Schedule
 from lanterncast.planner.search.spread import Spread, Worth
 
@@ -21,13 +21,16 @@ class Team:
     def __init__(self, budget: Budget, seed: int) -> None:
         self.budget, self.dice = budget, [new_dice(seed, thread) for thread in range(budget.threads)]
 
-    def cover(self, start: Schedule, needs: Ints, barred: Flags, share: float) -> Schedule | None:
+    def cover(
+        self, start: Schedule, needs: Ints, barred: Flags, share: float, tuning: Tuning = QUICK
+    ) -> Schedule | None:
         """The first that any thread finds."""
         end, found = self.budget.after(share), list[Schedule]()
 
         def work(dice: Dice) -> None:
             steps = takewhile(lambda _: not found, self.budget.until(end))
-            if schedule := Cover(start, needs, barred, dice).search(steps):
+            steps = islice(steps, 0, None, tuning.step_weight)
+            if schedule := Cover(start, needs, barred, dice, tuning=tuning).search(steps):
                 found.append(schedule)
 
         self._in_threads(work, self.dice)

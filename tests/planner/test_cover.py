@@ -7,13 +7,15 @@ import numpy as np
 import pytest
 
 from lanterncast.model.mesh_file import load_mesh
-from lanterncast.model.plan import load_plan
+from lanterncast.model.plan import Conditions, load_plan
 from lanterncast.model.rules import broken_rules
 from lanterncast.model.score import score
 from lanterncast.planner.graphs import new_dice
 from lanterncast.planner.search.cover import Cover
+from lanterncast.planner.search.first_plan import find_plan
 from lanterncast.planner.search.ordering import to_plan
 from lanterncast.planner.search.schedule import Schedule
+from lanterncast.tools.maps.nights.nights import generate_night
 from tests.planner.test_annealing import problem_of
 from tests.planner.test_search import CITIES, drawn
 
@@ -40,3 +42,8 @@ def test_lantern_bay_has_room_for_a_fourteenth_slot():
     plan = load_plan(Path(__file__).with_name("lantern-bay.fourteen-slots.json"), mesh)
     assert broken_rules(mesh, plan) == []
     assert (sum(plan.ladder), score(mesh, plan).floor_mbps) == (14, pytest.approx(5.6))
+
+
+def test_a_first_plan_on_lossy_links_finds_a_rung_that_only_just_fits():
+    mesh = generate_night("rough", 6020, seconds=1).mesh
+    assert score(mesh, find_plan(mesh), Conditions.of(mesh)).floor_mbps == 6.0

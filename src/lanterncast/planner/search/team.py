@@ -28,8 +28,8 @@ class Team:
         end, found = self.budget.after(share), list[Schedule]()
 
         def work(dice: Dice) -> None:
-            steps = takewhile(lambda _: not found, self.budget.until(end))
-            steps = islice(steps, 0, None, tuning.step_weight)
+            counted = takewhile(lambda _: not found, self.budget.until(end))
+            steps = islice(counted, 0, None, tuning.step_weight)
             if schedule := Cover(start, needs, barred, dice, tuning=tuning).search(steps):
                 found.append(schedule)
 

@@ -9,11 +9,13 @@ from msgspec.structs import replace
 from lanterncast.nodes.controller.beliefs import Beliefs
 from lanterncast.nodes.controller.releases import Releases
 from lanterncast.nodes.controller.survey import Surveyor
-from lanterncast.protocol.messages.cable import Report, SpellFact
+from lanterncast.protocol.messages.cable import LEAN, Report, SpellFact
+from lanterncast.tools.web.operator.ailments import Node
 from lanterncast.tools.web.operator.logbook_writer import Stretches
 from tests.standalone.ip_street import MESH as STREET
 from tests.standalone.ip_street import IpStreet
 from tests.standalone.test_page import stating
+from tests.web import test_reported_view as rig
 from tests.web.test_operator_monitor import MESH
 from tests.web.test_reported_view import FAR, HILL, NOTHING, City
 
@@ -138,3 +140,23 @@ def test_a_relay_reports_each_spell_once_and_as_long_as_its_viewers_waited(tmp_p
     waited_frames = max(b - a for a, b in pairwise(due))
     assert (launch.since_boot, cut.since_boot) == (True, False)
     assert waited_frames > STREET.radio.frames(1) and abs(cut.frames - waited_frames) <= 5
+
+
+def test_w1782_darkness_is_charged_to_a_head_end_that_is_missed_only_afterwards(monkeypatch):
+    paired = replace(rig.CLUSTER, standby=rig.AT)
+    monkeypatch.setattr(rig, "CLUSTER", paired)
+    city = City(has_hub=False)
+    city.notes[Node("head-end", 1)] = [rig.CABLED]
+    city.after(10)
+    del city.notes["head-end", 0]
+    measured(city, 1, *range(len(MESH.relays)))
+    assert costs(city.after(12)) == [("Head-end 0 down", 1)]
+
+
+def test_w1780_a_thin_line_limits_what_the_page_takes_viewers_to_get(city):
+    surveyor = Surveyor(MESH, Mock(beliefs=Beliefs(MESH), leading=False, releases=Releases(MESH)))
+    for frame, cap, layers in ((100, LEAN, [1] * 4), (200, LEAN + 2, [2] * 4), (300, None, [3, 3, 2, 3])):
+        surveyor.hear(frame, Report(0, frame, [], fed_frame=frame, feed_cap=cap))
+        city.survey = replace(city.survey, thin_lines=surveyor.survey(frame).thin_lines)
+        seen = city.after(1)
+        assert (city.reported_view.served, seen["lowest_mbps"] == 0.4) == (layers, cap == LEAN)

@@ -3,7 +3,7 @@
 from lanterncast.model.mesh import Mesh, Way
 from lanterncast.nodes.controller.cables import radio_links, unfed_gateways
 from lanterncast.nodes.controller.controller import Controller
-from lanterncast.protocol.messages.cable import ReleaseFact, Report, SpellFact
+from lanterncast.protocol.messages.cable import ReleaseFact, Report, SpellFact, layers_under
 from lanterncast.protocol.net.bulletins import EVERY_S, LOSS_STEPS, Survey, Verdicts, backhaul_ways
 
 SPELLS_S = 60
@@ -21,10 +21,12 @@ class Surveyor:
         self._epoch = 0
         self._reported_at = dict.fromkeys(mesh.gateways, 0)
         self._spells: dict[int, SpellFact] = {}
+        self._caps: dict[int, int | None] = {}
         self._asked_at = self._listening_since = 0
 
     def hear(self, frame: int, report: Report) -> None:
         self._epoch, self._reported_at[report.gateway] = max(self._epoch, report.epoch), frame
+        self._caps[report.gateway] = report.feed_cap
         for fact in report.facts:
             if isinstance(fact, ReleaseFact) and fact.frame <= report.frame:
                 self._controller.releases.hear_fact(fact)
@@ -56,6 +58,7 @@ class Surveyor:
                 is_cabled=is_cabled,
                 releases=tuple(self._controller.releases.stated(frame)),
                 spells=tuple(self._spells.values()),
+                thin_lines=tuple((g, layers_under(cap)) for g, cap in self._caps.items() if cap is not None),
             )
         return self._last
 

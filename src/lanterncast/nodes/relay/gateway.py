@@ -5,7 +5,6 @@ from msgspec.structs import replace
 from lanterncast.nodes.relay.relay import Relay
 from lanterncast.protocol.messages.cable import (
     GATEWAY,
-    LEAN,
     Claim,
     Detour,
     Feed,
@@ -13,6 +12,7 @@ from lanterncast.protocol.messages.cable import (
     Inquiry,
     Message,
     Voucher,
+    layers_under,
 )
 from lanterncast.protocol.messages.tenure import Bystander
 from lanterncast.protocol.messages.vouching import Recollection
@@ -42,4 +42,4 @@ class Gateway:
 def _without_trials(feed: Feed) -> Feed:
     if feed.cap is None:
         return feed
-    return replace(feed, packets=[packet for packet in feed.packets if packet[0] <= max(1, feed.cap - LEAN)])
+    return replace(feed, packets=[packet for packet in feed.packets if packet[0] <= layers_under(feed.cap)])

@@ -242,6 +242,11 @@ class Intake(Struct, frozen=True, array_like=True):
     """Older video would come too late for viewers."""
 
 
+def layers_under(cap: int) -> int:
+    """Returns how many layers a gateway passes on from a feed with that `cap`."""
+    return max(1, cap - LEAN)
+
+
 class Report(Struct, frozen=True, tag=True):
     """Gateway to every controller and head-end: what has come up over the air. Also its sign of life."""
 

@@ -91,6 +91,8 @@ class Survey(Struct, frozen=True, array_like=True):
     releases: tuple[Stated, ...] = ()
     spells: tuple[SpellFact, ...] = ()
     """The last of each relay that has lately been dark."""
+    thin_lines: tuple[tuple[int, int], ...] = ()
+    """Each gateway whose line is not given every layer, with those that it is."""
 
 
 class Bulletin(Struct, frozen=True, array_like=True):

@@ -156,6 +156,18 @@ class Ledger:
         self._texts.append(text)
         return failure
 
+    def explain(self, failure: Failure, late_s: float) -> None:
+        """Gives the newest failure, which was noticed so late, the darkness that has had no cause since."""
+        unexplained, number = self._open.get(NOBODY), len(self._texts) - 1
+        if unexplained and unexplained.seconds >= failure.seconds - late_s:
+            del self._open[NOBODY]
+            failure.dark_s, failure.whys, failure.holds = (
+                unexplained.dark_s,
+                unexplained.whys,
+                unexplained.holds,
+            )
+            self._holders = {r: number if held == NOBODY else held for r, held in self._holders.items()}
+
     def add_weather(self, line: Failure | None) -> Failure:
         """Lays new changes of loss to that line, or to a new one if it is closed."""
         if line is None or line is not self._open.get(self._weather_number):

@@ -151,6 +151,8 @@ class Log:
             self._routine, stops_video = None, any(fault.stops_video for fault in failed)
             refused = refused_relays(failed, self._monitor.mesh)
             line = self._ledger.add(sentence(in_words(failed)), stops_video=stops_video, keeps_down=refused)
+            if not self._run.is_emulated and any(fault.kind in ("head-end", "gateway") for fault in failed):
+                self._ledger.explain(line, WINDOW_S)
             self._before_their_events |= dict.fromkeys(failed, line)
         if worse:
             self._follow_weather([fault for fault in new if fault.state == "too lossy"], worse)

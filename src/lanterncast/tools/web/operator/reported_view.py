@@ -41,6 +41,17 @@ UNHIDDEN_S = 1 + EVERY_S
 """Of the delay, a relay needs a second to catch up after a break, and news of the break is late."""
 
 
+def _layers_heard(
+    mesh: Mesh, plan: Plan, down: Set[Link], unfed: Set[int], thin: Mapping[int, int]
+) -> list[int]:
+    """`thin` has the layers of each gateway whose line does not bring all."""
+    top, heard = len(mesh.layers), [0] * len(mesh.relays)
+    for most in {min(top, thin.get(gateway, top)) for gateway in mesh.gateways}:
+        lacking = {*unfed, *(gateway for gateway, layers in thin.items() if layers < most)}
+        heard = [*map(max, heard, heard_layers(mesh, plan, down, most, lacking))]
+    return heard
+
+
 class ReportedView:
     is_emulated = False
     collisions = real_time_factor = beyond_reach = None
@@ -80,7 +91,7 @@ class ReportedView:
         self._cut_off_at: dict[int, int] = {}
         self._spells = Spells(mesh.radio, self.delay_s)
         self._aired_at: int | None = None
-        self._planned_for: tuple[Plan | None, frozenset[Link], frozenset[int]] | None = None
+        self._planned_for: object = None
         self._planned, self._joined = [1] * len(mesh.relays), set[int]()
 
     @property
@@ -283,9 +294,10 @@ class ReportedView:
             self.rescue or (running[-1] if running else None),
             belief.cut | mesh.links_at(belief.dead),
         )
-        if (now := (plan, down, belief.unfed)) != self._planned_for:
+        if (now := (plan, down, belief.unfed, survey.thin_lines)) != self._planned_for:
             self._planned_for, self._joined = now, set(mesh.hops(down, belief.dead, belief.unfed))
-            self._planned = heard_layers(mesh, plan, down, unfed=belief.unfed) if plan else self._planned
+            if plan:
+                self._planned = _layers_heard(mesh, plan, down, belief.unfed, dict(survey.thin_lines))
         has_video = survey.is_fed and survey.epoch > 0
         signs = [
             min(word.layers, len(mesh.layers)) * (relay in self._joined or bool(word.viewers))

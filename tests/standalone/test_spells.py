@@ -119,10 +119,10 @@ def test_k1720_a_controller_that_has_just_started_or_woken_calls_no_gateway_sile
     controller = Mock(beliefs=Beliefs(MESH), leading=False, releases=Releases(MESH))
     surveyor = Surveyor(MESH, controller)
     for start in (5000, 9000):
-        assert [surveyor.survey(frame) for frame in range(start, start + 200, 50)] == [None] * 4
+        assert [surveyor.answer(frame) for frame in range(start, start + 200, 50)] == [None] * 4
         surveyor.hear(start + 200, Report(0, start + 200, [], fed_frame=start + 200))
-        assert surveyor.survey(start + 200).is_cabled
-    assert [surveyor.survey(frame).is_cabled for frame in range(9250, 9450, 50)][-1] is False
+        assert surveyor.answer(start + 200).is_cabled
+    assert [surveyor.answer(frame).is_cabled for frame in range(9250, 9450, 50)][-1] is False
 
 
 def test_a_relay_reports_each_spell_once_and_as_long_as_its_viewers_waited(tmp_path, monkeypatch):

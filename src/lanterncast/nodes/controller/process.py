@@ -160,7 +160,7 @@ class _Shell:
         await self._thread.tick(frame, step)
 
     async def _survey(self) -> Survey | None:
-        return await self._thread.ask(partial(self._surveyor.survey, self._frame or 0))
+        return await self._thread.ask(partial(self._surveyor.answer, self._frame or 0))
 
     def _isolate(self, isolated: bool) -> None:
         self._cables.isolated = self._store.peers.isolated = isolated

@@ -35,15 +35,18 @@ class Surveyor:
                     self._spells.get(fact.origin, fact), fact, key=lambda spell: spell.frame
                 )
 
-    def survey(self, frame: int) -> Survey | None:
-        """Observers that ask at about the same time share one. It has none until it has had time to hear."""
-        frames, beliefs = self._mesh.radio.frames, self._controller.beliefs
+    def answer(self, frame: int) -> Survey | None:
+        """Returns none while it hears no gateway, until it has listened for long enough to say so."""
+        frames = self._mesh.radio.frames
         if not self._asked_at or frame > self._asked_at + frames(DIALLING_S):
             self._listening_since = frame
         self._asked_at = frame
-        is_cabled = len(self._silent(frame)) < len(beliefs.mesh.gateways)
-        if not is_cabled and frame < self._listening_since + frames(DIALLING_S):
-            return None
+        survey = self.survey(frame)
+        return survey if survey.is_cabled or frame >= self._listening_since + frames(DIALLING_S) else None
+
+    def survey(self, frame: int) -> Survey:
+        """Observers that ask at about the same time share one."""
+        frames, beliefs = self._mesh.radio.frames, self._controller.beliefs
         if not (self._last and frame - self._last.frame < frames(EVERY_S * 0.8)):
             self._spells = {r: s for r, s in self._spells.items() if s.frame > frame - frames(SPELLS_S)}
             self._last = Survey(
@@ -55,7 +58,7 @@ class Surveyor:
                 beliefs.asks,
                 beliefs.conditions().viewers,
                 self._verdicts(frame) if self._controller.leading else None,
-                is_cabled=is_cabled,
+                is_cabled=len(self._silent(frame)) < len(beliefs.mesh.gateways),
                 releases=tuple(self._controller.releases.stated(frame)),
                 spells=tuple(self._spells.values()),
                 thin_lines=tuple((g, layers_under(cap)) for g, cap in self._caps.items() if cap is not None),

@@ -53,9 +53,9 @@ On six nights of masts with real links, the mean break fell from 1.70 to 1.59 s,
 
 The longest breaks are now where a district comes back in waves, and each repair leans on a roof that is still off. They take about 2.2 s.
 
-[A deep, lossy strip](bugs/bug-F1407-a-deep-lossy-strip-starves.md) still breaks the promise.
+[A deep, lossy strip](bugs/bug-F1407-a-deep-lossy-strip-starves.md) still broke the promise, until [a later change](floods-that-starve-the-base.md).
 
 ## On new seeds
 
-With F1400 to F1404, nights 4001 to 4040 kept every promise, with a longest break of 2.24 s. So did 55 disasters from seed 9400000, with 2.65 s. That batch was stopped before five of its downpours, and one of those [breaks the promise](bugs/bug-F1408-the-heaviest-downpour.md).
+With F1400 to F1404, nights 4001 to 4040 kept every promise, with a longest break of 2.24 s. So did 55 disasters from seed 9400000, with 2.65 s. That batch was stopped before five of its downpours, and one of those [broke the promise](bugs/bug-F1408-the-heaviest-downpour.md).
 docs/benchmarks.md has 80 more nights, on a build that also has F1405, F1406 and that day's changes to the planner and playout.

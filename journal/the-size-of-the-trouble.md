@@ -83,6 +83,7 @@ The rescue is the last resort: it puts the whole city on the base layer. While a
 | Trouble | The rescue is called |
 |---|---|
 | A tenth of the city is dark after one failure | At the last moment at which it can help, 2.2 s less a lease, if the repair has not worked |
+| The same, in a district too deep for a table to cross in time | At once |
 | The same after several failures, or with no known cause | Sooner by the time that a patch's table would need to cross the district |
 | Half of the city is dark after many failures, or has been for a second with no known cause | At once |
 | Links turn unusable all over the city, in a downpour | At once, or when a relay is dark |
@@ -94,7 +95,7 @@ Words from a dark district are slow. So the leader takes the share of those hear
 While no leader is heard, each controller and the active head-end watch for these cases themselves. From 250 relays, the head-end does so in a process of its own, `lc watch`,
 so that the size of the city cannot hold up the video. That process is replaced if it dies, or answers nothing for about 3 s.
 
-Meanwhile the leader gathers reports. It then commits one repair for all of them, which ends the rescue. That takes at most 3 s, unless there is no majority or heavy loss goes on.
+Meanwhile the leader gathers reports. It then commits one repair for all of them, which ends the rescue. That takes at most 3 s, unless there is no majority or heavy loss goes on. It takes up to 12 s while word of a downpour still pours in.
 Loss that is in the mesh file, or that an ordinary plan has already coped with, does not prolong it. While heavy loss holds it, failures are still repaired, in plans that wait beneath it.
 A faulty relay cannot keep calling the rescue, because it must first have had video again.
 

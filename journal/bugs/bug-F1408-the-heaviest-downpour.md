@@ -1,8 +1,10 @@
-# F1408: the heaviest downpour starves relays (open)
+# F1408: the copies of floods starved the base layer in a downpour
 
-**Found by** `python -m benchmarks.disasters`: `downpour` 9400008 starves relays for 5.35 s. It took 7.45 s before [F1400 to F1405](../starving-relays.md), and 5.27 s just after them.
+**Found by** `python -m benchmarks.disasters`: `downpour` 9400008 starved relays for 5.35 s.
 
-**Trace.** 58% of the links turn unusable, and the rest lose 17 or 20%. The rescue is called after 0.7 s, which is in time. But nearly every relay's newest base packet is then over 0.5 s old for 4 s, and 9,000 facts wait.
-The plan that ends the rescue leaves about 100 relays dark until a second one. The cause was not traced further, and no bound is proved.
+**Cause.** On lossy links a radio sends each piece of a table up to five times, and a flood never waits for video. The answers to a few relays that had missed a table so took over two thirds of the rescue's slots, all over the city.
+[F1640](bug-F1640-old-facts-went-first.md) and [F1641](bug-F1641-a-rescue-ended-on-a-third-of-the-news.md) then made the plan that ended the rescue a bad one.
 
-**Test.** `test_f1408_...` in tests/simulation/test_known_breaches.py is an expected failure. It is not strict, since the run turns on every detail of the plan.
+**Fix.** A piece's further copies are left out while more of the base layer waits than a frame carries. With all three fixes the run takes 1.24 s. [The journal](../floods-that-starve-the-base.md) has the options.
+
+**Tests.** `test_f1408_...` in tests/mac/test_floods.py and tests/simulation/test_known_breaches.py.

@@ -26,4 +26,26 @@ A tenure numbers its pictures afresh, so every unplanned takeover is a break, ho
 
 **With the contract's two exceptions** in the audit, nine losses starve viewers for 3.12 s if one comes every 0.45 s, for 5.63 s at 0.65 s, and for 8.03 s at 0.95 s. No outage is over 0.84 s. The manual no longer calls this a limit.
 
-Swarm seeds 111 (15 relays) and 404 (40, lossy) starve relays for 3.09 and 3.27 s while two head-ends are lost in turn. They are taken for this bug by their faults, and were not traced. `test_y6_two_...` in tests/simulation/test_known_breaches.py holds both.
+## Six runs of the swarm, traced
+
+In each, the record's own pictures have a break at every takeover, and no run of a second between the breaks. So the mesh has no part in it. [F1170](bug-F1170-starvation-with-two-head-ends.md) and F1171 are the same.
+The last four are all that broke a promise among 101 new runs with two head-ends, from seed 7400 with up to 20 relays.
+
+| Seed | The active head-end is | Takeovers | Longest run of pictures between them, s | Starvation, s |
+|---|---|---|---|---|
+| 111 (15 relays) | Isolated for 0.27 to 0.50 s | 4 | 0.73 | 3.09 |
+| 404 (40, lossy) | Paused for 0.44 to 0.69 s | 4 | 0.70 | 3.27 |
+| 7423 | Paused for 0.2 to 0.5 s | 5 | 0.86 | 3.52 |
+| 7467 | Paused for 0.1 to 0.5 s | 5 | 0.57 | 4.13 |
+| 7482 | Paused for 0.4 to 0.7 s | 6 | 0.76 | 5.74 |
+| 7500 | Isolated for 0.1 to 0.6 s | 5 | 0.98 | 5.38 |
+
+**Why no shorter term cures it.** Pictures are unbroken if their numbers follow and they leave the encoder at most 0.3 s apart. In these runs the last picture left up to 0.24 s before its head-end was paused,
+and the standby's encoder needs 0.1 s. So even a term of nothing would leave some breaks. An isolated head-end also puts 0.2 s of pictures on record that never reach a gateway, and nobody else has them.
+
+**What would.** The standby would have to encode all the time, hold each of the other's base pictures before it goes on record, and fill the gap from its own, with a keyframe just where the other stopped.
+Those pictures would have been made outside its tenure, which changes what keeps two head-ends from both being heard. It was not built. So this is a bound of the design, and not of physics.
+
+**Weighed.** A longer term after a recent takeover would let short isolations pass, as they do for a lone head-end. It does nothing for pauses, and isolations of that longer length would break the promise in the same way.
+
+`test_y6_two_...` in tests/simulation/test_known_breaches.py holds all six, as strict expected failures.

@@ -1,12 +1,18 @@
 """F810: in a large city, 3% of the links take too long to be measured and reported."""
 
+import dataclasses
+from itertools import islice
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from lanterncast.nodes.controller.downpour import Downpour
+from lanterncast.nodes.controller.installation import install
+from lanterncast.nodes.controller.rescue import Rescue
 from lanterncast.tools.maps.generate import generate_city
 from lanterncast.tools.maps.nights.nights import generate_night
+from tests.controller.test_rescue import Watch
 
 
 @pytest.mark.parametrize(
@@ -57,3 +63,18 @@ def test_f1405_a_squall_round_a_few_masts_is_no_downpour_however_many_roofs_they
         for roof in mesh.neighbours[mast][-12:]:
             downpour.note_unusable((roof, mast), 0.6)
     assert downpour.is_on and not downpour.is_wide()
+
+
+@pytest.mark.parametrize(("spoilt_a_second", "seconds"), [(10, 3), (50, 12)])
+def test_f1641_a_rescue_goes_on_while_word_of_spoilt_links_pours_in(spoilt_a_second, seconds):
+    mesh = generate_city(300, 1)
+    sites = (replace(site, gateway=not relay) for relay, site in enumerate(mesh.relays))
+    watch = Watch(mesh := dataclasses.replace(mesh, relays=tuple(sites)), install(mesh).rescue)
+    downpour, links = watch.beliefs.links.losses.downpour, iter(mesh.links)
+    watch.rescue = Rescue(mesh.radio, watch.beliefs, watch.reach, start := watch.frame)
+    for pair in islice(links, 300):
+        downpour.note_unusable(pair, 0.6)
+    while watch.after(10) and watch.frame < start + 1300:
+        for pair in islice(links, spoilt_a_second // 10):
+            downpour.note_unusable(pair, 0.6)
+    assert watch.frame - start == pytest.approx(100 * seconds, abs=10)

@@ -116,3 +116,16 @@ def test_f1403_but_one_known_failure_is_left_to_its_repair():
     watch.after(50, watch.page(house, lost=[sender_of(0)]))
     watch.after(5, watch.page(house, Light.DARK, lost=[sender_of(0)]))
     assert not watch.darkness.to_patch
+
+
+@pytest.mark.parametrize(("hops", "is_rescued"), [(20, False), (45, True)])
+def test_f1407_a_district_too_deep_for_a_table_is_rescued_as_soon_as_it_is_dark(hops, is_rescued):
+    """Relay 1 is the first of a line of senders, and a listener is the spare way to the second."""
+    line = "".join(chr(0x100 + hop) for hop in range(hops))
+    rows = Row(None, ((0,),)), *(Row(hop, ((1,),)) for hop in range(hops)), Row(0, ())
+    watch = Watch(sketch(f"g{line}", f"gx{line[1]}"), Plan(1, 1, rows), led=True)
+    watch.after(40, watch.page(2, lost=[1]))
+    watch.darkness.begin_patch(watch.frame, LEASE)
+    assert watch.starts == []
+    insist(watch, range(2, hops + 1), 0.2, Light.DARK)
+    assert bool(watch.starts) == is_rescued

@@ -132,3 +132,15 @@ def test_f1401_a_fact_that_its_next_hop_does_not_answer_goes_by_any_other_way_up
         orders[2] = order(air, [8] * (frame < 50), *said, next_hop=0)
         heard += map(as_said, play(air, orders)[0].notes)
     assert heard == [fact(2)] * arrives
+
+
+def test_f1640_later_words_of_a_crowd_replace_those_that_wait_where_the_way_is_blocked():
+    """With too little room they queued behind them, further out, and the old ones came first."""
+    air, rounds = line(4), [[fact(origin, frame) for origin in range(200)] for frame in (1, 2)]
+    said = {
+        100 * turn + 4 * k: [item(FACT, 0, 0, each) for each in facts[10 * k :][:10]]
+        for turn, facts in enumerate(rounds)
+        for k in range(20)
+    }
+    blocked = lambda relay, frame: NOBODY if relay == 1 and frame < 250 else max(0, relay - 1)  # noqa: E731
+    assert sorted(carry(air, 3, 300, said, blocked)) == sorted(rounds[1])

@@ -77,3 +77,15 @@ def test_f8_a_flood_passes_a_sender_whose_every_slot_the_base_layer_fills_with_n
         flood = [item(FLOOD, CHUNK, EVERYONE, piece)] * (frame == 3)
         notes += tree.play(tree.packet(2 * frame), tree.packet(2 * frame + 1), *flood)[1].notes
     assert notes == [piece]
+
+
+def test_f1408_the_copies_of_floods_leave_the_base_layer_its_slots():
+    """A piece comes in every other frame, and four copies of each would fill both slots."""
+    tree, notes = Tree(0), []
+    tree.orders[0] |= {"layers": 1, "flood_copies": 4}
+    pieces = [FLOOD_HEAD.pack(1, position, EVERY_WARD) + bytes(400) for position in range(30)]
+    for frame in range(60):
+        flood = [item(FLOOD, CHUNK, EVERYONE, pieces[frame // 2])] * (frame % 2 == 0)
+        notes += tree.play(tree.packet(frame), *flood)[1].notes
+    assert len(tree.got[1]) >= 55
+    assert notes + [note for _ in range(20) for note in tree.play()[1].notes] == pieces

@@ -122,11 +122,9 @@ def test_f1172_a_drained_roof_sends_no_video():
     assert run_seed(16, 20, maintenance=True, growth=True, lossy=True, head_ends=2).problems == ()
 
 
-@open_bug("F1408")
 @pytest.mark.long
 def test_f1408_a_downpour_that_leaves_no_link_under_a_sixth_of_loss():
-    run = play(("downpour", 9400008, False))
-    raise_if_late(run["breaches"], max(run["outage_s"], run["starvation_s"]), at_most_s=8)
+    assert play(("downpour", 9400008, False))["breaches"] == []
 
 
 @open_bug("Y6", strict=True)
@@ -134,3 +132,10 @@ def test_f1408_a_downpour_that_leaves_no_link_under_a_sixth_of_loss():
 def test_y6_two_head_ends_are_lost_in_turn(seed, relays, lossy):
     run = run_seed(seed, relays, lossy=lossy, head_ends=2)
     raise_if_late(run.problems, run.longest_outage_s, at_most_s=3.5)
+
+
+@open_bug("Y6", strict=True)
+@pytest.mark.parametrize(("seed", "at_most_s"), [(7423, 3.8), (7467, 4.4), (7482, 6), (7500, 5.7)])
+def test_y6_two_head_ends_are_lost_in_turn_five_or_six_times(seed, at_most_s):
+    run = run_seed(seed, 20, head_ends=2)
+    raise_if_late(run.problems, run.longest_outage_s, at_most_s=at_most_s)

@@ -4,7 +4,8 @@ A *repair* routes round the failures that are known. After several, more has fai
 dark district reports slowly. So whoever has lost its path gets a *patch*, and so does a relay that is
 overdue, or dark for no known reason. The *rescue* takes the upper layers from the whole city. Where a leader
 can patch, it is only for trouble that takes in a tenth of the city: at the last moment at which it can help,
-or at once if a patch would be nearly as large. Where none can, it is for any relay that is overdue.
+or at once if a patch would be nearly as large, or the district is too deep for a table to cross in time.
+Where none can, it is for any relay that is overdue.
 
 Invariant: every cure is a committed plan, so a wrong guess costs time or quality and nothing else.
 """
@@ -124,10 +125,9 @@ class Darkness:
         self._patched_at = dict.fromkeys(new, frame + lease_frames) | self._patched_at
         returned = self._reach.returned()
         left_out = (returned & self._reach.stranded) - self._beliefs.links.presumed_dead
-        if left_out and self._has_grown(frame) and not self._reach.is_crowded:
-            spare_frames = self._frames(LAST_RESCUE_S - DARK_S - CURE_S) - lease_frames
-            if self._crossing_frames(returned) <= spare_frames:
-                self._returning = frozenset(returned)
+        may_patch = left_out and self._has_grown(frame) and not self._reach.is_crowded
+        if may_patch and self._crossing_frames(returned) <= self._spare_frames(lease_frames):
+            self._returning = frozenset(returned)
         return self.unheard.union(self._patched_at)
 
     def note_rescue(self, frame: int) -> None:
@@ -210,6 +210,9 @@ class Darkness:
         is_unknown = failures >= MASS_FAILURES or (self._patched_at and overdue and is_fed and not failures)
         if (is_unknown and share >= LARGE_SHARE) or (failures != 1 and self._reach.is_crowded):
             return True
+        hops = self._reach.depth(district | self._cut_off_at.keys())
+        if FRAMES_PER_HOP * hops > self._spare_frames(lease_frames):
+            return True  # A table would be too slow, and so would a rescue once the leases there lapse.
         if failures != 1:  # Only one failure's repair is sure enough to be waited for to the last.
             last_frame -= round(self._crossing_frames(district))
         return frame >= last_frame and self._are_still_dark(dark, last_frame)
@@ -238,6 +241,10 @@ class Darkness:
 
     def _has_grown(self, frame: int) -> bool:
         return frame < self._reach.grown_at + self._frames(PROMISE_S)
+
+    def _spare_frames(self, lease_frames: int) -> int:
+        """How long a table may take to cross the dark, if a rescue is still to be in time after it."""
+        return self._frames(LAST_RESCUE_S - DARK_S - CURE_S) - lease_frames
 
     def _crossing_frames(self, district: Set[int]) -> float:
         """For a patch to be planned, and for its table to cross the district hop by hop."""

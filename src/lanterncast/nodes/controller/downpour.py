@@ -57,6 +57,12 @@ class Downpour:
         return self._are_many(self._recent)
 
     @property
+    def is_unfolding(self) -> bool:
+        """Whether word of spoilt links still pours in, so that many more are yet to be heard of."""
+        since = self._frame - self.mesh.radio.frames(NEWS_S)
+        return 2 * sum(at > since for at in self._recent.values()) >= self._many
+
+    @property
     def is_heavy(self) -> bool:
         return 2 * self._count_heavy(self._recent) >= self._many
 

@@ -19,6 +19,8 @@ GATHER_FRAMES = 2 * SILENT_BEATS
 """All the senders beside a failure have missed it, and been heard, within this."""
 QUIET_FRAMES = JOIN_FRAMES + GATHER_FRAMES
 """The same for a relay that has only just joined the rescue."""
+DOWNPOUR_TIMES = 4
+"""It may last so many times as long while a downpour unfolds. A plan made sooner would lean on bad links."""
 
 
 class Rescue:
@@ -43,7 +45,7 @@ class Rescue:
         quiet = frame >= max(start + QUIET_FRAMES, self._until) and 2 * len(unheard) < len(reach.reachable)
         if (downpour := beliefs.links.losses.downpour).is_on:
             quiet &= frame >= max(start, downpour.spoilt_at) + self._news_frames
-        spent = frame >= start + self._longest_frames
+        spent = frame >= start + self._longest_frames * (DOWNPOUR_TIMES if downpour.is_unfolding else 1)
         self._over |= (quiet or spent) and beliefs.is_fed(frame) and not reach.is_stormbound
         self.is_held = spent and beliefs.is_fed(frame) and not self._over
         return self._over

@@ -2,7 +2,8 @@
 
 Invariant: a slot is kept from new video only while little of that is waiting for the sake of notes. So notes
 can delay a layer by a bounded time, and however many there are, they cannot stop it. Only a FLOOD never
-waits, since only the head-end can cause one.
+waits, since only the head-end can cause one. Its further copies, which are sent in case of loss, are left out
+while the base layer is behind. A neighbour that then lacks the piece asks for it (`floods`).
 
 Those times would add up along a path of senders of the base alone, and facts crowd on every hop at once. So
 they have a *share* of the slots, which no backlog takes from them, and which leaves the base layer its rate.
@@ -135,7 +136,7 @@ def _add_payload(
     takes_all = (
         radio["layers"] == 1
         or packet["repair_count"]
-        or radios.tracks[relay, 1]["waiting"] > radio["order"]["slot_count"]
+        or _is_base_behind(radios, relay)
         or (radio["base_run"] > radio["order"]["slot_count"] and radio["queues"][FLOOD, 1] > 0)
     )
     if (radio["notes"] or radio["facts"]) and (takes_all or not is_base):
@@ -195,9 +196,15 @@ def _add_notes(radios: Radios, radio: np.void, relay: int, packet: np.void, room
             pop(radios.queues, radio, queue)
             if queue == FLOOD:
                 radio["flood_slot"] = slot_number(radios, packet)
-            if copies:
+            if copies and not _is_base_behind(radios, relay):
                 push(radios.queues, radio, relay, queue, address, copies)
     return used
+
+
+@native_borrowing
+def _is_base_behind(radios: Radios, relay: int) -> bool:
+    """Whether more of the base layer waits than the radio's slots carry in a frame."""
+    return bool(radios.tracks[relay, 1]["waiting"] > radios.each[relay]["order"]["slot_count"])
 
 
 @native_borrowing

@@ -35,7 +35,8 @@ from lanterncast.video.stream.picture import DELAY_S, PICTURES_PER_S
 
 KEPT_S = 1.0
 STORE_BYTES_PER_RELAY, LEAST_STORE_BYTES = 16 << 10, 4 << 20
-MOST_FACTS, RECENT_FACTS = 256, 251
+MOST_FACTS, RECENT_FACTS = 1024, 251
+"""With less room for facts, a crowd's old words queue apart from the later ones that would replace them."""
 COPY_BITS = 3
 """A queue's entry is an address above this many bits, which count the copies to send after the next."""
 MOST_COPIES = 1 << COPY_BITS

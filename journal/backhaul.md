@@ -157,4 +157,4 @@ After 8 s, and up to 64 s if a rise has proved to be in vain, it pads the link f
 |---|---|---|---|---|---|
 | Layers beyond it | 1 | 2 | 3 | 4 | 4 |
 
-The sender also reports what fits, and a link that has a way round is then [planned as that thin](backhaul-capacity.md). The controller routes round a link that is cut, or that keeps losing well over 20%.
+The sender also reports what fits, and a link that has a way round is then [planned as that thin](backhaul-capacity.md). The controller routes round a link that is cut, that keeps losing well over 20%, or that [is thinner than its file](backhaul-capacity.md).

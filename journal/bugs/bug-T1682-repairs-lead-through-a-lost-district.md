@@ -1,0 +1,19 @@
+# T1682: repairs lead through a lost district of a large, lossy city (open)
+
+**Found by** [4,000 relays on 22 machines](../four-thousand-on-many-machines.md). A machine was lost with the 250 relays of a district that carried a trunk. Then 33 relays beyond it starved for up to 3.55 s, which breaks promise 4.
+
+**Trace.** Times count from the loss. `python -m benchmarks.starved RECORD` prints most of it.
+
+| Time, s | What happened |
+|---|---|
+| -0.55 | The worst starvation is dated from here, since the audit counts from the last whole picture before a break. |
+| 0.34 to 1.29 | Six repairs are committed. Each presumes at most seven more relays dead, all on the district's rim. Nobody can report the inside, so the planner takes it to be alive, and keeps the trunk there or moves it to other dead relays. |
+| 1.76 | The first plan with a live path to the worst relay is committed. |
+| 2.33 | It is on the air, after the lease of the plan before it. |
+| 2.92 | That relay has pictures again. |
+
+No rescue was called. At most 87 relays were known to be dark, which is far from the tenth of the city that it is for.
+
+**In simulation.** metropolis-4k with the weather of seed 7702, and a `pause` of district 5 at 2 s, starves one relay for 3.08 s at 4ad75418. There too two repairs lead through the dead. The rescue is called, and is on the air only after 2.71 s.
+
+**Not tried.** When several neighbouring relays die together, those behind them that have said nothing since could count as `unheard`, as a returning district's do. No plan would then lean on them.

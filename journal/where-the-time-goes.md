@@ -1,5 +1,7 @@
 # Where the time goes
 
+**4,000 lossy relays do not run in real time.** One quiet machine of 32 cores reaches 0.8 in its worst 5 s, and [22 machines](four-thousand-on-many-machines.md) reach 0.3. The last section says what stands in the way.
+
 ## The question for a quiet machine of 32 cores
 
 Does metropolis-4k's festival on real, one-way links run in real time, and if not, who holds each frame up? A shared machine cannot say, since a frame waits for the slowest of some hundreds of processes.
@@ -180,11 +182,55 @@ No full run of 4,000 had a quiet host. The only one with a quiet host and the la
 | metropolis-2k | 4.5, 5.1 | 0, 0 | 3.5, 3.3 | 0, 0 | 25, 26 | 17, 15 |
 | Masts | 27.0 | 7.0 | 1.2 | 0 | 28 | 37 |
 
+## At 24be7714
+
+These are three runs of metropolis-4k's festival on a virtual EPYC of 32 cores that ran nothing else. Their records were not kept.
+
+| The host's wait | Factor | Worst-served Mbps | Base-only share, % | Longest starvation, s | Cores | Memory, GB |
+|---|---|---|---|---|---|---|
+| 1,240 | 0.80 | 2.50 | 0 | 3.95, which **breaks** promise 4 | 25.5 | 27.5 |
+| 20 | 0.80 | 2.24 | 22.6 | 2.43 | 26.9 | 26.8 |
+| 248 | 0.61 | 2.71 | 8.4 | 2.41 | 28.3 | 27.2 |
+
+So a quiet host is not enough. I had put the earlier misses down to busy ones.
+
+## Simulating
+
+| `simulate` of the festival, with its audit, at 24be7714 | Three runs, s | Target |
+|---|---|---|
+| lantern-bay-real on 8 cores | 116 on a busy host, 56, 53 | 45 |
+| metropolis-4k on 32 | 367 on a busy host, 200, 197 | 150 |
+
+The profiles below are of CPU time, on a machine with a load of about 100.
+
+| Core-seconds | lantern-bay-real, 65 s of air | metropolis-4k, 17 s of air |
+|---|---|---|
+| The main thread | 42 | 54 |
+| Of which the imports, the scenario and the first plan | 8 | 13 |
+| Three controllers and the head-end hear each fact | 9 | 19 |
+| The rest of the controllers' steps | 6 | 6 |
+| Pipes, and pickling plans for the planners | 7 | 5 |
+| One district's process | 38, of which 23 are its physics | 11 |
+
+At 900 relays each district's process is about as busy as the main thread, and they wait for each other in every frame. At 4,000 the main thread alone is the limit.
+
+| Idea | Verdict |
+|---|---|
+| A district plays its frame while its helpers think | Not built. `note_naps` must come first, since hearing reads `wake_on`, so the records would change. |
+| The followers share the leader's beliefs | Not built. It would save up to a third of the main thread at 4,000, but the simulation would no longer run each production controller. |
+| `Links._weigh` leaves sooner, and a plan is pickled once | Not built. By the profile they are 6% and 3% of the main thread, which does not close a gap of a quarter. |
+
+No speed-up came of this round.
+
 ## What stands in the way
 
-1. **A host that takes time away.** The factor at 4,000 follows the host's wait, and priority does not cure that, since each frame needs all 16 shards. [Late borders](late-borders.md) are the known answer to pauses, at a cost in rate.
-2. **Bursts of wakes.** At 2,000 the air keeps time but for 20 to 50 frames now and then, in which half as many relays again wake and it loses up to 0.17 s. They are probably the floods of tables. In a short run under one core of the 16 was idle then, so only cheaper relays will help.
-3. **The head-end**, which is second in the hub's waits on a busy host. I did not trace whether that is its encoder.
-4. **One run broke promise 4**, by a starvation of 3.89 s. Its record was not kept, and the cause is not known.
-5. **One leader stood down for no fault**, in one of nine runs of 4,000 since its mending. It was on a busy host, and was not traced.
-6. **Memory** is 3 GB over the target of 24.
+1. **Bursts of wakes.** At 2,000 the air keeps time but for 20 to 50 frames now and then, in which half as many relays again wake and it loses up to 0.17 s. They are probably the floods of tables. In a short run under one core of the 16 was idle then, so only cheaper relays will help.
+2. **Districts of unequal work.** On machines of their own, the shard of one district of metropolis-4k took 12 ms a frame where most took 6 to 7. Each frame waits for it.
+3. **A host that takes time away.** Priority does not cure that, since each frame needs all 16 shards. [Late borders](late-borders.md) are the known answer to pauses, at a cost in rate.
+4. **The head-end**, which is second in the hub's waits on a busy host. I did not trace whether that is its encoder.
+5. **Two runs broke promise 4**, by starvations of 3.89 and 3.95 s. Their records were not kept, and the cause is not known. `python -m benchmarks.starved RECORD` now traces one in a few lines.
+   [T1682](bugs/bug-T1682-repairs-lead-through-a-lost-district.md) is traced, but needs a lost district, which those runs did not have.
+6. **A launch may call the rescue.** Relays far from a gateway say that they are dark from about 1.2 s on, and the leader answers with repair after repair. In one of two records from many machines a rescue followed, and the first 2.5 s that counted had only the base layer.
+   That made a base-only share of 5%, so it explains only part of those above.
+7. **One leader stood down for no fault**, in one of nine runs of 4,000. It was on a busy host, and was not traced. It did not recur in two runs on many machines.
+8. **Memory** is 3 GB over the target of 24.

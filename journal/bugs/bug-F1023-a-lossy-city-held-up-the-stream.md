@@ -1,4 +1,4 @@
-# F1023: a large lossy city held up the stream
+# F1023: a large lossy city held up the stream (partly open)
 
 **Found by** runs of metropolis-2k and metropolis-4k on real, one-way links.
 
@@ -11,3 +11,6 @@ The head-end then missed its heartbeats, and ran the same searches on the thread
 tests/controller/test_step_thread.py holds a step up, and tests/record/test_record.py gives the writer a second of a large city's rows.
 
 **Cost.** A head-end of 250 relays or more has one more process, and its own alarm comes a frame later.
+
+**Still open.** 4,000 such relays do not keep real time, [on one machine](../where-the-time-goes.md) or [on many](../four-thousand-on-many-machines.md).
+tests/air/test_cost_of_far_districts.py counts the first limit on many machines against a frame, as a strict expected failure. No test holds the pace on one machine, since only a timing could.

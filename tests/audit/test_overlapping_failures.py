@@ -1,5 +1,6 @@
 """Each loss is charged to the failure that caused it, and the parts add up to the whole."""
 
+import json
 from dataclasses import replace
 
 import pytest
@@ -169,3 +170,17 @@ def test_dense_weather_is_judged_in_few_steps_and_a_failure_in_it_is_still_found
     audit = examine(stage.play().write())
     assert [(repair.frame, repair.dark_aps) for repair in audit.report.failures] == [(700, 2)]
     assert len(audit.history.situations) < 5 and len(audit._blame._moments) < 100
+
+
+@pytest.mark.parametrize("killed", [0, 1], ids=["the active one", "the standby"])
+def test_z1744_a_takeover_is_not_charged_to_weather_that_came_with_it(ring, killed):
+    ring.event(690, "loss", links=[["r0", "r2"]], rate=0.3)
+    ring.serve(range(6), (704, 0), (804, 2))
+    record = ring.play().write()
+    info = json.loads((record / "run.json").read_text())
+    (record / "run.json").write_text(json.dumps(info | {"head_ends": 2}))
+    with (record / "events.jsonl").open("a") as events:
+        print(json.dumps({"frame": 700, "do": "kill", "head_ends": [killed]}), file=events)
+    report = examine(record).report
+    dark = [failure.dark_aps for failure in (*report.head_end_failures, *report.repairs)]
+    assert dark == ([report.access_points, 0] if killed == 0 else [0, report.access_points])

@@ -8,6 +8,7 @@ from msgspec import structs
 
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.row import Row
+from lanterncast.model.world import World
 from lanterncast.planner.search.first_plan import find_plan
 from lanterncast.record.blame import Blame
 from lanterncast.tools.maps.generate import generate_city
@@ -154,3 +155,20 @@ def test_a_failure_is_still_charged_after_the_mesh_has_grown():
     run.served[2], run.late_frames = 0, 20
     wait(monitor, 1, log)
     assert any(f"{parent} down" in cost.failure and "at-c" in cost.worst_hit for cost in log.costs())
+
+
+@pytest.mark.parametrize("killed", [0, 1], ids=["the active one", "the standby"])
+def test_z1744_a_takeover_is_not_charged_to_weather_that_came_with_it(killed):
+    run = StagedRun(MESH, BY_HILL)
+    run.world = World(MESH, head_ends=2)
+    log = Log(monitor := Monitor(run))
+    wait(monitor, 2, log)
+    run.do("loss", rate=0.3, links=[("far", "lane")])
+    wait(monitor, 0.5, log)
+    run.do("kill", head_ends=(killed,))
+    lit, run.served, run.active_head_end = run.served, [0] * len(MESH.relays), 1 - killed
+    wait(monitor, 0.5, log)
+    run.served = lit
+    wait(monitor, 8, log)
+    (dark,) = (cost for cost in log.costs() if cost.dark_ap_s)
+    assert (dark.failure == f"Head-end {killed} down") == (killed == 0)

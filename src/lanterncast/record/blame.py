@@ -8,7 +8,8 @@ was due, which can be before the failure that stopped it. It is the first of the
 2. the one that took its last path to a gateway;
 3. the one that took its last path over which the running plan sends the layer;
 4. one of the last few seconds that broke its path down the tree;
-5. the gravest of those seconds, and of two alike the later, since a repair can disturb anyone;
+5. the gravest of those seconds, and of two alike the later, since a repair can disturb anyone. None is
+   graver than the loss of the active head-end of two, which breaks no path and yet stops every picture;
 6. an older one that broke its path down the tree, or else made a link on it lossy.
 
 The first three are looked for as the break begins, then in the second before it, since pictures that were
@@ -47,6 +48,8 @@ MOST_ANSWERS = 500_000
 """Of searches, counted by relay. Beyond that all are forgotten."""
 ANSWER_OVERHEAD = 10
 PLANS_KEPT = 32
+GRAVEST = 4
+"""It is above any other `_Moment.gravity`, even with live relays below that failure."""
 
 PlanOf = Callable[[], Plan | None]
 LagOf = Callable[[int, int], int]
@@ -219,6 +222,12 @@ class Blame:
         is_crowded = len(moments) > MOST_IN_A_FRAME + 1 and moments[-MOST_IN_A_FRAME - 1].frame >= frame
         if is_crowded and len(earlier := moments[self._at(frame - 1) + 1 : -1]) >= MOST_IN_A_FRAME:
             moments[-len(earlier) - 1 : -1] = [reduce(_Moment.joined, earlier)]
+
+    def stopped_the_stream(self, failure: int) -> None:
+        """Call when a failure that has just been noted took the active head-end of two."""
+        for moment in self._moments[-MOST_IN_A_FRAME:]:
+            if moment.failure == failure:
+                moment.gravity = GRAVEST
 
     def _faults(self, unfed: dict[int, int], relays: dict[int, int]) -> _Faults:
         version = self._links.version

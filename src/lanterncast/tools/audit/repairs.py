@@ -23,6 +23,7 @@ from lanterncast.tools.audit.shelf import Running
 from lanterncast.tools.audit.spans import (
     FOREVER,
     Span,
+    Steps,
     at_least,
     covers,
     intersect,
@@ -77,9 +78,13 @@ def blame_of(
     running: Running,
     service: Service,
     playout: Playout | None,
+    active: Steps,
     asked: list[Span] | None = None,
 ) -> Blame:
-    """It is told of no plan that it will not be `asked` about, since a long run has too many."""
+    """It is told of no plan that it will not be `asked` about, since a long run has too many.
+
+    `active` is the head-end that fed the gateways from each frame on.
+    """
     blame = Blame(history.mesh, history.delay_frames, playout.lag_frames if playout else None)
     asked = asked or _asked_about(history, commits, running, service)
     ran = pairwise(chain(running, [(FOREVER, 0)]))
@@ -92,8 +97,10 @@ def blame_of(
     for frame, (number, change) in steps:
         if isinstance(change, int):
             blame.switch(frame, partial(commits.plan, change))
-        elif number is not None and _harms(history.faults[number][1]):
+        elif number is not None and _harms(action := history.faults[number][1]):
             blame.shift(frame, change, number, is_order=number in history.maintenance)
+            if history.head_ends > 1 and value_at(active, frame) in action.head_ends:
+                blame.stopped_the_stream(number)
         else:
             blame.shift(frame, change)
     return blame

@@ -20,7 +20,7 @@ from lanterncast.system.durable import write_durably
 from lanterncast.tools.audit import quality, timing
 from lanterncast.tools.audit.aired import Aired
 from lanterncast.tools.audit.audience import Crowd
-from lanterncast.tools.audit.beyond_the_air import Lines, Servers
+from lanterncast.tools.audit.beyond_the_air import Lines, Servers, takeovers
 from lanterncast.tools.audit.bursts import that_matter
 from lanterncast.tools.audit.chapters import Chapter, Chapters
 from lanterncast.tools.audit.darkness import Darkness
@@ -173,7 +173,9 @@ class Audit:
         self._doubt_the_edges()
         self._starved_frames = self._check_starvation(viewed)
         self._check_maintenance(servers)
-        self._blame = blame_of(self.history, self.commits, self.running, self.service, self.playout)
+        self.active = takeovers(extent)
+        """The head-end that fed the gateways from each frame on."""
+        self._blame = blame_of(history, self.commits, self.running, self.service, self.playout, self.active)
         self.darkness = Darkness(self.history, self.service, self._blame, self.counted, servers.down)
         self.worth = worth_over_time(mesh, self._footage, self.commits, self.running)
         unsettled = self.history.unsettled() + extent.lacking("events.jsonl")  # More is maintenance now.

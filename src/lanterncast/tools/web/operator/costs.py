@@ -137,12 +137,14 @@ class Ledger:
         text: str,
         *,
         stops_video: bool,
+        stops_stream: bool = False,
         undone: Action | None = None,
         keeps_down: Set[int] = frozenset(),
     ) -> Failure:
         """`undone` is its event, if that has come and gone since the last sample.
 
         The relays that it `keeps_down` are its doing from now on, though another failure stopped them.
+        It `stops_stream` if it took the active head-end of two.
         """
         self._open[len(self._texts)] = failure = Failure(self._monitor, text)
         if keeps_down:
@@ -153,6 +155,8 @@ class Ledger:
             self._note(NOBODY, stops_video=False)
         else:
             self._note(len(self._texts), stops_video=stops_video)
+        if stops_stream:
+            self._blame.stopped_the_stream(len(self._texts))
         self._texts.append(text)
         return failure
 

@@ -5,6 +5,7 @@ The run's events add each failure's cause, and the failures that came and went b
 
 import logging
 from collections import deque
+from collections.abc import Set
 from dataclasses import dataclass
 from typing import Literal
 
@@ -12,7 +13,7 @@ from lanterncast.model.alteration import differences
 from lanterncast.model.mesh import Link
 from lanterncast.model.plan import Plan, ladder_of, padded
 from lanterncast.model.scenario import ORDERS, Cause
-from lanterncast.model.world import World
+from lanterncast.model.world import Action, World
 from lanterncast.tools.web import causes
 from lanterncast.tools.web.operator import lossy_links
 from lanterncast.tools.web.operator.costs import NO_KNOWN_CAUSE, WINDOW_S, Cost, Failure, Ledger
@@ -87,6 +88,8 @@ class Log:
         self._routine: tuple[Entry, Plan] | None = None
         """The line that tells of epochs in a row, and the plan before them."""
         self._leader: int | None = None
+        self._active: int | None = None
+        """The head-end that was last known to be so, as of the sample before."""
         self._ready = False
         self._on_air = 0
         self._ailing: list[Fault] = []
@@ -108,6 +111,7 @@ class Log:
             self._seen = reachable, away
             self._follow_faults()
         self._follow_events()
+        self._active = self._active if run.active_head_end is None else run.active_head_end
         for failure in self._ledger.sample():
             self._closed.append(cost := failure.cost())
             log.info("cost of a failure: %s: %s", cost.failure, cost.in_words())
@@ -148,9 +152,7 @@ class Log:
         eased = [_eased_in_words(self._run.world)] if not worse and loss != self._loss else []
         self._loss = loss
         if failed := [fault for fault in new if fault.state != "too lossy"]:
-            self._routine, stops_video = None, any(fault.stops_video for fault in failed)
-            refused = refused_relays(failed, self._monitor.mesh)
-            line = self._ledger.add(sentence(in_words(failed)), stops_video=stops_video, keeps_down=refused)
+            line = self._add_failure(failed, keeps_down=refused_relays(failed, self._monitor.mesh))
             if not self._run.is_emulated and any(fault.kind in ("head-end", "gateway") for fault in failed):
                 self._ledger.explain(line, WINDOW_S)
             self._before_their_events |= dict.fromkeys(failed, line)
@@ -160,6 +162,18 @@ class Log:
             over, eased = [fault for fault in over if fault.state != "usable"], []
         if over or eased:
             self._note("recovery", sentence(in_words(over) + eased))
+
+    def _add_failure(
+        self, faults: list[Fault], undone: Action | None = None, keeps_down: Set[int] = frozenset()
+    ) -> Failure:
+        self._routine = None
+        return self._ledger.add(
+            sentence(in_words(faults)),
+            stops_video=any(fault.stops_video for fault in faults),
+            stops_stream=any((fault.kind, fault.name) == ("head-end", str(self._active)) for fault in faults),
+            undone=undone,
+            keeps_down=keeps_down,
+        )
 
     def _follow_weather(self, unusable: list[Fault], worse: dict[Link, float]) -> None:
         """Real links change all the time, so the changes of up to `WEATHER_S` share a line."""
@@ -198,10 +212,7 @@ class Log:
             missed = [fault for fault in faults if fault not in seen]
             lines = {seen.pop(fault) for fault in faults if fault in seen}
             if missed:
-                self._routine, stops_video = None, any(fault.stops_video for fault in missed)
-                lines.add(
-                    self._ledger.add(sentence(in_words(missed)), stops_video=stops_video, undone=action)
-                )
+                lines.add(self._add_failure(missed, undone=action))
             elif cause and action.do == "kill" and not (faults or action.relays):
                 lines.add(self._ledger.of_servers())
             elif action.mesh:

@@ -57,7 +57,13 @@ def lost_layers(audit: Audit) -> dict[int, Lost]:
     """By the failure's position in `History.faults`, or else `NOBODY`, `PLANNER` or `WINDFALL`."""
     frame_s, lost = audit.mesh.radio.frame_ms / 1000, defaultdict[int, Lost](Lost)
     blame = blame_of(
-        audit.history, audit.commits, audit.running, audit.service, audit.playout, [audit.counted]
+        audit.history,
+        audit.commits,
+        audit.running,
+        audit.service,
+        audit.playout,
+        audit.active,
+        [audit.counted],
     )
     lead, epochs = audit.mesh.radio.frames(LEAD_S), Epochs(audit)
     thinned_by = cache(epochs.thinned_by)

@@ -41,8 +41,8 @@ def test_each_of_a_crowd_of_facts_crosses_lossy_links_without_multiplying(route,
 
 
 def test_facts_wait_further_out_while_the_way_is_blocked_and_none_is_dropped():
-    air, facts = line(6), [fact(origin) for origin in range(400)]
-    said = {5 * k: [item(ALERT, 0, 0, each) for each in facts[10 * k :][:10]] for k in range(40)}
+    air, facts = line(6), [fact(origin) for origin in range(1600)]
+    said = {5 * k: [item(ALERT, 0, 0, each) for each in facts[40 * k :][:40]] for k in range(40)}
     blocked = lambda relay, frame: NOBODY if relay == 1 and frame < 250 else max(0, relay - 1)  # noqa: E731
     assert sorted(carry(air, 5, 400, said, blocked)) == sorted(facts)
 
@@ -92,13 +92,13 @@ def test_f61_a_crowd_of_facts_passes_a_sender_whose_one_slot_has_a_backlog(route
     assert sorted(heard) == sorted(facts) and len(tree.seqs(1)) >= 0.85 * 80
 
 
-@pytest.mark.parametrize("later", [[], [fact(500, 1, b"still")]], ids=["as it was", "once replaced"])
+@pytest.mark.parametrize("later", [[], [fact(2000, 1, b"still")]], ids=["as it was", "once replaced"])
 def test_f61_news_of_a_link_overtakes_alerts_that_fill_every_radio_on_its_way(later):
-    said = {5 * k: [item(ALERT, 0, 0, fact(10 * k + n)) for n in range(10)] for k in range(45)}
-    said[240] = [item(ALERT, 0, 0, fact(500, 0, b"down", foremost=True))]
+    said = {5 * k: [item(ALERT, 0, 0, fact(40 * k + n)) for n in range(40)] for k in range(45)}
+    said[240] = [item(ALERT, 0, 0, fact(2000, 0, b"down", foremost=True))]
     said[240] += [item(FACT, 0, 0, each) for each in later]
     blocked = lambda relay, frame: NOBODY if relay == 1 and frame < 250 else max(0, relay - 1)  # noqa: E731
-    assert carry(line(4), 3, 255, said, blocked)[:1] == (later or [fact(500, 0, b"down")])
+    assert carry(line(4), 3, 255, said, blocked)[:1] == (later or [fact(2000, 0, b"down")])
 
 
 @pytest.mark.parametrize("frames", [5, 14, 40])

@@ -54,3 +54,16 @@ Called early, it needs only a stamp, and finds the district still holding its le
 | With this and the three changes above | 0.71 | 1.63 | 0.88 | 1.12 | 0.82 | 0.90 | 0.89 | 1.63 | 1.93 | 0.71 | 1.43 | 1.03 | 1.14 |
 
 **Cost.** Such a rescue can be needless. In a line of 70 hops whose turns come every few frames, the repair alone took 0.79 s, and the rescue now takes 0.81 s and the upper layers.
+
+## What it costs on rough nights
+
+Twelve nights of 400 relays, seeds 7101 to 7112, were each simulated before and after all four changes (`lanterncast compare --nights rough --relays 400`). None called a rescue or broke a promise.
+
+| | Before | After |
+|---|---|---|
+| Worst-served Mbps | 5.07 | 5.07, a paired difference of 0.00 with a standard error of 0.04 |
+| Base-only share, % | 0.50 | 0.58 |
+| Longest starvation, the nights' mean, s | 1.12 | 1.08 |
+| Plans a minute | 54 | 53 |
+
+The base-only share rose by one night, 7110, which went from 0.9 to 2.2% and from 2.79 to 2.46 Mbps. It was not traced. Night 7101 gained nearly as much.

@@ -1,5 +1,7 @@
 """What the judges make of the first and last seconds of a run."""
 
+import pandas as pd
+
 from lanterncast.emulator.simulation import swarm
 from lanterncast.emulator.simulation.simulation import Simulation
 from lanterncast.emulator.simulation.stories import AFTERMATH_S
@@ -9,7 +11,7 @@ from lanterncast.record.record import RecordWriter
 from lanterncast.tools.audit import run_audit
 from lanterncast.video.stream.playout import Playout
 from tests.outside.verdict import judge_folder
-from tests.simulation.stories import sketch
+from tests.simulation.stories import quick_line, sketch, unaudited
 
 
 def test_the_swarm_catches_relays_that_hear_pictures_but_never_play_again(monkeypatch):
@@ -29,3 +31,14 @@ def test_the_outside_judge_does_not_take_the_launch_for_the_freeze_of_an_early_t
     assert run_audit(tmp_path).all_kept
     breaches, figures = judge_folder(tmp_path)
     assert not breaches and 0 < figures["takeover_freeze_s"] < 1
+
+
+def test_f1642_the_record_has_the_losses_of_its_last_slots(tmp_path):
+    """They are still on the air as the last frame ends. Without their losses they read as heard."""
+    line, plan = quick_line(4)
+    with unaudited(line, tmp_path, first_plan=plan, keep_plan=True) as city:
+        city.do("loss", rate=1)
+    sent, lost = (pd.read_parquet(tmp_path / table) for table in ("sent", "lost"))
+    last = sent[sent["frame"] == sent["frame"].max()]
+    assert last["slot"].max() == 119 and lost["frame"].max() == last["frame"].max()
+    assert set(lost[lost["frame"] == lost["frame"].max()]["slot"]) == set(last["slot"])

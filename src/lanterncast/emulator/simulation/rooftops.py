@@ -164,9 +164,7 @@ class Rooftops:
         """Plays a frame, and returns the gateways that have thought."""
         was_playing = self._is_playing
         self._collect(recording=False)
-        batch, played = b"".join([outcome.batch for outcome in self._outcomes]), self._played()
-        for group, districts in zip(self._groups, self._districts, strict=True):
-            group.begin(Task(batch, self._gateways_thoughts.orders, join_borders(played, districts)))
+        self._begin_frame()
         if was_playing:  # The groups need not wait for this.
             self._record_frame()
         self.frame, self._is_playing = self.frame + 1, True
@@ -183,7 +181,14 @@ class Rooftops:
                 group.send_calls()
 
     def finish(self) -> None:
+        """The last frame's last losses become known only in the next. Nothing else of that is recorded."""
         self._collect()
+        self._begin_frame()
+        for group in self._groups:
+            group.gateways_inboxes()
+        self._outcomes = [group.outcome() for group in self._groups]
+        lost = lost_rows(self._played())
+        self._record.lost.add(lost[lost["frame"] < self.frame])
 
     def close(self) -> None:
         for group in self._groups:
@@ -195,6 +200,11 @@ class Rooftops:
     def _only_group(self) -> RelayGroup:
         assert isinstance(self._groups[0], RelayGroup), "on several cores, that is in another process"
         return self._groups[0]
+
+    def _begin_frame(self) -> None:
+        batch, played = b"".join([outcome.batch for outcome in self._outcomes]), self._played()
+        for group, districts in zip(self._groups, self._districts, strict=True):
+            group.begin(Task(batch, self._gateways_thoughts.orders, join_borders(played, districts)))
 
     def _played(self) -> list[Played]:
         """Each district once, in order."""

@@ -14,6 +14,7 @@ from .truth import NOT_STORED, TICK_S, Orders, Truth
 
 OUTAGE_S, LAUNCH_S, TAKEOVER_S, PLANNED_S, DELAY_S = 3, 10, 1.5, 0.5, 2.5
 NOTICE_S, ROUND_S, PAGE_LAG_S, ANSWER_S = 3, 2, 2, 7
+WAIT_S = 0.25  # A shorter gap between pictures is no wait.
 ROUNDING_S = 0.2  # of the seconds that a notice has left
 CAUSE_S = DELAY_S + 1.5
 """A wait is charged to what happened within so long before it."""
@@ -76,10 +77,10 @@ class Judge:
     def _most(self, figure: str, value: float) -> None:
         self.figures[figure] = max(self.figures[figure], float(value))
 
-    def _is_lit(self, roof: str, since: float, until: float) -> bool:
+    def _is_lit(self, roof: str, since: float, until: float, longest_s: float = PLANNED_S) -> bool:
         times = self._arrivals.get(roof, np.zeros(0))
         times = times[times.searchsorted(since) : times.searchsorted(until)]
-        return np.diff([since, *times, until]).max() < PLANNED_S
+        return np.diff([since, *times, until]).max() < longest_s
 
     def _check_waits(self, viewer):
         truth, roof = self._truth, viewer["roof"]
@@ -87,7 +88,7 @@ class Judge:
         self.figures["pictures"] += len(times)
         self.figures["viewers"] += 1
         for start, end in pairwise([viewer["joined"], *times, min(viewer["left"], truth.end)]):
-            if end - start < 0.25:
+            if end - start < WAIT_S:
                 continue
             if viewer["stays"] and viewer["door"] == "socket":
                 self._waits.append((start, roof, end - start))
@@ -99,7 +100,7 @@ class Judge:
             causes = [event[1:3] for event in events][:8]
             what = f"{roof} waited {end - start:.2f} s, {owed_s:.2f} of them reachable, after {causes}"
             if launches := [e[0] for e in truth.between(start - LAUNCH_S, end) if e[1] == "launch"]:
-                owed_s = (end - launches[-1]) * bool(owed_s)
+                owed_s = (end - launches[-1]) * truth.reachable[roof][truth.tick(end)]
                 self._most("wait_after_a_power_cut_s", owed_s)
                 self._hold(
                     "P23 video within 10 s of a launch", owed_s <= LAUNCH_S, end - owed_s, what, owed_s
@@ -248,7 +249,7 @@ class Judge:
             for roof, times in self._arrivals.items():
                 is_listed, what = f"at-{roof}" in dark, (roof, label)
                 before, after = times.searchsorted([since, answered + PLANNED_S])
-                if self._is_lit(roof, since, answered + DELAY_S):
+                if self._is_lit(roof, since, answered + DELAY_S, WAIT_S):
                     self._hold("P112 a lit roof is not listed as dark", not is_listed, sent, what)
                 elif 0 < before == after and is_named and roof not in removed:
                     when = "with no controller" if label == "No controller answers" else "in 3 s"

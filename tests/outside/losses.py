@@ -16,6 +16,7 @@ SIGMAS = 6
 PLAIN_BURST_FRAMES = 3  # in a burst this long, a loss is mostly followed by another in the same frame
 ENOUGH_PAIRS = 300
 MISSED_SHARE = 0.01
+LATE_FRAMES = 2
 
 
 class LossTally:
@@ -53,16 +54,27 @@ class LossTally:
         variances = rate * (1 + np.ceil(burst_frames) * 2 * np.bincount(in_frame)[in_frame])
         away = (burst_frames > 0) & ~self._to_parent[sent["relay"][rows], relay]
         self._tallies["in bursts"] += lost[away].sum(), expected[away].sum(), variances[away].sum()
-        self._count_short_bursts(setting, time, lost, booting, burst_frames)
+        unsure = booting | self._may_be_unsettled(relay, way, link, frame)
+        self._count_short_bursts(setting, time, lost, unsure, burst_frames)
         pairs = (np.diff(link) == 0) & (np.diff(frame) == 0) & lost[:-1]
         pairs &= burst_frames[1:] >= PLAIN_BURST_FRAMES
         self._pairs += pairs.sum()
         self._lost_again += lost[1:][pairs].sum()
         self._lost_again_by_chance += rate[1:][pairs].sum()
 
-    def _count_short_bursts(self, setting, time, lost, booting, burst_frames):
+    def _may_be_unsettled(self, relay, way, link, frame):
+        """A packet may be handed over late. If the record or its hearer ends first, no loss is listed."""
+        world, last = self._world, self._record.frames - 1
+        unsure = frame + LATE_FRAMES > last
+        for late in range(1, LATE_FRAMES + 1):
+            then = (frame + late).clip(0, last)
+            unsure |= world.struck[relay, then] | world.cut[link, then]
+            unsure |= world.way_loss[way, link, then] != world.way_loss[way, link, frame]
+        return unsure
+
+    def _count_short_bursts(self, setting, time, lost, unsure, burst_frames):
         """Two packets that were heard with a loss between them are at least a burst apart."""
-        heard = np.flatnonzero(~lost & ~booting)
+        heard = np.flatnonzero(~lost & ~unsure)
         before, after, losses = heard[:-1], heard[1:], np.cumsum(lost)
         is_burst = (losses[after] > losses[before]) & (setting[after] == setting[before])
         self._short_bursts += (is_burst & (time[after] - time[before] < burst_frames[after] - 1e-3)).sum()

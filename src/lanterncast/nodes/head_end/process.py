@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.standing_orders import Request
 from lanterncast.nodes.head_end.airing import Airing
+from lanterncast.nodes.head_end.lateness import OwnLateness
 from lanterncast.nodes.head_end.launch import videos_of
 from lanterncast.nodes.head_end.line_watch import LineWatch
 from lanterncast.nodes.head_end.lines import Mail
@@ -80,7 +81,7 @@ class _Shell:
         record: PictureLine | None = None,
         airing: Airing | None = None,
     ) -> None:
-        self._airing = airing
+        self._airing, self._lateness, self._played_frame = airing, OwnLateness(), 0
         self._clock, self._filter, self._record, self._off_air = clock, cable_filter, record, set[int]()
         self._cluster, self._mesh, self._head_end_index, self._watermark = (
             cluster,
@@ -142,6 +143,9 @@ class _Shell:
             return
         if self._airing and isinstance(message, Report):
             self._pass_on(message)
+            message = self._lateness.excuse(
+                message, played_frame=self._played_frame, now_frame=self._clock.frame
+            )
         if isinstance(message, Rise):
             answer = self._head_end_index, testify(self._watermark, message.question)
             self._cables.send(f"{CONTROLLER} {message.controller}", replace(message, answer=answer))
@@ -187,7 +191,8 @@ class _Shell:
             studio.idle(frame, station.others_places(frame))
         station.places = studio.places
         station.frame_0_s = time.time() - frame * self._mesh.radio.frame_ms / 1000
-        mail = station.tick(frame, pictures)
+        mail, self._played_frame = station.tick(frame, pictures), frame
+        self._lateness.note_feed(frame, self._clock.frame)
         if not self._record or self._record.is_open:  # Under the emulator no packet is sent unrecorded.
             if (rows := station.take_rows()) and self._record:
                 self._record.send(rows)

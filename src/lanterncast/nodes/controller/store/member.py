@@ -257,7 +257,7 @@ class Member:
             async with asyncio.timeout(ADMISSION_S * self._peers.stretch), self._admitting:
                 # Proves that there is a majority, and that the list of members is not stale.
                 await self.client.barrier()
-                if member_id := await self._membership.set_point_ids(member_index):
+                if member_id := await self._membership.replace(member_index):
                     return Admission(self.status.founding, member_id)
         return None
 

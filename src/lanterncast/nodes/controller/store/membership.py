@@ -28,7 +28,7 @@ class Membership:
             if peer_url(member_index) in by_url
         }
 
-    async def set_point_ids(self, member_index: int) -> int | None:
+    async def replace(self, member_index: int) -> int | None:
         """The id of a member that has never run, now in that place; or None if it is too soon for one."""
         ids = await self.member_ids()
         for empty in set(range(self._member_count)) - ids.keys() - {member_index}:

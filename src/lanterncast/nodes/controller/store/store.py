@@ -205,7 +205,9 @@ class Store:
             log.info("controller %d rejoins the store", member_index)
         else:
             flags = ["--initial-cluster-state=new", f"--initial-cluster-token={admission.founding.cluster}"]
-            log.debug("controller %d founds the store at revision %#x", member_index, revision_of(seed))
+            level_of_log = logging.INFO if self._left_because else logging.DEBUG  # Its leaving was logged.
+            words = "controller %d founds the store at revision %#x"
+            log.log(level_of_log, words, member_index, revision_of(seed))
 
         def tunnel_out(other: int, local: socket.socket) -> None:
             if self._member:

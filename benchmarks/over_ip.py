@@ -38,7 +38,7 @@ from lanterncast.system.scratch import scratch_folder
 from lanterncast.tools.maps.importing.backhaul import IP_RADIO
 
 LOSS, TREE_MBPS, CALM_S, FAILURES, FAILURE_S = 0.05, 20, 20, 6, 8
-RESTARTS, BACK_BYTES, STUDIO_CORES = 3, 10_000, 6
+RESTARTS, BACK_BYTES, STUDIO_CORES = 3, 10_000, 4
 SRT_BYTES, SRT_MBPS, SRT_LATENCY_MS = 1316, 6, 400
 
 
@@ -82,6 +82,13 @@ def alone_mb(processes: list[psutil.Process]) -> float:
         files = (each for each in process.memory_maps() if each.path.startswith("/"))
         by_file |= {each.path: each.rss - each.anonymous for each in files}
     return (private + by_file.total()) / 1e6
+
+
+def _serves_viewers(process: psutil.Process) -> bool:
+    """A server that is starved of CPU may have just been ended."""
+    with suppress(psutil.NoSuchProcess):
+        return process.name() == "lc viewers"
+    return True
 
 
 class Show(Course):
@@ -133,11 +140,13 @@ class Show(Course):
         )
 
     def _share_out_cores(self) -> None:
-        """The head-end, the controllers and the gateway would not share a machine with the roofs."""
-        if len(cores := sorted(os.sched_getaffinity(0))) < 4 * STUDIO_CORES:
+        """The head-end, the controllers, the gateway and the viewers would not share a machine with the roofs."""
+        self._cores = cores = sorted(os.sched_getaffinity(0))
+        if len(cores) < 6 * STUDIO_CORES:
             return
         roofs = {Wiring.of_relay(n) for n in range(1, len(self.mesh.relays))}
-        os.sched_setaffinity(0, cores[STUDIO_CORES:])
+        self._cores = cores[STUDIO_CORES:]
+        os.sched_setaffinity(0, cores[:STUDIO_CORES])
         for name, node in self.nodes.running.items():
             own, keeper = (
                 cores[STUDIO_CORES:] if name in roofs else cores[:STUDIO_CORES],
@@ -169,8 +178,10 @@ class Show(Course):
     async def _count_layers(self, tally: Tally, seconds: float, allowed: Counter[int]) -> None:
         """Plays for so long, and says which viewers got fewer layers than their paths allow."""
         before = {each.place: (each._layers, each._pictures) for each in tally.viewers}
+        psutil.cpu_percent(percpu=True)
         await self.play_for(seconds)
-        lacks = {}
+        busy, lacks = psutil.cpu_percent(percpu=True), {}
+        log.info("the roofs' cores were %.0f%% busy", statistics.fmean(busy[core] for core in self._cores))
         for viewer in tally.viewers:
             layers, pictures = before[viewer.place]
             if owed := allowed[int(viewer.place[2:])]:
@@ -186,7 +197,7 @@ class Show(Course):
     async def _calm(self, tally: Tally) -> None:
         keepers = [psutil.Process(self.nodes.running[f"relay{n}"].pid) for n in range(len(self.mesh.relays))]
         families = [[keeper, *keeper.children(recursive=True)] for keeper in keepers]
-        radios = [[each for each in family if each.name() != "lc viewers"] for family in families]
+        radios = [[each for each in family if not _serves_viewers(each)] for family in families]
         spent_s, began_s = [*map(cpu_s, radios)], time.monotonic()
         await self._count_layers(tally, CALM_S, allowed := layers_allowed(self.mesh))
         took_s = time.monotonic() - began_s
@@ -254,7 +265,9 @@ def main() -> None:
     with scratch_folder() as scratch:
         (out := args.out or scratch).mkdir(exist_ok=True)
         (out / "mesh.json").write_bytes(mesh_json(city(args.relays, args.seed, args.tree)))
-        outcome = run_trial(Wishes(str(out.resolve()), 0, ["--whole-layers"]), "benchmarks.over_ip")
+        outcome = run_trial(
+            Wishes(str(out.resolve()), 0, ["--whole-layers", "--encoding=replay"]), "benchmarks.over_ip"
+        )
     print(outcome.trouble or f"{outcome.over_rate_packets} packets passed a link's rate")
 
 

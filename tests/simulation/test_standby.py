@@ -5,11 +5,12 @@ import json
 import pytest
 
 from benchmarks.takeovers import PLANNED_S, UNPLANNED_S, Freezes, lose_the_active_one
+from lanterncast.emulator.simulation import costs
 from lanterncast.emulator.simulation.swarm import run_seed
 from lanterncast.nodes.head_end.tenure import Tenure
 from lanterncast.protocol.messages.tenure import term_frames
 from tests.simulation.stories import flap, quick_line, running, sketch
-from tests.simulation.test_known_breaches import open_bug, raise_if_late
+from tests.simulation.test_known_breaches import KnownBreachError, open_bug, raise_if_late
 from tests.simulation.watching import dark, layers_at, longest_break_s, play_out
 
 TOWN = sketch("gabc", "gdc")
@@ -75,6 +76,19 @@ def test_a_planned_hand_over_or_a_cut_from_the_gateways_costs_no_layer(tmp_path,
         play_out(city)
         assert watch.take_longest_s() <= PLANNED_S
     assert city.report.dark_ap_s == 0 and city.report.unasked_switches_per_min_max == 0
+
+
+@open_bug("W1589", strict=True)
+def test_w1589_a_planned_hand_over_waits_for_a_standby_whose_encoder_is_slow_to_wake(tmp_path, monkeypatch):
+    monkeypatch.setattr(costs, "ENCODER_WAKE_S", 0.5)
+    with running(TOWN, tmp_path, head_ends=2) as city:
+        watch = Freezes(city)
+        city.do("hand_over")
+        city.wait(2.5)
+        play_out(city)
+    assert active_ones(city) == [1] and (frozen_s := watch.take_longest_s()) <= 1.5
+    if frozen_s > PLANNED_S:
+        raise KnownBreachError(f"viewers froze for {frozen_s:.2f} s")
 
 
 def test_senders_far_away_resume_together_though_the_takeover_outlasted_their_lease(tmp_path):

@@ -140,7 +140,7 @@ class Show(Course):
         )
 
     def _share_out_cores(self) -> None:
-        """The head-end, the controllers, the gateway and the viewers would not share a machine with the roofs."""
+        """The cabled nodes and the viewers would not share a machine with the roofs."""
         self._cores = cores = sorted(os.sched_getaffinity(0))
         if len(cores) < 6 * STUDIO_CORES:
             return

@@ -86,7 +86,8 @@ def test_w1589_a_planned_hand_over_waits_for_a_standby_whose_encoder_is_slow_to_
         city.do("hand_over")
         city.wait(2.5)
         play_out(city)
-    assert active_ones(city) == [1] and (frozen_s := watch.take_longest_s()) <= 1.5
+    frozen_s = watch.take_longest_s()
+    assert active_ones(city) == [1] and frozen_s <= 1.5
     if frozen_s > PLANNED_S:
         raise KnownBreachError(f"viewers froze for {frozen_s:.2f} s")
 

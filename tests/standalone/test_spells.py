@@ -160,3 +160,10 @@ def test_w1780_a_thin_line_limits_what_the_page_takes_viewers_to_get(city):
         city.survey = replace(city.survey, thin_lines=surveyor.survey(frame).thin_lines)
         seen = city.after(1)
         assert (city.reported_view.served, seen["lowest_mbps"] == 0.4) == (layers, cap == LEAN)
+
+
+def test_k1723_a_roof_that_has_just_been_dark_has_no_delay_to_hide_the_next_break(city):
+    measured(city, 2, FAR)
+    assert city.after(3)["dark_access_points"] == 0
+    city.survey = replace(city.survey, dark=frozenset([FAR]))
+    assert city.after(1.5)["dark_access_points"] == 1

@@ -11,6 +11,7 @@ from dataclasses import dataclass
 
 from lanterncast.model.mesh import Radio
 from lanterncast.protocol.net.bulletins import EVERY_S, Survey
+from lanterncast.video.stream.playout import EASING
 
 MEASURE_S = 2
 """A spell stays open for so long after its signs have ended, in case its measure is on its way."""
@@ -78,11 +79,16 @@ class Spells:
             roof.layers, roof.since, roof.first_lit = layers, frame, frame if layers else None
         elif not roof.layers:
             self._close_if_over(roof, layers, frame)
-        elif roof.is_troubled and (is_sure or frame >= roof.signs_from + self._delay):
+        elif roof.is_troubled and (is_sure or frame >= roof.signs_from + self._buffered_frames(roof)):
             roof.layers, roof.since, roof.opened_at = 0, frame, frame
         elif layers and layers != roof.layers:
             roof.layers, roof.since = layers, frame
         return roof.layers, roof.since
+
+    def _buffered_frames(self, roof: _Roof) -> int:
+        """A relay that has been dark plays sooner than the delay, and eases back."""
+        eased_frames = (roof.signs_from - roof.opened_at) // EASING
+        return min(self._delay, self._news + eased_frames) if roof.opened_at else self._delay
 
     def _close_if_over(self, roof: _Roof, layers: int, frame: int) -> None:
         """A spell lasts for at least one survey, or no sample would see it."""

@@ -165,3 +165,8 @@ def test_w1017_nem_ids_follow_the_file_that_was_named(say):
         assert set("".join(re.findall(r'nodes="(.*?)"', Path("emane.xml").read_text()))) - set(",:") == set(
             nems
         )
+
+
+def test_w1785_advice_that_weighs_no_link_on_the_air_says_why(say):
+    said = " ".join(say("advise mesh.json", town() | {"links": []}).split())
+    assert "no new one is weighed" in said and "at most 0 m" not in said

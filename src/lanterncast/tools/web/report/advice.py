@@ -167,6 +167,9 @@ def _assumptions(advice: Advice) -> Iterator[str]:
     yield (
         f"New and mended links lose nothing. New ones span at most {market.range_m:,g} m, and the mesh file "
         "does not say which roofs can see each other, so survey them first."
+        if market.range_m
+        else "No link on the air shows how far one can reach, so no new one is weighed. "
+        "Give --range-m for those, or a price for a dish."
     )
     yield f"Relays within {ONE_ROOF_M} m of each other need a cable, so no link between them is weighed."
     if "dish" in market.prices:

@@ -1,6 +1,6 @@
 # Tuning the search
 
-This was built and not kept. `paths/tuned-search.patch` has it, and the last section says why.
+These settings are now used for [first plans on lossy links](#first-plans-on-lossy-links). For searches from a running plan they were built and not kept, and `paths/tuned-search.patch` has that.
 
 **Problem.** lantern-bay on real links ran at 2.8 Mbps all night. Long searches for the next slot ended with no overfilled crowd and a colouring that left 20 to 45 senders short, so it looked out of reach.
 [An earlier sweep](planning-for-loss.md) had changed one setting at a time and found nothing.
@@ -36,7 +36,7 @@ Fair links' 13th slot is found about once in eight searches of 40 steps, and a f
 
 The second process did little that a dry run can show. In metropolis-4k a slot mostly came back within 2 to 5 s, but a window that must take in the whole city still changes 1,400 rows, and one search took 11 s.
 
-**First plans were left with the old settings.** With the new ones, real links start at 3.2 Mbps, where the running search needs some seconds to get there. But the first plan of a small town changed too,
+**First plans were then left with the old settings.** With the new ones, real links start at 3.2 Mbps, where the running search needs some seconds to get there. But the first plan of a small town changed too,
 and when 55 of its relays rebooted, the first one to say that it was dark stood for a district of 84 and called the rescue. That guess from one witness is a weakness of `Darkness._is_too_large`, which any plan with such a branch would meet.
 
 ## Why it was not kept
@@ -56,3 +56,31 @@ In the first, the search that runs beside the repairs took 0.52 s and not 0.3, s
 Its settings were [tried again](who-pays.md#what-lost) later, and gained only in Lantern Bay.
 
 **Next.** A repair that only answers one leaf's loss should try wider windows, or wait for one search, before it thins the ladder. Then try the patch again, and the lower [price of loss](pricing-an-audience.md).
+
+## First plans on lossy links
+
+The settings were tried a third time, in each place apart, on 24be7714 with the fixes of F1660 to F1662. They are now called *thorough*, and the old ones *quick*.
+
+| lantern-bay-real's festival, worst-served Mbps | Seed 1 | Seed 2 | Seed 3 | Plans a minute |
+|---|---|---|---|---|
+| 24be7714 | 2.65 | 2.72 | | 40 |
+| Thorough from a running plan (`paths/thorough-running-searches.patch`) | 2.72 | 2.65 | | 50 |
+| **Thorough in the first plan** | 2.87 | 2.96 | 2.86 | 49 |
+| Both | 2.91 | 2.87 | 2.82 | 54 |
+
+My wrong guess was that the running search mattered more, since failures take the slot away. It found the slot four to six times a night, and often lost it again within a second or two.
+My reading is that a first plan lasts because the rest of its budget goes to the reserve, but I did not test that.
+
+**The first plans themselves.** Only the rungs are searched thoroughly, and such a step counts as two. lantern-bay-real then gets 3.2 Mbps with six seeds of six, where four of four had 2.8. That takes about 6.5 s of CPU, where it took 3.5 to 5.
+In 32 other lossy meshes of up to 4,000 relays, five gained a slot and one lost one. On clean links two seeds found the same 13 slots no sooner, so those plans are as they were.
+
+**What it costs.** The slot comes out of the reserve. In three of the five meshes that gained, the gaps in the base layer's reserve grew four to nine times. The longest outages did not grow in the runs below, but those are few.
+
+| Night, before and after | Worst-served Mbps | Longest outage or starvation, s |
+|---|---|---|
+| lantern-bay in two new real weathers | 2.74 to 2.78, 2.79 to 2.97 | 1.1 to 1.3, 1.3 to 1.0 |
+| lantern-bay-fair, two seeds | 4.70 to **4.59**, 4.56 to 4.58 | 1.5 to 1.4, 1.3 to 1.0 |
+| lantern-bay in a new fair weather | 4.61 to **4.41** | 1.3 to 1.2 |
+| Four crowded nights of omnis, picked for their first plans | 4.93 to 5.03 in the mean | Shorter by 0.1 in the mean |
+
+So real links gain 0.17 ± 0.04 Mbps, and fair ones lose 0.10 ± 0.06, which three runs cannot tell from luck. lantern-bay-fair's old first plan had 5.2 Mbps only for the first asks, and lost it within 7 s. The new one has 4.8 for all.

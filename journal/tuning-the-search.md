@@ -84,3 +84,5 @@ In 32 other lossy meshes of up to 4,000 relays, five gained a slot and one lost 
 | Four crowded nights of omnis, picked for their first plans | 4.93 to 5.03 in the mean | Shorter by 0.1 in the mean |
 
 So real links gain 0.17 ± 0.04 Mbps, and fair ones lose 0.10 ± 0.06, which three runs cannot tell from luck. lantern-bay-fair's old first plan had 5.2 Mbps only for the first asks, and lost it within 7 s. The new one has 4.8 for all.
+
+With the other changes of that day (bac62439), seeds 1 to 3 give 2.89 Mbps on real links and 4.67 on fair ones.

@@ -3,7 +3,7 @@
 Of 100 rough nights at 24be7714, three had under 0.8 of hindsight, one had 7% of base-only time, and one a raise that waited 40 s. Two of Lantern Bay's figures had also fallen since ad918de5.
 I traced those, and about twenty other nights, with a diary of the leader's jobs beside what the worst-served access points got. All runs are simulated.
 
-## The two regressions were luck
+## The two regressions were probably luck
 
 Each had been seen with seed 1 alone.
 
@@ -14,6 +14,8 @@ Each had been seen with seed 1 alone.
 | lantern-bay-real at ad918de5 | 2.78 | 2.69 | | | 2.74 |
 | lantern-bay-real at 24be7714 | 2.65 | 2.72 | | | 2.68 |
 
+Over seeds 1 to 10, the storm has 4.63 Mbps and one rescue at ad918de5, and 4.68 and two rescues at bac62439. For real links two seeds are too few to rule out a small fall, but bac62439 has 2.89 over three.
+
 The two rescues that I read were called because over 300 relays had lost their path in the 44 deaths at 42 s. In a run without one it was under 30. That turns on which trunks the plan has by then, and the rule for a downpour had no part in it.
 
 ## What was mended
@@ -23,7 +25,15 @@ The two rescues that I read were called because over 300 relays had lost their p
 - [F1661](bugs/bug-F1661-an-apply-wiped-the-arrears.md): `WeakDistrict` is now part of `Arrears`. Night 6015 had the same figures with and without that.
 - [First plans on lossy links](tuning-the-search.md#first-plans-on-lossy-links) find one more slot in about a sixth of meshes.
 
-NEWNIGHTS
+All four together, on eighteen new nights (seeds 6101 to 6118), none of which broke a promise. The errors are standard errors of the paired differences.
+
+| | 24be7714 | With them | Change |
+|---|---|---|---|
+| Worst-served Mbps | 4.86 | 4.89 | +0.03 ± 0.01 |
+| Base-only share, % | 0.56 | 0.54 | −0.02 ± 0.04 |
+| A raise's wait at p99, s | 4.79 | 5.07 | +0.28 ± 0.24 |
+| Longest outage, s | 1.46 | 1.48 | +0.02 ± 0.02 |
+| Plans a minute | 56.33 | 55.61 | −0.72 ± 0.73 |
 
 ## What no plan can mend
 

@@ -206,3 +206,10 @@ The only proven bound is still two frames a hop, which `plan` states where it pa
 The trace of `mass` 9401010 explains its last 1.3 s, which floods were blamed for. One neighbour of the gateway overheard an old repair, and so took its break of 3 s for one of 1.5 s, which is fetched.
 The gateway has two rescue slots, and the base layer goes oldest first. So it sent that one neighbour's repairs for 1.4 s, and the whole city got nothing new.
 A sender with no spare slot could put such a backlog last. That was not built: the run is over 3 s before then, and such senders would no longer hide any break.
+
+## With floods that spare the base layer
+
+After [those changes](../floods-that-starve-the-base.md), `loss` 8200452 takes 2.39 s, and its test now asks for the promise. `mass` 9401010 takes 3.86 s, and F5's swarm run 4.31 s. These are single runs.
+
+In `mass` 9401010 the first repair runs 1.7 s after the cut. Four epochs then follow each other across 39 hops, and the farthest senders have no row until 3.2 s after it.
+In F5's run the rescue misses 46 of 56 relays, and lasts 2 s before the leader's first repair. No bound is proved for either, or for the deep reboots, so the warnings are still estimates.

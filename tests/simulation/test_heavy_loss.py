@@ -18,7 +18,7 @@ from tests.simulation.test_known_breaches import open_bug, raise_if_late
 from tests.simulation.watching import held_at, layers_at, layers_of, play_out
 
 
-@open_bug("F5")
+@open_bug("F5", strict=True)
 @pytest.mark.parametrize(
     ("seed", "relays", "lossy"),
     [
@@ -65,7 +65,7 @@ def test_f54_a_short_delay_keeps_promise_4_where_the_bursts_leave_time(hops, del
     assert not report.breaches
 
 
-@open_bug("F54")
+@open_bug("F54", strict=True)
 def test_a_short_delay_keeps_promise_4_under_heavy_bursts(tmp_path):
     """The starvation can last as long as the loss, but must end with it."""
     with running(Line(hops=12, leaves=2).mesh(), tmp_path, clean=False, delay_s=0.5) as city:

@@ -15,7 +15,7 @@ class KnownBreachError(Exception):
 
 
 def open_bug(bug, *, strict=False):
-    """Whether one seed shows a bug turns on every detail of the plan and the timing, so few are strict."""
+    """Whether one seed shows a bug can turn on every detail of the plan. Those of promise 4 are strict."""
     return pytest.mark.xfail(strict=strict, raises=KnownBreachError, reason=f"bug {bug} is open")
 
 
@@ -28,7 +28,7 @@ def raise_if_late(breaches, outage_s, *, at_most_s):
 
 
 TOO_DEEP = open_bug("F8 (and so F2, F16 and Y3)", strict=True)
-TOO_CROWDED = open_bug("F8 (and so F2 and F16)")
+TOO_CROWDED = open_bug("F8 (and so F2 and F16)", strict=True)
 
 
 def test_f8_a_reboot_with_30_hops_and_frames_of_20_ms(tmp_path):
@@ -58,12 +58,11 @@ def test_a_crowded_city_hangs_on_a_way_with_no_rescue_slots():
     raise_if_late(run["breaches"], max(run["outage_s"], run["starvation_s"]), at_most_s=6.5)
 
 
-@TOO_CROWDED
 @pytest.mark.long
-def test_a_cut_after_loss_in_a_crowded_frame():
+def test_f8_a_cut_after_loss_in_a_crowded_frame():
     run = play(("loss", 8200452, True, 7))
     assert run["warned"]
-    raise_if_late(run["breaches"], max(run["outage_s"], run["starvation_s"]), at_most_s=4)
+    assert run["breaches"] == []
 
 
 @pytest.mark.long

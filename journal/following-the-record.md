@@ -41,15 +41,15 @@ The benchmark's show has viewers and standing loss, but no faults or changes of 
 ## What is left
 
 - Reachability, blame and the figures are worked out at the end, so the last wait grows with the faults and the access points.
-- Each fault or change of loss stays in memory. So does its line in the report, if it made a link unusable.
+- Each failure stays in memory, with its line in the report. Changes of loss [are now on disk](long-shows.md).
 - A follower that falls behind the cap cannot judge what has gone. Holding the cap back would break the cap's promise, and holding the air back would break the viewers'.
 
 ## The rules in 0.5.0
 
-`run` and `simulate` start the audit beside the show, as the process `lc audit`. It reads only the record's files, a few seconds behind their writers and with CPU that nothing else wants.
+`run` and `simulate` start the audit beside the show, as the process `lc audit`. It reads only the record's files, a few seconds behind their writers and with CPU that nothing else wants, unless it follows a capped simulation.
 The verdict therefore comes soon after the end, and is the same as that of `lanterncast audit` on the finished record. If it or its small parent of the same name is killed, another takes its place, and if none has finished, the command audits the record itself.
 
 Under a size cap it leaves what it has found in `whole/audit-*`, before the cap removes the air. A later `audit` checks the air that is left, and takes the rest from those files.
 If it falls behind by all the air that the cap holds, `whole` is false and `air_checked_from_frame` says so. Once the cap forgets old frames altogether, the figures begin later, but the breaches of those frames still count.
 
-`report` checks nothing again in a large or capped record that has not changed since its audit. The audit's memory grows with the number of faults and changes of loss, and not with a show's length.
+`report` checks nothing again in a large or capped record that has not changed since its audit. The audit's memory grows with the number of failures, and slowly with scripted weather.

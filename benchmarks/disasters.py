@@ -1,4 +1,4 @@
-"""Simulated disasters in cities of 300, 500 and 900 relays: many runs, each audited.
+"""Simulated disasters in cities of 300 to 2,000 relays: many runs, each audited.
 
 python benchmarks/disasters.py [KIND ...] [--seed 0] [--runs 24] [--radios] [--backhaul]
 
@@ -22,6 +22,7 @@ from lanterncast.emulator.simulation.backhaul import with_backhaul
 from lanterncast.emulator.simulation.random_runs import draw_radio
 from lanterncast.emulator.simulation.simulation import Simulation
 from lanterncast.emulator.simulation.stories import Stories
+from lanterncast.model.districts import districts_of
 from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
 from lanterncast.model.scenario import Event, Scenario
 from lanterncast.nodes.controller.jobs import warm_up
@@ -29,6 +30,7 @@ from lanterncast.nodes.controller.recovery import recovery_warning, worst_recove
 from lanterncast.record.record import RecordWriter
 from lanterncast.tools.audit import examine
 from lanterncast.tools.maps.generate import SHAPES, generate_city
+from lanterncast.tools.maps.nights.weather import REAL, with_weather
 from lanterncast.tools.maps.scenarios import generate_scenario
 from lanterncast.video.stream.picture import DELAY_S
 
@@ -38,6 +40,7 @@ KINDS = {
     "loss": "10 to 50% loss for 1 to 3 s, and a blow as it ends",
     "mass": "one to three blows, up to 1.5 s apart, at 0 to 2% loss",
     "downpour": "15 to 60% of the links turn unusable at once, and the rest lossy, by five different amounts",
+    "district": "an eighth of a town of 2,000 relays on real links is paused; it takes no --radios",
     "storm": "30 s of `generate storm`",
     "festival": "30 s of `generate festival`",
     "tight-festival": "60 s of it in a town of 900 relays and 110 to 120 slots",
@@ -67,11 +70,27 @@ def downpour(chance, mesh):
     return uneven_loss(chance, mesh, shares)
 
 
+def lost_district(seed, aftermath_s):
+    """It is the nearest to a gateway of those that have none, so a trunk is likely to run through it."""
+    mesh, at = generate_city(2000, seed, gateways=2), 2
+    mesh, weather = with_weather(random.Random(f"district{seed}"), mesh, 60, REAL)
+    homes, hops = districts_of(mesh), mesh.hops()
+    fed = {homes[gateway] for gateway in mesh.gateways}
+    lost = homes[min((relay for relay in hops if homes[relay] not in fed), key=hops.get)]
+    pause = Event(
+        at, "pause", relays=tuple(site.id for r, site in enumerate(mesh.relays) if homes[r] == lost)
+    )
+    events = sorted((e for e in (*weather, pause) if e.at < at + aftermath_s), key=lambda event: event.at)
+    return mesh, Scenario(at + aftermath_s, seed, events=tuple(events))
+
+
 def draw(kind, seed, radios=False, aftermath_s=AFTERMATH_S):
     """A blow takes 5 to 30% of the relays, a district, all but one of its links, or up to 40 trunk relays."""
     if kind.startswith("tight-"):
         mesh = generate_city(900, seed, radio=Radio(slots=110 + seed % 11))
         return mesh, generate_scenario(mesh, kind.removeprefix("tight-"), 60, seed)
+    if kind == "district":
+        return lost_district(seed, aftermath_s)
     chance = random.Random(f"{kind}{seed}")
     relays, shape = chance.choice((300, 500, 900)), SHAPES[seed % len(SHAPES)]
     hardware = random.Random(f"r-{kind}{seed}")

@@ -25,4 +25,6 @@
 | packets | security | [packets-in-bytes](packets-in-bytes.md#the-layout), [no-forgery](no-forgery.md), [signed-video](signed-video.md) |
 | formats | formats | [record](record.md) |
 
+**The result** is 19 pages of about 15,400 words, where 13,500 were the aim. The difference is mostly tables of keys and formats, which stay whole. A script then listed each old sentence and each name in backticks that had no near match in the new texts, and about thirty facts were put back. A model that followed the pages on real roofs found three more faults, one of them from a sentence that had been shortened too far. The earlier releases' figures are in [their own file](figures-before-0.5.0.md).
+
 **What it costs.** The details were moved and not deleted, so the repository has about as many words as before. A rule in the journal is dated by its release, and is not kept up to date: the code has the last word.

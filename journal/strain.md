@@ -94,4 +94,4 @@ When most busy links grow worse together, all links are presumed to have, unless
 An idle link carries one packet a turn, so its loss takes about 10 s to measure. When many links turn bad at once, a repair would therefore move relays onto links that only seem good.
 
 So if 3% of the links, and at least three, turn unusable or silent within 4 s, and a third of the city is at or beside their listeners, the controllers call the rescue. Every relay sends in it, which brings the base layer and measures every link.
-They call it at once if half that many lose over 45%, and otherwise once a relay is dark. If 50 or more links lose that much, that half is enough by itself. The rescue ends a second after the last bad link is found, or after 3 s.
+They call it at once if half that many lose over 45%, and otherwise once a relay is dark. If 50 or more links lose that much, that half is enough by itself. The rescue ends a second after the last bad link is found, or after 3 s, or up to 12 s [while word of bad links still pours in](floods-that-starve-the-base.md).

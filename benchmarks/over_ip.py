@@ -76,7 +76,7 @@ def cpu_s(processes: list[psutil.Process]) -> float:
 def alone_mb(processes: list[psutil.Process]) -> float:
     """What they would take on a machine of their own, where nobody else shares their libraries."""
     private, by_file = 0, Counter[str]()
-    for process in processes:
+    for process in filter(psutil.Process.is_running, processes):
         rollup = Path(f"/proc/{process.pid}/smaps_rollup").read_text().split()
         private += sum(1024 * int(rollup[rollup.index(name) + 1]) for name in ("Pss_Anon:", "Pss_Shmem:"))
         files = (each for each in process.memory_maps() if each.path.startswith("/"))
@@ -97,12 +97,13 @@ class Show(Course):
         self._share_out_cores()
         subprocess.run(["ip", "address", "add", "10.1.0.254/24", "dev", "backhaul"], check=True)
         await self.until(lambda: self.player.pictures and self.status.get("ready"), "no video came", 300)
+        families = self._families()
         urls = (f"http://{backhaul_address(n)}:8800/watch/ap{n}?layers=5" for n in range(len(mesh.relays)))
         self._watching = [
             asyncio.create_task(watch(tally, [url], 5, 0, time.monotonic() + 3600, True)) for url in urls
         ]
         await self.play_for(15)
-        await self._calm(tally)
+        await self._calm(tally, families)
         dead, cut = set[int](), set[tuple[int, int]]()
         is_tree = len(mesh.backhaul) < len(mesh.relays)
         for _ in range(RESTARTS * is_tree):
@@ -138,6 +139,11 @@ class Show(Course):
         log.info(
             "faults in viewers' bytes: %s; epochs: %s", dict(tally.faults) or "none", self.status["epoch"]
         )
+
+    def _families(self) -> list[list[psutil.Process]]:
+        """Each relay's processes. Finding them stalls any viewer, whose server may then drop a layer."""
+        keepers = (psutil.Process(self.nodes.running[f"relay{n}"].pid) for n in range(len(self.mesh.relays)))
+        return [[keeper, *keeper.children(recursive=True)] for keeper in keepers]
 
     def _share_out_cores(self) -> None:
         """The cabled nodes and the viewers would not share a machine with the roofs."""
@@ -194,9 +200,7 @@ class Show(Course):
             words, seconds, len(short), len(lacks), statistics.fmean(lacks.values()), ", ".join(short[:8])
         )
 
-    async def _calm(self, tally: Tally) -> None:
-        keepers = [psutil.Process(self.nodes.running[f"relay{n}"].pid) for n in range(len(self.mesh.relays))]
-        families = [[keeper, *keeper.children(recursive=True)] for keeper in keepers]
+    async def _calm(self, tally: Tally, families: list[list[psutil.Process]]) -> None:
         radios = [[each for each in family if not _serves_viewers(each)] for family in families]
         spent_s, began_s = [*map(cpu_s, radios)], time.monotonic()
         await self._count_layers(tally, CALM_S, allowed := layers_allowed(self.mesh))
@@ -212,7 +216,8 @@ class Show(Course):
                 costs[fed].append(((cpu_s(radios[relay]) - spent_s[relay]) / took_s, relay))
         for fed, each in sorted(costs.items()):
             cores, one = [c for c, _ in each], each[0][1]
-            figures = statistics.median(cores), max(cores), alone_mb(radios[one]), alone_mb(families[one])
+            sizes_mb = [await asyncio.to_thread(alone_mb, some[one]) for some in (radios, families)]
+            figures = statistics.median(cores), max(cores), *sizes_mb
             words = "%d send every layer to %d: %.3f cores, at most %.3f, and %.0f MB; with viewers, %.0f MB"
             log.info(words, len(each), fed, *figures)
 

@@ -45,3 +45,16 @@ The wrong guess was that a sender must know of the failure. Once the queue is bo
 
 - A link counts as its thinner direction.
 - A link with no way round keeps the slots on the air beyond it, for layers that do not come.
+
+## Why viewers of 200 real relays had 4.3 of 5 layers
+
+This is not settled. The same mesh has every allowed layer in the simulator, before and after these changes.
+
+| Suspect | Evidence |
+|---|---|
+| The machine | A roof with its viewer takes about a tenth of a core, so 200 need 20. Two later runs shared their cores with other work and were void, with about 90% of them or more busy. |
+| A head-end that is short of CPU | It did cost everybody layers in small runs, and is mended (bugs/bug-W1701-a-slow-encoder-made-the-line-thin.md, bugs/bug-W1702-a-late-head-end-blamed-its-line.md). |
+| The benchmark | With 100 relays on 17 cores, 30 viewers lacked 0.7 layers in the same 20 s. No plan changed, and relays near the root were short while most of those below them were not. Just then the benchmark searched all processes, on the loop that reads for its viewers, and a socket that is backed up gets only the base layer. It now searches before they start. No large run has been made since. |
+
+Through that run's six failures, a viewer lacked 0.000 to 0.139 layers in the 8 s after each, and none froze for over 0.25 s.
+The page's count of those who "lost a layer" at a cut is too high (bugs/bug-W1703-layers-by-the-plan.md).

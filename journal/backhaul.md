@@ -158,3 +158,10 @@ After 8 s, and up to 64 s if a rise has proved to be in vain, it pads the link f
 | Layers beyond it | 1 | 2 | 3 | 4 | 4 |
 
 The sender also reports what fits, and a link that has a way round is then [planned as that thin](backhaul-capacity.md). The controller routes round a link that is cut, that keeps losing well over 20%, or that [is thinner than its file](backhaul-capacity.md).
+
+## NYC Mesh on real processes
+
+The sample has 954 relays, 5 gateways and 72 backhaul links, and a path leads to 791 relays. Each figure is one run on 23 cores.
+
+A festival kept every promise at 0.993 of real time. The worst-served rate was 2.0 Mbps, and the longest outage 0.88 s.
+A second run, at 0.997, killed the two hubs on which most roofs depend. They darkened 93 and 76 others, and those were exactly the roofs that a plain search of the mesh file cuts off.

@@ -167,3 +167,15 @@ def test_k1723_a_roof_that_has_just_been_dark_has_no_delay_to_hide_the_next_brea
     assert city.after(3)["dark_access_points"] == 0
     city.survey = replace(city.survey, dark=frozenset([FAR]))
     assert city.after(1.5)["dark_access_points"] == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug W1703 is open")
+def test_w1703_a_break_that_the_delay_hides_costs_no_layer(city):
+    """The far roof hears a second sender, which the plan gives fewer layers."""
+    plan, before = city.reported_view.commits[-1], city.reported_view.served[FAR]
+    spare = replace(plan.rows[3], slots=((100,),))
+    city.reported_view.commits.append(replace(plan, rows=(*plan.rows[:3], spare)))
+    whole, city.verdicts = city.verdicts, replace(city.verdicts, cut=frozenset([(HILL, FAR)]))
+    city.after(0.5)
+    during, city.verdicts = city.reported_view.served[FAR], whole
+    assert during == before

@@ -10,7 +10,7 @@ The aims were that memory, descriptors, the store and the record stay bounded, t
 |---|---|---|
 | [The audit held all the weather](bugs/bug-Z1740-weather-filled-the-audit.md) | With 137,000 events, 468 MB after reading and 526 MB at the end | 307 and 383 MB, of which about 285 are there with few events. The report is the same, and takes 25 s either way. |
 | [The follower kept its garbage](bugs/bug-Z1743-the-follower-kept-its-garbage.md) | Up to 1,554 MB and 28 descriptors in the real hour, and 756 MB in the second simulated hour | At most 555 MB and 15 descriptors in the fourth, with the fix above |
-| [A simulation starved its audit](bugs/bug-Z1741-a-simulation-starved-its-audit.md) | On one core, the cap removed 115 s of 150 unchecked. | It has the simulation's priority. |
+| [A simulation starved its audit](bugs/bug-Z1741-a-simulation-starved-its-audit.md) | On one core, the cap removed 115 s of 150 unchecked. | The same run is judged whole. |
 | [A simulation held every plan](bugs/bug-Z1742-a-simulation-held-every-plan.md) | The command grew from 584 to 700 MB in four hours. | In 400 s of 30 relays, nothing that the simulation holds grew by over 15 kB. No long run has had this fix. |
 | [Takeovers were charged to weather](bugs/bug-Z1744-a-takeover-charged-to-weather.md) | Six kills of the head-end made "nobody" dark. | One made 120 access points dark for 0.41 s, in the report and on the page. |
 
@@ -71,6 +71,18 @@ In those 4.3 hours, all of it was the wait for a picture once a relay could be r
 | Its own restart | 7% | 0.95 |
 
 So the share is about 0.9 s for each time that an access point is cut off, whatever the outage's length. The worst were cut off about 17 times an hour. With a failure every 11 s, two minutes of the same city had 6.2%.
+
+## Installed
+
+Each of these ran old-town's festival on real processes, in a fresh environment outside the checkout. In each, 24 pages and files that they name were fetched, and none was missing. The wheel holds every file of `src`.
+
+| From | Cores | Real-time factor |
+|---|---|---|
+| A wheel of 8e4a5248, Python 3.11 | 4 | 0.925 |
+| A git URL at 33ad9e99, Python 3.13 | 4 | 0.995 |
+| A wheel of 2f783baa | 3 | **0.48** beside the simulation's audit, and then **0.76**, 0.975 and 0.92 without it |
+
+None broke a promise, but the two slow runs could not show promise 4. Between the last three, 24be7714 had 0.965 and 0.975 on the same cores. So few runs on a busy machine cannot tell whether the release is slower. `make demo` worked from a fresh clone, at 0.996.
 
 ## What still grows
 

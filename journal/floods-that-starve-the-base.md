@@ -67,3 +67,20 @@ Twelve nights of 400 relays, seeds 7101 to 7112, were each simulated before and 
 | Plans a minute | 54 | 53 |
 
 The base-only share rose by one night, 7110, which went from 0.9 to 2.2% and from 2.79 to 2.46 Mbps. It was not traced. Night 7101 gained nearly as much.
+
+## On new seeds
+
+These ran at a15b24f5, through the functions that `benchmarks.disasters` and `lanterncast swarm` use. The swarm had up to 60 relays.
+
+| Runs | From seed | How many | Broken | Longest break, s |
+|---|---|---|---|---|
+| Disasters, five kinds | 9520000 | 20 | 0 | 1.88 |
+| The same with `--radios` | 9521000 | 20 | 1 | 3.03 |
+| Swarm | 9522000 | 48 | 0 | 1.59 |
+| `--lossy` | 9523000 | 48 | 0 | 2.94 |
+| `--head-ends 2` | 9524000 | 45 | 3 | 5.19 |
+
+At bac62439, 30 more disasters from seed 9510000 and 8 with `--radios` from 9511000 all kept the promises.
+
+The broken disaster is `blip` 9521002, a reboot of a ring of 47 hops, of which `plan` warns. It was not traced, and is held with [F8](bugs/bug-F8-deep-and-crowded-cities.md).
+Swarm seeds 9524024, 9524030 and 9524044 have three to six takeovers in a few seconds, each with a break in the record's pictures, as in [Y6](bugs/bug-Y6-takeovers-with-no-cure.md).

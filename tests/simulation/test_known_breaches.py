@@ -41,6 +41,7 @@ def test_f8_a_reboot_with_30_hops_and_frames_of_20_ms(tmp_path):
     [
         pytest.param(("reboot", 1000, False), id="a reboot with a path of 81 hops"),
         pytest.param(("reboot", 20074, True), id="a reboot with 40 hops and frames of 20 ms"),
+        pytest.param(("blip", 9521002, True), id="every relay of a ring of 47 hops reboots"),
     ],
 )
 @pytest.mark.long

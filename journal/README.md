@@ -48,6 +48,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Lost packets: a sliding-window code, on request and ahead of need](error-repair.md)
 - [Inferring failures from neighbours' reports](failure-inference.md)
 - [Falling back by one rule](fallback.md)
+- [Floods that starve the base layer](floods-that-starve-the-base.md)
 - [Plans follow harm, and not drift](following-harm.md)
 - [Control that radios forward](forwarding-radios.md)
 - [Heavy bursts, and changes that were freed by mistake](heavy-bursts.md)
@@ -85,6 +86,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Standby senders, or repair by the controller alone](standby-senders.md)
 - [The last tenth of a night's rate](the-last-tenth.md)
 - [Tuning the search](tuning-the-search.md)
+- [What the worst nights lack](what-the-worst-nights-lack.md)
 - [Who pays for a need that passes](who-pays.md)
 
 ## The emulator, and speed
@@ -93,6 +95,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [A cold wake, a cold district, and a relay's pages](a-cold-wake.md)
 - [A show that outlives the air's machine](deputy-hubs.md)
 - [The first end-to-end version](first-end-to-end.md)
+- [4,000 lossy relays on many machines](four-thousand-on-many-machines.md)
 - [Going on without a machine, and taking it back](healing.md)
 - [A new hub (T85)](hub-takeover.md)
 - [Faults, and knowing what really happened](keepers.md)
@@ -110,6 +113,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 ## Head-ends, cables and real roofs
 
 - [Backhaul over UDP](backhaul-over-udp.md)
+- [What a backhaul link really carries](backhaul-capacity.md)
 - [Lines between machines that lose packets](lines-between-machines.md)
 - [Plans that are signed, and packets that cannot be replayed](no-forgery.md)
 - [Packets in bytes, one radio by itself, and where the air's time goes](packets-in-bytes.md)
@@ -130,6 +134,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - ["Live" while it is not](live-while-it-is-not.md)
 - [Finding the bad link](lossy-links-on-the-page.md)
 - [The morning report](morning-report.md)
+- [Real roofs measure their own darkness](measured-darkness.md)
 - [The operator's page: what it may claim, and how it stays smooth](operator-page.md)
 - [A researcher's own scheduler](own-scheduler.md)
 - [The page's credential](page-credential.md)
@@ -176,8 +181,12 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [What 0.2.0 gained, and what it cost](release-0.2.0.md)
 - [What 0.3.0 gained, and what it cost](release-0.3.0.md)
 - [What 0.4.0 gained, and what it cost](release-0.4.0.md)
+- [What 0.5.0 gained, and what it cost](release-0.5.0.md)
+- [Figures from before 0.5.0](figures-before-0.5.0.md)
+- [Parts in place of base classes](parts-in-place-of-base-classes.md)
 - [A second container](second-container.md)
 - [A shorter manual](shorter-manual.md)
+- [Shortening the manual for 0.5.0](shortening-the-manual.md)
 - [What the fixes since 7de563e cost](what-the-fixes-cost.md)
 
 ## Checks of the system and its judges
@@ -188,6 +197,8 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Checking growth and lost machines from outside](checking-growth-and-lost-machines-from-outside.md)
 - [Checking lossy cities from outside](checking-lossy-cities-from-outside.md)
 - [Checking release 0.4.0 from outside](checking-release-0.4.0-from-outside.md)
+- [Checking release 0.5.0 from outside](outside-check-of-0.5.0.md)
+- [Whole shows](long-shows.md)
 - [Checking the judges and fault tests behind a delay](checking-the-judges-behind-a-delay.md)
 - [Checking the judges for 0.4.0](checking-the-judges-for-0.4.0.md)
 - [Checking the judges for 0.5.0](checking-the-judges-for-0.5.0.md)

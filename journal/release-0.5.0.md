@@ -5,6 +5,39 @@ docs/benchmarks.md gives each figure once. This entry has the commits and every 
 Each comparison had a virtual machine of 32 EPYC cores to itself, on which the two commits took turns. *Waited* is the core-seconds for which its host kept it waiting during that turn.
 A run's rate counts only at a factor of 0.98 with every promise kept. The command is `python -m benchmarks.festival --mesh MESH --scenario FILE`.
 
+## The release
+
+Later commits change the standalone page, a head-end's measure of its line, a log and a message of `advise`, and neither the planner nor the radios.
+
+| lantern-bay's festival | db982211 (0.4.0) | 966c9fee |
+|---|---|---|
+| Waited | 16, 2, 3 | 1, 3, 2 |
+| Clean links: worst-served Mbps | 5.15, 5.11, 5.17 | 5.14, 5.20, 5.17 |
+| Worst 5 s | **4.31**, **3.95**, 4.70 | **4.09, 4.30, 3.84** |
+| Longest outage, s | 0.86, 0.87, 0.86 | 0.87, 0.87, 0.87 |
+| Factor | 0.999, 0.999, 0.999 | 0.999, 0.999, 0.995 |
+| Cores | 7.8, 7.2, 7.6 | 7.6, 7.5, 7.7 |
+| Real links: worst-served Mbps | **2.70, 2.54, 2.50** | 2.91, **2.83**, **2.79** |
+| Worst 5 s | 0.25, 0.56, 0.64 | 1.21, 0.91, 1.10 |
+| Base-only share, % | Not measured by that release | 0.00, 0.01, **0.78** |
+| Longest outage, s | 1.91, 0.95, 1.21 | 1.08, 0.89, 1.53 |
+| Longest starvation, s | 2.55, 1.18, 1.45 | 1.14, 1.27, **3.22** ([F1800](bugs/bug-F1800-a-real-festival-starves.md)) |
+| Factor | 0.998, 0.999, 0.999 | 0.994, 0.999, 0.998 |
+| Cores | 10.5, 9.2, 9.6 | 9.2, 10.0, 10.0 |
+
+Clean links gained nothing. Real links gained about 0.3 Mbps, for the same CPU.
+
+| metropolis-2k's festival on one-way real links (seed 7701), with `--cores 16` | db982211 | bac62439 |
+|---|---|---|
+| Waited | 46, 0, 0 | 1, 0, 0 |
+| Factor | **0.38, 0.65, 0.56** | 0.992, 0.995, 0.980 |
+| Worst-served Mbps | 2.51, 2.21, 1.83, which do not count | 3.09, 3.12, 3.10 |
+| Worst 5 s | 0.40, 0.40, 0.34 | 1.25, 1.78, 1.87 |
+| Longest outage, s | 1.08, 0.90, 2.29 | 1.40, 1.32, 1.35 |
+| Longest starvation, s | 2.34, 1.75, **4.23** | 0.98, 1.48, 1.21 |
+| Cores | 15.4, 13.9, 13.9 | 12.8, 12.0, 12.2 |
+| From launch to the verdict, s | 246, 222, 213 | 99, 96, 95 |
+
 ## Before the last fixes, at 24be7714
 
 | lantern-bay's festival | db982211 (0.4.0) | 24be7714 |

@@ -179,3 +179,13 @@ def test_w1703_a_break_that_the_delay_hides_costs_no_layer(city):
     city.after(0.5)
     during, city.verdicts = city.reported_view.served[FAR], whole
     assert during == before
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug K1724 is open")
+def test_k1724_a_power_cut_of_every_node_counts_from_when_it_began(city):
+    notes, city.notes = city.notes, {}
+    city.after(10)
+    city.notes = notes
+    city.after(0.5)
+    measured(city, 1, *range(len(MESH.relays)), since_boot=True)
+    assert city.after(5)["dark_ap_s"] >= 10 * len(MESH.access_points)

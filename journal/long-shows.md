@@ -52,13 +52,13 @@ After 4.3 hours no promise was broken, and `frozen_share_p99` was 0.43%.
 
 | Peak in each hour | 1 | 2 | 3 | 4 | 5 | 6 |
 |---|---|---|---|---|---|---|
-| Record, MB | 369 | 602 | 600 | 601 | | |
-| Command, MB | 584 | 622 | 646 | 700 | | |
-| Planner, MB | 324 | 336 | 347 | 358 | | |
-| Audit, MB | 606 | 756 | 702 | 555 | | |
-| Audit, descriptors | 11 | 14 | 15 | 15 | | |
+| Record, MB | 369 | 602 | 600 | 601 | 601 | 600 |
+| Command, MB | 584 | 622 | 646 | 700 | 713 | 852 |
+| Planner, MB | 324 | 336 | 347 | 358 | 369 | 382 |
+| Audit, MB | 606 | 756 | 702 | 555 | 540 | 616 |
+| Audit, descriptors | 11 | 14 | 15 | 15 | 15 | 16 |
 
-**At the end:** the run had not ended when this was written.
+**At the end** all six hours were judged, 44 s after the last event, and every promise was kept. `frozen_share_p99` was 0.43%, and the longest outage 1.59 s. The command's memory grew by Z1742, whose fix no long run has had. The planner's grew by 12 MB an hour, which was not traced.
 
 ## Where the frozen time goes
 

@@ -27,6 +27,18 @@ Two runs of `chance` on nearly the last code (c9306e96 and 966c9fee) had the sam
 
 The first pass's emulated runs kept 0.98, 0.96 and 0.94 of real time. The emulated run of 40 relays had not ended in time. The cluster on machines, and `compare`, were repeated at 966c9fee.
 
+### A third pass, on a quiet machine
+
+The second pass could not show several limits for lack of CPU. So an author of the product ran the same stories, seeds and judge once more, on the release's source. Each story had five cores, of which about two were idle and 0.05 at most stolen.
+
+| Run | Longest wait with a path, s | Also | Broken |
+|---|---|---|---|
+| `upgrade` | 1.52 | No planned step froze anybody with another path. A takeover took 0.93 s. | Nothing |
+| `orders` | 1.58 | Video came 6.7 s after a power cut of all. | P112, by K1724 |
+| `notices` | 2.16 | The same | P112, by K1724 |
+| `backhaul` | 2.24 | | P112: two readings of 48 did not yet list a gateway that had been dark for 3 s. |
+| 40 relays under the emulator, on eight cores (seed 4000003) | 0.87 | It kept real time. | Nothing |
+
 ## What it found
 
 | Bug | What a client saw | Since |

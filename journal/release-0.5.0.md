@@ -38,6 +38,8 @@ Clean links gained nothing. Real links gained about 0.3 Mbps, for the same CPU.
 | Cores | 15.4, 13.9, 13.9 | 12.8, 12.0, 12.2 |
 | From launch to the verdict, s | 246, 222, 213 | 99, 96, 95 |
 
+100 new rough nights, with seeds 7001 to 7100, are in [the benchmarks](../docs/benchmarks.md#rough-nights). They differ from the 100 below by no more than their intervals, so the last fixes show no gain on such nights.
+
 ## Before the last fixes, at 24be7714
 
 | lantern-bay's festival | db982211 (0.4.0) | 24be7714 |

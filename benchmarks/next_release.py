@@ -1,6 +1,6 @@
-"""`lanterncast` as a later release would be: it calls itself 0.99.0, and speaks format 2 as well.
+"""`lanterncast` as a later release would be: it calls itself 0.99.0, and speaks one more format.
 
-Once format 2 is in use, its slot tables say so, and this release's relays cannot read them.
+Once that format is in use, its slot tables say so, and this release's relays cannot read them.
 """
 
 import importlib.metadata
@@ -8,11 +8,11 @@ import sys
 
 from lanterncast.protocol.messages import formats
 
-VERSION = "0.99.0"
+VERSION, FORMAT = "0.99.0", formats.SPOKEN.stop
 
 if __name__ == "__main__":
     formats.SPOKEN, installed = (
-        range(formats.SPOKEN.start, formats.SPOKEN.stop + 1),
+        range(formats.SPOKEN.start, FORMAT + 1),
         importlib.metadata.version,
     )
     importlib.metadata.version = lambda name: VERSION if name == "lanterncast" else installed(name)

@@ -1,11 +1,11 @@
 """An upgrade during a show, on standalone relays in network namespaces. It needs root.
 
 Every link is backhaul that loses 5%, there are two gateways and two head-ends, and a real viewer watches at
-each roof. Every node is upgraded to `benchmarks.next_release`, one is rolled back and forward again, format 2
-is turned on, and a roof is drained, one added and one removed. Each order is the operator's own command.
+each roof. Every node is upgraded to `benchmarks.next_release`, one is rolled back and forward again, its
+format is turned on, and a roof is drained, one added and one removed. Each order is the operator's command.
 
 It exits 1 if a viewer who had another path waited over 0.5 s, or any viewer over 3 s. Last, and not counted,
-it shows that nodes of the old release are refused by name, and that going back to format 1 admits them.
+it shows that nodes of the old release are refused by name, and that going back a format admits them.
 """
 
 import argparse
@@ -32,6 +32,7 @@ from lanterncast.protocol.net.processes import first_of
 from lanterncast.system.scratch import scratch_folder
 
 NEXT = sys.executable, "-m", "benchmarks.next_release"
+OLD_FORMAT, NEW_FORMAT = (f"--use-format={next_release.FORMAT + step}" for step in (-1, 0))
 OTHER_PATH_S, ANYBODY_S, SETTLE_S = 0.5, 3, 3
 RESULT_FILE = "waits.json"
 
@@ -94,7 +95,7 @@ class Show(Course):
     async def _story(self) -> None:
         await self._step("calm", self.rest(10))
         await self._upgrade()
-        await self._step("use format 2", self._order("releases", "--use-format=2"))
+        await self._step("use the new format", self._order("releases", NEW_FORMAT))
         assert self._plan
         below = relays_below(self._plan)
         busiest = max(self._running - {0, 1}, key=lambda relay: (not self._only_through(relay), below[relay]))
@@ -112,8 +113,8 @@ class Show(Course):
         await self._step("upgrade controller 1", self._replace("controller1"))
         await self._step("roll back a roof", self._roll("--roofs", roofs[2], program=PROGRAM))
         await self._step("roll back controller 1", self._replace("controller1", PROGRAM))
-        if "cannot read it" not in (refusal := await self.order("releases", "--use-format=2")):
-            raise GaveUp(f"format 2 was not refused while old nodes ran: {refusal}")
+        if "cannot read it" not in (refusal := await self.order("releases", NEW_FORMAT)):
+            raise GaveUp(f"the new format was not refused while old nodes ran: {refusal}")
         log.info("%s", refusal)
         await self._step("upgrade head-end 1", self._replace("head-end1"))
         await self._step("upgrade the other roofs", self._roll(f"--unless-release={next_release.VERSION}"))
@@ -163,10 +164,10 @@ class Show(Course):
         await self.until(lambda: refused() == old, "the old nodes were not refused by name")
         await self.rest(SETTLE_S)
         log.info("%s\n%s", stopped, "\n".join(each["text"] for each in self.status["down"]))
-        await self._order("releases", "--use-format=1")
+        await self._order("releases", OLD_FORMAT)
         await self._order("undrain", f"r{relay}")
         await self.until(
-            lambda: lit() and self.status["health"]["state"] == "live", "format 1 did not mend it"
+            lambda: lit() and self.status["health"]["state"] == "live", "the old format did not mend it"
         )
         report = [*PROGRAM, "report", str(self.nodes.folder)]
         log.info("%s", subprocess.run(report, check=True, capture_output=True, text=True).stdout)

@@ -18,7 +18,7 @@ def status(at):
         "ready": True,
         "health": {"text": "Live"},
         "epoch": 3,
-        "format": 1,
+        "format": 2,
         "guarantees": [],
         "dark": [],
     }
@@ -79,7 +79,7 @@ def test_a_wait_is_held_to_the_limit_for_its_cause(seen, events, wait_s, promise
         ({"epoch": 1}, "P4"),
         ({"drained": []}, "P66"),
         ({"notices": []}, "P66"),
-        ({"format": 2}, "P66"),
+        ({"format": 3}, "P66"),
         ({"dark": [{"count": 1, "access_points": ["at-leaf"]}]}, "P112"),
     ],
 )

@@ -1,10 +1,15 @@
 """T1025: nodes of two releases in one show. A new format is used only once all can read it."""
 
+from functools import partial
+from unittest.mock import patch
+
 import pytest
 from msgspec.structs import replace
 
+from lanterncast.emulator.simulation import controllers
 from lanterncast.model.errors import UserError
 from lanterncast.model.standing_orders import StandingOrders
+from lanterncast.nodes.controller.controller import Controller
 from lanterncast.nodes.controller.releases import Releases
 from lanterncast.nodes.head_end.station import PairedStation, Station
 from lanterncast.protocol.messages import tables
@@ -65,6 +70,10 @@ def test_a_relay_that_cannot_read_the_format_says_so_and_sends_no_video_until_th
 
 
 class Upgrading(Network):
+    def __init__(self):
+        with patch.object(controllers, "Controller", partial(Controller, first_format=1)):
+            super().__init__()
+
     def state(self, **exceptions):
         """Every node states the new release to every controller, but for those that are named."""
         for index in range(3):
@@ -83,9 +92,8 @@ class Upgrading(Network):
 @story
 async def test_the_leader_refuses_a_format_until_every_node_has_stated_it(monkeypatch):
     monkeypatch.setattr(ordering, "STORED_S", 400)
-    with pytest.raises(UserError, match="does not speak format 2"):
-        await (network := Upgrading()).pages[0].ordering.use_format(2)
-    monkeypatch.setattr(ordering, "SPOKEN", range(1, 3))
+    with pytest.raises(UserError, match="does not speak format 3"):
+        await (network := Upgrading()).pages[0].ordering.use_format(3)
     network.state(b=OLD, controller_2=OLD, d=None)
     assert await network.use(2) == (
         "format 2 is not used, since b, controller 2 cannot read it, and d stated no release lately"
@@ -111,7 +119,7 @@ def test_a_word_lapses_and_an_older_fact_does_not_replace_a_refused_greeting():
 
 
 @pytest.mark.parametrize("station", [lambda: Station(MESH, 7, 0), lambda: PairedStation(MESH, 7, 0, 0, 3)])
-@pytest.mark.parametrize(("number", "choice"), [(1, (1, 5)), (2, None)])
+@pytest.mark.parametrize(("number", "choice"), [(1, (1, 5)), (2, (1, 5)), (3, None)])
 def test_a_head_end_takes_the_stored_source_from_no_commit_that_it_cannot_read(station, number, choice):
     commit = replace(Network().room.newest, orders=StandingOrders(format=number, choice=(1, 5)))
     (station := station()).hear(Committed(commit, 7))

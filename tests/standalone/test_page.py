@@ -98,7 +98,7 @@ def test_no_link_is_blamed_for_a_drained_roof_that_restarts_or_a_refused_one():
     (city := City(has_hub=False)).after(4)
     plan = replace(BY_HILL, epoch=9, rows=(*BY_HILL.rows[:3], replace(BY_HILL.rows[3], drained=True)))
     city.reported_view.hear_commit(Commit(plan, MESH.fingerprint, 0, 0, orders=StandingOrders(1, ("lane",))))
-    stating(city, 1, formats=(2, 2))
+    stating(city, 1, formats=(3, 3))
     city.verdicts = replace(city.verdicts, cut=frozenset(MESH.links_at({1, 3})))
     assert {group["kind"] for group in city.after(2)["down"]} == {"role", "relay"}
 

@@ -30,6 +30,7 @@ from lanterncast.nodes.standalone.setup import (
     with_radios,
     write_folder,
 )
+from lanterncast.protocol.messages.formats import SPOKEN
 from lanterncast.protocol.net.config import MESH_FILE, Address, ControllerPlace, Settings
 from lanterncast.protocol.net.own_time import lifetime_s
 from lanterncast.video.stream.sizes import check_layers
@@ -76,6 +77,7 @@ def set_up(args: argparse.Namespace, mesh: Mesh, settings: Settings, earlier: Ne
     network = replace(
         network,
         spares_masts=earlier.spares_masts if earlier and keeps_mesh else True,
+        first_format=earlier.first_format if earlier else SPOKEN[-1],
         salt=salt,
         has_moved=has_moved,
         turnovers=turnovers,

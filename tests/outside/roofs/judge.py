@@ -9,7 +9,7 @@ import av
 import numpy as np
 
 from ..record import longest
-from .network import HEAD_ENDS, LINKS
+from .network import FORMAT, HEAD_ENDS, LINKS
 from .truth import NOT_STORED, TICK_S, Orders, Truth
 
 OUTAGE_S, LAUNCH_S, TAKEOVER_S, PLANNED_S, DELAY_S = 3, 10, 1.5, 0.5, 2.5
@@ -154,7 +154,7 @@ class Judge:
             shown |= {
                 ("notice", (each["aps"] or [None])[0]): each["text"]["en"] for each in status["notices"]
             }
-            shown[("format",)] = None if status["format"] == 1 else status["format"]
+            shown[("format",)] = None if status["format"] == FORMAT else status["format"]
             for key in shown.keys() | self._orders.writes.keys():
                 allowed = self._orders.allowed(key, sent - PAGE_LAG_S, answered)
                 what = f"{key} is {shown.get(key)}, not {allowed}; {status['health']['text']}"

@@ -17,6 +17,8 @@ from contextlib import suppress
 from pathlib import Path
 
 PROGRAMS = {"old": "lanterncast", "new": "benchmarks.next_release"}
+FORMAT = 2
+"""In which a new network begins. The new program also speaks the next."""
 GATEWAYS, HEAD_ENDS, CONTROLLERS = ("g0", "g1"), ("h0", "h1"), ("c0", "c1", "c2")
 ROOFS = (*GATEWAYS, "mill", "hall", "dock", "park", "quay", "pier", "leaf", "thin", "barn")
 ADDED = "barn"

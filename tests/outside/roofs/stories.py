@@ -8,7 +8,7 @@ from asyncio import sleep
 from contextlib import asynccontextmanager
 
 from .clients import Clients
-from .network import ADDED, CONTROLLERS, GATEWAYS, HEAD_ENDS, LINKS, ROOFS, Network, mesh_file
+from .network import ADDED, CONTROLLERS, FORMAT, GATEWAYS, HEAD_ENDS, LINKS, ROOFS, Network, mesh_file
 
 STORIES = "backhaul", "orders", "upgrade", "notices", "chance"
 NEW_RELEASE = "0.99.0"
@@ -244,8 +244,8 @@ class Stories:
         self._after_restart["park"] = lambda: sleep(0)
         if await self.roll(rest, release="new", may_stop=True):
             self.unmet.append((time.time(), "upgrade", "`restart` went on past a roof that stayed away"))
-        if not (await self.clients.command("releases", "--use-format=2"))["code"]:
-            self.unmet.append((time.time(), "formats", "format 2 was taken while old nodes ran"))
+        if not (await self.clients.command("releases", f"--use-format={FORMAT + 1}"))["code"]:
+            self.unmet.append((time.time(), "formats", "the new format was taken while old nodes ran"))
         net.start("park", "new")
         await self.must("upgrade", "undrain", "park")
         await self.expect("upgrade", "the roof is back", self.is_well)
@@ -255,12 +255,12 @@ class Stories:
         await self.replace("h1", fault=self.fail("unplug", "g0", seconds=2, rest_s=0))
         await self.replace("c2")
         await self.replace("c1")
-        await self.must("formats", "releases", "--use-format=2")
+        await self.must("formats", "releases", f"--use-format={FORMAT + 1}")
         await self.fail("wipe", self.leader, seconds=0, rest_s=0)
         await self.fail("wipe", "dock", seconds=0, rest_s=4)
         await self.fail("kill", self.active, seconds=0, rest_s=0)
-        await self.expect("formats", "format 2 stands", lambda s: s["format"] == 2 and self.is_well(s))
-        await self.must("formats", "releases", "--use-format=1")
+        await self.expect("formats", "it stands", lambda s: s["format"] == FORMAT + 1 and self.is_well(s))
+        await self.must("formats", "releases", f"--use-format={FORMAT}")
         await self.roll("--roofs", "dock", release="old")
 
     async def notices(self) -> None:

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from .network import ADDED, CONTROLLERS, GATEWAYS, HEAD_ENDS, LINKS, ROOFS
+from .network import ADDED, CONTROLLERS, FORMAT, GATEWAYS, HEAD_ENDS, LINKS, ROOFS
 
 TICK_S, USABLE_LOSS = 0.02, 0.2
 NOT_STORED = "have not stored this order yet"
@@ -70,7 +70,7 @@ def _written(order):
         case ["guarantee", place, mbps]:
             yield ("guarantee", place), float(mbps)
         case ["releases", option]:
-            yield ("format",), None if option.endswith("=1") else int(option[-1])
+            yield ("format",), None if option.endswith(f"={FORMAT}") else int(option[-1])
         case {"do": "notice", "text": text, "seconds": seconds}:
             everywhere = [None] if text else [None, *(f"at-{roof}" for roof in ROOFS)]
             for place in order["ask"].get("aps", everywhere):

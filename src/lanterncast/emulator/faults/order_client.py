@@ -240,6 +240,7 @@ class OrderClient:
         least = {name: each for name, each in applied.least_before.items() if name in mesh.access_point_index}
         least = {name: (mbps, filed) for name, (mbps, filed) in least.items() if mbps or filed}
         return StandingOrders(
+            format=self._wanted.format,
             drained=self._wanted.drained,
             notices=self._wanted.notices,
             least_mbps=tuple((name, mbps) for name, (mbps, _) in least.items()),

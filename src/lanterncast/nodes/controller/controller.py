@@ -48,6 +48,7 @@ from lanterncast.protocol.messages.cable import (
     Message,
     Report,
 )
+from lanterncast.protocol.messages.formats import SPOKEN
 
 RESEND_S = 0.1
 
@@ -56,16 +57,24 @@ log = logging.getLogger(__name__)
 
 class Controller:
     def __init__(
-        self, index: int, count: int, installation: Installation, run_id: str, planned_with: str = ""
+        self,
+        index: int,
+        count: int,
+        installation: Installation,
+        run_id: str,
+        planned_with: str = "",
+        first_format: int | None = None,
     ) -> None:
+        """`first_format` is a real network's. Under the emulator the newest is always in use."""
         mesh = installation.mesh
         self.index, self._count, self._planned_with = index, count, planned_with
         self.beliefs = Beliefs(mesh)
         self._leadership = Leadership(index, count, run_id, mesh.radio, len(mesh.relays))
         self._installation, self._run_id = installation, run_id
         self._policy = Policy(installation, run_id, self.beliefs)
-        self._inbox = Inbox()
+        self._inbox = Inbox(first_format or SPOKEN[-1], keeps_format=not first_format)
         self._decider, self._followed = Decider(self._inbox, mesh), self._inbox.orders
+        self._policy.obeying.hear(self._followed)
         self.releases = self._decider.releases
         self._head_end: HeadEndStatus | None = None
         self._swapping: Commit | None = None

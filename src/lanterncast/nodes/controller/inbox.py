@@ -4,12 +4,17 @@ Invariant: `orders` are the newest that it has seen in the store, or were made f
 `controller.rollout`. tests/faults/test_orders_model.py tries every interleaving.
 """
 
+from msgspec.structs import replace
+
 from lanterncast.model.standing_orders import Request, StandingOrders
+from lanterncast.protocol.messages.formats import FIRST
 
 
 class Inbox:
-    def __init__(self) -> None:
-        self.stored = StandingOrders()
+    def __init__(self, first_format: int = FIRST, *, keeps_format: bool = False) -> None:
+        """An empty store begins in `first_format`. With `keeps_format`, older orders are raised to it."""
+        self.stored = StandingOrders(format=first_format)
+        self._least_format = first_format if keeps_format else FIRST
         self._next: StandingOrders | None = None
         self._requests: dict[int, Request] = {}
         """The last of each sender, in the order in which the senders came."""
@@ -36,7 +41,8 @@ class Inbox:
     def hear_store(self, orders: StandingOrders) -> None:
         """From the store or from any copy. A store that has lost commits is given the newest again."""
         if orders.serial > self.stored.serial:
-            self.stored, self._next = orders, None
+            is_older = orders.format < self._least_format
+            self.stored, self._next = replace(orders, format=self._least_format) if is_older else orders, None
             self._requests = {n: each for n, each in self._requests.items() if each.follows >= orders.serial}
 
     def propose(self, orders: StandingOrders) -> None:

@@ -72,12 +72,13 @@ async def run_controller(
     clock: Clock,
     cable_filter: CableFilter,
     turnover: Turnover | None = None,
+    first_format: int | None = None,
 ) -> None:
     """Until killed, or a `UserError` says that no plan fits the mesh or that the store cannot be used."""
     collect_in_short_pauses(handles_plans=True)
     sys.setswitchinterval(SWITCH_S)
     store = Store(cluster, index, state_dir, watermark, find_etcd())
-    await _Shell(cluster, mesh, index, store, clock, cable_filter, turnover).run()
+    await _Shell(cluster, mesh, index, store, clock, cable_filter, turnover, first_format).run()
 
 
 class _Shell:
@@ -90,6 +91,7 @@ class _Shell:
         clock: Clock,
         cable_filter: CableFilter,
         turnover: Turnover | None = None,
+        first_format: int | None = None,
     ) -> None:
         self._clock, self._filter, self._turnover = clock, cable_filter, turnover
         self._index, self._signing_key = index, signing_key(cluster.plan_key, mesh)
@@ -99,6 +101,7 @@ class _Shell:
             install(mesh, spares_masts=cluster.spares_masts),
             cluster.run_id,
             cluster.settings.planned_with,
+            first_format,
         )
         self._cables = Cables(cluster, "controller", index, self._hear)
         self._arbiter = Bystander(CONTROLLER, index, mesh.radio)

@@ -13,6 +13,7 @@ One that has just taken over or woken may soon be lost again. So for a term its 
 where it outlives the tenure.
 """
 
+import logging
 from collections.abc import Iterable, Iterator
 
 from lanterncast.model.mesh import Mesh
@@ -57,6 +58,8 @@ SHORT_BACKLOG_S = 0.08
 PATIENCE_S = 1.0
 """It waits no longer than this for that. A request that no standby can meet in twice the time is dropped."""
 
+log = logging.getLogger(__name__)
+
 
 class Station:
     """A lone head-end."""
@@ -87,6 +90,8 @@ class Station:
         self._lines = Lines(mesh, restarted=first_frame > 0)
         self._newest_mesh, self._newest_epoch = mesh, 0
         """Of any commit that it has heard."""
+        self._dropped: tuple[int, str] | None = None
+        """Its newest epoch when it last said why it dropped a commit, and that reason."""
         self._rows: list[PictureRow] = []
         self._keyframe_requests: list[KeyframeRequest] = []
 
@@ -137,7 +142,15 @@ class Station:
         return requests
 
     def _can_use(self, committed: Committed) -> bool:
-        return committed.commit.orders.format in SPOKEN and is_signed(committed, self._plan_key)
+        commit = committed.commit
+        is_readable = commit.orders.format in SPOKEN
+        if is_readable and is_signed(committed, self._plan_key):
+            return True
+        why = "its signature is wrong" if is_readable else f"it is in format {commit.orders.format}"
+        if self._dropped != (dropped := (self._newest_epoch, why)):
+            self._dropped = dropped
+            log.warning("this head-end does not air epoch %d, since %s", commit.plan.epoch, why)
+        return False
 
     def _follow_mesh(self, commit: Commit) -> None:
         is_first = not self._newest_epoch  # Its gateways may then be old ones, with lines that are thin.

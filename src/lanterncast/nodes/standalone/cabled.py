@@ -12,6 +12,7 @@ from lanterncast.nodes.hosting.roles import Role, with_encoding
 from lanterncast.nodes.standalone.keeping import keep, run_watched
 from lanterncast.nodes.standalone.network import KEYS_FILE, NETWORK_FILE, Keys, Network, load
 from lanterncast.protocol.messages.cable import GATEWAY
+from lanterncast.protocol.messages.formats import FIRST
 from lanterncast.protocol.net import names
 from lanterncast.protocol.net.clocks import CableFilter
 from lanterncast.protocol.net.connections import claim
@@ -77,6 +78,8 @@ class CabledNodes:
         turnover = Turnover(cluster.run_id, len(cluster.head_ends), veterans, self._network.has_moved)
         return lambda: run_watched(
             run_controller(
-                cluster, mesh, head_end_index, folder.path, watermark, self._time(), CableFilter(), turnover
+                *(cluster, mesh, head_end_index, folder.path, watermark, self._time(), CableFilter()),
+                turnover=turnover,
+                first_format=self._network.first_format or FIRST,
             )
         )

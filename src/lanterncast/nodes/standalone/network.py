@@ -6,7 +6,7 @@ from typing import Annotated, TypeVar
 from zlib import crc32
 
 import msgspec
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 
 from lanterncast.model.alteration import Alteration
 from lanterncast.model.backhaul import Backhaul
@@ -68,6 +68,8 @@ class Network(Struct, frozen=True, forbid_unknown_fields=True):
     """As `Cluster.spares_masts`."""
     addresses: dict[str, Address] = {}
     """Of each relay that has backhaul, where its far ends send to."""
+    first_format: int | UnsetType = UNSET
+    """The one in use until another is ordered. A folder of 0.5.0 has none, so 0.5.0 can still read it."""
 
     @property
     def first_port(self) -> int:

@@ -4,6 +4,9 @@ The leader signs each commit that it sends a head-end, and the head-end signs ea
 one, its copy of the orders, and the video. The operator's page signs what it asks for. A roof has only the
 public half.
 
+A reader checks a signature over its own encoding of the message. So every release that speaks the format in
+use must encode a message alike, whatever fields it has gained (`formats`).
+
 The emulator signs only video. Zeros stand in for the rest, so its relays never load `cryptography`.
 """
 
@@ -22,6 +25,8 @@ CHUNK_USE, COMMIT_USE = b"lanterncast chunk 1", b"lanterncast commit 1"
 REQUEST_USE, CHOICE_USE, COPY_USE = b"lanterncast request 1", b"lanterncast choice 1", b"lanterncast orders 1"
 TYPED_USE, BOARD_USE = b"lanterncast caption 1", b"lanterncast notices 1"
 """What is signed begins with one of these, so that none can pass for another."""
+_FIRST_COMMIT_FIELDS = Commit.__struct_fields__[: Commit.__struct_fields__.index("reason") + 1]
+"""0.5.0 signs each of these, even at its default."""
 
 Signed = TypeVar("Signed", bound=Committed | Request | Choice | Typed | HeadEndStatus)
 
@@ -74,7 +79,7 @@ def is_signed(message: Signed, private: bytes | None) -> bool:
 def _words(message: Committed | Request | Choice | Typed | HeadEndStatus) -> bytes:
     match message:
         case Committed(commit, nonce):
-            return COMMIT_USE + _canonical((commit, nonce), tuple[Commit, int])
+            return COMMIT_USE + msgspec.msgpack.encode((_fields_of(commit), nonce))
         case Request():
             return REQUEST_USE + _canonical(replace(message, signature=b""), Request)
         case Choice(source, at_ns):
@@ -83,6 +88,17 @@ def _words(message: Committed | Request | Choice | Typed | HeadEndStatus) -> byt
             return TYPED_USE + _canonical(replace(message, signature=b""), Typed)
         case HeadEndStatus(serial=serial, orders=orders):
             return COPY_USE + _canonical((serial, orders), tuple[int, StandingOrders | None])
+
+
+def _fields_of(commit: Commit) -> dict[str, msgspec.Raw]:
+    """Those that later releases have added count only where they are set."""
+    bare = Commit(commit.plan, commit.mesh_fingerprint, commit.lease_frames, commit.longest_lease_frames)
+    fields = msgspec.msgpack.decode(_canonical(commit, Commit), type=dict[str, msgspec.Raw])
+    return {
+        name: value
+        for name, value in fields.items()
+        if name in _FIRST_COMMIT_FIELDS or getattr(commit, name) != getattr(bare, name)
+    }
 
 
 def _canonical(value: object, shape: Any) -> bytes:

@@ -1,0 +1,62 @@
+"""T2048: while format 1 is in use, this release signs and checks exactly what 0.5.0 does.
+
+signed.json holds each signed message as 0.5.0 sent it, with its fields at their defaults and with all set.
+"""
+
+import json
+import logging
+from pathlib import Path
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from lanterncast.model.standing_orders import Request, StandingOrders
+from lanterncast.nodes.controller.inbox import Inbox
+from lanterncast.nodes.head_end.station import Station
+from lanterncast.protocol.messages import signing
+from lanterncast.protocol.messages.cable import Choice, Commit, Committed, HeadEndStatus, Typed
+from lanterncast.protocol.messages.signing import is_signed, signed
+from tests.controller.control_room import GRID
+
+KEY = b"k" * 32
+SENT = json.loads((Path(__file__).parent / "44872c2e/signed.json").read_text())
+
+
+def read(name):
+    shape = Committed | Request | Choice | Typed | HeadEndStatus
+    return msgspec.msgpack.decode(bytes.fromhex(SENT[name]), type=shape)
+
+
+@pytest.mark.parametrize("name", SENT)
+def test_t2048_each_release_takes_the_others_signature(name):
+    assert is_signed(message := read(name), KEY)
+    assert signed(replace(message, signature=b""), KEY).signature == message.signature
+
+
+def test_t2048_a_commit_may_gain_a_field_which_is_signed_once_it_is_set(monkeypatch):
+    class Later(Commit, frozen=True):
+        remark: str = ""
+
+    monkeypatch.setattr(signing, "Commit", Later)
+    sent = read("Committed, full")
+    commit = Later(*msgspec.structs.astuple(sent.commit))
+    assert is_signed(replace(sent, commit=commit), KEY)
+    assert not is_signed(replace(sent, commit=replace(commit, remark="forged")), KEY)
+
+
+def test_t2048_a_head_end_says_once_why_it_drops_a_commit(caplog):
+    station = Station(GRID, 7, 0, plan_key=b"o" * 32)
+    with caplog.at_level(logging.WARNING):
+        for _ in range(3):
+            station.hear(read("Committed, bare"))
+    [words] = caplog.messages
+    assert "signature is wrong" in words
+
+
+@pytest.mark.parametrize(("keeps_format", "in_use"), [(False, 1), (True, 2)])
+def test_a_new_store_begins_in_its_first_format_and_only_the_emulator_raises_an_old_one(keeps_format, in_use):
+    inbox = Inbox(2, keeps_format=keeps_format)
+    assert inbox.orders.format == 2
+    inbox.hear_store(StandingOrders(serial=3, drained=("a",)))
+    assert inbox.orders == StandingOrders(serial=3, drained=("a",), format=in_use)

@@ -9,12 +9,14 @@ from msgspec import structs
 
 from lanterncast import api
 from lanterncast.model.backhaul import Backhaul
+from lanterncast.model.standing_orders import StandingOrders
 from lanterncast.nodes.controller.installation import install
 from lanterncast.nodes.head_end.head_end import HeadEnd
 from lanterncast.nodes.standalone import roof_radio, rooftop
 from lanterncast.nodes.standalone.network import NOWHERE, FarEnd, SiteFile
 from lanterncast.nodes.standalone.replay_mark import ReplayMark
 from lanterncast.protocol.messages.cable import Commit, Committed
+from lanterncast.protocol.messages.formats import SECOND
 from lanterncast.protocol.net import own_time
 from lanterncast.protocol.net.config import Cluster
 from lanterncast.video.encoding.synthetic import SyntheticSource
@@ -57,7 +59,8 @@ class Roof:
 class IpStreet:
     """Its links lose 5%, and take `delay_ms` and up to `jitter_ms` more, which the mesh file does not say."""
 
-    def __init__(self, folder, monkeypatch, delay_ms=0.2, jitter_ms=0, start_s=100):
+    def __init__(self, folder, monkeypatch, delay_ms=0.2, jitter_ms=0, start_s=100, in_format=SECOND):
+        self._orders = StandingOrders(format=in_format)
         self.folder, self.delay_ms, self.jitter_ms, self._dice = folder, delay_ms, jitter_ms, random.Random(1)
         self.sent, self.cut, self.reports, self._last_ns = [], set(), [], {}
         for module in (roof_radio, own_time):
@@ -74,9 +77,8 @@ class IpStreet:
         self._head_end = HeadEnd(MESH, 1, self.frame)
         self._source = SyntheticSource(MESH.radio, MESH.layers, self.frame, seed=1)
         fingerprint = installation.site(0).fingerprint
-        self._head_end.hear(
-            Committed(Commit(plan, MESH.fingerprint, 60, 60, site_fingerprint=fingerprint), 1)
-        )
+        commit = Commit(plan, MESH.fingerprint, 60, 60, site_fingerprint=fingerprint, orders=self._orders)
+        self._head_end.hear(Committed(commit, 1))
 
     def boot(self, number):
         offset_ns, drift = self._dice.randrange(10**14), self._dice.uniform(-1e-4, 1e-4)

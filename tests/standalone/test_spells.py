@@ -1,6 +1,5 @@
 """Real roofs measure their own darkness, and the page and the logbook count what they measured (W1587)."""
 
-from itertools import pairwise
 from unittest.mock import Mock
 
 import pytest
@@ -12,8 +11,6 @@ from lanterncast.nodes.controller.survey import Surveyor
 from lanterncast.protocol.messages.cable import LEAN, Report, SpellFact
 from lanterncast.tools.web.operator.ailments import Node
 from lanterncast.tools.web.operator.logbook_writer import Stretches
-from tests.standalone.ip_street import MESH as STREET
-from tests.standalone.ip_street import IpStreet
 from tests.standalone.test_page import stating
 from tests.web import test_reported_view as rig
 from tests.web.test_operator_monitor import MESH
@@ -123,23 +120,6 @@ def test_k1720_a_controller_that_has_just_started_or_woken_calls_no_gateway_sile
         surveyor.hear(start + 200, Report(0, start + 200, [], fed_frame=start + 200))
         assert surveyor.answer(start + 200).is_cabled
     assert [surveyor.answer(frame).is_cabled for frame in range(9250, 9450, 50)][-1] is False
-
-
-def test_a_relay_reports_each_spell_once_and_as_long_as_its_viewers_waited(tmp_path, monkeypatch):
-    street, last, due = IpStreet(tmp_path, monkeypatch), len(STREET.relays) - 1, []
-    street.wait(4)
-    pictures = street.roofs[last].relay.pictures
-    pictures.on_picture = lambda picture: due.append(picture.frame + picture.lag_ms / STREET.radio.frame_ms)
-    street.wait(1)
-    street.cut.add(last)
-    street.wait(2.5)
-    street.cut.clear()
-    street.wait(16)
-    facts = (fact for report in street.reports for fact in report.facts if isinstance(fact, SpellFact))
-    launch, cut = sorted({fact for fact in facts if fact.origin == last}, key=lambda fact: fact.frame)
-    waited_frames = max(b - a for a, b in pairwise(due))
-    assert (launch.since_boot, cut.since_boot) == (True, False)
-    assert waited_frames > STREET.radio.frames(1) and abs(cut.frames - waited_frames) <= 5
 
 
 def test_w1782_darkness_is_charged_to_a_head_end_that_is_missed_only_afterwards(monkeypatch):

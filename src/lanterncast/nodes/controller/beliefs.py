@@ -10,9 +10,11 @@ from collections.abc import Set
 
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions
+from lanterncast.nodes.controller.accounts import Accounts
 from lanterncast.nodes.controller.capacities import FoundCapacities
 from lanterncast.nodes.controller.line_proofs import LineProofs
 from lanterncast.nodes.controller.links import Links
+from lanterncast.protocol.messages.accounts import HoldingFact, ServedFact
 from lanterncast.protocol.messages.cable import (
     DARK_S,
     DRAINING,
@@ -37,7 +39,7 @@ LAG_REPORTS = 20
 class Beliefs:
     def __init__(self, mesh: Mesh) -> None:
         self.links, self.lines = Links(mesh), LineProofs(mesh.radio)
-        self.capacities = FoundCapacities(mesh)
+        self.capacities, self.accounts = FoundCapacities(mesh), Accounts()
         self._new_cables: dict[int, bool] = {}
         """The gateways whose cables have yet to be proven, and whether each has been late meanwhile."""
         self._asks = [point.asks for point in mesh.access_points]
@@ -122,6 +124,8 @@ class Beliefs:
                     self._hear_light(frame, fact)
                 elif isinstance(fact, CapacityFact):
                     self.capacities.hear(self._mesh, fact)
+                elif isinstance(fact, ServedFact | HoldingFact):
+                    self.accounts.hear(fact)
 
     def _hear_lag(self, gateway: int, lag: int) -> None:
         self._lags[gateway].append(lag)

@@ -3,11 +3,9 @@
 from lanterncast.model.mesh import Mesh, Way
 from lanterncast.nodes.controller.cables import radio_links, unfed_gateways
 from lanterncast.nodes.controller.controller import Controller
-from lanterncast.protocol.messages.cable import ReleaseFact, Report, SpellFact, layers_under
+from lanterncast.protocol.messages.cable import ReleaseFact, Report, layers_under
 from lanterncast.protocol.net.bulletins import EVERY_S, LOSS_STEPS, Survey, Verdicts, backhaul_ways
 
-SPELLS_S = 60
-"""For so long a spell of darkness is in the surveys."""
 DIALLING_S = 3
 """A controller that has just started or woken may take so long to hear a gateway."""
 
@@ -20,7 +18,6 @@ class Surveyor:
         self._steps_for: tuple[Mesh, float] | None = None
         self._epoch = 0
         self._reported_at = dict.fromkeys(mesh.gateways, 0)
-        self._spells: dict[int, SpellFact] = {}
         self._caps: dict[int, int | None] = {}
         self._asked_at = self._listening_since = 0
 
@@ -30,10 +27,6 @@ class Surveyor:
         for fact in report.facts:
             if isinstance(fact, ReleaseFact) and fact.frame <= report.frame:
                 self._controller.releases.hear_fact(fact)
-            elif isinstance(fact, SpellFact) and fact.frame <= report.frame:
-                self._spells[fact.origin] = max(
-                    self._spells.get(fact.origin, fact), fact, key=lambda spell: spell.frame
-                )
 
     def answer(self, frame: int) -> Survey | None:
         """Returns none while it hears no gateway, until it has listened for long enough to say so."""
@@ -48,7 +41,6 @@ class Surveyor:
         """Observers that ask at about the same time share one."""
         frames, beliefs = self._mesh.radio.frames, self._controller.beliefs
         if not (self._last and frame - self._last.frame < frames(EVERY_S * 0.8)):
-            self._spells = {r: s for r, s in self._spells.items() if s.frame > frame - frames(SPELLS_S)}
             self._last = Survey(
                 self._mesh.digest,
                 frame,
@@ -60,7 +52,8 @@ class Surveyor:
                 self._verdicts(frame) if self._controller.leading else None,
                 is_cabled=len(self._silent(frame)) < len(beliefs.mesh.gateways),
                 releases=tuple(self._controller.releases.stated(frame)),
-                spells=tuple(self._spells.values()),
+                served=tuple(beliefs.accounts.served.values()),
+                holding=tuple(beliefs.accounts.holding.values()),
                 thin_lines=tuple((g, layers_under(cap)) for g, cap in self._caps.items() if cap is not None),
             )
         return self._last

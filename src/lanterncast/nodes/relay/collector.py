@@ -9,6 +9,7 @@ Invariant: the gateway that brought the newest stamp has its uplink, so facts al
 from collections import defaultdict, deque
 
 from lanterncast.nodes.relay.streams import TIMELY_SHARE
+from lanterncast.protocol.messages.accounts import HoldingFact, ServedFact
 from lanterncast.protocol.messages.cable import (
     REPORT_EVERY_FRAMES,
     CapacityFact,
@@ -20,6 +21,7 @@ from lanterncast.protocol.messages.cable import (
     Report,
 )
 from lanterncast.protocol.messages.facts import read_fact
+from lanterncast.protocol.messages.formats import FIRST
 from lanterncast.protocol.messages.leases import CABLE_FRAMES, SLACK_FRAMES
 from lanterncast.protocol.messages.tenure import is_usable
 
@@ -59,7 +61,9 @@ def _part_of(fact: Fact) -> int:
     """Tells apart one relay's facts of one kind."""
     if isinstance(fact, LinksFact):
         return fact.first
-    return fact.far if isinstance(fact, CapacityFact) else -1
+    if isinstance(fact, CapacityFact):
+        return fact.far
+    return -2 if isinstance(fact, HoldingFact) else -1
 
 
 class Collector:
@@ -110,7 +114,7 @@ class Collector:
                 self._known[key] = fact
                 self._news.append(fact)
 
-    def report(self, frame: int, fed_frame: int, epoch: int = 0) -> Report | None:
+    def report(self, frame: int, fed_frame: int, epoch: int = 0, in_format: int = FIRST) -> Report | None:
         facts, self._news, feed_lag = self._news, [], None
         if frame - self._report_frame > 2 * REPORT_EVERY_FRAMES:
             self._awake_since = frame
@@ -121,6 +125,8 @@ class Collector:
             facts += [self._known[self._replay.popleft()] for _ in range(share)]
         elif not facts:
             return None
+        if in_format == FIRST:  # It may have been lowered since they came.
+            facts = [fact for fact in facts if not isinstance(fact, (ServedFact, HoldingFact))]
         awake_since, feed_cap = self._awake_since, self._feed_cap
         claim_lag = max((each.lag for each in self._claims.values() if frame <= each.gone_frame), default=0)
         return Report(

@@ -16,6 +16,7 @@ from typing import Literal
 from msgspec.structs import replace
 
 from lanterncast.model.backhaul import ACROSS
+from lanterncast.nodes.relay.account import Account, Totals
 from lanterncast.nodes.relay.clock import BOUND_STEPS
 from lanterncast.nodes.relay.clock_rate import pack_rate
 from lanterncast.nodes.relay.collector import Collector
@@ -43,6 +44,7 @@ from lanterncast.protocol.mac.radio import (
     nearest,
 )
 from lanterncast.protocol.messages.cable import PROMISE_S, Advisory, Claim, Feed, ReleaseFact, Report, Stamp
+from lanterncast.protocol.messages.formats import FIRST, SECOND
 from lanterncast.protocol.messages.leases import Leases
 from lanterncast.protocol.messages.notes import CARRIED, CHUNK, PROBE, WANT_ROWS
 from lanterncast.protocol.messages.stamps import (
@@ -101,6 +103,8 @@ class Relay:
         self._neighbours = Neighbours(radio, config.neighbours)
         self._outlets = Outlets(config, self._outbox)
         self._reports = Reports(radio, config.index, self._neighbours, config.asks, layer_count)
+        self.account: Account | None = None
+        """Only a real roof is given one. The emulator has its record."""
         self._streams = Streams(config, self._outbox, self._reports.asks)
         self.pictures, self._naps = self._streams.pictures, self._streams.naps
         self._collector = _collector_for(config) if config.gateway else None
@@ -132,6 +136,11 @@ class Relay:
         """The format in use if this release does not speak it, or else 0. It then sends no video."""
         return self._table.unread_format
 
+    def totals_to_keep(self, kept: Totals) -> Totals:
+        """There are none in the first format. Until it has a table, those `kept` tell which is in use."""
+        is_first = self._table.format == FIRST and (self._table.whole_epoch > 0 or not kept.frame)
+        return Totals() if is_first or self.account is None else self.account.totals(self.frame)
+
     def state_release(self, release: ReleaseFact) -> None:
         """Has it say so among its facts from now on."""
         self._reports.release = release
@@ -139,8 +148,9 @@ class Relay:
     def take_served(self) -> list[tuple[int, int, int]]:
         """Returns the changes in what its viewers get, as `Reassembler.served` has them, and reports them."""
         served, self.pictures.served = self.pictures.served, []
-        for frame, layers, _ in served:
-            self._reports.note_served(frame, layers)
+        if self.account is not None:
+            for frame, layers, _ in served:
+                self.account.note_served(frame, layers)
         return served
 
     def step(self, inbox: bytes) -> bytes:
@@ -236,7 +246,7 @@ class Relay:
     def take_report(self) -> Report | None:
         if self._collector is None or self.misconfigured:
             return None
-        report = self._collector.report(self.frame, self._fed_frame, self.epoch)
+        report = self._collector.report(self.frame, self._fed_frame, self.epoch, self._table.format)
         if report and self._sync.wants:
             fed = self.frame - self._fed_frame < FEEDERS_EVERY_FRAMES
             wants = self._sync.take_wants(mac.NOBODY if fed else self._neighbours.next_hop)
@@ -273,7 +283,6 @@ class Relay:
             if self._rebooted:
                 started_frame = boot_frame - self.config.radio.frames(self.config.waited_s)
                 self.pictures.playout.reboot(started_frame)
-                self._reports.note_served(started_frame, 0)
             else:
                 self.pictures.playout.launch()
         return self._leases
@@ -483,11 +492,22 @@ class Relay:
         self.pictures.is_hurried = self.pictures.is_seeking and (
             self.pictures.is_hurried or self._reports.is_overdue
         )
-        for route, kind, body in self._reports.take(frame) if soon else ():
+        for route, kind, body in self._take_facts() if soon else ():
             if self._collector:
                 self._collector.hear(kind, body, frame)
             if not self._has_uplink:
                 self._outbox.append(item(route, kind, 0, body))
+
+    def _take_facts(self) -> list[tuple[int, int, bytes]]:
+        frame, account, streams = self.frame, self.account, self._streams
+        facts = self._reports.take(frame)
+        if account is not None and self._table.format >= SECOND:
+            if frame >= account.due_frame:
+                near, feeder = self._neighbours.relays, mac.FEEDERS.unpack(streams.feeders)[0]
+                base_age = -1 if streams.is_dark(frame) else streams.base_age
+                facts += account.take(frame, near.index(feeder) if feeder in near else -1, base_age)
+            self._reports.due_frame = min(self._reports.due_frame, account.due_frame)
+        return facts
 
     def _use_timetable(self, leases: Leases) -> None:
         timetable, switched, self._row_is_stale = self._timetable, leases.epoch != self.epoch, False
@@ -523,6 +543,10 @@ class Relay:
         self._streams.steadiness.guaranteed_layers = self._table.guaranteed_layers
         upstream = timetable.parent + ACROSS, timetable.parent, neighbours.next_hop
         self._streams.choose_feeders(senders, upstream, neighbours.choppy(self.frame))
+        if self.account is not None:
+            sending = [other for other in heard if senders[other][0]]
+            is_ordered = self._streams.steadiness.advisory.is_ordered
+            self.account.note_senders(self.frame, sending, is_ordered=is_ordered)
         if fed:
             self.pictures.expected = len(self.config.layers)
 

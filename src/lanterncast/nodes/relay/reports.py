@@ -23,8 +23,6 @@ from lanterncast.protocol.messages.facts import (
     CAPACITY_PAGES,
     PAGE_LINKS,
     RELEASE_PAGE,
-    SPELL_BODY,
-    SPELL_PAGE,
     ask_summary,
     head,
     link_byte,
@@ -81,7 +79,6 @@ class Reports:
         """By page."""
         self._thin_ends: list[int] = []
         """The far end of each backhaul link that has ever been found thin."""
-        self._dark_since, self._has_served = 0, False
 
     @property
     def is_overdue(self) -> bool:
@@ -138,19 +135,6 @@ class Reports:
         page = CAPACITY_PAGES[self._thin_ends.index(far) % len(CAPACITY_PAGES)]
         self._find(page, frame, CAPACITY_BODY.pack(far, layers), alerts=1)
 
-    def note_served(self, frame: int, layers: int) -> None:
-        """Takes each change in what viewers get, and first the boot, with no layers.
-
-        A real roof reports each spell of darkness once it is over, since nobody else can measure it.
-        """
-        if not layers:
-            self._dark_since = self._dark_since or frame
-        elif self._dark_since:
-            if self.release:
-                body = SPELL_BODY.pack(max(0, frame - self._dark_since), not self._has_served)
-                self._find(SPELL_PAGE, frame, body, alerts=0)
-            self._dark_since, self._has_served = 0, True
-
     def _find(self, page: int, frame: int, body: bytes, *, alerts: int) -> None:
         self._findings[page] = _Subject(due_frame=frame, alerts=alerts, finding=body)
         self.due_frame = min(self.due_frame, frame)
@@ -183,11 +167,9 @@ class Reports:
             if subject.due_frame <= frame
         ]
         self.due_frame = min(subject.due_frame for subject in self._subjects)
-        for page, subject in list(self._findings.items()):
+        for page, subject in self._findings.items():
             if subject.due_frame <= frame:
                 due.append(self._say(page, subject, frame))
-            if page == SPELL_PAGE and subject.gap_frames >= self._refresh_frames:
-                del self._findings[page]  # Said afresh, it would be taken for another spell.
             self.due_frame = min(self.due_frame, subject.due_frame)
         if self.release:
             self._joined_frame = self._joined_frame or frame

@@ -107,6 +107,8 @@ class Shell:
         if (works := self.viewers.works) is not self._serving:
             self._serving = works
             tell_conductor(Serving(self._index, works))
+        if (account := self.relay.account) is not None and self.relay.frame:
+            account.note_server(self.relay.frame, works, self.viewers.held_board)
 
     def read_scripted(self, line: socket.socket) -> None:
         for packed in read_notes(line)[0]:

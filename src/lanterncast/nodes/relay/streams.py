@@ -78,6 +78,8 @@ class Streams:
         self._lacking_frames = radio.frames(LACKING_S)
         self._bad_feeders: list[tuple[int, int]] = []
         """The layers that are asked for or passed on and come over a bad link, each with its feeder."""
+        self.base_age = 0
+        """Of the newest picture up to which the base layer is whole."""
         self.failing_feeder = NOBODY
         """One of those, while it leaves many holes."""
         self._slots: list[int] = []
@@ -160,6 +162,7 @@ class Streams:
             for flow in flows[1 : min(pictures.expected, max([1, *self._asks]))]:
                 pictures.playout.upper_age = max(pictures.playout.upper_age, flow.whole_age)
         pictures.poll(frame)
+        self.base_age = base.whole_age
         if base.newest != self._newest:
             if frame - self._flowing_frame > self._dark_frames:
                 self._served_frame = self._whole_frame = frame

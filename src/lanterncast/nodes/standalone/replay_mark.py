@@ -1,4 +1,4 @@
-"""The one thing that a relay keeps on disk: how far the air had got, and how its clock then stood.
+"""All that a relay keeps on disk: how far the air had got, how its clock then stood, and its totals.
 
 With it, a relay that restarts passes over recordings, may need no `challenge`, and can tell that the clocks
 have been set back.
@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import NamedTuple
 from zlib import crc32
 
+from lanterncast.nodes.relay.account import Totals
 from lanterncast.nodes.standalone.gate import shift_ns
 from lanterncast.nodes.standalone.network import SiteFile
 from lanterncast.protocol.mac.keyring import FIRST_LAP, Lap, key_frame
@@ -39,6 +40,7 @@ class Mark(NamedTuple):
     """How far that clock was then ahead of the air's."""
     lap: Lap = FIRST_LAP
     """That of `frame`."""
+    totals: Totals = Totals()
 
     def lap_for(self, frame: int) -> Lap:
         """The first in which that frame is new."""
@@ -74,12 +76,13 @@ class ReplayMark:
                 *map(int, self.path.read_text().split())
             ]
             checksum, clock, sure_ns, ahead_ns = summed[:4] or (0, 0, 0, 0)  # Older files lack these.
-            lap_key, lap_number = summed[4:] or FIRST_LAP
+            lap_key, lap_number = summed[4:6] or FIRST_LAP
+            totals = Totals._make(summed[6:] or Totals())
             if summed and checksum != crc32(_line(numbers[1:])):
                 raise ValueError
         except FileNotFoundError:
             return Mark()
-        except (OSError, ValueError):
+        except (OSError, ValueError, TypeError):
             log.warning("%s is damaged or cannot be read, so the relay starts without it", self.path)
             return Mark()
         if [began_s, frame_ns] != self._count:
@@ -89,7 +92,7 @@ class ReplayMark:
             frame, lap = min(frame, self._newest_key_frame), min(lap, Lap(self._newest_key_frame))
         in_force = key_frame(self._keys, frame)
         lap = lap if lap.key_frame == in_force else Lap(in_force)
-        return Mark(frame, sure_ns * (clock == self._clock), ahead_ns, lap)
+        return Mark(frame, sure_ns * (clock == self._clock), ahead_ns, lap, totals)
 
     async def keep(self, now: Callable[[], Mark]) -> None:
         """Until cancelled, and then once more."""
@@ -108,7 +111,13 @@ class ReplayMark:
                 self.write(mark)
 
     def write(self, mark: Mark) -> None:
-        numbers = [self._clock, mark.sure_ns, mark.ahead_ns, *mark.lap]
+        numbers = [
+            self._clock,
+            mark.sure_ns,
+            mark.ahead_ns,
+            *mark.lap,
+            *(mark.totals if mark.totals.frame else ()),
+        ]
         numbers += [*self._count, self._newest_key_frame, mark.frame]
         try:
             write_durably(self.path, _line([crc32(_line(numbers)), *numbers]))

@@ -77,6 +77,7 @@ class RoofRadio:
 
     def mark_now(self) -> Mark:
         left, own, precedence = self.left, self.radio.authenticator, self.precedence
+        left = left._replace(totals=self.relay.totals_to_keep(left.totals))
         if self.relay.epoch or not self.time:
             lap, frame = max((left.lap, left.frame), (own.lap, own.not_before_frame))
             left = left._replace(lap=lap, frame=frame)

@@ -13,6 +13,7 @@ from msgspec import structs
 
 from lanterncast.model.errors import UserError
 from lanterncast.nodes.hosting.machine import claim_file_descriptors
+from lanterncast.nodes.relay.account import Account
 from lanterncast.nodes.relay.relay import Relay
 from lanterncast.nodes.relay.shell import Shell
 from lanterncast.nodes.relay.uplink import Uplink
@@ -170,6 +171,7 @@ class _Rooftop:
         self._shell: Shell = Shell(config, cluster.run_id, dial_viewers, poller)
         self._config, self._relay = config, self._shell.relay
         self._relay.state_release(ReleaseFact(config.index, 0, *own_release(), site.digest))
+        self._relay.account = Account(config, site.access_points, mark.newest.totals)
         self._roof = roof = RoofRadio(site, self._relay, mark, drift)
         self._media: list[Medium] = [OnAir(roof, interface)] if interface else []
         """The first sets the pace."""

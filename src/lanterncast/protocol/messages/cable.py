@@ -12,6 +12,7 @@ from lanterncast.model.mesh import Link, Mesh
 from lanterncast.model.plan import Ladder, Plan, padded
 from lanterncast.model.reason import Reason
 from lanterncast.model.standing_orders import StandingOrders
+from lanterncast.protocol.messages.accounts import HoldingFact, ServedFact
 from lanterncast.protocol.messages.store import Testify, Testimony
 from lanterncast.record.shows import Places
 
@@ -162,16 +163,15 @@ class CapacityFact(Struct, frozen=True, tag=True, array_like=True, gc=False):
 
 
 class SpellFact(Struct, frozen=True, tag=True, array_like=True, gc=False):
-    """A relay on a real roof has had no picture for its viewers, until about `frame`."""
+    """Only a gateway of 0.5.0 passes these on. Nothing reads them, but its reports must decode."""
 
     origin: int
     frame: int
     frames: int
     since_boot: bool
-    """It counts from the relay's start, so the viewers may have waited longer."""
 
 
-Fact = LinksFact | AskFact | ReleaseFact | CapacityFact | SpellFact
+Fact = LinksFact | AskFact | ReleaseFact | CapacityFact | SpellFact | ServedFact | HoldingFact
 
 
 class Advisory(Struct, frozen=True, array_like=True):

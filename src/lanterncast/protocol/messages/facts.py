@@ -10,6 +10,7 @@ from struct import Struct
 
 from lanterncast.protocol.mac.layout import Bits
 from lanterncast.protocol.mac.radio import FACT_HEAD, FOREMOST, MAX_FACT_BYTES, PASSES, SUBJECT_SHIFT, nearest
+from lanterncast.protocol.messages.accounts import read_account
 from lanterncast.protocol.messages.cable import (
     AskFact,
     CapacityFact,
@@ -18,7 +19,6 @@ from lanterncast.protocol.messages.cable import (
     LinksFact,
     LinkState,
     ReleaseFact,
-    SpellFact,
 )
 from lanterncast.protocol.messages.notes import ASKS, FINDING, LINKS, RELEASE
 
@@ -38,9 +38,9 @@ RELEASE_PAGE = 0xFF
 _RELEASE = Bits(major=5, minor=7, patch=5, newest=7, older=3, half_seconds=7, site_digest=14)
 SITE_DIGESTS, _LONG_UP = 1 << _RELEASE.widths["site_digest"], (1 << _RELEASE.widths["half_seconds"]) - 1
 
-SPELL_PAGE, CAPACITY_PAGES = 0x100, range(0x101, 0x1C0)
-"""The subjects of findings, which also lie below the wards' wants. Each thin link has one of the second."""
-SPELL_BODY, CAPACITY_BODY = Struct("<I?"), Struct("<HB")
+CAPACITY_PAGES = range(0x101, 0x1C0)
+"""Subjects of findings, one for each thin link. They and those of `accounts` lie below the wards' wants."""
+CAPACITY_BODY = Struct("<HB")
 
 
 def head(
@@ -92,12 +92,11 @@ def read_fact(kind: int, body: bytes, now: int, layer_count: int) -> Fact | None
         counts, bits = int.from_bytes(rest[1:], "little"), _count_bits(layer_count)
         asks = tuple((counts >> bits * layer) % 2**bits for layer in range(layer_count))
         return AskFact(origin, frame, asks, round(2 ** (rest[0] / VIEWER_STEPS_PER_DOUBLING)) - 1)
-    if kind == FINDING and tag >> SUBJECT_SHIFT == SPELL_PAGE and len(rest) == SPELL_BODY.size:
-        frames, since_boot = SPELL_BODY.unpack(rest)
-        return SpellFact(origin, frame, frames, since_boot)
     if kind == FINDING and tag >> SUBJECT_SHIFT in CAPACITY_PAGES and len(rest) == CAPACITY_BODY.size:
         far, layers = CAPACITY_BODY.unpack(rest)
         return CapacityFact(origin, frame, far, layers)
+    if kind == FINDING:
+        return read_account(origin, frame, tag >> SUBJECT_SHIFT, rest)
     if kind == RELEASE and len(rest) == _RELEASE.size:
         major, minor, patch, newest, older, half_seconds, site_digest = _RELEASE.unpack(rest).values()
         up_s = half_seconds / 2 if half_seconds < _LONG_UP else None

@@ -15,6 +15,7 @@ from msgspec import Struct
 
 from lanterncast.model.backhaul import ACROSS, is_backhaul
 from lanterncast.model.mesh import Link, Mesh, Way
+from lanterncast.protocol.messages.accounts import HoldingFact, ServedFact
 from lanterncast.protocol.messages.cable import SpellFact
 from lanterncast.protocol.net.config import Address
 from lanterncast.protocol.net.connections import dial
@@ -90,9 +91,12 @@ class Survey(Struct, frozen=True, array_like=True):
     """Whether it hears any gateway. Nobody leads who does not."""
     releases: tuple[Stated, ...] = ()
     spells: tuple[SpellFact, ...] = ()
-    """The last of each relay that has lately been dark."""
+    """Only a controller of 0.5.0 gives any, and nothing reads them."""
     thin_lines: tuple[tuple[int, int], ...] = ()
     """Each gateway whose line is not given every layer, with those that it is."""
+    served: tuple[ServedFact, ...] = ()
+    holding: tuple[HoldingFact, ...] = ()
+    """The newest of each relay. One's age is the time from its frame to the survey's."""
 
 
 class Bulletin(Struct, frozen=True, array_like=True):

@@ -11,7 +11,14 @@ from typing import Final, NamedTuple, Protocol
 
 import msgspec
 
-from lanterncast.nodes.relay.viewers.news import MAX_WAITING_PICTURES, NEWS_EVERY_S, Counts, Label, News
+from lanterncast.nodes.relay.viewers.news import (
+    MAX_WAITING_PICTURES,
+    NEWS_EVERY_S,
+    Counts,
+    Held,
+    Label,
+    News,
+)
 from lanterncast.protocol.net.transport import LENGTH, Deframer
 from lanterncast.video.stream.reassembly import Reassembler, WholePicture
 from lanterncast.video.stream.records import Record
@@ -22,7 +29,7 @@ MOST_PIECES = 1024
 """That the system takes in one call."""
 
 _encode: Final = msgspec.msgpack.Encoder().encode
-_decode_counts = msgspec.msgpack.Decoder(Counts).decode
+_decode_word = msgspec.msgpack.Decoder(Counts | Held).decode
 
 
 class Upstream(Protocol):
@@ -69,6 +76,8 @@ class ViewerLine:
         self._base_scanner = relay.pictures.base_scanner
         self._with_board: Record | None = None
         self._board, self._owes_board = b"", False
+        self.held_board = 0
+        """The serial of the notices that the server says that it holds, or 0."""
 
     @property
     def works(self) -> bool:
@@ -104,8 +113,11 @@ class ViewerLine:
     def read(self) -> None:
         assert self._connection
         try:
-            for counts in self._deframer.read(self._connection):
-                self._count(_decode_counts(counts))
+            for packed in self._deframer.read(self._connection):
+                if isinstance(word := _decode_word(packed), Held):
+                    self.held_board = word.board
+                else:
+                    self._count(word)
         except OSError:
             self.close()
 
@@ -113,7 +125,7 @@ class ViewerLine:
         if self._connection:
             self._poller.unregister(self._connection)
             self._connection.close()
-        self._connection, self._deframer, self._unsent = None, Deframer(), []
+        self._connection, self._deframer, self._unsent, self.held_board = None, Deframer(), [], 0
         self._count({position: (0,) * len(counts) for position, counts in self._watched.items()})
 
     def _read_board(self) -> None:

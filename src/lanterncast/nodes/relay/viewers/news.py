@@ -49,6 +49,13 @@ Counts = dict[int, tuple[int, ...]]
 """Server to relay: for each access point that has changed, by position, its viewers of 1, 2, ... layers."""
 
 
+class Held(Struct, array_like=True, frozen=True):
+    """Server to relay."""
+
+    board: int
+    """The serial of the notices that it has taken."""
+
+
 class Service(Struct, frozen=True, omit_defaults=True):
     """What a server says of one relay at `SERVED_PATH`."""
 

@@ -22,7 +22,7 @@ from lanterncast.nodes.relay.viewers.door import Connection
 from lanterncast.nodes.relay.viewers.links import (
     Names,
 )
-from lanterncast.nodes.relay.viewers.news import Counts, News, Service
+from lanterncast.nodes.relay.viewers.news import Counts, Held, News, Service
 from lanterncast.nodes.relay.viewers.pacer import Pacer
 from lanterncast.nodes.relay.viewers.picture_cache import Picture
 from lanterncast.nodes.relay.viewers.poster import Poster
@@ -103,6 +103,7 @@ class ViewerServer:
             held.stay()
         self._told = {}
         self._tell_counts()
+        self._tell_board()
         await lines.serve(line, connection)
         if self._line is line:
             self._relay_is_here.clear()
@@ -169,6 +170,7 @@ class ViewerServer:
         self._has_news.set()
         if news.board and self.texts.hear_board(*news.board):
             self._tell_notices(self._readers())
+            self._tell_board()
         if captions := self.texts.hear_pictures(pictures):
             _write_all(self._readers(), {"captions": captions})
         self.hls.show(pictures, self._heard_s)
@@ -217,6 +219,10 @@ class ViewerServer:
         self._counting = self._tell_counts()
         if self._counting:
             self._loop.call_later(COUNT_EVERY_S, self._keep_counting)
+
+    def _tell_board(self) -> None:
+        if self.texts.serial:
+            self._line.send(Held(self.texts.serial))
 
     def _tell_counts(self) -> bool:
         nobody = (0,) * len(self._layers)

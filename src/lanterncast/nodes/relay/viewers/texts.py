@@ -41,6 +41,11 @@ class Texts:
         """Those of the captions, and then the page's."""
         return list(dict.fromkeys([*self._captions, *self._page_languages]))
 
+    @property
+    def serial(self) -> int:
+        """Of the board that it shows, or 0."""
+        return self._board.serial
+
     def begin_again(self) -> None:
         """Air time has. The notices stand until they end, or until any others come."""
         self._board, self._captions = Board(0, self._board.end_ms, self._board.notices), {}

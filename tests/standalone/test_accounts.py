@@ -1,0 +1,102 @@
+"""Each real roof gives an account of what its viewers get, in running totals that outlast a restart."""
+
+from itertools import pairwise
+
+import pytest
+
+from lanterncast.model.backhaul import ACROSS
+from lanterncast.nodes.relay.account import Account, Totals
+from lanterncast.nodes.relay.collector import Collector
+from lanterncast.protocol.messages.accounts import (
+    DARK_STEP_S,
+    DARK_STEPS,
+    LAYER_STEP_S,
+    HoldingFact,
+    ServedFact,
+    account_every_s,
+    points_digest,
+)
+from lanterncast.protocol.messages.facts import read_fact
+from lanterncast.protocol.messages.formats import FIRST, SECOND
+from tests.mac.shadow import config_of
+from tests.standalone.ip_street import MESH, IpStreet
+
+LAST = len(MESH.relays) - 1
+FRAME_S = MESH.radio.frame_ms / 1000
+
+
+def newest(street, kind=ServedFact):
+    facts = (fact for report in street.reports for fact in report.facts if isinstance(fact, kind))
+    return max((fact for fact in facts if fact.origin == LAST), key=lambda fact: fact.frame, default=None)
+
+
+def dark_s(before, after):
+    return (after.dark - before.dark) % DARK_STEPS * DARK_STEP_S
+
+
+def note_pictures(street, due):
+    pictures = street.roofs[LAST].relay.pictures
+    pictures.on_picture = lambda picture: due.append(picture.frame * FRAME_S + picture.lag_ms / 1000)
+
+
+def test_k1724_the_totals_count_every_spell_and_the_time_for_which_the_roof_was_off(tmp_path, monkeypatch):
+    street, due = IpStreet(tmp_path, monkeypatch, in_format=SECOND), []
+    street.wait(5)
+    note_pictures(street, due)
+    street.wait(1)
+    before, roof = newest(street), street.roofs[LAST]
+    assert before.is_in_time and before.feeder_in(MESH) == LAST - 1 + ACROSS
+    street.cut.add(LAST)
+    street.wait(2.5)
+    street.cut.clear()
+    street.wait(4)
+    assert not newest(street).was_off
+    street.current = roof
+    roof.mark.write(roof.top._roof.mark_now())
+    del street.roofs[LAST]
+    street.cut.add(LAST)
+    street.wait(6)
+    street.cut.clear()
+    street.boot(LAST)
+    note_pictures(street, due)
+    street.wait(5)
+    after, waits_s = newest(street), [b - a for a, b in pairwise(due) if b - a > 0.5]
+    assert len(waits_s) == 2 and after.was_off and street.frame - after.frame < MESH.radio.frames(1.5)
+    assert dark_s(before, after) == pytest.approx(sum(waits_s), abs=0.4)
+
+
+def test_in_the_first_format_a_roof_sends_and_keeps_nothing_that_0_5_0_could_not_read(tmp_path, monkeypatch):
+    street = IpStreet(tmp_path, monkeypatch, in_format=FIRST)
+    street.wait(5)
+    street.current = roof = street.roofs[LAST]
+    assert all(street.layers) and newest(street, ServedFact | HoldingFact) is None
+    assert roof.top._roof.mark_now().totals == Totals()
+
+
+def said(account, frame):
+    facts = (read_fact(kind, body, frame, 5) for _, kind, body in account.take(frame, 0, 10))
+    return {type(fact): fact for fact in facts}
+
+
+def test_w2026_viewers_with_no_server_are_dark_and_the_server_says_what_it_holds():
+    account = Account(config_of(MESH, 1, 1.5), ["park", "hall"], Totals())
+    account.note_server(100, True, 7)
+    account.note_served(200, 3)
+    before, holding = said(account, 300).values()
+    assert (before.served, holding.board, holding.points) == (3, 7, points_digest(["hall", "park"]))
+    account.note_server(400, False, 0)
+    after, holding = said(account, 650).values()
+    assert (after.served, after.layers, holding.board, dark_s(before, after)) == (0, 3, 0, 250 * FRAME_S)
+    assert (after.layer_time - before.layer_time) * LAYER_STEP_S == 3 * 100 * FRAME_S
+
+
+def test_a_gateway_passes_on_no_account_once_the_format_has_been_lowered():
+    account, collector = Account(config_of(MESH, 1, 1.5), [], Totals()), Collector(0, 5)
+    for _, kind, body in account.take(100, 0, 10):
+        collector.hear(kind, body, 100)
+    assert len(set(collector.report(100, 100, in_format=SECOND).facts)) == 2
+    assert collector.report(200, 200, in_format=FIRST).facts == []
+
+
+def test_a_city_of_4000_gives_about_200_accounts_a_second():
+    assert account_every_s(19) == 1 and sum(1 / account_every_s(relay) for relay in range(4000)) < 205

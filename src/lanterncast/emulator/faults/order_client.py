@@ -21,6 +21,7 @@ from lanterncast.model.scenario import Event
 from lanterncast.model.standing_orders import Phase, Request, StandingOrders
 from lanterncast.model.world import Action, World
 from lanterncast.protocol.messages.cable import PROMISE_S
+from lanterncast.protocol.messages.formats import SPOKEN
 
 DUE_S = PROMISE_S - 0.1
 """It leaves time to put the refusal on record."""
@@ -58,7 +59,7 @@ class OrderClient:
     def __init__(self, world: World, send: Callable[[Request], object]) -> None:
         self.term = 0
         """This conductor's election number, under which it sends. It is 0 if it launched the run."""
-        self.stored = self._wanted = StandingOrders()
+        self.stored = self._wanted = StandingOrders(format=SPOKEN[-1])
         self.request: Request | None = None
         """The one that has yet to be answered."""
         self.is_open = False

@@ -18,6 +18,7 @@ from lanterncast.model.alteration import altered
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.mesh_file import load_mesh
+from lanterncast.nodes.controller.installation import spares_masts_for
 from lanterncast.nodes.hosting.roles import cabled_roles
 from lanterncast.nodes.standalone.addresses import read_addresses
 from lanterncast.nodes.standalone.network import Network, applied_in
@@ -74,9 +75,10 @@ def set_up(args: argparse.Namespace, mesh: Mesh, settings: Settings, earlier: Ne
     hosts = {place.host for place in network.controllers}
     stayed = [place.host in hosts for place in (earlier or network).controllers]
     has_moved = (earlier or network).has_moved or 2 * sum(stayed) <= len(stayed)
+    in_force = altered(mesh, applied_in(folder).alteration)
     network = replace(
         network,
-        spares_masts=earlier.spares_masts if earlier and keeps_mesh else True,
+        spares_masts=earlier.spares_masts if earlier and keeps_mesh else spares_masts_for(in_force),
         first_format=earlier.first_format if earlier else SPOKEN[-1],
         salt=salt,
         has_moved=has_moved,

@@ -10,11 +10,14 @@ from contextlib import ExitStack, contextmanager
 from functools import partial
 from pathlib import Path
 
+from msgspec import structs
+
 from lanterncast.cli import cluster_options as options
 from lanterncast.cli.arguments import between
 from lanterncast.emulator.cluster.job import Job
 from lanterncast.emulator.cluster.launcher import conduct
 from lanterncast.emulator.cluster.layout import on_this_machine
+from lanterncast.emulator.cluster.stored_slots import stored_spares_masts
 from lanterncast.emulator.cluster.viewer_ports import ports_for_added_roofs
 from lanterncast.emulator.machines.closer import closing_files_if_killed
 from lanterncast.model.errors import UserError
@@ -86,7 +89,8 @@ def run_here(args: argparse.Namespace, mesh: Mesh, job: Job, state: Path | None,
             job = dataclasses.replace(
                 job, port_of=ports_for_added_roofs(cluster.front, ports), on_record=follower.follow
             )
-            finish = record.enter_context(conduct(cluster, mesh, roles_of(cluster), state_dir, job))
+            as_stored = structs.replace(cluster, spares_masts=stored_spares_masts(state_dir, mesh))
+            finish = record.enter_context(conduct(as_stored, mesh, roles_of(cluster), state_dir, job))
         return options.audit_and_report(finish(), job, follower, as_json=args.json)
 
 

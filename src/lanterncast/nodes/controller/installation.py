@@ -5,9 +5,13 @@ Each relay is installed with its own part, so it can speak and carry a rescue wi
 Invariant: the same mesh and turns give the same installation, and a revision of the mesh (`model.lineage`)
 changes no installed relay's part. The fingerprint covers the founders' parts. So a commit that names it and
 the mesh fixes the rescue plan as surely as if it held the rows.
+
+Invariant: no installation has a rescue plan that would collide. A revision's slots are fitted among those of
+one installation, so under another they may clash, and there is then no rescue.
 """
 
 import hashlib
+import logging
 from dataclasses import dataclass, replace
 from functools import lru_cache
 
@@ -20,6 +24,7 @@ from lanterncast.model.lineage import founding, installed_neighbours, revised, r
 from lanterncast.model.mesh import Mesh, Revisions
 from lanterncast.model.plan import Plan, padded
 from lanterncast.model.row import Row
+from lanterncast.model.rules import clashes
 from lanterncast.nodes.controller.lease_length import rescue_lease_frames
 from lanterncast.planner.rescue import rescue_plan
 from lanterncast.planner.room import extended, roomy_rescue, roomy_turns, with_lifelines
@@ -28,6 +33,8 @@ from lanterncast.protocol.messages.cable import Commit
 from lanterncast.protocol.messages.site import MOST_ADDED_SLOTS, MOST_RESCUE_SLOTS, SiteConfig
 from lanterncast.protocol.messages.wards import Wards, assign_wards
 
+log = logging.getLogger(__name__)
+
 
 @dataclass(frozen=True, eq=False)
 class Installation:
@@ -35,7 +42,7 @@ class Installation:
     wards: Wards
     turns: Turns
     rescue: Plan | None
-    """None if the frame has no room for one."""
+    """None if the frame has no room for one, or if it would collide."""
     rescue_lease_frames: int
     fingerprint: int
     """Of the lineage, so the same in every revision."""
@@ -122,16 +129,50 @@ def install(mesh: Mesh, turns: Turns | None = None, *, spares_masts: bool = True
     return _install(founding(mesh), turns or roomy_turns(founding(mesh)), spares_masts).revised(mesh)
 
 
+def spares_masts_for(mesh: Mesh, fingerprint: int = 0) -> bool:
+    """Returns the `spares_masts` to go on with, given a stored mesh and its commit's `site_fingerprint`.
+
+    That is the one among whose rescue slots the revisions were fitted. Release 0.5.0 could commit them
+    under the other's fingerprint, so that decides only if both would do.
+    """
+    if not mesh.revisions:
+        return True
+
+    def rank(spares_masts: bool) -> tuple[bool, bool]:
+        founders = install(founding(mesh), spares_masts=spares_masts)
+        return _fits(founders, mesh), founders.fingerprint == fingerprint
+
+    return max((True, False), key=rank)
+
+
+def _fits(founders: Installation, mesh: Mesh) -> bool:
+    """Whether the revisions move no founder's rescue slots, and collide with nobody's."""
+    before, after = founders._fixed_plan(()), founders._fixed_plan(mesh.revisions)
+    if any(old.slots and old.slots != new.slots for old, new in zip(before.rows, after.rows, strict=False)):
+        return False
+    linked = {end for revision in mesh.revisions for way in revision.links for end in way}
+    fitted = {relay for revision in mesh.revisions for relay, _ in revision.rows}
+    near = {other for relay in linked for other in mesh.neighbours[relay]}  # They gain interferers.
+    return not (near | fitted and clashes(mesh, after, sorted(near | fitted)))
+
+
 @lru_cache(maxsize=4)
 def _revise(founders: Installation, mesh: Mesh) -> Installation:
     plan = founders._fixed_plan(mesh.revisions)
+    rescue = founders.rescue and plan
+    if rescue and not _fits(founders, mesh):
+        rescue = None
+        log.error(
+            "there is no rescue plan, since the added roofs' slots were chosen for another set-up and would "
+            "collide; to get one back, set up or run the mesh that the page gives at /mesh"
+        )
     return replace(
         founders,
         mesh=mesh,
         wards=assign_wards(mesh),
         turns=Turns.of(plan),
-        rescue=founders.rescue and plan,
-        rescue_lease_frames=rescue_lease_frames(mesh, plan) if founders.rescue else 0,
+        rescue=rescue,
+        rescue_lease_frames=rescue_lease_frames(mesh, rescue) if rescue else 0,
         founders=founders,
     )
 
@@ -145,6 +186,9 @@ def _install(mesh: Mesh, turns: Turns, spares_masts: bool) -> Installation:
 
 def _found(mesh: Mesh, turns: Turns, rescue: Plan | None) -> Installation:
     """Stores keep the fingerprint, so it names the fields of a plan that it covers."""
+    if rescue and clashes(mesh, rescue, range(len(rescue.rows))):
+        log.error("there is no rescue plan, since the one that was found would collide")
+        rescue = None
     covered = rescue and {
         "epoch": 0,
         "cycle_frames": rescue.cycle_frames,

@@ -11,7 +11,6 @@ from lanterncast.nodes.hosting.controller_folder import ControllerFolder
 from lanterncast.nodes.hosting.roles import Role, with_encoding
 from lanterncast.nodes.standalone.keeping import keep, run_watched
 from lanterncast.nodes.standalone.network import KEYS_FILE, NETWORK_FILE, Keys, Network, load
-from lanterncast.protocol.messages.cable import GATEWAY
 from lanterncast.protocol.messages.formats import FIRST
 from lanterncast.protocol.net import names
 from lanterncast.protocol.net.clocks import CableFilter
@@ -73,9 +72,8 @@ class CabledNodes:
         folder = held.enter_context(closing(ControllerFolder(state_dir / f"controller-{head_end_index}")))
         folder.check("kept")
         preload(mesh)
-        ids = {f"{GATEWAY} {relay}": mesh.relays[relay].id for relay in mesh.gateways}
-        veterans = {name: site for name, site in ids.items() if site in self._network.former_gateways}
-        turnover = Turnover(cluster.run_id, len(cluster.head_ends), veterans, self._network.has_moved)
+        former, has_moved = self._network.former_gateways, self._network.has_moved
+        turnover = Turnover(cluster.run_id, len(cluster.head_ends), mesh, former, has_moved)
         return lambda: run_watched(
             run_controller(
                 *(cluster, mesh, head_end_index, folder.path, watermark, self._time(), CableFilter()),

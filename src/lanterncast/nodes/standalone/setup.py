@@ -114,10 +114,16 @@ def site_path(folder: Path, relay_id: str) -> Path:
 
 
 def issued_sites(folder: Path, network: Network) -> Iterator[SiteFile]:
-    """What the last `setup` wrote. The folder's mesh file cannot say, since it may have been edited."""
+    """What the last `setup` wrote. The folder's mesh file cannot say, since it may have been edited.
+
+    A roof that `apply` has removed got no file then, and may still have an older one.
+    """
+    change = applied_in(folder).alteration
     for relay_id in network.viewers:
         with suppress(UserError):
-            yield load_site(site_path(folder, relay_id))
+            site = load_site(site_path(folder, relay_id))
+            if not (change and site.config.index in change.retired):
+                yield site
 
 
 def site_files(network: Network, mesh: Mesh, keys: Keys, births: Sequence[int] = ()) -> Iterator[SiteFile]:

@@ -72,3 +72,11 @@ def test_g100_a_site_file_from_0_3_0_still_opens():
 def test_t484_a_mesh_that_comes_back_is_another_set_up(folder):
     assert edited_in_place(folder, lambda mesh: mesh["access_points"].pop()) == 0
     assert set_up(folder) == set_up(folder) == 0 and load(folder / "network.json", Network).turnovers == 2
+
+
+def test_e2067_a_head_ends_unit_also_encodes_its_replay_when_it_is_reloaded(folder):
+    def reload_of(host):
+        lines = (folder / f"systemd/lanterncast-{host}.service").read_text().splitlines()
+        return next(line for line in lines if line.startswith("ExecReload=")).partition(" prepare")[2]
+
+    assert [reload_of(host) for host in ("studio", "a", "relay-r0")] == [f" {folder}", "", " --relay"]

@@ -38,6 +38,8 @@ def unit_name(host: str) -> str:
 def unit_text(host: str, command: Sequence[str], rights: str = "") -> str:
     """`command` begins with Python, `-m` and this package."""
     prepare = [*command[:3], "prepare", *["--relay"] * ("relay" in command[3:4])]
+    if "node" in command[3:4] and any(role.startswith("head-end") for role in command[5:]):
+        prepare.append(command[4])  # The folder, whose replay is then encoded too.
     lines = {"command": _line(command), "prepare": _line(prepare)}
     return _UNIT.format(host=_quoted(host), user=getpass.getuser(), rights=rights, **lines)
 

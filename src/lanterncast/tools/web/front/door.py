@@ -20,6 +20,7 @@ from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Middleware
 
 from lanterncast.system.hosts import host_name, is_loopback
+from lanterncast.system.peer_users import is_own_users
 from lanterncast.system.proxies import HOST_HEADERS, asked_host
 from lanterncast.tools.web.front.answers import BUSY, MAX_QUICK_BYTES, close_afterwards
 from lanterncast.tools.web.front.connection_limiter import ConnectionLimiter
@@ -47,7 +48,7 @@ _TLS_HELLO = b"\x16"
 _REQUEST = re.compile(r"([A-Z]+) (/[!-\"$->@-~]*)(?:\?([!-~]*))? HTTP/1\.[01]\r\n")
 _READ = (*HOST_HEADERS, "x-forwarded-for", "accept-language")
 _HEADERS = re.compile(rf"\r\n({'|'.join(_READ)}):([\t -~]*)(?=\r\n)", re.IGNORECASE)
-_PROXIED = re.compile(rf"\n({'|'.join(PROXY_HEADERS)})\s*:", re.IGNORECASE)
+_PROXIED = re.compile(rf" HTTP/1\.0\r\n|\n({'|'.join(PROXY_HEADERS)})\s*:", re.IGNORECASE)
 
 _http_log = logging.getLogger(f"{__name__}.http")
 _http_log.addFilter(
@@ -153,10 +154,16 @@ class Door:
         if self._quotas[kind].take(time.monotonic()):
             return None
         # A snapshot does not pass the guard, so a private one goes only to those whom that would not ask.
-        may_read = is_public(path) or (self._on_loopback and not _PROXIED.search(head))
-        return (
-            plain and host and may_read and self._snapshots and self._snapshots.recent(path, query)
-        ) or BUSY
+        snapshot = plain and host and self._snapshots and self._snapshots.recent(path, query)
+        return snapshot if snapshot and (is_public(path) or self._is_own(head, peer)) else BUSY
+
+    def _is_own(self, head: str, peer: socket.socket) -> bool:
+        if not self._on_loopback or _PROXIED.search(head):
+            return False
+        try:
+            return is_own_users(peer.getsockname()[:2], peer.getpeername()[:2])
+        except OSError:
+            return False
 
     async def _hand_over(
         self, peer: socket.socket, http: Callable[[], asyncio.Protocol], tls: ssl.SSLContext | None

@@ -1,9 +1,12 @@
 """Who may use the front port.
 
 Invariant: anybody may read what `is_public`. All else, and every action, is only for the holder of the page's
-credential or, on a port that listens on loopback alone, for a program on this machine or for the operator's
-page itself. An operator who publishes the map lets anybody read the rest too. The credential is neither asked
-for nor accepted where it would cross a network in the clear.
+credential or, on a port that listens on loopback alone, for a program of this user's on this machine, such as
+the operator's browser. An operator who publishes the map lets anybody read the rest too. The credential is
+neither asked for nor accepted where it would cross a network in the clear.
+
+A proxy on this machine speaks for strangers, and may not say so. But it runs as a user of its own, or as
+nginx does by default, passes requests on as HTTP/1.0. Either makes it need the credential.
 
 A page from another site fails three ways. It cannot send JSON without a preflight, which only HLS is given.
 Its browser names it in `Origin`. And if it points its own name at loopback, that name is in `Host`, with this
@@ -13,11 +16,12 @@ very port, which a proxy's public address does not have. Posing as a proxy only 
 import hmac
 import re
 
-from aiohttp import web
+from aiohttp import HttpVersion11, web
 from aiohttp.typedefs import Handler, Middleware
 
 from lanterncast.nodes.relay.viewers.links import preflight
 from lanterncast.system.hosts import host_name, is_loopback
+from lanterncast.system.peer_users import is_own_users
 
 MAX_ACTION_BYTES = 16 << 20
 """An `apply` holds a whole mesh. Only a request that has passed the guard is read so far."""
@@ -61,7 +65,7 @@ def guard(
             raise web.HTTPForbidden(text="This port answers only to localhost and loopback addresses.\n")
         if (granted := preflight(request)) is not None:
             return granted
-        local, path = on_loopback and not proxied, request.rel_url.raw_path
+        path = request.rel_url.raw_path
         if request.method not in ("GET", "HEAD"):
             origin = request.headers.get("Origin")
             if not proxied and origin not in (None, f"http://{request.host}", f"https://{request.host}"):
@@ -70,6 +74,7 @@ def guard(
                 raise web.HTTPUnsupportedMediaType(text="Send an action as application/json.\n")
         elif is_published or is_public(path):
             return await handler(request)
+        local = on_loopback and not proxied and _is_own(request)
         if local or (refusal := _refusal(request, proxied, credential)) is None:
             return await handler(request)
         if request.method in ("GET", "HEAD") and not _OPERATORS.fullmatch(path):
@@ -77,6 +82,11 @@ def guard(
         raise refusal
 
     return check
+
+
+def _is_own(request: web.Request) -> bool:
+    here, there = (request.get_extra_info(end) for end in ("sockname", "peername"))
+    return bool(request.version >= HttpVersion11 and here and there and is_own_users(here[:2], there[:2]))
 
 
 def _refusal(request: web.Request, proxied: bool, credential: str) -> web.HTTPException | None:

@@ -18,13 +18,25 @@ from lanterncast.tools.maps.generate import generate_city
 from tests.controller.facts import DOWN, about, page
 
 GRID = generate_city(36, seed=1, shape="grid")
+WAITING = HeadEndStatus(nonce=1, epoch=0, start=0)
 
 
 class ControlRoom:
-    def __init__(self, mesh=GRID, count=3, seed=0, stored=EMPTY, run_id="this run", method="search"):
+    def __init__(
+        self,
+        mesh=GRID,
+        count=3,
+        seed=0,
+        stored=EMPTY,
+        run_id="this run",
+        method="search",
+        aired=0,
+        head_end=WAITING,
+    ):
+        """`aired` is the epoch that the gateways report. With no `head_end`, none is heard."""
         self.mesh, self.frame = mesh, 0
         self.commits, self.told, self.alarms, self.jobs, self.facts = [], [], [], [], []
-        self.head_end = HeadEndStatus(nonce=1, epoch=0, start=0)
+        self.head_end, self.aired = head_end, aired
         self.head_end_listens = True
         self.planner = run_job
         self.feed_lags = {mesh.gateways[0]: None}
@@ -81,9 +93,12 @@ class ControlRoom:
         if self.frame % 5 == 0 or self.facts:
             for gateway, lag in self.feed_lags.items():
                 self.controllers.broadcast(
-                    Report(gateway, self.frame, self.facts, fed_frame=self.frame, feed_lag=lag)
+                    Report(
+                        gateway, self.frame, self.facts, fed_frame=self.frame, epoch=self.aired, feed_lag=lag
+                    )
                 )
-            self.controllers.broadcast(self.head_end)
+            if self.head_end:
+                self.controllers.broadcast(self.head_end)
             self.facts = []
         self.agenda.advance()
         self.controllers.tick()
@@ -102,6 +117,6 @@ class ControlRoom:
             return self.alarms.append(message.frame) if message.rescue else None
         self.told.append(message)
         status = self.head_end
-        if self.head_end_listens and (status.epoch or message.nonce == status.nonce):
+        if status and self.head_end_listens and (status.epoch or message.nonce == status.nonce):
             epoch = max(status.epoch, message.commit.plan.epoch)
             self.head_end = replace(status, epoch=epoch, running_epoch=epoch)

@@ -11,7 +11,7 @@ MESH = sketch("gacd", "gbc")
 
 def growing(follows, path):
     mesh = admitted(MESH, sketch("gacd", "gbc", path))
-    return Request(follows, 1, follows, StandingOrders(alteration=alteration(mesh, mesh)))
+    return Request(follows, 1, follows, StandingOrders(alteration=alteration(mesh, mesh), format=2))
 
 
 def test_d107_one_that_grew_for_an_order_which_was_never_stored_can_lead_in_another_mesh():
@@ -27,7 +27,7 @@ def test_d107_one_that_grew_for_an_order_which_was_never_stored_can_lead_in_anot
     assert room.newest.orders.receipt_for(barrier) and not room.newest.orders.alteration
     room.do("rejoin", first)
     room.wait(200)
-    room.controllers.send(request := growing(1, "ao"))
+    room.controllers.send(request := growing(room.newest.orders.serial, "ao"))
     while room.controllers.leader != first:
         room.do("kill", leader := room.controllers.leader)
         room.wait(100)

@@ -2,6 +2,8 @@
 
 Invariant: every commit carries the orders that its plan was made for, and only the leader gives out serials.
 So of two sets the one with the higher serial is the later, and a copy may be sent to anybody at any time.
+That holds across a restore or the loss of the store as well: serials leap when epochs do, and with the first
+order in each generation of the store (`controller.inbox`). So only their order means anything.
 Drains and guarantees go by id, and so outlive a change of the mesh file.
 
 Orders change by compare-and-swap. A `Request` holds all that is to stand, and names the serial that it

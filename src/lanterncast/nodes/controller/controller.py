@@ -3,7 +3,7 @@
 Invariant: the head-end is told only of committed epochs. A head-end that has just started is told only of
 one that a swap, begun after its nonce was seen, proved to be the newest, so it cannot go back behind an
 epoch that ran before it died. No commit is for a smaller mesh than one before it: a leader that has lost
-the standing orders with the store commits nothing until the head-end has given them back.
+the standing orders with the store commits nothing until a head-end has given them back, or has none.
 
 The shell calls `step` with each message and answer, and with None at least once a frame, also while the
 air is held at frame 0.
@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from lanterncast.model.lineage import descends_from, links_since
 from lanterncast.model.plan import LOST_EPOCHS
-from lanterncast.model.reason import Change
+from lanterncast.model.reason import Change, Reason
 from lanterncast.model.standing_orders import Request, StandingOrders
 from lanterncast.nodes.controller.beliefs import Beliefs
 from lanterncast.nodes.controller.darkness import CURE_S
@@ -236,6 +236,7 @@ class Controller:
         led, stored = self.leading, self._leadership.commit
         before = stored.plan.epoch if stored else 0
         effects = self._leadership.answer(frame, answer, self._may_lead(frame))
+        self._inbox.generation = self._leadership.generation
         if stored := self._leadership.commit:
             self.hear_stored(stored.orders)
         if self._leadership.standing and stored and (self.commit or self._policy.fits(stored)):
@@ -296,12 +297,31 @@ class Controller:
 
     def _lead(self, frame: int) -> list[Effect]:
         newest, status = self._leadership.commit, self._head_end
-        if status and status.serial > self.stored_serial and self._hears_head_end(frame):
+        if status and self._hears_head_end(frame):
+            if status.serial > self.stored_serial:
+                return []
+        elif self._aired_epoch() > (newest.plan.epoch if newest else 0):
             return []
-        conditions = partial(self._policy.conditions_now, frame)
-        trial = self._decider.step(frame, self.commit, self.beliefs, conditions, self._gateways_epoch)
+        trial, conditions = None, partial(self._policy.conditions_now, frame)
+        if status or self._gateways_epoch or self.stored_serial:  # Or nobody could have told it of a loss.
+            trial = self._decider.step(frame, self.commit, self.beliefs, conditions, self._gateways_epoch)
         self._follow_orders()
         return [*filter(None, [trial]), *self._plan_or_commit(frame, newest, status)]
+
+    def _aired_epoch(self) -> int:
+        """The store has held this one. A gateway's, like an inherited one, may be a commit's rescue."""
+        status = self._head_end
+        return max(self._gateways_epoch - 1, *((status.epoch, status.inherited - 1) if status else (0,)))
+
+    def _leap(self, known: Commit, reason: Reason) -> Commit | None:
+        """Returns it with an epoch and a serial past all that were lost, if it has the newest orders."""
+        if known.orders.serial < self.stored_serial:
+            self._policy.forget_proposal()
+            return None
+        epoch = (self._aired_epoch() + LOST_EPOCHS) | 1
+        orders = replace(known.orders, serial=self._inbox.basis.serial + epoch)
+        plan = replace(known.plan, epoch=epoch)
+        return replace(known, plan=plan, orders=orders, keyframe=True, reason=reason)
 
     def _plan_or_commit(
         self, frame: int, newest: Commit | None, status: HeadEndStatus | None
@@ -310,14 +330,9 @@ class Controller:
         if newest and not self.commit and is_unfit:
             newest = replace(newest, mesh_fingerprint="")  # As of another mesh's plan, only its epoch counts.
         proposal = self._policy.proposal(frame, self._padded(newest), status)
-        aired = self._gateways_epoch - 1  # Like an inherited one, it may be a commit's rescue.
-        if status:
-            aired = max(aired, status.epoch, status.inherited - 1)
-        if aired > (newest.plan.epoch if newest else 0) and (known := proposal or self.commit):
+        if self._aired_epoch() > (newest.plan.epoch if newest else 0) and (known := proposal or self.commit):
             # Either this leader is deposed, and the swap is refused, or most disks have lost their commits.
-            plan = replace(known.plan, epoch=(aired + LOST_EPOCHS) | 1)
-            reason = proposal.reason if proposal else (Change("leader"),)
-            proposal = replace(known, plan=plan, keyframe=True, reason=reason)
+            proposal = self._leap(known, proposal.reason if proposal else (Change("leader"),))
         if proposal and not self._is_outgrown(proposal):
             return [self._leadership.swap(replace(proposal, planned_with=self._planned_with))]
         if status and status.epoch == 0 and self.commit and not self._proof_for(status):

@@ -82,15 +82,15 @@ class Decider:
         if request and verdict is None:
             verdict = self._verdict_without_a_plan(frame, request)
         if request and verdict is not None:
-            after = rollout.answered(stored, request, self._mesh, refusal=verdict, trusted=trusted)
+            after = rollout.answered(inbox.basis, request, self._mesh, refusal=verdict, trusted=trusted)
         elif not request and stored.fallback and (not commit or self._is_abandoned(frame)):
-            after = rollout.adopted(stored, stored.fallback, self._mesh, trusted)
+            after = rollout.adopted(inbox.basis, stored.fallback, self._mesh, trusted)
         elif (
             not request
             and stored.phase is Phase.PROVING
             and (verdict == "" or (commit and self._is_stalled(frame, beliefs, aired_epoch)))
         ):
-            after = rollout.proven(stored)
+            after = rollout.proven(inbox.basis)
         else:
             return self._try(frame, commit, beliefs, conditions) if commit and (request or trusted) else None
         if commit and commit.plan.epoch <= aired_epoch:

@@ -9,12 +9,17 @@ from msgspec.structs import replace
 from lanterncast.model.standing_orders import Request, StandingOrders
 from lanterncast.protocol.messages.formats import FIRST
 
+SERIALS_PER_GENERATION = 1 << 20
+"""A store's generations are numbered by the clock's seconds, and it takes far fewer orders in one."""
+
 
 class Inbox:
     def __init__(self, first_format: int = FIRST, *, keeps_format: bool = False) -> None:
         """An empty store begins in `first_format`. With `keeps_format`, older orders are raised to it."""
         self.stored = StandingOrders(format=first_format)
         self._least_format = first_format if keeps_format else FIRST
+        self.generation = 0
+        """Of the store."""
         self._next: StandingOrders | None = None
         self._requests: dict[int, Request] = {}
         """The last of each sender, in the order in which the senders came."""
@@ -22,6 +27,11 @@ class Inbox:
     @property
     def orders(self) -> StandingOrders:
         return self._next or self.stored
+
+    @property
+    def basis(self) -> StandingOrders:
+        """The stored orders, numbered so that the next are later than any that a restore has given up."""
+        return replace(self.stored, serial=max(self.stored.serial, self.generation * SERIALS_PER_GENERATION))
 
     @property
     def request(self) -> Request | None:
@@ -46,5 +56,5 @@ class Inbox:
             self._requests = {n: each for n, each in self._requests.items() if each.follows >= orders.serial}
 
     def propose(self, orders: StandingOrders) -> None:
-        assert orders.serial == self.stored.serial + 1
+        assert orders.serial == self.basis.serial + 1
         self._next = orders

@@ -20,6 +20,7 @@ from lanterncast.nodes.controller.effects import (
     StoreSwapped,
     SwapStore,
 )
+from lanterncast.nodes.controller.store.keys import generation_of
 from lanterncast.protocol.messages.cable import Commit, Heartbeat
 
 HEARTBEAT_S = 0.03
@@ -73,6 +74,11 @@ class Leadership:
     @property
     def can_swap(self) -> bool:
         return self.leading and self._under_way is None
+
+    @property
+    def generation(self) -> int:
+        """The store's, which rises with each founding, even from a backup (`store.ancestry`)."""
+        return generation_of(self._revision)
 
     @property
     def standing(self) -> bool:

@@ -178,3 +178,10 @@ class Stage:
 
     def audit(self):
         return run_audit(self.write())
+
+
+def verdict_on(promise, report):
+    """It is "unchecked" if the report's only doubt is that a size cap took air before it was checked."""
+    only_doubt = f"a size cap removed transmissions before frame {report.air_checked_from_frame} unchecked"
+    is_unchecked = report.verdicts[promise] == "not shown" and report.not_shown == only_doubt
+    return "unchecked" if is_unchecked else report.verdicts[promise]

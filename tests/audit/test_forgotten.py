@@ -8,7 +8,7 @@ from lanterncast.record import history_cap, tables
 from lanterncast.record.breach_mark import breach_mark
 from lanterncast.record.record import RecordWriter
 from lanterncast.tools.audit import run_audit
-from tests.audit.stage import END, FIRST_FRAME, FIRST_PLAN, LAST_FRAME, Stage, revised
+from tests.audit.stage import END, FIRST_FRAME, FIRST_PLAN, LAST_FRAME, Stage, revised, verdict_on
 
 FORGOTTEN_FRAME = 1150
 
@@ -49,14 +49,14 @@ def chatter(stage):
     stage.serve(range(6), *((frame, 1 + frame // 100 % 2) for frame in range(1000, 1300, 100)), (1300, 2))
 
 
-@pytest.mark.parametrize(("back", "verdict"), [(500, "kept"), (501, "broken")])
+@pytest.mark.parametrize(("back", "verdict"), [(500, "unchecked"), (501, "broken")])
 def test_w45_an_outage_outlasts_the_cap(stage, back, verdict):
     stage.serve([3], (200, 0), (back, 2))
     chatter(stage)
-    assert forgotten(stage).verdicts[4] == verdict
+    assert verdict_on(4, forgotten(stage)) == verdict
 
 
-@pytest.mark.parametrize(("plan_reaches", "verdict"), [(True, "broken"), (False, "kept")])
+@pytest.mark.parametrize(("plan_reaches", "verdict"), [(True, "broken"), (False, "unchecked")])
 def test_so_does_the_plan_that_ran_without_a_majority(stage, plan_reaches, verdict):
     stage.commit(
         110, revised(FIRST_PLAN, 2, **{} if plan_reaches else {"r2": {"slots": ()}, "r3": {"parent": None}})
@@ -68,14 +68,14 @@ def test_so_does_the_plan_that_ran_without_a_majority(stage, plan_reaches, verdi
         stage.commit(700 + 10 * epoch, revised(FIRST_PLAN, epoch))
     chatter(stage)
     report = forgotten(stage)
-    assert (report.verdicts[4], bool(report.excused)) == (verdict, not plan_reaches)
+    assert (verdict_on(4, report), bool(report.excused)) == (verdict, not plan_reaches)
 
 
 def test_without_the_losses_an_outage_under_long_bursts_is_not_shown(stage):
     stage.event(150, "loss", rate=0.2, burst_ms=1000)
     stage.serve([3], (200, 0), (600, 2))
     chatter(stage)
-    assert forgotten(stage).verdicts[4] == "not shown"
+    assert verdict_on(4, forgotten(stage)) == "not shown"
 
 
 @pytest.mark.parametrize("majority", [True, False])
@@ -92,7 +92,7 @@ def test_w53_only_bursts_that_could_have_cut_a_relay_off_put_its_outage_in_doubt
         stage.event(frame, do, controllers=[0, 1])
     stage.serve([3], (200, 0), (600, 2))
     chatter(stage)
-    assert forgotten(stage).verdicts[4] == verdict
+    assert verdict_on(4, forgotten(stage)) == verdict
 
 
 @pytest.mark.parametrize("seed", range(6))

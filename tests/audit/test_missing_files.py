@@ -15,7 +15,7 @@ from lanterncast.model.world import World
 from lanterncast.record import tables
 from lanterncast.tools.audit import extent, run_audit
 from lanterncast.tools.audit.spans import covers
-from tests.audit.stage import FIRST_PLAN, LAST_FRAME, revised
+from tests.audit.stage import FIRST_PLAN, LAST_FRAME, revised, verdict_on
 from tests.audit.test_cut_short import Recording
 
 UNSHOWN = {1: "not shown", 2: "not shown", 3: "not shown", 4: "not shown", 0: "kept", -1: "kept"}
@@ -177,14 +177,22 @@ def test_a_backup_whose_cap_mark_is_older_than_its_tables_blames_nobody(record):
     for path in sorted((record / "sent").iterdir())[:3]:
         path.unlink()
     report = run_audit(record)
-    assert report.all_kept and report.air_checked_from_frame == 600
+    assert report.ok and report.air_checked_from_frame == 600
 
 
 def test_w60_a_cap_that_leaves_no_transmission_to_check_leaves_the_rest_to_judge(recording):
     record = play(recording, 0, 900)
     tables.raise_mark(record, tables.TRIMMED, 800)
     report = run_audit(record)
-    assert not report.transmissions and report.verdicts == UNSHOWN | {4: "kept"}
+    assert not report.transmissions and report.verdicts == UNSHOWN | {0: "not shown"}
+
+
+def test_w2023_air_that_a_cap_took_unchecked_is_not_shown(record):
+    tables.raise_mark(record, tables.TRIMMED, 300)
+    report = run_audit(record)
+    assert report.transmissions and report.verdicts == UNSHOWN | {0: "not shown"}
+    assert report.not_shown == "a size cap removed transmissions before frame 300 unchecked"
+    assert main(["audit", str(record)]) == 3
 
 
 def test_files_that_share_a_number_and_no_frame_are_all_read(record):
@@ -233,10 +241,11 @@ class TestAPlanThatACapRemoved:
     def verdicts(self, stage):
         tables.trim(record := stage.write(), 1)
         assert not (record / "epochs/1.json").exists()
-        return run_audit(record).verdicts
+        report = run_audit(record)
+        return {promise: verdict_on(promise, report) for promise in (1, 2, 3, 4)}
 
     def test_is_not_missed_unless_something_rests_on_it(self, stage):
-        assert set(self.verdicts(self.capped(stage)).values()) == {"kept"}
+        assert set(self.verdicts(self.capped(stage)).values()) == {"unchecked"}
 
     def test_cannot_show_that_a_relay_which_lagged_kept_to_its_slots(self, stage):
         stage.event(200, "pause", relays=["r3"])
@@ -249,7 +258,7 @@ class TestAPlanThatACapRemoved:
         min((record / "sent").iterdir()).unlink()
         tables.trim(record, 10**9)
         assert not (record / "epochs/1.json").exists()
-        assert run_audit(record).verdicts[1] == "not shown"
+        assert verdict_on(1, run_audit(record)) == "not shown"
 
     def test_excuses_no_outage(self, stage):
         stage.event(100, "kill", controllers=[0, 1])

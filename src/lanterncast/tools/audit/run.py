@@ -26,7 +26,7 @@ from lanterncast.tools.audit.chapters import Chapter, Chapters
 from lanterncast.tools.audit.darkness import Darkness
 from lanterncast.tools.audit.decoding import Chains
 from lanterncast.tools.audit.evidence import Evidence
-from lanterncast.tools.audit.findings import Clause
+from lanterncast.tools.audit.findings import PROMISES_PROPER, Clause
 from lanterncast.tools.audit.guarantees import Guarantees
 from lanterncast.tools.audit.head_end_waits import HeadEndWaits
 from lanterncast.tools.audit.history import SETTLE_S, History, clear_of
@@ -147,8 +147,6 @@ class Audit:
         )
         self.running = aired.running
         """The newest epoch on the air, from each frame on."""
-        if extent.unchecked_before and not self._transmissions:
-            findings.doubt([1, 2, 3], "a size cap left no transmission in the frames that are judged")
 
         self.history = history = History(evidence.events, that_matter(aired.blocks, evidence.events.weather))
         self._first_frame = evidence.first_frame(history)
@@ -210,6 +208,11 @@ class Audit:
         for word, clause in _SEEN.items():
             if word in seen.split() and not findings.counts[clause]:
                 findings.add(clause, None, None, f"the run saw {seen}, which the rest of its record lacks")
+        if extent.unchecked_before > extent.info.joined_at:
+            why = f"a size cap removed transmissions before frame {extent.unchecked_before} unchecked"
+            findings.doubt([*PROMISES_PROPER, 0], why)
+        elif extent.unchecked_before and not self._transmissions:
+            findings.doubt([1, 2, 3], "no transmission lies in the frames that are judged")
         self.report = report or self._report()
 
     def keep(self) -> None:

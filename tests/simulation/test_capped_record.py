@@ -12,6 +12,7 @@ from lanterncast.record import history_cap, tables
 from lanterncast.record.record import RecordWriter
 from lanterncast.system import durable
 from lanterncast.tools.audit.run import run_audit
+from tests.audit.stage import verdict_on
 from tests.cluster.rig import write_ladder, write_scenario
 
 CAP_BYTES = 120_000
@@ -49,7 +50,7 @@ def test_plans_that_ran_only_before_the_oldest_transmission_go(tmp_path, monkeyp
     assert main(["report", str(record), "--out", str(tmp_path / "report.html")]) == 0
 
     (record / f"epochs/{min(kept)}.json").unlink()
-    assert report.all_kept and run_audit(record).verdicts[2] == "not shown"
+    assert (verdict_on(2, report), verdict_on(2, run_audit(record))) == ("unchecked", "not shown")
 
 
 def test_a_long_run_stays_within_its_cap_and_what_is_left_is_judged_as_if_uncut(tmp_path, monkeypatch):

@@ -5,6 +5,7 @@ import json
 from dataclasses import replace
 
 import pytest
+from msgspec import structs
 
 from lanterncast.cli.main import main
 from lanterncast.model.alteration import alteration, altered, bridged
@@ -14,9 +15,10 @@ from lanterncast.model.mesh_file import load_mesh, mesh_json, parse_mesh
 from lanterncast.model.scenario import Event
 from lanterncast.model.standing_orders import Phase, StandingOrders
 from lanterncast.nodes.controller.installation import install
+from lanterncast.nodes.standalone.key_serials import newest_serial
 from lanterncast.nodes.standalone.network import load_site
 from lanterncast.nodes.standalone.site_folder import SiteFolder
-from lanterncast.protocol.net.bulletins import Stated
+from lanterncast.protocol.net.bulletins import Stated, Survey
 from lanterncast.protocol.net.config import Address
 from lanterncast.protocol.net.releases import own_release
 from lanterncast.tools.web.operator import ordering
@@ -41,7 +43,26 @@ class Roofs(Network):
         )
         self.set_up()
         super().__init__(mesh=MESH)
-        self.pages[0].ordering.issuing = self.issuing = Issuing(SiteFolder(self.folder, MESH), MESH)
+        self.pages[0].ordering.issuing = self.issuing = self.page_in(self.folder)
+        self.stated = {}
+        """The site file that each running roof has."""
+
+    def page_in(self, folder):
+        return Issuing(SiteFolder(folder, MESH), MESH, self.room.newest.run_id)
+
+    async def due_at(self, issuing, *, on_air=None, **more):
+        """Once it has read the newest commit, and heard what the roofs state."""
+        files = self.stated.values()
+        words = (Stated(f"relay {site.config.index}", own_release(), None, site.digest) for site in files)
+        serials = (newest_serial(site.keys, site.began_s, MESH.radio) for site in files)
+        epoch = self.room.newest.plan.epoch if on_air is None else on_air
+        survey = Survey(MESH.digest, self.room.frame, epoch, True, frozenset(), (), (), None)
+        issuing.hear_commit(self.room.newest)
+        issuing.hear_air(epoch)
+        more = {"releases": tuple(words), "key_serial": max(serials, default=0)} | more
+        issuing.hear_survey(0, structs.replace(survey, **more))
+        await issuing.look()
+        return issuing.status()["files_due"].keys()
 
     def set_up(self, *options):
         places = f"--addresses={self._tmp_path}/at.txt", "--head-end=studio", "--controllers", "a", "b", "c"
@@ -66,10 +87,9 @@ class Roofs(Network):
         [answer] = await self.until_answered(self.pages[0].ordering.give(event, addresses))
         if isinstance(answer, Exception):
             raise answer
-        await self.issuing.look()
+        await self.due_at(self.issuing, on_air=1)
         assert contents(self.folder / "sites") == before, "no plan for it is on the air yet"
-        self.issuing.hear_air(self.room.newest.plan.epoch, ())
-        await self.issuing.look()
+        await self.due_at(self.issuing)
         return {
             path.stem for path, text in contents(self.folder / "sites").items() if text != before.get(path)
         }
@@ -92,8 +112,8 @@ async def test_an_access_point_changes_one_file_which_is_due_until_its_roof_runs
     new = roofs.site("c")
     assert new.access_points == ("at-c", "tent") and new.config.salt == old.config.salt
     for site, due in ((old, {"c": "c.json"}), (new, {})):
-        stated = Stated(f"relay {site.config.index}", own_release(), None, site.digest)
-        roofs.issuing.hear_air(roofs.room.newest.plan.epoch, [stated])
+        roofs.stated["c"] = site
+        await roofs.due_at(roofs.issuing)
         assert roofs.issuing.status()["files_due"] == due
     assert await roofs.apply() == set()
 
@@ -185,14 +205,11 @@ async def test_a_page_that_starts_later_lists_what_is_due_and_writes_nothing_by_
     (roofs := Roofs(tmp_path)).add("e", "d")
     first = roofs.room.newest
     await roofs.apply("e 10.1.0.9")
-    last, before, later = (
-        roofs.room.newest,
-        contents(roofs.folder),
-        Issuing(SiteFolder(roofs.folder, MESH), MESH),
-    )
+    last, before, later = roofs.room.newest, contents(roofs.folder), roofs.page_in(roofs.folder)
+    later.hear_survey(0, Survey(MESH.digest, 0, last.plan.epoch, True, frozenset(), (), (), None))
     for commit in (first, last):
-        later.hear_commit(commit.orders, commit.plan.epoch)
-        later.hear_air(last.plan.epoch, ())
+        later.hear_commit(commit)
+        later.hear_air(last.plan.epoch)
         await later.look()
         assert contents(roofs.folder) == before
     assert later.status()["files_due"].keys() == {"d", "e"}
@@ -204,5 +221,5 @@ async def test_a_new_address_is_due_at_the_far_end_too(tmp_path):
     await roofs.apply("e 10.1.0.9")
     old = roofs.site("d")
     assert await roofs.apply("e 10.1.0.10") == {"d"}
-    roofs.issuing.hear_air(roofs.room.newest.plan.epoch, [Stated("relay 3", own_release(), None, old.digest)])
-    assert old.config.index == 3 and "d" in roofs.issuing.status()["files_due"]
+    roofs.stated["d"] = old
+    assert "d" in await roofs.due_at(roofs.issuing)

@@ -12,6 +12,7 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from functools import lru_cache
+from itertools import takewhile
 
 from msgspec import Struct
 
@@ -37,6 +38,12 @@ def founding(mesh: Mesh) -> Mesh:
 
 def descends_from(mesh: Mesh, earlier: Mesh) -> bool:
     return mesh.revisions[: len(earlier.revisions)] == earlier.revisions
+
+
+def shared_revisions(mesh: Mesh, other: Mesh) -> int:
+    """Returns how many the two begin with alike."""
+    pairs = zip(mesh.revisions, other.revisions, strict=False)
+    return len([*takewhile(lambda pair: pair[0] == pair[1], pairs)])
 
 
 def revised(mesh: Mesh, revisions: Revisions) -> Mesh:

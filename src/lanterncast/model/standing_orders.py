@@ -16,6 +16,7 @@ from enum import Enum
 from msgspec import Struct, structs
 
 from lanterncast.model.alteration import Alteration, altered
+from lanterncast.model.lineage import founding
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.notices import Notices
 
@@ -125,6 +126,12 @@ class StandingOrders(Struct, frozen=True, omit_defaults=True):
     def receipt_for(self, request: "Request") -> Receipt | None:
         wanted = request.sender, request.number, request.follows
         return next((r for r in self.receipts if (r.sender, r.number, r.follows) == wanted), None)
+
+    def is_for_another(self, mesh: Mesh) -> bool:
+        """Whether they hold an `apply` to another mesh than the one that was set up."""
+        return any(
+            change and change.digest != founding(mesh).digest for change in (self.alteration, self.goal)
+        )
 
     def mesh_in(self, mesh: Mesh) -> Mesh:
         """The one in force."""

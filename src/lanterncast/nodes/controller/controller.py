@@ -19,6 +19,7 @@ from lanterncast.model.plan import LOST_EPOCHS
 from lanterncast.model.reason import Change, Reason
 from lanterncast.model.standing_orders import Request, StandingOrders
 from lanterncast.nodes.controller.beliefs import Beliefs
+from lanterncast.nodes.controller.births import with_births
 from lanterncast.nodes.controller.darkness import CURE_S
 from lanterncast.nodes.controller.deciding import Decider
 from lanterncast.nodes.controller.effects import (
@@ -334,6 +335,7 @@ class Controller:
             # Either this leader is deposed, and the swap is refused, or most disks have lost their commits.
             proposal = self._leap(known, proposal.reason if proposal else (Change("leader"),))
         if proposal and not self._is_outgrown(proposal):
+            proposal = with_births(proposal, newest, self._installation.mesh)
             return [self._leadership.swap(replace(proposal, planned_with=self._planned_with))]
         if status and status.epoch == 0 and self.commit and not self._proof_for(status):
             return [self._leadership.swap()]

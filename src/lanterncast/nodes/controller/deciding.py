@@ -74,6 +74,9 @@ class Decider:
         """Call while leading. `commit` is the newest of this run. It may propose orders to the inbox."""
         inbox, stored = self._inbox, self._inbox.stored
         self._watch(frame, stored)
+        if inbox.orders is stored and not stored.fallback and stored.is_for_another(self._mesh):
+            inbox.propose(rollout.set_up_anew(inbox.basis))
+            return None
         if not (request := inbox.request) and (stored.phase is Phase.DONE or inbox.orders is not stored):
             return None
         subject = request or stored

@@ -7,6 +7,7 @@
     PROVING      the new paths are seen to work                        UNCONFIRMED, or DONE with no fallback
     PROVING      the old gateways cannot air the proof                 the same
     not DONE     its sender is silent                                  as for a request for the fallback
+    any          a set-up with another mesh                            DONE, with nothing applied
 
 Invariant: an `apply` becomes final only by a request whose sender has read it in the store. A sender that has
 waited in vain may therefore call it refused, though it cannot tell whether the commit was made.
@@ -57,6 +58,12 @@ def proven(stored: StandingOrders) -> StandingOrders:
     return structs.replace(
         _next(stored), alteration=stored.goal, goal=None, phase=phase, is_fallback_unproven=False
     )
+
+
+def set_up_anew(stored: StandingOrders) -> StandingOrders:
+    """What was applied to an earlier mesh ends, or it would come back if that were set up again."""
+    bare = structs.replace(_next(stored), alteration=None, goal=None, addresses=(), aired=0)
+    return structs.replace(bare, phase=Phase.DONE, is_fallback_unproven=False)
 
 
 def _next(stored: StandingOrders) -> StandingOrders:

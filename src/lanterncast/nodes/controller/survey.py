@@ -3,7 +3,8 @@
 from lanterncast.model.mesh import Mesh, Way
 from lanterncast.nodes.controller.cables import radio_links, unfed_gateways
 from lanterncast.nodes.controller.controller import Controller
-from lanterncast.protocol.messages.cable import ReleaseFact, Report, layers_under
+from lanterncast.protocol.messages.cable import KeyFact, ReleaseFact, Report, layers_under
+from lanterncast.protocol.messages.formats import FIRST
 from lanterncast.protocol.net.bulletins import EVERY_S, LOSS_STEPS, Survey, Verdicts, backhaul_ways
 
 DIALLING_S = 3
@@ -27,6 +28,8 @@ class Surveyor:
         for fact in report.facts:
             if isinstance(fact, ReleaseFact) and fact.frame <= report.frame:
                 self._controller.releases.hear_fact(fact)
+            elif isinstance(fact, KeyFact) and fact.frame <= report.frame:
+                self._controller.releases.hear_key(fact)
 
     def answer(self, frame: int) -> Survey | None:
         """Returns none while it hears no gateway, until it has listened for long enough to say so."""
@@ -41,6 +44,8 @@ class Surveyor:
         """Observers that ask at about the same time share one."""
         frames, beliefs = self._mesh.radio.frames, self._controller.beliefs
         if not (self._last and frame - self._last.frame < frames(EVERY_S * 0.8)):
+            releases, commit = self._controller.releases, self._controller.commit
+            is_first = commit is not None and commit.orders.format == FIRST
             self._last = Survey(
                 self._mesh.digest,
                 frame,
@@ -51,7 +56,9 @@ class Surveyor:
                 beliefs.conditions().viewers,
                 self._verdicts(frame) if self._controller.leading else None,
                 is_cabled=len(self._silent(frame)) < len(beliefs.mesh.gateways),
-                releases=tuple(self._controller.releases.stated(frame)),
+                releases=tuple(releases.stated(frame)),
+                last_digests=() if is_first else tuple(releases.last_digests(frame)),
+                key_serial=releases.key_serial(frame, beliefs.mesh),
                 served=tuple(beliefs.accounts.served.values()),
                 holding=tuple(beliefs.accounts.holding.values()),
                 thin_lines=tuple((g, layers_under(cap)) for g, cap in self._caps.items() if cap is not None),

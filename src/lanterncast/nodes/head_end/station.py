@@ -43,7 +43,7 @@ from lanterncast.protocol.messages.cable import (
     Voucher,
     Word,
 )
-from lanterncast.protocol.messages.formats import SPOKEN
+from lanterncast.protocol.messages.formats import SECOND, SPOKEN
 from lanterncast.protocol.messages.signing import is_signed, signed
 from lanterncast.protocol.messages.tenure import Arbiters, added_gateways, removed_gateways
 from lanterncast.record.shows import Places
@@ -317,6 +317,8 @@ class PairedStation(Station):
             seqs = head_end.packetizer.next_seqs
             unsigned = self.signer.unsigned if self.signer else b""
             self._given = Baton(frame, self._picture_frame, self._number, seqs, head_end.ladder, unsigned)
+            if head_end.commit and head_end.commit.orders.format >= SECOND:
+                self._given = signed(self._given, self._plan_key)
             tenure.resign(frame)
         elif head_end and head_end.legacy is None and word and word.can_take_over(1):
             tenure.resign(
@@ -335,7 +337,7 @@ class PairedStation(Station):
             baton = None
         self._held = [picture for picture in self._held if baton and picture.frame > baton.picture_frame]
         self._shooting &= baton is not None
-        if self.signer and baton:
+        if self.signer and baton and is_signed(baton, self._plan_key):
             self.signer.unsigned = baton.unsigned
         self._number = baton.picture if baton else tick_at(self._mesh.radio, frame) + 1
         self._has_keyframe, self._picture_frame = False, frame

@@ -17,6 +17,7 @@ from lanterncast.protocol.messages.cable import (
     Fact,
     Feed,
     Intake,
+    KeyFact,
     LinksFact,
     Report,
 )
@@ -63,7 +64,7 @@ def _part_of(fact: Fact) -> int:
         return fact.first
     if isinstance(fact, CapacityFact):
         return fact.far
-    return -2 if isinstance(fact, HoldingFact) else -1
+    return -3 if isinstance(fact, KeyFact) else -2 if isinstance(fact, HoldingFact) else -1
 
 
 class Collector:
@@ -126,7 +127,7 @@ class Collector:
         elif not facts:
             return None
         if in_format == FIRST:  # It may have been lowered since they came.
-            facts = [fact for fact in facts if not isinstance(fact, (ServedFact, HoldingFact))]
+            facts = [fact for fact in facts if not isinstance(fact, (ServedFact, HoldingFact, KeyFact))]
         awake_since, feed_cap = self._awake_since, self._feed_cap
         claim_lag = max((each.lag for each in self._claims.values() if frame <= each.gone_frame), default=0)
         return Report(

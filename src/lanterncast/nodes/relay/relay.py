@@ -103,6 +103,7 @@ class Relay:
         self._neighbours = Neighbours(radio, config.neighbours)
         self._outlets = Outlets(config, self._outbox)
         self._reports = Reports(radio, config.index, self._neighbours, config.asks, layer_count)
+        self._key_serial = 0
         self.account: Account | None = None
         """Only a real roof is given one. The emulator has its record."""
         self._streams = Streams(config, self._outbox, self._reports.asks)
@@ -141,9 +142,9 @@ class Relay:
         is_first = self._table.format == FIRST and (self._table.whole_epoch > 0 or not kept.frame)
         return Totals() if is_first or self.account is None else self.account.totals(self.frame)
 
-    def state_release(self, release: ReleaseFact) -> None:
+    def state_release(self, release: ReleaseFact, key_serial: int = 0) -> None:
         """Has it say so among its facts from now on."""
-        self._reports.release = release
+        self._reports.release, self._key_serial = release, key_serial
 
     def take_served(self) -> list[tuple[int, int, int]]:
         """Returns the changes in what its viewers get, as `Reassembler.served` has them, and reports them."""
@@ -500,6 +501,8 @@ class Relay:
 
     def _take_facts(self) -> list[tuple[int, int, bytes]]:
         frame, account, streams = self.frame, self.account, self._streams
+        if self._key_serial:
+            self._reports.note_key(frame, self._key_serial if self._table.format >= SECOND else 0)
         facts = self._reports.take(frame)
         if account is not None and self._table.format >= SECOND:
             if frame >= account.due_frame:

@@ -21,6 +21,8 @@ from lanterncast.protocol.messages.cable import (
 from lanterncast.protocol.messages.facts import (
     CAPACITY_BODY,
     CAPACITY_PAGES,
+    KEY_BODY,
+    KEY_PAGE,
     PAGE_LINKS,
     RELEASE_PAGE,
     ask_summary,
@@ -134,6 +136,13 @@ class Reports:
         self._thin_ends += [far] * (far not in self._thin_ends)
         page = CAPACITY_PAGES[self._thin_ends.index(far) % len(CAPACITY_PAGES)]
         self._find(page, frame, CAPACITY_BODY.pack(far, layers), alerts=1)
+
+    def note_key(self, frame: int, serial: int) -> None:
+        """It states that `KeyFact.serial` from now on, or with 0, none."""
+        if not serial:
+            self._findings.pop(KEY_PAGE, None)
+        elif KEY_PAGE not in self._findings:
+            self._find(KEY_PAGE, frame, KEY_BODY.pack(serial), alerts=0)
 
     def _find(self, page: int, frame: int, body: bytes, *, alerts: int) -> None:
         self._findings[page] = _Subject(due_frame=frame, alerts=alerts, finding=body)

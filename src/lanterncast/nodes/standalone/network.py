@@ -131,7 +131,7 @@ class Applied(Struct, frozen=True, forbid_unknown_fields=True):
     births: tuple[int, ...] = ()
     """For each revision of the mesh, an epoch whose commit has it."""
     changed: tuple[str, ...] = ()
-    """The roofs whose files were then written."""
+    """The roofs whose files it changes. Only release 0.5.0 reads them."""
 
 
 class FarEnd(Struct, frozen=True, forbid_unknown_fields=True):

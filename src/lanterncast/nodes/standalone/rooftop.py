@@ -22,6 +22,7 @@ from lanterncast.nodes.relay.viewers.socket_store import SocketStore
 from lanterncast.nodes.standalone.backhaul_socket import BackhaulSocket
 from lanterncast.nodes.standalone.interface import RELAY_PRIORITY, Interface, run_in_real_time
 from lanterncast.nodes.standalone.keeping import keep, run_watched
+from lanterncast.nodes.standalone.key_serials import newest_serial
 from lanterncast.nodes.standalone.network import NOWHERE, SiteFile
 from lanterncast.nodes.standalone.on_air import OnAir
 from lanterncast.nodes.standalone.over_udp import OverUdp
@@ -62,6 +63,11 @@ def run_rooftop(
     """Until SIGINT or SIGTERM."""
     config = site.config
     interface, udp = None, None
+    if not config.plan_key:
+        raise UserError(
+            "this site file is from before 0.4.0, and has no key to tell forged plans, video and notices by; "
+            "copy the new one that the operator's page has written, or that `setup` writes if it is repeated"
+        )
     if config.has_radio and not interface_name:
         raise UserError(f"relay {site.id!r} has links on the air, so give --interface")
     if interface_name and (config.has_radio or not site.far_ends):
@@ -110,11 +116,6 @@ def run_rooftop(
         sockets.append(udp.socket)
         log.info("relay %s has its backhaul on UDP port %d", site.id, site.backhaul_port)
     mains |= {f"relay {site.id}": lambda: run_watched(relay()), "lc state": note_state}
-    if not config.plan_key:
-        log.warning(
-            "this site file is too old to check signatures by, so this roof would take forged plans, video, "
-            "captions and notices; run `setup` again, and copy the new one"
-        )
     if site.access_points:
         mains[VIEWERS] = viewers
         log.info("its viewers are served on %s", site.viewers)
@@ -170,7 +171,8 @@ class _Rooftop:
         dial_viewers = partial(connect_near, site.viewers, cluster.secret)
         self._shell: Shell = Shell(config, cluster.run_id, dial_viewers, poller)
         self._config, self._relay = config, self._shell.relay
-        self._relay.state_release(ReleaseFact(config.index, 0, *own_release(), site.digest))
+        release = ReleaseFact(config.index, 0, *own_release(), site.digest)
+        self._relay.state_release(release, newest_serial(site.keys, site.began_s, config.radio))
         self._relay.account = Account(config, site.access_points, mark.newest.totals)
         self._roof = roof = RoofRadio(site, self._relay, mark, drift)
         self._media: list[Medium] = [OnAir(roof, interface)] if interface else []

@@ -27,6 +27,7 @@ from lanterncast.model.mesh_file import mesh_json
 from lanterncast.nodes.controller.installation import install
 from lanterncast.nodes.relay.config import RelayConfig
 from lanterncast.nodes.standalone.backhaul_socket import MOST_PACKET_BYTES, PATH_BYTES
+from lanterncast.nodes.standalone.key_serials import key_after, newest_serial
 from lanterncast.nodes.standalone.network import (
     KEYS_FILE,
     NETWORK_FILE,
@@ -82,7 +83,8 @@ def keys_for(folder: Path, radio: Radio, new_key_s: float | None) -> Keys:
         words = "warning: this withdraws the key of %s UTC, so a roof that has that needs its new file too"
         log.warning(words, f"{due:%F %T}")
     kept = {at: key for at, key in keys.radio.items() if key_frame(keys.radio, now) <= at < first}
-    return msgspec.structs.replace(keys, radio=kept | {first: secrets.token_bytes(32)})
+    new = key_after(newest_serial(keys.radio, keys.began_s, radio))
+    return msgspec.structs.replace(keys, radio=kept | {first: new})
 
 
 def lateness_ns(mesh: Mesh) -> int:

@@ -1,22 +1,22 @@
 """A network's site files, as they follow what `apply` has stored.
 
-Invariant: each is a function of the folder's set-up and of `Applied`, and is written only if that function's
-value has changed. `Applied` is saved last, so work that is cut short is done again.
+Invariant: each is a function of the folder's set-up and of one commit, and is written only if it differs.
+`Applied` is a copy of that commit's part for `setup`, which cannot read the store.
 """
 
 import logging
 from contextlib import suppress
 from pathlib import Path
 
-from msgspec.structs import replace
-
 from lanterncast.model.alteration import altered, named
 from lanterncast.model.backhaul import ACROSS
 from lanterncast.model.errors import UserError
-from lanterncast.model.lineage import founding, installed_neighbours, neighbours_by_age
+from lanterncast.model.lineage import founding, installed_neighbours, neighbours_by_age, shared_revisions
 from lanterncast.model.mesh import Mesh
+from lanterncast.model.mesh_file import load_mesh
 from lanterncast.model.standing_orders import Addresses, StandingOrders
 from lanterncast.nodes.standalone.addresses import parse_addresses
+from lanterncast.nodes.standalone.key_serials import newest_serial
 from lanterncast.nodes.standalone.network import (
     APPLIED_FILE,
     KEYS_FILE,
@@ -30,12 +30,15 @@ from lanterncast.nodes.standalone.network import (
     load_site,
 )
 from lanterncast.nodes.standalone.setup import file_text, site_files, site_path, write_private
+from lanterncast.protocol.net.config import MESH_FILE
 
 log = logging.getLogger(__name__)
 
 
 class SiteFolder:
     def __init__(self, folder: Path, mesh: Mesh) -> None:
+        self.changed: frozenset[str] = frozenset()
+        """The roofs whose files, as last issued, are not those of the mesh that was set up."""
         self._folder, self._mesh = folder, founding(mesh)
         self._digests: dict[Path, tuple[int, int]] = {}
         """By file, when it was written and its `SiteFile.digest`."""
@@ -61,28 +64,37 @@ class SiteFolder:
         self._sites(goal, addresses, (1,) * len(goal.revisions))
         return addresses
 
-    def issue(self, orders: StandingOrders, epoch: int) -> list[str]:
-        """Brings the files up to date with the orders of that epoch.
+    def check_key(self, stated_serial: int) -> None:
+        """Raises UserError if a roof has stated a newer key than this folder's newest."""
+        keys = load(self._folder / KEYS_FILE, Keys)
+        if stated_serial > newest_serial(keys.radio, keys.began_s, self._mesh.radio):
+            raise UserError(
+                f"some roofs have a newer key than this page's folder, so copy {KEYS_FILE} here from the "
+                "folder in which the key was changed, and give no roof a file from this one until then"
+            )
 
-        Returns the roofs whose files the last change of the mesh has changed.
+    def issue(self, orders: StandingOrders, epoch: int, births: tuple[int, ...] = ()) -> list[str]:
+        """Brings the files up to date with a commit, and returns the roofs whose files were written.
+
+        A commit of the first format has no `births`. They are then the folder's own, or else `epoch`.
         """
-        last = applied_in(self._folder)
-        before, after = altered(self._mesh, last.alteration), orders.mesh_in(self._mesh)
-        if before is after and last.addresses == orders.addresses:
-            return list(last.changed)
-        births = last.births[: sum(a == b for a, b in zip(before.revisions, after.revisions, strict=False))]
-        now = Applied(
-            orders.alteration, orders.addresses, births + (epoch,) * (len(after.revisions) - len(births))
-        )
-        old, new = (
-            self._sites(before, last.addresses, last.births),
-            self._sites(after, now.addresses, now.births),
-        )
-        changed = [name for name, site in new.items() if site != old.get(name)]
-        files = {site_path(self._folder, name): file_text(new[name]) for name in changed}
-        write_private(files | {self._folder / APPLIED_FILE: file_text(replace(now, changed=tuple(changed)))})
-        log.info("wrote the site files of %s", named(changed) or "no roof")
-        return changed
+        if load_mesh(self._folder / MESH_FILE).digest != self._mesh.digest:
+            raise UserError("this folder has been set up for another mesh, so restart the page")
+        last, mesh = applied_in(self._folder), orders.mesh_in(self._mesh)
+        births = births or last.births[: shared_revisions(altered(mesh, last.alteration), mesh)]
+        births += (epoch,) * (len(mesh.revisions) - len(births))
+        first, sites = self._sites(self._mesh, (), ()), self._sites(mesh, orders.addresses, births)
+        paths = {name: site_path(self._folder, name) for name in sites}
+        written = [name for name, site in sites.items() if site != _site_at(paths[name])]
+        changed = tuple(name for name, site in sites.items() if site != first.get(name))
+        files = {paths[name]: file_text(sites[name]) for name in written}
+        if (now := Applied(orders.alteration, orders.addresses, births, changed)) != last:
+            files[self._folder / APPLIED_FILE] = file_text(now)
+        write_private(files)
+        self.changed = frozenset(changed)
+        if written:
+            log.info("wrote the site files of %s", named(written))
+        return written
 
     def digests(self, mesh: Mesh) -> dict[str, int]:
         """Returns that of each standing roof's file, if the folder has a sound one."""
@@ -99,6 +111,12 @@ class SiteFolder:
         """The folder is read each time, since `setup` may have added a key."""
         network, keys = load(self._folder / NETWORK_FILE, Network), load(self._folder / KEYS_FILE, Keys)
         return {site.id: site for site in site_files(network.grown(mesh, addresses), mesh, keys, births)}
+
+
+def _site_at(path: Path) -> SiteFile | None:
+    with suppress(UserError):
+        return load_site(path)
+    return None
 
 
 def _gains_a_medium(mesh: Mesh, relay: int) -> bool:

@@ -74,6 +74,8 @@ class Commit(Struct, frozen=True):
     """The operator's, that the plan was made for."""
     reason: Reason = ()
     """What had changed since the plan before. Only the record and the operator's page read it."""
+    births: tuple[int, ...] = ()
+    """From format 2: for each revision of its mesh, the epoch that new roofs' site files wait for."""
 
     def mesh_in(self, mesh: Mesh) -> Mesh | None:
         """The one that its plan is for, if that is of this mesh's lineage."""
@@ -152,6 +154,14 @@ class ReleaseFact(Struct, frozen=True, tag=True, array_like=True, gc=False):
     """For how long it had been on the air, unless that is over a minute."""
 
 
+class KeyFact(Struct, frozen=True, tag=True, array_like=True, gc=False):
+    """From format 2: which is the newest key in a real roof's site file (`standalone.key_serials`)."""
+
+    origin: int
+    frame: int
+    serial: int
+
+
 class CapacityFact(Struct, frozen=True, tag=True, array_like=True, gc=False):
     """What the backhaul link from `origin` to the relay `far` has been found to carry."""
 
@@ -171,7 +181,7 @@ class SpellFact(Struct, frozen=True, tag=True, array_like=True, gc=False):
     since_boot: bool
 
 
-Fact = LinksFact | AskFact | ReleaseFact | CapacityFact | SpellFact | ServedFact | HoldingFact
+Fact = LinksFact | AskFact | ReleaseFact | KeyFact | CapacityFact | SpellFact | ServedFact | HoldingFact
 
 
 class Advisory(Struct, frozen=True, array_like=True):
@@ -401,7 +411,7 @@ class Grant(Struct, frozen=True, tag=True):
     """The term counts from so long after the claim's frame."""
 
 
-class Baton(Struct, frozen=True, array_like=True):
+class Baton(Struct, frozen=True, array_like=True, omit_defaults=True):
     """Where the stream stood when a head-end resigned, in `frame`."""
 
     frame: int
@@ -413,6 +423,8 @@ class Baton(Struct, frozen=True, array_like=True):
     ladder: Ladder
     unsigned: bytes = b""
     """The digest of its last pictures, which the successor's first signature is to cover."""
+    signature: bytes = b""
+    """From format 2. A baton may come by way of a gateway, so without this its digest is not taken."""
 
 
 class Word(Struct, frozen=True, tag=True):

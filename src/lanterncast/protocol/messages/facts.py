@@ -15,6 +15,7 @@ from lanterncast.protocol.messages.cable import (
     AskFact,
     CapacityFact,
     Fact,
+    KeyFact,
     Light,
     LinksFact,
     LinkState,
@@ -41,6 +42,7 @@ SITE_DIGESTS, _LONG_UP = 1 << _RELEASE.widths["site_digest"], (1 << _RELEASE.wid
 CAPACITY_PAGES = range(0x101, 0x1C0)
 """Subjects of findings, one for each thin link. They and those of `accounts` lie below the wards' wants."""
 CAPACITY_BODY = Struct("<HB")
+KEY_PAGE, KEY_BODY = 0x1D2, Struct("<I")
 
 
 def head(
@@ -95,6 +97,8 @@ def read_fact(kind: int, body: bytes, now: int, layer_count: int) -> Fact | None
     if kind == FINDING and tag >> SUBJECT_SHIFT in CAPACITY_PAGES and len(rest) == CAPACITY_BODY.size:
         far, layers = CAPACITY_BODY.unpack(rest)
         return CapacityFact(origin, frame, far, layers)
+    if kind == FINDING and tag >> SUBJECT_SHIFT == KEY_PAGE and len(rest) == KEY_BODY.size:
+        return KeyFact(origin, frame, KEY_BODY.unpack(rest)[0])
     if kind == FINDING:
         return read_account(origin, frame, tag >> SUBJECT_SHIFT, rest)
     if kind == RELEASE and len(rest) == _RELEASE.size:

@@ -97,6 +97,11 @@ class Survey(Struct, frozen=True, array_like=True):
     served: tuple[ServedFact, ...] = ()
     holding: tuple[HoldingFact, ...] = ()
     """The newest of each relay. One's age is the time from its frame to the survey's."""
+    last_digests: tuple[tuple[int, int, int], ...] = ()
+    """From format 2, for each roof whose site digest is not in `releases`: its number, and the frame and the
+    digest of its last statement."""
+    key_serial: int = 0
+    """The highest that a standing roof has lately stated."""
 
 
 class Bulletin(Struct, frozen=True, array_like=True):

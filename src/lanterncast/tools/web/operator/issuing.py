@@ -1,7 +1,12 @@
 """The page's part in an `apply` on real roofs: it writes the site files, and says which roofs lack theirs.
 
-Invariant: it follows the store, whoever gave the order. A file is written only once a plan for its mesh has
-been on the air, so no new roof can start before the others have made room for it.
+A roof is *due* if the last that it stated is another file than the folder's. One of which no controller has a
+statement is due if `apply` has added it or changed its file. A roof that is leaving the mesh never is.
+
+Invariant: all of it follows from the newest commit, the controllers' newest surveys and the folder's set-up,
+so any page gives the same answer. A file is written only once a plan for its mesh has been on the air, so no
+new roof can start before the others have made room for it. A folder that lacks a key which some roof has
+gets no file written, and lists none as due, since its own key may be the stolen one.
 """
 
 import asyncio
@@ -14,41 +19,48 @@ from lanterncast.model.mesh import Mesh
 from lanterncast.model.standing_orders import Phase, StandingOrders
 from lanterncast.nodes.standalone.setup import site_name
 from lanterncast.nodes.standalone.site_folder import SiteFolder
-from lanterncast.protocol.net.bulletins import EVERY_S, Stated
+from lanterncast.protocol.messages.cable import Commit
+from lanterncast.protocol.net.bulletins import EVERY_S, Survey
+
+SURVEYS_S = 6 * EVERY_S
+"""A controller's survey counts until another's is so much newer."""
 
 log = logging.getLogger(__name__)
 
 
 class Issuing:
-    def __init__(self, folder: SiteFolder, mesh: Mesh) -> None:
+    def __init__(self, folder: SiteFolder, mesh: Mesh, run_id: str) -> None:
         self.folder = folder
-        self._mesh, self._trouble = mesh, ""
-        self._newest: tuple[StandingOrders, int] | None = None
-        """The stored orders, and the first epoch that was seen to have their mesh and addresses."""
-        self._issued_epoch = self._read_epoch = self._running_epoch = 0
-        self._digests: dict[str, int] = {}
-        self._stated_digests: dict[str, int] = {}
+        self._mesh, self._run_id, self._trouble = mesh, run_id, ""
+        self._commit: Commit | None = None
+        self._first_epoch = self._running_epoch = 0
+        """The first that was seen to call for the same files as the newest, and the one on the air."""
+        self._issued_epoch = self._listed_epoch = 0
+        """The `_first_epoch` for which the files were written, and for which those due were listed."""
+        self._surveys: dict[int, Survey] = {}
         self._due: frozenset[str] = frozenset()
-        """The roofs that run with another file than the folder's, or are unheard since that was written."""
 
     @property
     def goal(self) -> Mesh:
         """The mesh that was last applied."""
-        return self._newest[0].goal_in(self._mesh) if self._newest else self._mesh
+        return self._commit.orders.goal_in(self._mesh) if self._commit else self._mesh
 
-    def hear_commit(self, orders: StandingOrders, epoch: int) -> None:
-        (last, since), self._read_epoch = self._newest or (None, 0), epoch
-        is_same = last and last.mesh_in(self._mesh) is orders.mesh_in(self._mesh)
-        self._newest = orders, since if last and is_same and last.addresses == orders.addresses else epoch
+    def hear_commit(self, commit: Commit) -> None:
+        """Call with each, whichever set-up made it."""
+        if not self._commit or self._files_for(commit) != self._files_for(self._commit):
+            self._first_epoch = commit.plan.epoch
+        self._commit = commit
 
-    def hear_air(self, running_epoch: int, stated: Iterable[Stated]) -> None:
-        sites, self._running_epoch = self.goal.relays, running_epoch
-        self._stated_digests = {
-            sites[word.relay].id: word.site_digest
-            for word in stated
-            if word.relay is not None and word.relay < len(sites) and word.site_digest is not None
-        }
-        self._note_due()
+    def _files_for(self, commit: Commit) -> object:
+        return commit.run_id, commit.orders.mesh_in(self._mesh), commit.orders.addresses, commit.births
+
+    def hear_survey(self, controller: int, survey: Survey) -> None:
+        near = self._mesh.radio.frames(SURVEYS_S)
+        others = {n: each for n, each in self._surveys.items() if abs(each.frame - survey.frame) <= near}
+        self._surveys = others | {controller: survey}
+
+    def hear_air(self, running_epoch: int, _: object = ()) -> None:
+        self._running_epoch = running_epoch
 
     async def run(self) -> None:
         """Until cancelled."""
@@ -57,39 +69,56 @@ class Issuing:
             await self.look()
 
     async def look(self) -> None:
-        if not self._newest:
+        if not ((commit := self._commit) and (surveys := [*self._surveys.values()])):
             return
-        orders, epoch = self._newest
+        orders, epoch = commit.orders, self._first_epoch
         try:
-            # A page that starts reads the store's earlier commits first. Each commit brings two epochs.
-            is_due = self._issued_epoch < epoch <= self._running_epoch <= self._read_epoch + 1
-            written = await asyncio.to_thread(self.folder.issue, orders, epoch) if is_due else []
+            await asyncio.to_thread(self.folder.check_key, max(each.key_serial for each in surveys))
+            if self._issued_epoch != epoch and self._may_write(commit):
+                await asyncio.to_thread(self.folder.issue, orders, epoch, commit.births)
+                self._issued_epoch = epoch
         except (OSError, UserError) as error:
             if self._trouble != (trouble := f"the site files cannot be written: {error}"):
                 log.warning("%s", trouble)
-            self._trouble = trouble
+            self._trouble, self._due, self._issued_epoch = trouble, frozenset(), 0
             return
-        self._digests = await asyncio.to_thread(self.folder.digests, orders.mesh_in(self._mesh))
-        self._due = self._due.union(written)
-        self._note_due()
-        if is_due:
-            self._issued_epoch, self._trouble = epoch, ""
-
-    def _note_due(self) -> None:
-        digests = self._digests
-        runs = {name: digest for name, digest in self._stated_digests.items() if name in digests}
-        self._due = frozenset(
+        goal = orders.goal_in(self._mesh)
+        digests = await asyncio.to_thread(self.folder.digests, goal)
+        stated, changed = _last_digests(surveys, goal), self.folder.changed
+        due = (
             name
-            for name, digest in digests.items()
-            if (runs[name] != digest if name in runs else name in self._due)
+            for name, own in digests.items()
+            if (stated[name] != own if name in stated else name in changed)
         )
+        self._trouble, self._due = "", frozenset(due)
+        self._listed_epoch = self._issued_epoch
+
+    def _may_write(self, commit: Commit) -> bool:
+        if commit.run_id != self._run_id:
+            # This set-up has yet to air anything, and may be waiting for a gateway that needs its file.
+            return not self._running_epoch and not commit.orders.is_for_another(self._mesh)
+        # A page that starts reads the store's earlier commits first. Each commit brings two epochs.
+        return self._first_epoch <= self._running_epoch <= commit.plan.epoch + 1
 
     def status(self) -> dict[str, Any]:
         """Returns how the last `apply` stands. Any thread may ask."""
-        orders, epoch = self._newest or (StandingOrders(), 0)
+        orders = self._commit.orders if self._commit else StandingOrders()
         return {
-            "files_written": self._issued_epoch == epoch > 0,
+            "files_written": self._issued_epoch == self._listed_epoch == self._first_epoch > 0,
             "trouble": self._trouble or None,
             "proving": orders.phase is Phase.PROVING,
             "files_due": {name: f"{site_name(name)}.json" for name in sorted(self._due)},
         }
+
+
+def _last_digests(surveys: Iterable[Survey], mesh: Mesh) -> dict[str, int]:
+    """Returns, by id, the newest that each roof has stated to any controller."""
+    words = []
+    for survey in surveys:
+        words += [(frame, relay, digest) for relay, frame, digest in survey.last_digests]
+        words += [
+            (survey.frame, word.relay, word.site_digest)
+            for word in survey.releases
+            if word.relay is not None and word.site_digest is not None
+        ]
+    return {mesh.relays[relay].id: digest for _, relay, digest in sorted(words) if relay < len(mesh.relays)}

@@ -93,8 +93,6 @@ class Ordering:
         """Call once the world shows these orders."""
         self._stored, self._plan = orders, plan
         self._changed.set()
-        if self.issuing:
-            self.issuing.hear_commit(orders, plan.epoch)
 
     def choose_source(self, source: int | None) -> None:
         """It goes straight to the head-ends, so that a failing source can be left with no majority.

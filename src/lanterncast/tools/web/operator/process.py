@@ -79,8 +79,10 @@ class Page:
         )
         bulletins = asyncio.Queue[tuple[Node, Bulletin]]()
         surveyed, ordering = asyncio.Event(), reported_view.ordering
+        issuing = None
         if ordering and self._network:
-            ordering.issuing = Issuing(SiteFolder(self._network, self._mesh), self._mesh)
+            issuing = Issuing(SiteFolder(self._network, self._mesh), self._mesh, cluster.run_id)
+            ordering.issuing = issuing
 
         def hear(node: Node, bulletin: Bulletin) -> None:
             bulletins.put_nowait((node, bulletin))
@@ -94,6 +96,8 @@ class Page:
                 if run_id in (None, bulletin.run_id):
                     run_id, heard_s = bulletin.run_id, time.monotonic()
                     reported_view.hear(node, bulletin, heard_s)
+                    if issuing and bulletin.survey:
+                        issuing.hear_survey(node.number, bulletin.survey)
                     if bulletin.survey:
                         surveyed.set()
                 elif time.monotonic() - heard_s > SILENT_S:
@@ -102,6 +106,8 @@ class Page:
         async def read_commits() -> None:
             async for commit, _ in committed(cluster):
                 reported_view.hear_commit(commit)
+                if issuing:
+                    issuing.hear_commit(commit)
                 self._ways = structs.replace(Ways.of(reported_view), down={})
                 self._viewer_poll.ask_at(self._ways.addresses)
 

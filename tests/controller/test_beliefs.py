@@ -73,10 +73,11 @@ def test_the_latest_fact_from_each_end_wins_in_any_order():
         assert down_after(Beliefs(CITY), 30, *facts, *facts) == {(2, 4)}
 
 
-def test_a_link_is_down_while_its_other_end_has_yet_to_notice_but_not_for_ever():
+def test_a_link_is_down_while_its_other_end_has_yet_to_notice_and_until_it_is_taken_back():
     beliefs = surveyed()
     assert down_after(beliefs, 30, lost(1, 4, 10), hears(4, 1, 25)) == {(1, 4)}
-    assert down_after(beliefs, 200, hears(4, 1, 195)) == set()
+    assert down_after(beliefs, 200, hears(4, 1, 195)) == {(1, 4)}
+    assert down_after(beliefs, 210, hears(1, 4, 205)) == set()
 
 
 @pytest.mark.parametrize(

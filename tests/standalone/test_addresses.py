@@ -1,5 +1,7 @@
 """`import --over-ip` and `setup --addresses`: from a map to the files of a network with no radio."""
 
+import socket
+from contextlib import suppress
 from dataclasses import replace
 
 import pytest
@@ -9,6 +11,7 @@ from lanterncast.cli.main import main
 from lanterncast.emulator.trial.builtin_mesh import village
 from lanterncast.model.backhaul import Backhaul
 from lanterncast.model.mesh_file import load_mesh, mesh_json
+from lanterncast.nodes.relay.viewers.socket_store import listen_for_viewers
 from lanterncast.nodes.standalone.network import load_site
 from lanterncast.protocol.net.config import Address
 
@@ -99,3 +102,24 @@ def test_links_on_the_air_still_need_an_interface_and_their_relays_with_backhaul
     sites = [load_site(tmp_path / f"net/sites/r{number}.json") for number in range(12)]
     assert [site.id for site in sites if site.config.has_true_time] == ["r1", "r10"]
     assert main(["relay", "net/sites/r10.json"]) == 2 and "give --interface" in capsys.readouterr().err
+
+
+def test_t2064_an_interfaces_name_keeps_its_capitals(tmp_path):
+    assert set_up(CLEAN.replace("2001:db8::1", "FE80::1%enP4p65s0")) == 0
+    [path] = tmp_path.glob("net/sites/old_mill*.json")
+    assert load_site(path).far_ends[1].address == Address("fe80::1%enP4p65s0", 9001)
+
+
+def test_t2064_a_roof_takes_viewers_of_both_families(tmp_path):
+    assert set_up(CLEAN) == 0
+    everywhere = Address(load_site(tmp_path / "net/sites/hub.json").viewers.host, 0)
+    with listen_for_viewers(everywhere) as listener:
+        for host in ["127.0.0.1", *["::1"] * has_ipv6_loopback()]:
+            socket.create_connection((host, listener.getsockname()[1]), 60).close()
+        assert (listener.family == socket.AF_INET6) == socket.has_dualstack_ipv6()
+
+
+def has_ipv6_loopback():
+    with suppress(OSError), socket.create_server(("::1", 0), family=socket.AF_INET6):
+        return True
+    return False

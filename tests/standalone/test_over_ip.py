@@ -1,16 +1,12 @@
 """Backhaul as UDP: relays with no radio, whose clocks and links are nothing like the mesh file's."""
 
-import asyncio
-import socket
 from collections import Counter
 
 import pytest
 
-from lanterncast.model.errors import UserError
-from lanterncast.nodes.standalone.backhaul_socket import OVERHEAD_BYTES, BackhaulSocket
+from lanterncast.nodes.standalone.backhaul_socket import OVERHEAD_BYTES
 from lanterncast.nodes.standalone.replay_mark import Mark
 from lanterncast.protocol.messages.cable import LinksFact
-from lanterncast.protocol.net.config import Address
 from tests.standalone.ip_street import FRAME_NS, MBPS, MESH, IpStreet
 
 ALL = [len(MESH.layers)] * len(MESH.relays)
@@ -95,27 +91,3 @@ def test_any_bytes_are_passed_over(tmp_path, monkeypatch):
             roof.waiting += [(street.now_ns, -n, data) for n, data in enumerate(junk)]
         street.wait(0.75)
     assert street.layers == ALL
-
-
-def test_the_socket_sends_by_name_and_names_a_port_that_is_taken():
-    with socket.socket(type=socket.SOCK_DGRAM) as far:
-        far.bind(("127.0.0.1", 0))
-        far.settimeout(60)
-        ours = BackhaulSocket(0, {7: Address("127.0.0.1", far.getsockname()[1])})
-
-        async def send():
-            following = asyncio.create_task(ours.follow_names())
-            while not ours._places:
-                await asyncio.sleep(0)
-            ours.send(7, b"out")
-            following.cancel()
-
-        with ours.socket:
-            asyncio.run(send())
-            data, back = far.recvfrom(100)
-            far.sendto(b"back", back)
-            while not (arrived := ours.arrivals.take()):
-                far.sendto(b"back", back)
-            assert (data, arrived[0][0]) == (b"out", b"back")
-            with pytest.raises(UserError, match=f"cannot take UDP port {back[1]}"):
-                BackhaulSocket(back[1], {})

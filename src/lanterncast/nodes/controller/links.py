@@ -3,9 +3,10 @@
 Invariant: only a report can leave a relay out of the plan for long. A guess may steer the plan round a link,
 but soon gives way wherever that link is all that joins a relay to a gateway. Facts may come late or twice.
 
-- A link is down if either end says so, unless the other has heard it much later. With no report it is up, so
-  when the edge of a dark district is heard again the whole district is planned for at once. What was said
-  inside it before it was cut off only makes a link doubtful.
+- A link is down while either end says so, since it must work both ways. Only the word of an end that is cut
+  off gives way, once the other has heard it much later. With no report a link is up, so when the edge of a
+  dark district is heard again the whole district is planned for at once. What was said inside it before it
+  was cut off only makes a link doubtful.
 - A relay that two neighbours have lost since its last sign of life is presumed dead, and its other links are
   doubtful, which spares a repair from leaning on it while the other reports are on their way. Until they
   should all have come, no doubtful link is used for its sake alone.
@@ -297,7 +298,7 @@ class Links:
             return
         ends = self._ends(pair)
         latest = max((frame for frame, _ in ends), default=0)
-        down = any(_is_down(state) and frame + self._news_frames > latest for frame, state in ends)
+        down = any(self._stands_down(way, latest) for way in (there, back))
         if down or pair in self._reported_down or (ends and pair in self._inherited):
             self._review_at = 0
             self._inherited.discard(pair)
@@ -306,6 +307,11 @@ class Links:
                 self._reported_down[pair] = self._lost_at_last = latest
             elif not down and pair in self._reported_down:
                 self._note_return(pair, latest, latest - self._reported_down.pop(pair))
+
+    def _stands_down(self, way: tuple[int, int], latest: int) -> bool:
+        """A listener that is in touch would take its word back. The other end cannot tell that it is deaf."""
+        frame, state = self._said.get(way, _UNSAID)
+        return _is_down(state) and (frame + self._news_frames > latest or way[0] not in self.absent)
 
     def _note_return(self, pair: Link, frame: int, down_frames: int) -> None:
         """A short break counts for as long as it makes the link's ends slow to report the next."""

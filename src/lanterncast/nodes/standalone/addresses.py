@@ -53,7 +53,7 @@ def _address(text: str, usual_port: int) -> Address | None:
         return Address(str(ip_address(text)), usual_port)
     if not (parts := _HOST_AND_PORT.fullmatch(text)):
         return None
-    host, port = (parts["host"] or parts["bracketed"]).lower(), int(parts["port"] or usual_port)
+    host, port = parts["bracketed"] or parts["host"].lower(), int(parts["port"] or usual_port)
     try:
         if parts["bracketed"] or not host.strip("0123456789."):
             host = str(ip_address(host))

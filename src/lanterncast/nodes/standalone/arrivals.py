@@ -1,5 +1,6 @@
-"""Packets from a socket, each with the time at which the kernel took it in."""
+"""Packets from sockets, each with the time at which the kernel took it in."""
 
+import select
 import socket
 from collections.abc import Iterator
 from contextlib import suppress
@@ -32,15 +33,19 @@ def take_stamped(stamping: socket.socket) -> Iterator[tuple[bytes, int]]:
 
 
 class Arrivals:
-    def __init__(self, stamping: socket.socket) -> None:
-        self._socket, self._lead_ns = stamping, wall_lead_ns()
+    def __init__(self, *stamping: socket.socket) -> None:
+        self._sockets, self._lead_ns = {each.fileno(): each for each in stamping}, wall_lead_ns()
+        self._poll = select.poll()
+        for each in stamping:
+            self._poll.register(each, select.POLLIN)
 
     def take(self) -> list[tuple[bytes, int]]:
         """Returns the packets that wait, each with its arrival by `steady_ns`.
 
         Timestamps are by the wall clock, so those that may be from before a step of it are dropped.
         """
-        waiting = list(islice(take_stamped(self._socket), _MOST_AT_ONCE))
+        ready = (take_stamped(self._sockets[descriptor]) for descriptor, _ in self._poll.poll(0))
+        waiting = [packet for packets in ready for packet in islice(packets, _MOST_AT_ONCE)]
         before_ns, self._lead_ns = self._lead_ns, wall_lead_ns()
         if abs(self._lead_ns - before_ns) > STEP_NS:
             return []

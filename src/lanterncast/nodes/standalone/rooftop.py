@@ -113,7 +113,7 @@ def run_rooftop(
         mains["lc transmitter"] = interface.transmit
         log.info("relay %s listens on %s", site.id, interface_name)
     if udp:
-        sockets.append(udp.socket)
+        sockets += udp.sockets
         log.info("relay %s has its backhaul on UDP port %d", site.id, site.backhaul_port)
     mains |= {f"relay {site.id}": lambda: run_watched(relay()), "lc state": note_state}
     if site.access_points:

@@ -2,17 +2,18 @@
 
 The tag covers the whole frame and epoch, so a packet says when it was sent, and needs no counter.
 
-Invariant: a radio takes each sender's packets only in the order of their slots, and each once. All that it
-has sent or taken since its boot fit one run of time, under one installed key, from `not_before_frame` on or
-in a later lap (`keyring`). A true packet that is too new for that leaves it *spent*. It and its relay then
-boot again, and so forget a recording, or whatever was said under a key that has been replaced.
+Invariant: a radio takes each packet at most once: on the air in the order of their slots, and on backhaul in
+any order within a sliding window, as in IPsec. All that it has sent or taken since its boot fit one run of
+time, under one installed key, from `not_before_frame` on or in a later lap (`keyring`). A true packet that is
+too new for that leaves it *spent*. It and its relay then boot again, and so forget a recording, or whatever
+was said under a key that has been replaced.
 """
 
+from collections import defaultdict
 from collections.abc import Callable, Mapping
 from struct import pack
 from typing import NamedTuple
 
-from lanterncast.model.backhaul import ACROSS
 from lanterncast.model.mesh import Radio
 from lanterncast.protocol.mac.keyring import Keyring, Lap
 from lanterncast.protocol.mac.radio import FASTEST_DRIFT
@@ -45,6 +46,24 @@ def tagged_words(packet: Heading, data: bytes, to: int | None = None) -> bytes:
     return medium + pack("<QQ", packet.frame, packet.epoch) + data
 
 
+class ReplayWindow:
+    """Which of one sender's latest packets have been taken. Any that is older counts as taken."""
+
+    def __init__(self, frames: int) -> None:
+        self._places = [(-1, 0)] * frames
+        """A ring of frames, each with a bit for each of its slots."""
+        self._newest_frame = 0
+
+    def has(self, frame: int, slot: int) -> bool:
+        held, slots = self._places[frame % len(self._places)]
+        return frame <= self._newest_frame - len(self._places) or (held == frame and slots >> slot & 1 > 0)
+
+    def add(self, frame: int, slot: int) -> None:
+        held, slots = self._places[place := frame % len(self._places)]
+        self._places[place] = frame, slots * (held == frame) | 1 << slot
+        self._newest_frame = max(self._newest_frame, frame)
+
+
 class Authenticator:
     def __init__(
         self, radio: Radio, keys: Mapping[int, bytes], not_before_frame: int, lap: Lap, *, exact: bool
@@ -59,7 +78,8 @@ class Authenticator:
         """What it has taken is known to be no recording, so it can go on into a later lap."""
         self._radio, self._exact = radio, exact
         self._last_slots: dict[int, tuple[int, int]] = {}
-        """By sender."""
+        """By sender on the air."""
+        self._windows = defaultdict[int, ReplayWindow](lambda: ReplayWindow(max(1, radio.frames(SKEW_S))))
         self._newest = (0, 0) if exact else None
         """A packet's nominal time, and its arrival by the local clock."""
 
@@ -122,16 +142,17 @@ class Authenticator:
         if not (lap := self._keyring.lap_of(packet.frame, tagged_words(packet, data, to), tag)):
             raise BadPacketError("wrong tag")
         self.enter(lap)
-        sender, slot = packet.sender + ACROSS, (packet.frame, packet.slot)
+        window = self._windows[packet.sender]
         late_s = (arrival_ns - packet.frame * self._radio.frame_ns) / 1e9 * self._exact
-        if lap < self.lap or late_s > SKEW_S or slot <= self._last_slots.get(sender, (self._first_frame, -1)):
+        is_old = lap < self.lap or packet.frame < self._first_frame or late_s > SKEW_S
+        if is_old or window.has(packet.frame, packet.slot):
             raise BadPacketError("replayed")
         if -late_s > SKEW_S:
             raise BadPacketError("early")
         self._reach(packet.frame)
         if self.is_spent:
             raise BadPacketError("early")
-        self._last_slots[sender] = slot
+        window.add(packet.frame, packet.slot)
 
     def _reach(self, frame: int) -> None:
         self.enter(self._keyring.first_lap(frame))

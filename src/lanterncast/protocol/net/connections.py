@@ -65,6 +65,8 @@ def bind(address: Address) -> socket.socket:
         raise Unavailable(f"cannot listen on {address}: {error}") from error
     try:
         bound.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        if place[0] == "::":
+            bound.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 0)
         bound.bind(place)
     except OSError as error:
         bound.close()

@@ -25,9 +25,9 @@ from lanterncast.nodes.relay.viewers.relay_lines import RelayLines
 from lanterncast.nodes.relay.viewers.routes import Routes
 from lanterncast.nodes.relay.viewers.server import Shared, ViewerServer
 from lanterncast.nodes.relay.viewers.showing import Muxer
-from lanterncast.nodes.relay.viewers.socket_store import Memory, SocketStore, claim_port
+from lanterncast.nodes.relay.viewers.socket_store import Memory, SocketStore, claim_port, listen_for_viewers
 from lanterncast.protocol.net.config import Address
-from lanterncast.protocol.net.connections import listen, serve_near
+from lanterncast.protocol.net.connections import serve_near
 from lanterncast.protocol.net.processes import die_if_stuck, first_of, give_way
 from lanterncast.system.garbage import collect_in_short_pauses
 
@@ -150,7 +150,7 @@ async def serve_viewers(
 def _listen_unless_taken(address: Address) -> socket.socket | None:
     """Any other trouble, such as a wrong address, is raised."""
     try:
-        return listen(address)
+        return listen_for_viewers(address)
     except Unavailable as error:
         if getattr(error.__cause__, "errno", None) != errno.EADDRINUSE:
             raise

@@ -15,12 +15,19 @@ from contextlib import suppress
 from lanterncast.model.errors import UserError
 from lanterncast.protocol.net.config import Address
 from lanterncast.protocol.net.connections import claim, listen
+from lanterncast.system.hosts import EVERY_HOST
 from lanterncast.system.memory_file import memory_file
 
 
 def claim_port(address: Address) -> socket.socket:
     """Against every cluster. Waiting for another's port would take it at that one's next restart."""
     return claim(address, "", f"a viewer server on {address.host}")
+
+
+def listen_for_viewers(address: Address) -> socket.socket:
+    """All of a machine's addresses include those of IPv6."""
+    is_everywhere = address.host in EVERY_HOST and socket.has_dualstack_ipv6()
+    return listen(Address("::", address.port) if is_everywhere else address)
 
 
 class SocketStore:
@@ -42,7 +49,7 @@ class SocketStore:
 
     def open(self, address: Address) -> None:
         """Opens a port before its server has loaded. If that fails, the server tries again and says why."""
-        with suppress(UserError, OSError), claim_port(address), listen(address) as listener:
+        with suppress(UserError, OSError), claim_port(address), listen_for_viewers(address) as listener:
             self.keep(listener)
 
     def keep(self, listener: socket.socket) -> None:

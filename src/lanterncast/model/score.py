@@ -175,9 +175,17 @@ def unmet_guarantees(mesh: Mesh, plan: Plan, conditions: Conditions) -> dict[int
     return {point: got for point, got in gets.items() if got < owed[point]}
 
 
-def guarantee_rank(mesh: Mesh, plan: Plan, conditions: Conditions) -> Shortfall:
-    """Smaller is better, and empty if all are met. It comes before `Score.rank`."""
-    return shortfall(mesh, ((mbps, 1) for mbps in unmet_guarantees(mesh, plan, conditions).values()))
+def guarantee_rank(mesh: Mesh, plan: Plan, conditions: Conditions) -> tuple[Shortfall, ...]:
+    """Smaller is better, and empty if all are met. It comes before `Score.rank`.
+
+    Whole layers count first. So no guarantee is given up to bring part of a layer to one that stays unmet.
+    """
+    rates = list(unmet_guarantees(mesh, plan, conditions).values())
+    if not rates:
+        return ()
+    whole = mesh.rates_mbps(mesh.whole_ladder)
+    in_layers = [max(each for each in whole if each <= mbps) for mbps in rates]
+    return tuple(shortfall(mesh, ((mbps, 1) for mbps in each)) for each in (in_layers, rates))
 
 
 def mean_rate_mbps(mesh: Mesh, scored: Score) -> float:

@@ -3,7 +3,6 @@
 Invariant: the plan in every `PlanDone` keeps `model.rules`, and has the turns of the plan that it follows.
 """
 
-from functools import partial
 from itertools import accumulate
 
 from msgspec import Struct, structs
@@ -16,11 +15,11 @@ from lanterncast.model.score import guarantee_rank
 from lanterncast.nodes.controller import cables
 from lanterncast.nodes.controller.darkness import LAST_RESCUE_S
 from lanterncast.nodes.controller.effects import PlanDone, PlanJob
+from lanterncast.nodes.controller.installation import install
 from lanterncast.nodes.controller.lease_length import lease_frames
-from lanterncast.nodes.controller.ported_jobs import installed_turns, on_ports
 from lanterncast.planner import work
 from lanterncast.planner.backhaul.outcome import outcome
-from lanterncast.planner.backhaul.planning import changed, refitted
+from lanterncast.planner.backhaul.planning import changed, planned, raised, refitted
 from lanterncast.planner.backhaul.ports import Ported
 from lanterncast.planner.drains import as_leaves, silenced
 from lanterncast.planner.local import repair
@@ -35,6 +34,7 @@ from lanterncast.planner.own_scheduler import own_plan
 from lanterncast.planner.patch import patch
 from lanterncast.planner.quickening import quickened
 from lanterncast.planner.search import first_plan
+from lanterncast.planner.turns import Turns
 from lanterncast.protocol.messages.cable import OVERDUE_S
 
 IMPROVE_STEPS = 200
@@ -55,6 +55,10 @@ class PlannerOptions(Struct, frozen=True, kw_only=True):
     first_steps: int | None = None
     """A budget in steps gives the same plan every time. With neither, the search picks its own."""
 
+    @property
+    def keeps_layers_whole(self) -> bool:
+        return self.whole_layers or self.method != "search"
+
 
 class BrokenPlan(Exception):
     """The planner has a bug. The running plan carries on."""
@@ -71,7 +75,7 @@ def run_job(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> PlanDone:
 def _as_grown(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> PlanDone:
     assert job.plan
     conditions = structs.replace(job.conditions, down_links=cables.radio_links(job.conditions.down_links))
-    whole_layers = options.whole_layers or options.method != "search"
+    whole_layers = options.keeps_layers_whole
 
     def fitted(plan: Plan) -> Plan:
         plan = cables.rerooted(mesh, padded(plan, mesh), conditions.down_links)
@@ -117,64 +121,108 @@ def _with_patch(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> PlanDone:
 
 
 def _obey(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> PlanDone:
-    """Plans round the drained relays. A repair then meets the guarantees, which improvements only keep."""
-    if mesh.backhaul and options.method in METHODS:
-        searches = options.method == "search"
-        run, whole_layers = partial(_obey, options=options), options.whole_layers or not searches
-        return on_ports(
-            run, vet, mesh, job, reserve=options.reserve, whole_layers=whole_layers, raises=searches
+    """Finds a plan, and decides whether it may replace the job's own. Backhaul changes only the finding."""
+    has_ports = bool(mesh.backhaul) and options.method in METHODS
+    posed = job if has_ports else structs.replace(job, conditions=as_leaves(mesh, job.conditions, job.plan))
+    found = (_find_on_ports if has_ports else _find)(mesh, posed, options)
+    done = vet(mesh, posed, found.plan)
+    if job.plan and done.losers & job.spared and not _is_needed(mesh, done):
+        done = vet(mesh, posed, job.plan)
+    return structs.replace(done, job=job, lead=found.lead)
+
+
+def _is_needed(mesh: Mesh, done: PlanDone) -> bool:
+    """Whether it comes before a steady picture, as a repair does, and whatever serves a guarantee."""
+    job = done.job
+    assert job.plan
+    before, after = (guarantee_rank(mesh, plan, job.conditions) for plan in (job.plan, done.plan))
+    return job.kind == "repair" or after < before
+
+
+def _find_on_ports(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> Found:
+    """Runs `_find` on the mesh as `planner.backhaul` redraws it."""
+    lead, whole_layers = job.lead, options.keeps_layers_whole
+
+    def step(ports: Mesh, plan: Plan | None, now: Conditions, earlier: Plan | None = None, **_: bool) -> Plan:
+        nonlocal lead
+        fitting = lead if len(lead) == 2 * len(ports.relays) else ()
+        posed = structs.replace(job, plan=plan, conditions=now, earlier=earlier, lead=fitting)
+        found = _find(ports, posed, options)
+        lead = found.lead
+        return found.plan
+
+    if job.plan:
+        plan = changed(step, mesh, job.plan, job.conditions, earlier=job.earlier, whole_layers=whole_layers)
+        return Found(plan, lead=lead)
+    plan = planned(
+        lambda ports, now, **_: step(ports, None, now), mesh, job.conditions, whole_layers=whole_layers
+    )
+    if options.method == "search":
+        plan = raised(
+            mesh, plan, job.conditions, reserve=options.reserve, whole_layers=whole_layers, seconds=None
         )
-    drained = job.conditions.drained
-    if not (job.orders.serial or drained or job.conditions.least_mbps):
-        return _run(mesh, job, options)
-    posed = structs.replace(job, conditions=as_leaves(mesh, job.conditions, job.plan))
-    plan = (done := _run(mesh, posed, options)).plan
+    return Found(plan)
+
+
+def _find(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> Found:
+    """Plans round the drained relays. A repair then meets the guarantees, which improvements only keep."""
+    found, now = _run(mesh, job, options), job.conditions
+    if not (job.orders.serial or now.drained or now.least_mbps):
+        return found
+    plan = found.plan
     if job.kind == "repair" and options.method in METHODS:
-        whole_layers = options.whole_layers or options.method != "search"
-        plan = honour(mesh, plan, posed.conditions, whole_layers=whole_layers)
+        plan = honour(mesh, plan, now, whole_layers=options.keeps_layers_whole)
     if (
         job.kind == "search"
         and not job.style
         and options.method == "search"
-        and guarantee_rank(mesh, plan, posed.conditions)
+        and guarantee_rank(mesh, plan, now)
     ):
         how = {"seed": job.seed, "reserve": options.reserve, "whole_layers": options.whole_layers}
-        plan = for_guarantees(mesh, plan, posed.conditions, steps=GUARANTEE_STEPS, **how) or plan
-    if (plan := silenced(mesh, plan, drained)) is not done.plan:
-        done = structs.replace(vet(mesh, posed, plan), lead=done.lead)
-    return structs.replace(done, job=job)
+        plan = for_guarantees(mesh, plan, now, steps=GUARANTEE_STEPS, **how) or plan
+    return Found(silenced(mesh, plan, now.drained), lead=found.lead)
 
 
-def _run(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> PlanDone:
-    found = _search(mesh, job, options) if job.kind == "search" else Found(_plan(mesh, job, options))
-    done = vet(mesh, job, found.plan)
-    if job.kind == "improve" and (usual_mbps := _given_up_mbps(mesh, done)):
+def _run(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> Found:
+    if job.kind == "search":
+        return _search(mesh, job, options)
+    plan = _plan(mesh, job, options)
+    if job.kind == "improve" and (usual_mbps := _given_up_mbps(mesh, job, plan)):
         # Everybody would pay for that raise, so a search tries to spare them in the same epoch.
-        found = _search(mesh, structs.replace(job, earlier=done.plan, enough_mbps=usual_mbps), options)
-        done = done if found.plan is job.plan else vet(mesh, job, found.plan)
-    if job.kind in ("first", "renew") and options.method in METHODS and _is_slow(mesh, done):
-        done = vet(mesh, job, quickened(mesh, done.plan, job.conditions))
-    if job.plan and job.kind != "repair" and done.losers & job.spared:
-        done = vet(mesh, job, job.plan)
-    return structs.replace(done, lead=found.lead)
+        found = _search(mesh, structs.replace(job, earlier=plan, enough_mbps=usual_mbps), options)
+        return Found(plan, lead=found.lead) if found.plan is job.plan else found
+    if job.kind in ("first", "renew") and options.method in METHODS and _is_slow(mesh, plan, job.conditions):
+        plan = quickened(mesh, plan, job.conditions)
+    return Found(plan)
 
 
-def _is_slow(mesh: Mesh, done: PlanDone) -> bool:
+def _is_slow(mesh: Mesh, plan: Plan, conditions: Conditions) -> bool:
     """Whether a rescue that had to wait out its lease would come too late."""
-    return done.lease_frames > mesh.radio.frames(LAST_RESCUE_S - OVERDUE_S)
+    return _lease_frames(mesh, plan, conditions) > mesh.radio.frames(LAST_RESCUE_S - OVERDUE_S)
 
 
-def _given_up_mbps(mesh: Mesh, done: PlanDone) -> float:
+def _lease_frames(mesh: Mesh, plan: Plan, conditions: Conditions) -> int:
+    """Links may come back while there is no majority to lengthen it."""
+    return max(lease_frames(mesh, plan, down) for down in {conditions.down_links, frozenset()})
+
+
+def _given_up_mbps(mesh: Mesh, job: PlanJob, plan: Plan) -> float:
     """The rate that most had, if they are to have less for the sake of a few who lack a layer. Or else 0."""
-    job = done.job
     assert job.plan
-    ladder = ladder_of(mesh, job.plan)
-    if not done.losers and ladder_of(mesh, done.plan) >= ladder:
+    if plan is job.plan:
         return 0
-    running, served = (Draft(mesh, plan, job.conditions) for plan in (job.plan, done.plan))
+    ladder = ladder_of(mesh, job.plan)
+    then, now = (outcome(mesh, each, job.conditions) for each in (job.plan, plan))
+    if (now.used >= then.used).all() and ladder_of(mesh, plan) >= ladder:
+        return 0
+    running, served = (Draft(mesh, each, job.conditions) for each in (job.plan, plan))
     layers = max(running.usual_floor(running.heard()), served.asked_floor(served.heard()))
     usual_mbps = mesh.rates_mbps(ladder)[layers]
-    return usual_mbps if done.floor_mbps < usual_mbps else 0
+    return usual_mbps if now.floor_mbps < usual_mbps else 0
+
+
+def _installed_turns(mesh: Mesh) -> Turns:
+    return mesh.turns(install(mesh.real).turns) if isinstance(mesh, Ported) else install(mesh).turns
 
 
 def _search(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> Found:
@@ -189,9 +237,9 @@ def _search(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> Found:
 def _plan(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> Plan:
     running, conditions = job.plan, job.conditions
     if options.method not in METHODS:
-        turns, whole_layers = None if running else installed_turns(mesh), options.whole_layers
+        turns, whole_layers = None if running else _installed_turns(mesh), options.whole_layers
         return own_plan(options.method, mesh, conditions, running, whole_layers=whole_layers, turns=turns)
-    whole_layers = options.whole_layers or options.method != "search"
+    whole_layers = options.keeps_layers_whole
     if running is None:
         return first_plan.find_plan(
             mesh,
@@ -201,7 +249,7 @@ def _plan(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> Plan:
             seed=job.seed,
             reserve=options.reserve,
             method=options.method,
-            turns=installed_turns(mesh),
+            turns=_installed_turns(mesh),
             whole_layers=whole_layers,
         )
     if job.kind == "repair":
@@ -256,13 +304,11 @@ def _lack(mesh: Mesh, plan: Plan, conditions: Conditions) -> tuple[float, float]
 
 def vet(mesh: Mesh, job: PlanJob, plan: Plan) -> PlanDone:
     """Checks a job's result, and works out what committing it takes."""
-    before, down_links = job.plan, job.conditions.down_links
-    if plan is not before and not isinstance(mesh, Ported):  # That is checked once it is a real plan again.
+    before = job.plan
+    if plan is not before:
         for breach in broken_rules(mesh, plan, since=before):
             raise BrokenPlan(f"{job.kind}: {breach}")
-    now = outcome(mesh, plan, job.conditions)
-    # Links may come back while there is no majority to lengthen the lease.
-    lease = max(lease_frames(mesh, plan, down) for down in {down_links, frozenset()})
+    now, lease = outcome(mesh, plan, job.conditions), _lease_frames(mesh, plan, job.conditions)
     done = PlanDone(job, plan, lease, tuple(now.received.tolist()), now.floor_mbps, gains=False)
     if before is None or plan is before:
         return done

@@ -24,21 +24,37 @@ def honour(mesh: Mesh, plan: Plan, conditions: Conditions, *, whole_layers: bool
         return plan
     draft = Draft(mesh, plan, conditions, whole_layers=whole_layers)
     wanted, untouched = draft.guarantees, draft.checkpoint()
+    found = []
     if _serve(draft, wanted).any():
         draft.restore(untouched)
         stuck = np.zeros_like(draft.live)
         for step in wanted.steps(thin=not whole_layers):
             if rest := step.up_to(step.slots * ~stuck):
                 stuck |= _serve(draft, rest)
-    found = draft.finish()
-    return found if guarantee_rank(mesh, found, conditions) < before else plan
+        if np.count_nonzero(wanted.slots) > 1:
+            found.append(_by_whole_layers(Draft(mesh, plan, conditions, whole_layers=whole_layers)))
+    best = min(draft.finish(), *found, plan, key=lambda each: guarantee_rank(mesh, each, conditions))
+    return best if guarantee_rank(mesh, best, conditions) < before else plan
 
 
-def _serve(draft: Draft, wanted: Guarantees) -> Flags:
-    """Returns the relays that it could not serve."""
+def _by_whole_layers(draft: Draft) -> Plan:
+    """Raises all a layer at a time. One that is stuck keeps its whole layers, and holds nobody up."""
+    wanted = draft.guarantees
+    held, stuck = wanted.up_to(draft.mesh.whole_ladder[0]).slots, np.zeros_like(draft.live)
+    for step in (*wanted.steps(thin=False), wanted):
+        slots = np.where(stuck, held, step.slots)
+        if (slots > held).any():
+            stuck |= _serve(draft, wanted.up_to(slots), kept=wanted.up_to(held))
+            held = np.where(stuck, held, slots)
+    return draft.finish()
+
+
+def _serve(draft: Draft, wanted: Guarantees, kept: Guarantees | None = None) -> Flags:
+    """Returns the relays that it could not serve. A wider ladder may cost them all but what is `kept`."""
     saved, lit, lacking = draft.checkpoint(), draft.heard() > 0, len(draft.lacking())
-    _pin_lanes(draft, wanted)
+    _pin_lanes(draft, kept or wanted)
     if _widen(draft, wanted):
+        _pin_lanes(draft, wanted)
         for layer in range(int(wanted.layers.max()), 1, -1):
             _lay_lanes(draft, wanted, layer)
         fit(draft)

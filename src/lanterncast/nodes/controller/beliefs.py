@@ -48,6 +48,8 @@ class Beliefs:
         """The last word of each relay that is not lit."""
         self.word_at = [-1] * len(mesh.relays)
         """When each relay last said whether it has video."""
+        self.delay_frames = 0
+        """After which a picture is due at viewers, once a gateway has said."""
         self.newcomer_at = 0
         """When a relay was last heard for the first time, or said that it is blank."""
         self.cut_off_at = -1
@@ -110,6 +112,7 @@ class Beliefs:
             self._hear_lag(report.gateway, max(report.feed_lag, report.claim_lag))
             self._hear_wander(report.gateway, report.feed_lag, report.feed_cap)
             self.lines.hear(report, self._feed_lags[report.gateway])
+        self.delay_frames = report.delay_frames or self.delay_frames
         self._hear_feeding(report)
         for fact in report.facts:
             if 0 <= fact.origin < len(self.word_at) and fact.frame <= report.frame:

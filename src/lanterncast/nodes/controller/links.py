@@ -201,6 +201,14 @@ class Links:
         """The links that are down, and were first reported so after that frame."""
         return {pair for pair, at in self._reported_down.items() if at > frame}
 
+    def worked_to_the_last(self, pair: Link) -> bool:
+        """Whether each end has heard the other for as long as that gave any sign of life."""
+        return all(
+            self._lost_at.get(way, -1) > self._alive_at[way[1] % ACROSS] if _is_down(state) else state
+            for way in _hearings(pair)
+            for state in [self._said.get(way, _UNSAID)[1]]
+        )
+
     def _review(self, frame: int) -> None:
         mesh, (silent_gateways, unfed_gateways) = self._mesh, self._gateways
         self._doubt_stale_reports(frame)

@@ -1,21 +1,24 @@
 """Whom a change of the orders would leave dark, by a real plan and by what the relays have reported.
 
-Invariant: a trial is the repair that the leader would make for those orders, and it changes nothing.
+Invariant: a trial is the repair that the leader would make for those orders, and it changes nothing. A roof
+that is away for the moment excuses no order, since it will need a path when it is back.
 """
 
-from collections.abc import Set
+from collections.abc import Callable, Set
+from functools import partial
 from typing import NamedTuple
 
 from msgspec import structs
 
 from lanterncast.model.alteration import new_links
 from lanterncast.model.mesh import Link, Mesh
-from lanterncast.model.plan import Conditions, padded
+from lanterncast.model.plan import Conditions, Plan, padded
 from lanterncast.model.score import received_layers
 from lanterncast.model.standing_orders import Phase, StandingOrders
 from lanterncast.nodes.controller.beliefs import Beliefs
 from lanterncast.nodes.controller.cables import cable, radio_links, unfed_gateways, video_hops
 from lanterncast.nodes.controller.effects import PlanDone, PlanJob
+from lanterncast.nodes.controller.lateness import late_relays
 from lanterncast.protocol.messages.cable import Commit
 
 
@@ -24,10 +27,11 @@ class Trial(NamedTuple):
     mesh: Mesh
     owed: frozenset[int]
     """The relays with access points that the plan must serve."""
+    late: Callable[[Mesh, Plan, Set[Link]], set[int]]
 
     def darkened(self, done: PlanDone) -> list[str]:
         mesh, now = self.mesh, self.job.conditions
-        joined = _joined(mesh, now.down_links, now.drained)
+        joined = _joined(mesh, now.down_links, now.drained) - self.late(mesh, done.plan, now.down_links)
         dark = {relay for relay in self.owed if not (done.received[relay] and relay in joined)}
         return [point.id for point in mesh.access_points if point.relay in dark]
 
@@ -49,12 +53,15 @@ def of_request(
     weak = set(map(cable, beliefs.lines.starved(frame))) if loses_a_cable else set()
     down = (believed.down_links - beliefs.links.flapping | weak) - hoped
     owed = _joined(before, believed.down_links, commit.plan.drained) | _joined(goal, down, drained)
+    untried = beliefs.links.unreported | before.links_at(_never_heard(beliefs))
+    owed |= _joined(before, untried, commit.plan.drained) - _joined(goal, untried - hoped, drained)
     return _trial(orders, commit, beliefs, believed, down, owed)
 
 
 def of_rollout(frame: int, commit: Commit, beliefs: Beliefs, believed: Conditions) -> Trial | None:
     """None while somebody would depend on a link that is not reported to work, or on an unproven cable.
-    Likewise while a new roof has yet to be heard, since the `apply` is taken back if that does not start.
+    Likewise while a roof is away that the old paths may have to feed when it is back, and while a new roof
+    has yet to be heard, since the `apply` is taken back if that does not start.
 
     A failure of an old gateway proves nothing about the new, so it counts as working for what is owed.
     """
@@ -63,26 +70,46 @@ def of_rollout(frame: int, commit: Commit, beliefs: Beliefs, believed: Condition
     drained = orders.drained_in(goal)
     leaving = _feeding(bridge, bridge.retired) - _feeding(goal, goal.retired)
     unproven = {cable(g) for g in goal.gateways if leaving and not beliefs.lines.is_proven(frame, g)}
-    silent = {relay for relay, at in enumerate(beliefs.word_at) if at < 0}
+    silent = _never_heard(beliefs)
     awaited = orders.fallback and silent & orders.fallback.mesh_in(goal).retired
     if awaited and beliefs.is_fed(frame):  # With no video, no plan is aired that could start them.
         hindered = (links.reported - goal.links_at(awaited)) | links.losses.unusable
         if awaited & _joined(goal, hindered, drained):
             return None
-    unheard = bridge.links_at(silent)
+    untried = links.unreported | bridge.links_at(silent)
     dead = {g for g in bridge.gateways if (own := bridge.links_at({g})) and own <= links.reported}
     others_dead = bridge.links_at((dead - leaving).union(links.presumed_dead))
     of_the_old = (bridge.links_at(dead & leaving) - others_dead).union(map(cable, leaving))
     owed = set[int]()
-    for lossy in (links.losses.unusable, frozenset[Link]()):
+    for lossy in (links.losses.unusable | links.poor_backhaul.links, frozenset[Link]()):
         had = _joined(bridge, (links.reported - of_the_old) | lossy | unproven, orders.drained_in(bridge))
         had -= dead
         due = {relay for relay in had & _joined(goal, lossy, drained) if goal.access_points_at[relay]}
         owed |= due
-        sure = _joined(goal, links.reported | links.unreported | unheard | lossy | unproven, drained)
+        sure = _joined(goal, links.reported | untried | lossy | unproven, drained)
         if not due <= sure:
             return None
+    can_wait = beliefs.is_fed(frame) or not orders.fallback  # With no video nothing is proven by a deadline.
+    if can_wait and _may_need_the_old(orders, beliefs, untried | links.reported | unproven):
+        return None
     return _trial(orders, commit, beliefs, believed, believed.down_links | unproven, owed)
+
+
+def _may_need_the_old(orders: StandingOrders, beliefs: Beliefs, doubtful: Set[Link]) -> bool:
+    """Whether what is leaving could feed a roof that is away, to which no other way worked until it went."""
+    bridge, goal = orders.mesh_in(beliefs.mesh), orders.goal_in(beliefs.mesh)
+    drained = orders.drained_in(goal)
+    old = {end for pair in goal.retired_links - bridge.retired_links for end in pair}
+    old |= (goal.retired - bridge.retired) | (set(bridge.gateways) - set(goal.gateways))
+    barred, others = bridge.retired | _joined(goal, doubtful, drained), set(bridge.gateways) - old
+    away = bridge.hops(bridge.retired_links, barred, others, orders.drained_in(bridge), cabled=old).keys()
+    to_return = set(filter(beliefs.links.worked_to_the_last, goal.links_at(away)))
+    unsure = _joined(goal, set(), drained) - _joined(goal, doubtful - to_return, drained)
+    return any(goal.access_points_at[relay] for relay in away & unsure)
+
+
+def _never_heard(beliefs: Beliefs) -> set[int]:
+    return {relay for relay, at in enumerate(beliefs.word_at) if at < 0}
 
 
 def _trial(
@@ -97,6 +124,12 @@ def _trial(
     before, goal = commit.orders.mesh_in(beliefs.mesh), orders.goal_in(beliefs.mesh)
     planned = received_layers(before, commit.plan)
     left_out = {r for r in _joined(before, commit.down_links, commit.plan.drained) if not planned[r]}
+    late = partial(
+        late_relays,
+        delay_frames=beliefs.delay_frames,
+        link_frames=lambda each: each.delay_frames(goal.radio.frame_ms),
+    )
+    left_out |= late(before, commit.plan, believed.down_links)
     if goal.access_points != beliefs.mesh.access_points:
         filed = Conditions.of(goal)
         believed = structs.replace(believed, asks=filed.asks, viewers=filed.viewers, least_mbps=())
@@ -118,7 +151,7 @@ def _trial(
         outgrown=commit.mesh_fingerprint != goal.fingerprint,
         is_trial=True,
     )
-    return Trial(job, goal, frozenset(owed - left_out))
+    return Trial(job, goal, frozenset(owed - left_out), late)
 
 
 def _feeding(mesh: Mesh, drained: Set[int]) -> set[int]:

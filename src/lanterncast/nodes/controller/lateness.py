@@ -1,0 +1,31 @@
+"""Whom a plan's base layer reaches only after the playout delay, because of the backhaul on its way."""
+
+import heapq
+from collections.abc import Callable, Set
+
+from lanterncast.model.backhaul import Backhaul
+from lanterncast.model.mesh import Link, Mesh, link
+from lanterncast.model.plan import Plan
+from lanterncast.nodes.controller.cables import unfed_gateways
+
+
+def late_relays(
+    mesh: Mesh, plan: Plan, down: Set[Link], delay_frames: int, link_frames: Callable[[Backhaul], int]
+) -> set[int]:
+    """A relay takes the base layer from any neighbour that sends it, so its quickest way counts."""
+    if not (mesh.backhaul and delay_frames):
+        return set()
+    arrival: dict[int, int] = {}
+    queue = [(0, gateway) for gateway in sorted(set(mesh.gateways) - unfed_gateways(mesh, down))]
+    while queue:
+        frames, sender = heapq.heappop(queue)
+        if sender in arrival:
+            continue
+        arrival[sender], row = frames, plan.rows[sender]
+        for relay in mesh.neighbours[sender] if row.slots else ():
+            if link(sender, relay) not in down:
+                heapq.heappush(queue, (frames, relay))
+        for relay, layers in row.backhaul:
+            if layers and (each := mesh.backhaul_at[sender][relay]).name not in down:
+                heapq.heappush(queue, (frames + 1 + link_frames(each), relay))
+    return {relay for relay, frames in arrival.items() if frames >= delay_frames}

@@ -36,3 +36,13 @@ def test_d107_one_that_grew_for_an_order_which_was_never_stored_can_lead_in_anot
     room.wait(100)
     assert room.leaders() == [first] and room.newest.orders.receipt_for(request)
     assert len(room.newest.plan.rows) == 6
+
+
+def test_w2024_a_request_that_reaches_only_a_follower_is_answered():
+    room = ControlRoom(MESH)
+    room.light_up()
+    leader = room.controllers.leader
+    request = Request(7, 1, 0, StandingOrders(drained=("a",), format=2))
+    room.controllers[(leader + 1) % 3].hear_request(request)
+    room.wait(100)
+    assert room.newest.orders.receipt_for(request) and room.leaders() == [leader]

@@ -19,6 +19,7 @@ from lanterncast.model.alteration import Alteration, altered
 from lanterncast.model.lineage import founding
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.notices import Notices
+from lanterncast.model.subjects import LastOrder, Subject
 
 KEPT_RECEIPTS = 4
 """The last of each of so many senders."""
@@ -81,6 +82,10 @@ class StandingOrders(Struct, frozen=True, omit_defaults=True):
     addresses: Addresses = ()
     """Without the emulator, those of the backhaul of the roofs that `apply` has added."""
     notices: Notices = ()
+    last_orders: tuple[LastOrder, ...] = ()
+    """Only in format 2, and only those of requests that said what they were about."""
+    drained_by_restart: tuple[str, ...] = ()
+    """Only in format 2. Those of `drained` that `lanterncast restart` is to undrain again."""
 
     def __post_init__(self) -> None:
         if self.goal:  # Stores from before 0.5.0 have no phase.
@@ -102,6 +107,7 @@ class StandingOrders(Struct, frozen=True, omit_defaults=True):
             phase=Phase.DONE,
             is_fallback_unproven=False,
             receipts=(),
+            last_orders=(),
             drained=tuple(sorted(self.drained)),
             least_mbps=tuple(sorted(self.least_mbps)),
             alteration=self.goal if self.phase is Phase.PROVING else self.alteration,
@@ -109,10 +115,10 @@ class StandingOrders(Struct, frozen=True, omit_defaults=True):
             fallback=self.fallback and self.fallback.intent,
         )
 
-    def only_confirms(self, stored: "StandingOrders") -> bool:
-        """Whether it makes a stored `apply` final, or has other notices, and leaves the plan as it is."""
-        is_news = (bool(stored.fallback) and not self.fallback) or self.notices != stored.notices
-        return is_news and self.contents == stored.contents
+    def moves_nobody(self, stored: "StandingOrders") -> bool:
+        """Whether it has the same mesh and drains. A rescue overrides all else, and so need not end."""
+        ours, theirs = ((set(each.drained), each.alteration, each.goal) for each in (self, stored))
+        return ours == theirs
 
     def undated_in(self, mesh: Mesh) -> list[str]:
         """The access points whose filed guarantee is lowered by an order from before 0.4.0.
@@ -148,6 +154,11 @@ class StandingOrders(Struct, frozen=True, omit_defaults=True):
     def drained_in(self, mesh: Mesh) -> frozenset[int]:
         return mesh.retired | {mesh.relay_index[name] for name in self.drained if name in mesh.relay_index}
 
+    def guaranteed_in(self, mesh: Mesh) -> set[str]:
+        """Returns the access points whose guarantee in force is one that was ordered."""
+        least, index = self.least_mbps_in(mesh), mesh.access_point_index
+        return {name for name, mbps in self.least_mbps if name in index and least.get(index[name]) == mbps}
+
     def least_mbps_in(self, mesh: Mesh) -> dict[int, float]:
         """By access point, the guarantees in force, with those of the mesh file."""
         index = mesh.access_point_index
@@ -172,3 +183,5 @@ class Request(Struct, frozen=True, tag=True, omit_defaults=True):
     is_dry_run: bool = False
     """It is answered in the same way, and changes nothing."""
     signature: bytes = b""
+    about: tuple[Subject, ...] = ()
+    """Only in format 2. If it is carried out, it is listed as the last order about these."""

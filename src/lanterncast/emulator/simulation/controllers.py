@@ -134,6 +134,9 @@ class Controllers:
         for effect in node.controller.step(self.frame, event) if node.controller else ():
             if isinstance(effect, PlanJob):
                 self.planners.submit(effect, partial(self._answer, index, node))
+            elif isinstance(effect, Request):
+                if index not in self._world.isolated:
+                    self.broadcast(effect, index)
             elif not isinstance(effect, Heartbeat | Committed | Alarm):
                 self._store.submit(index, effect, partial(self._answer, index, node))
             elif index not in self._world.isolated:

@@ -49,9 +49,11 @@ from lanterncast.protocol.messages.cable import (
     Message,
     Report,
 )
-from lanterncast.protocol.messages.formats import SPOKEN
+from lanterncast.protocol.messages.formats import SECOND, SPOKEN
 
 RESEND_S = 0.1
+PASS_ON_S = 0.5
+"""A leader that has heard a request has mostly answered it by then."""
 
 log = logging.getLogger(__name__)
 
@@ -82,7 +84,7 @@ class Controller:
         self._nonce_before_swap = 0
         self._proof: Committed | None = None
         self._resend_at = self._head_end_at = self._gateways_epoch = 0
-        self._order_waits_since = 0
+        self._order_waits_since = self._unanswered_since = 0
         self._asked_at: dict[type, int] = {}
         """When it asked for the repair and the swap that are under way."""
         self._resend_frames = max(1, mesh.radio.frames(RESEND_S))
@@ -143,6 +145,8 @@ class Controller:
                 self.beliefs.hear(frame, event)
                 self._gateways_epoch = max(self._gateways_epoch, event.epoch)
                 return []  # The rest of this frame's reports may be just behind it.
+            case Request():
+                self.hear_request(event)
             case Heartbeat():
                 if event.hears_head_end or not self._hears_head_end(frame):  # Or else this one should lead.
                     self._leadership.hear(frame, event)
@@ -184,15 +188,25 @@ class Controller:
         serial = self.stored_serial
         return [
             replace(e, hears_head_end=hears, serial=serial) if isinstance(e, Heartbeat) else e
-            for e in effects
+            for e in (*effects, *self._pass_request_on(frame))
         ]
 
+    def _pass_request_on(self, frame: int) -> list[Effect]:
+        """The leader may be out of its sender's reach."""
+        request, is_led = self._inbox.request, not self._leadership.is_unled(frame)
+        if not (request and is_led and self._inbox.stored.format >= SECOND):
+            self._unanswered_since = frame
+        elif frame >= self._unanswered_since + self._installation.mesh.radio.frames(PASS_ON_S):
+            self._unanswered_since = frame
+            return [request]
+        return []
+
     def _is_due(self, frame: int) -> bool:
-        """Whether some change of the orders waits. A confirmation is no reason to end a rescue."""
+        """Whether some change of the orders waits. One that moves nobody is no reason to end a rescue."""
         if not (commit := self.commit):
             return False
         if commit.orders.serial < self._followed.serial:
-            return not (self._followed.only_confirms(commit.orders) and self.beliefs.cabled(frame))
+            return not (self._followed.moves_nobody(commit.orders) and self.beliefs.cabled(frame))
         is_stalled = self._decider.awaits_air(self._gateways_epoch) and not self.beliefs.cabled(frame)
         return is_stalled or self._inbox.request is not None
 
@@ -225,7 +239,7 @@ class Controller:
         mesh, orders = self._installation.mesh, self._policy.obeying.orders
         if (
             not self.commit
-            or self.commit.orders == orders
+            or orders.moves_nobody(self.commit.orders)
             or frame < status.rescue_start + mesh.radio.frames(OVERDUE_S)
         ):
             return False
@@ -331,13 +345,14 @@ class Controller:
         if newest and not self.commit and is_unfit:
             newest = replace(newest, mesh_fingerprint="")  # As of another mesh's plan, only its epoch counts.
         proposal = self._policy.proposal(frame, self._padded(newest), status)
-        if self._aired_epoch() > (newest.plan.epoch if newest else 0) and (known := proposal or self.commit):
+        is_behind = self._aired_epoch() > (newest.plan.epoch if newest else 0)
+        if is_behind and (known := proposal or self.commit):
             # Either this leader is deposed, and the swap is refused, or most disks have lost their commits.
             proposal = self._leap(known, proposal.reason if proposal else (Change("leader"),))
         if proposal and not self._is_outgrown(proposal):
             proposal = with_births(proposal, newest, self._installation.mesh)
             return [self._leadership.swap(replace(proposal, planned_with=self._planned_with))]
-        if status and status.epoch == 0 and self.commit and not self._proof_for(status):
+        if status and status.epoch == 0 and self.commit and not (is_behind or self._proof_for(status)):
             return [self._leadership.swap()]
         job = self._job(frame, newest)
         return [job] if job else []

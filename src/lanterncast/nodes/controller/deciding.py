@@ -85,7 +85,9 @@ class Decider:
         if request and verdict is None:
             verdict = self._verdict_without_a_plan(frame, request)
         if request and verdict is not None:
-            after = rollout.answered(inbox.basis, request, self._mesh, refusal=verdict, trusted=trusted)
+            after = rollout.answered(
+                inbox.basis, request, self._mesh, refusal=verdict, trusted=trusted, frame=frame
+            )
         elif not request and stored.fallback and (not commit or self._is_abandoned(frame)):
             after = rollout.adopted(inbox.basis, stored.fallback, self._mesh, trusted)
         elif (

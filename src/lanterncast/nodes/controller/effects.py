@@ -6,7 +6,7 @@ from typing import Literal
 from msgspec import Struct, field, structs
 
 from lanterncast.model.plan import Conditions, Plan
-from lanterncast.model.standing_orders import StandingOrders
+from lanterncast.model.standing_orders import Request, StandingOrders
 from lanterncast.planner.work import Kind
 from lanterncast.protocol.messages.cable import Alarm, Commit, Committed, Heartbeat
 
@@ -130,5 +130,5 @@ class PlanFailed(Struct, frozen=True, tag=True):
     error: str
 
 
-Effect = Heartbeat | Committed | Alarm | ReadStore | SwapStore | PlanJob
+Effect = Heartbeat | Committed | Alarm | Request | ReadStore | SwapStore | PlanJob
 Answer = StoreRead | StoreSwapped | StoreFailed | PlanDone | PlanFailed

@@ -207,21 +207,20 @@ class Policy:
         return repair or self._improvement(frame, newest, settled)
 
     def _can_wait(self, frame: int, newest: Commit) -> bool:
-        """An order, a new lease and the end of a rescue cannot. The confirmation of an `apply` can."""
-        stored, orders = newest.orders, self.obeying.orders
-        is_as_ordered = stored == orders or orders.only_confirms(stored)
+        """A new lease and the end of a rescue cannot, nor can an order that changes the plan."""
+        is_as_ordered = newest.orders.contents == self.obeying.orders.contents
         is_routine = self._state is State.SERVING and self._settled and is_as_ordered
         return bool(is_routine) and self.watch.relighting.holds_repairs(frame, newest.plan)
 
     def _is_broken_beneath(self, newest: Commit) -> bool:
         """Whether a storm holds the rescue over a tree with a broken link that no repair has looked at.
 
-        The confirmation of an `apply` is committed beneath the rescue too, since it must not end that.
+        An order that moves nobody is committed beneath the rescue too, since it must not end that.
         """
-        if self.watch.is_weathering and self.obeying.orders.only_confirms(newest.orders):
-            return True
+        if newest.orders != self.obeying.orders:
+            return self.watch.is_weathering and self.obeying.orders.moves_nobody(newest.orders)
         is_seen = self._settled == (newest.plan.epoch, self._links)
-        if is_seen or not self.watch.is_weathering or newest.orders != self.obeying.orders:
+        if is_seen or not self.watch.is_weathering:
             return False
         rows, reachable = newest.plan.rows, self._reach.reachable
         ways = (way for pair in radio_links(self._broken) for way in (pair, pair[::-1]))
@@ -366,7 +365,7 @@ class Policy:
     def _is_current(self, job: PlanJob, running: Commit | None) -> bool:
         if job.plan is None or running is None:
             return job.plan is None and running is None
-        is_no_order = job.orders == running.orders or job.orders.only_confirms(running.orders)
+        is_no_order = job.orders.moves_nobody(running.orders)
         may_lie_beneath = self.watch.is_weathering and job.kind == "repair" and is_no_order
         must_end = self._state in _IN_RESCUE and not may_lie_beneath
         if job.plan.epoch != running.plan.epoch or job.ends_rescue != must_end:

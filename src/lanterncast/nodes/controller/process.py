@@ -181,6 +181,8 @@ class _Shell:
         if isinstance(message, Rise):
             if message.answer:
                 self._store.witnesses.hear_round(message.nonce, *message.answer)
+        elif isinstance(message, Request):
+            self._hear_operator(message)
         elif isinstance(message, Claim | Detour):
             self._cables.send(
                 f"{HEAD_END} {message.head_end_index}", self._arbiter.answer(message, self._frame)
@@ -229,6 +231,8 @@ class _Shell:
                 self._cables.send(HEAD_END, signed(effect, self._signing_key))
             case Alarm():
                 self._cables.send(HEAD_END, effect)
+            case Request():
+                self._cables.send(CONTROLLER, effect)
             case PlanJob():
                 self._workers["first" if effect.is_trial else effect.kind].submit(effect)
             case ReadStore() | SwapStore():

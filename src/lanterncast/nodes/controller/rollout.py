@@ -18,14 +18,26 @@ from msgspec import structs
 from lanterncast.model.alteration import adds_a_way, alteration, bridged
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.standing_orders import KEPT_RECEIPTS, Phase, Receipt, Request, StandingOrders
+from lanterncast.model.subjects import LastOrder, Subject, with_latest
+from lanterncast.protocol.messages.formats import SECOND
 
 
 def answered(
-    stored: StandingOrders, request: Request, mesh: Mesh, *, refusal: str = "", trusted: Mesh | None
+    stored: StandingOrders,
+    request: Request,
+    mesh: Mesh,
+    *,
+    refusal: str = "",
+    trusted: Mesh | None,
+    frame: int = 0,
 ) -> StandingOrders:
     """`trusted` is a mesh whose paths are known to work. With none, there is no video to keep going."""
     changes = request.orders is not None and not (refusal or request.is_dry_run)
     after = adopted(stored, request.orders, mesh, trusted) if request.orders and changes else _next(stored)
+    if changes and request.about and after.format >= SECOND:
+        earlier = stored.last_orders or [LastOrder(Subject(), stored.serial, frame)] * bool(stored.serial)
+        latest = (LastOrder(subject, after.serial, frame, request.sender) for subject in request.about)
+        after = structs.replace(after, last_orders=with_latest(earlier, latest))
     others = (receipt for receipt in stored.receipts if receipt.sender != request.sender)
     receipt = Receipt(request.sender, request.number, request.follows, refusal)
     return structs.replace(after, receipts=(*others, receipt)[-KEPT_RECEIPTS:])
@@ -46,6 +58,8 @@ def adopted(
     after = structs.replace(
         wanted.intent, serial=stored.serial + 1, aired=stored.aired, receipts=stored.receipts
     )
+    if after.format >= SECOND:
+        after = structs.replace(after, last_orders=stored.last_orders)
     if bridge is goal:
         return structs.replace(after, phase=Phase.UNCONFIRMED if after.fallback else Phase.DONE)
     after = structs.replace(after, is_fallback_unproven=knows_no_old_path)

@@ -11,7 +11,7 @@ from msgspec import Struct, field, structs
 from lanterncast.model.mesh import Link, Mesh
 from lanterncast.model.plan import Ladder, Plan, padded
 from lanterncast.model.reason import Reason
-from lanterncast.model.standing_orders import StandingOrders
+from lanterncast.model.standing_orders import Request, StandingOrders
 from lanterncast.protocol.messages.accounts import HoldingFact, ServedFact
 from lanterncast.protocol.messages.store import Testify, Testimony
 from lanterncast.record.shows import Places
@@ -492,4 +492,5 @@ Message = (
     | Forward
     | Detour
     | Rise
+    | Request
 )

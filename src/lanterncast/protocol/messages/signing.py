@@ -82,7 +82,7 @@ def _words(message: Committed | Request | Choice | Typed | HeadEndStatus | Baton
         case Committed(commit, nonce):
             return COMMIT_USE + msgspec.msgpack.encode((_fields_of(commit), nonce))
         case Request():
-            return REQUEST_USE + _canonical(replace(message, signature=b""), Request)
+            return REQUEST_USE + _compact(_canonical(replace(message, signature=b""), Request))
         case Choice(source, at_ns):
             return CHOICE_USE + _canonical((source, at_ns), tuple[int | None, int])
         case Typed():
@@ -90,18 +90,24 @@ def _words(message: Committed | Request | Choice | Typed | HeadEndStatus | Baton
         case Baton():
             return BATON_USE + _canonical(replace(message, signature=b""), Baton)
         case HeadEndStatus(serial=serial, orders=orders):
-            return COPY_USE + _canonical((serial, orders), tuple[int, StandingOrders | None])
+            return COPY_USE + _compact(_canonical((serial, orders), tuple[int, StandingOrders | None]))
 
 
 def _fields_of(commit: Commit) -> dict[str, msgspec.Raw]:
     """Those that later releases have added count only where they are set."""
     bare = Commit(commit.plan, commit.mesh_fingerprint, commit.lease_frames, commit.longest_lease_frames)
     fields = msgspec.msgpack.decode(_canonical(commit, Commit), type=dict[str, msgspec.Raw])
+    fields["orders"] = msgspec.Raw(_compact(bytes(fields["orders"])))
     return {
         name: value
         for name, value in fields.items()
         if name in _FIRST_COMMIT_FIELDS or getattr(commit, name) != getattr(bare, name)
     }
+
+
+def _compact(packed: bytes) -> bytes:
+    """A structure of over 15 fields, such as the orders, gets a long header even if most are left out."""
+    return msgspec.msgpack.encode(msgspec.msgpack.decode(packed))
 
 
 def _canonical(value: object, shape: Any) -> bytes:

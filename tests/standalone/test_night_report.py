@@ -3,13 +3,11 @@
 import json
 
 import pytest
-from msgspec.structs import replace
 
 from lanterncast.cli.main import main
 from lanterncast.tools.web.logbook import KEPT_NIGHTS, Stretch, night_files
 from lanterncast.tools.web.operator import logbook_writer
 from lanterncast.tools.web.operator.logbook_writer import LogbookWriter, Stretches
-from tests.standalone.test_spells import measured
 from tests.web.test_reported_view import FAR, City
 
 START_S = 1_800_000_000
@@ -27,9 +25,7 @@ def play_a_night(writer, pages):
     (city := City(has_hub=False)).after(4)
     notes = city.notes
     for half_s in range(120):
-        city.survey = replace(city.survey, dark=frozenset([FAR] * (20 <= half_s < 31)))
-        if half_s == 32:
-            measured(city, 4, FAR)
+        city.roofs[FAR].layers = 0 if 23 <= half_s < 31 else 2
         city.notes = {} if 60 <= half_s < 80 else notes
         city.after(0.5)
         for page in pages:

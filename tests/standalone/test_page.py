@@ -130,7 +130,7 @@ def test_w1584_a_restarted_head_ends_line_is_not_thin_because_its_predecessors_w
     assert city.after(1)["health"]["text"] == "Live"
 
 
-@pytest.mark.parametrize(("cut_s", "dark_s"), [(0.5, 0), (1, 0), (4, 3)])
+@pytest.mark.parametrize(("cut_s", "dark_s"), [(0.5, 0), (1, 0), (4, 2)])
 def test_w1585_the_part_of_a_break_that_the_delay_hides_is_no_darkness(cut_s, dark_s):
     (city := City()).after(4)
     whole, city.verdicts = city.verdicts, replace(city.verdicts, cut=frozenset(MESH.links_at({FAR})))

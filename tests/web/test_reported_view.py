@@ -14,6 +14,15 @@ from lanterncast.model.mesh import AccessPoint
 from lanterncast.model.scenario import Event
 from lanterncast.model.standing_orders import StandingOrders
 from lanterncast.nodes.relay.viewers.news import Service
+from lanterncast.protocol.messages.accounts import (
+    DARK_STEP_S,
+    DARK_STEPS,
+    LAYER_STEP_S,
+    LAYER_STEPS,
+    ServedFact,
+)
+from lanterncast.protocol.messages.cable import Commit
+from lanterncast.protocol.messages.formats import SECOND
 from lanterncast.protocol.net.bulletins import Bulletin, Survey, Verdicts
 from lanterncast.protocol.net.config import Address, Cluster, ControllerPlace, GroupPlace
 from lanterncast.protocol.net.reporting import Active, Cabled, Leading, MemberState, Sourced
@@ -33,10 +42,37 @@ CLUSTER = Cluster(AT, AT, AT, AT, (ControllerPlace(AT.host, 0, 0),) * 3, (GroupP
 CABLED = Cabled(frozenset(["gateway 0", "head-end 0", "controller 0", "controller 1", "controller 2"]))
 
 
+class Roof:
+    """Counts as a relay does, and gives the account that a controller would hold."""
+
+    def __init__(self, relay, layers):
+        self.relay, self.layers, self.dark_s, self.layer_s = relay, layers, 1000.0, 0.0
+        self.was_off, self.is_heard, self.fact = False, True, None
+
+    def play(self, frame):
+        self.dark_s += 0.5 * (not self.layers)
+        self.layer_s += 0.5 * self.layers
+        if self.is_heard:
+            totals = (
+                round(self.dark_s / DARK_STEP_S) % DARK_STEPS,
+                round(self.layer_s / LAYER_STEP_S) % LAYER_STEPS,
+            )
+            self.fact = ServedFact(self.relay, frame, self.layers, *totals, was_off=self.was_off)
+
+
 class City:
-    def __init__(self, **options):
+    """With no hub its `roofs` give accounts, but not while the controllers believe that they cannot."""
+
+    def __init__(self, in_format=SECOND, **options):
         self.reported_view = ReportedView(CLUSTER.placed(MESH), MESH, None, **options)
-        self.reported_view.commits.append(BY_HILL)
+        self.roofs, self.holding = [], ()
+        if options.get("has_hub", True):
+            self.reported_view.commits.append(BY_HILL)
+        else:
+            self.reported_view.hear_commit(
+                Commit(BY_HILL, MESH.fingerprint, 0, 0, orders=StandingOrders(format=in_format))
+            )
+            self.roofs = [Roof(*each) for each in enumerate([3, 3, 2, 3]) if in_format == SECOND]
         self.verdicts = Verdicts(NOTHING, NOTHING, NOTHING, [0] * 2 * len(MESH.links))
         self.survey = Survey(MESH.digest, 50_000, BY_HILL.epoch, True, NOTHING, (3, 2), (7, 30), None)
         self.notes = {Node("controller", number): [CABLED, MemberState(None)] for number in range(3)}
@@ -47,6 +83,7 @@ class City:
         for _ in range(round(2 * seconds)):
             self.now_s += 0.5
             self.survey = replace(self.survey, frame=self.survey.frame + 50)
+            self._hear_roofs()
             for node, notes in self.notes.items():
                 survey = self.survey if node.kind == "controller" else None
                 if node == ("controller", self.leader):
@@ -60,6 +97,20 @@ class City:
             self.log.sample()
         return look(self.monitor, self.log)
 
+    def _hear_roofs(self):
+        dead, cut = self.verdicts.dead, self.verdicts.cut & set(MESH.links)
+        joined = (
+            MESH.hops(cut, {relay for relay in dead if relay < len(MESH.relays)})
+            if self.survey.is_cabled
+            else ()
+        )
+        for roof in self.roofs:
+            last = roof.fact
+            roof.play(self.survey.frame)
+            roof.fact = roof.fact if roof.relay in joined else last
+        served = tuple(roof.fact for roof in self.roofs if roof.fact)
+        self.survey = replace(self.survey, served=served, holding=self.holding)
+
 
 @pytest.fixture
 def city():
@@ -67,10 +118,10 @@ def city():
     return city
 
 
-def test_a_page_that_joins_late_shows_the_plan_and_claims_nothing_that_only_an_emulator_knows(city):
+def test_a_page_that_joins_late_claims_nothing_that_only_an_emulator_or_a_viewer_server_knows(city):
     seen = city.after(1)
     assert (seen["health"]["text"], seen["leader"], seen["viewers"], seen["dark_ap_s"]) == ("Live", 1, 37, 0)
-    assert city.reported_view.served == [3, 3, 2, 3]
+    assert (seen["lowest_mbps"], seen["unsure"]) == (None, [0, 1, 2, 3])
     assert (seen["emulated"], seen["collisions"], seen["promises"][0]["state"]) == (False, None, "not shown")
     assert "\nlanterncast_collisions_total" not in metrics_text(city.monitor)
     with pytest.raises(UserError, match="only looks"):
@@ -79,20 +130,23 @@ def test_a_page_that_joins_late_shows_the_plan_and_claims_nothing_that_only_an_e
 
 def test_a_relay_that_is_taken_for_dead_is_down_and_is_charged_with_the_dark(city):
     city.verdicts = replace(city.verdicts, dead=frozenset([HILL]), cut=frozenset(MESH.links_at({HILL})))
-    seen = city.after(2)
+    city.survey = replace(city.survey, dark=frozenset([FAR]))
+    seen = city.after(2.5)
     assert [group["text"] for group in seen["down"]] == ["Relay hill down"]
-    assert seen["believed"] == {"dead": ["hill"], "dark": [], "cut": []}
+    assert seen["believed"] == {"dead": ["hill"], "dark": ["far"], "cut": []}
     assert [(cost["failure"], cost["dark_access_points"]) for cost in seen["failures"]] == [
         ("Relay hill down", 2)
     ]
     assert verdict(city.monitor, 1).culprit == HILL
     city.verdicts = replace(city.verdicts, dead=NOTHING, cut=NOTHING)
+    city.survey = replace(city.survey, dark=NOTHING)
     assert city.after(1)["health"]["text"] == "Live"
 
 
 def test_a_relay_that_reports_darkness_is_dark_unless_its_server_says_that_viewers_still_have_pictures(city):
     city.survey = replace(city.survey, dark=frozenset([FAR]))
-    assert city.after(1)["dark"][0]["access_points"] == ["last"]
+    assert city.after(1)["unknown"]["access_points"] == ["last"]
+    assert city.after(1.5)["dark"][0]["access_points"] == ["last"]
     city.words = {FAR: Service(1, {0: (0, 4, 1)})}
     seen = city.after(1)
     assert (seen["dark"], seen["viewers"], seen["lowest_mbps"]) == ([], 12, 0.4)
@@ -101,7 +155,7 @@ def test_a_relay_that_reports_darkness_is_dark_unless_its_server_says_that_viewe
 def test_an_unwatched_servers_last_word_does_not_outlast_its_relays_links(city):
     city.words = {FAR: Service(2, {})}
     city.verdicts = replace(city.verdicts, cut=frozenset(MESH.links_at({FAR})))
-    assert [(group["why"], group["count"]) for group in city.after(1.5)["dark"]] == [("cut off", 1)]
+    assert [(group["why"], group["count"]) for group in city.after(2.5)["dark"]] == [("cut off", 1)]
 
 
 def test_believed_losses_come_and_go_in_each_direction(city):
@@ -124,7 +178,10 @@ def test_the_last_leaders_verdicts_stand_and_a_page_that_hears_no_controller_say
     assert seen["leader"] is None and [group["kind"] for group in seen["down"]] == ["controller", "link"]
     del city.notes["controller", 0], city.notes["controller", 2]
     seen = city.after(6)
-    assert (seen["health"]["text"], seen["dark_access_points"]) == ("No controller answers", 0)
+    assert (seen["health"]["text"], seen["unknown_access_points"]) == (
+        "No controller answers, so who is dark is not known",
+        2,
+    )
     assert "lanterncast_monitor_up 0.0" in metrics_text(city.monitor)
 
 
@@ -134,7 +191,7 @@ def test_a_silent_head_end_is_down_only_once_the_gateways_lack_video(city):
     del city.notes["head-end", 0]
     assert city.after(3)["dark_access_points"] == 0
     city.survey = replace(city.survey, is_fed=False)
-    seen = city.after(1)
+    seen = city.after(2.5)
     assert (seen["health"]["text"], seen["dark_access_points"]) == ("Head-end down", 2)
 
 
@@ -185,16 +242,16 @@ def test_the_command_loads_no_part_of_the_emulator():
     assert not {f"lanterncast.{part}" for part in ("air", "cluster", "faults", "simulation")} & {*loaded}
 
 
-@pytest.mark.parametrize("words", [{}, {FAR: Service(2, {})}], ids=["by the plan", "by an unwatched server"])
+@pytest.mark.parametrize("words", [{}, {FAR: Service(2, {})}], ids=["by the signs", "by an unwatched server"])
 def test_w741_a_gateway_without_its_cable_feeds_nobody(city, words):
     city.words, city.verdicts = words, replace(city.verdicts, unfed=frozenset([0]))
-    assert city.after(1)["dark_access_points"] == 2
+    assert city.after(2.5)["dark_access_points"] == 2
 
 
 @pytest.mark.parametrize("step", [-40_000, 360_000])
 def test_w841_a_step_of_the_networks_clocks_neither_counts_as_darkness_nor_stops_the_count(step):
     (city := City(has_hub=False)).after(4)
-    city.survey = replace(city.survey, dark=frozenset([FAR]))
-    city.after(1 + city.reported_view.delay_s)  # Viewers play on for the delay.
+    city.roofs[FAR].layers = 0
+    city.after(0.5)
     city.survey = replace(city.survey, frame=city.survey.frame + step)
     assert 4 <= city.after(4)["dark_ap_s"] <= 5

@@ -30,6 +30,9 @@ def run(args: argparse.Namespace) -> int:
         print(json.dumps(now))
     elif not now["least_mbps"]:
         print(f"{args.ap} has no guarantee")
+    elif not now.get("is_known", True):
+        why = "its roof is silent, or the network is still in format 1"
+        print(f"the guarantee of {now['least_mbps']:g} stands, but what {args.ap} gets is not known: {why}")
     else:
         verdict = "is met" if now["met"] else f"stands, but is not met after {PATIENCE_S} s"
         if now["met"] and now["mbps"] < now["least_mbps"]:

@@ -1,12 +1,15 @@
 """A controller's beliefs, as it tells them to observers such as the operator's page."""
 
+import math
+
 from lanterncast.model.mesh import Mesh, Way
 from lanterncast.nodes.controller.cables import radio_links, unfed_gateways
 from lanterncast.nodes.controller.controller import Controller
-from lanterncast.protocol.messages.cable import KeyFact, ReleaseFact, Report, layers_under
+from lanterncast.protocol.messages.cable import KeyFact, ReleaseFact, Report
 from lanterncast.protocol.messages.formats import FIRST
 from lanterncast.protocol.net.bulletins import EVERY_S, LOSS_STEPS, Survey, Verdicts, backhaul_ways
 
+JUDGING_S = EVERY_S / 2
 DIALLING_S = 3
 """A controller that has just started or woken may take so long to hear a gateway."""
 
@@ -19,17 +22,27 @@ class Surveyor:
         self._steps_for: tuple[Mesh, float] | None = None
         self._epoch = 0
         self._reported_at = dict.fromkeys(mesh.gateways, 0)
-        self._caps: dict[int, int | None] = {}
+        self._judged_at = -math.inf
         self._asked_at = self._listening_since = 0
 
     def hear(self, frame: int, report: Report) -> None:
         self._epoch, self._reported_at[report.gateway] = max(self._epoch, report.epoch), frame
-        self._caps[report.gateway] = report.feed_cap
+        self._judge(frame)
         for fact in report.facts:
             if isinstance(fact, ReleaseFact) and fact.frame <= report.frame:
                 self._controller.releases.hear_fact(fact)
             elif isinstance(fact, KeyFact) and fact.frame <= report.frame:
                 self._controller.releases.hear_key(fact)
+
+    def _judge(self, frame: int) -> None:
+        """A follower judges the mesh too, since a page may hear no leader. It does so whoever observes."""
+        beliefs, is_due = (
+            self._controller.beliefs,
+            frame >= self._judged_at + self._mesh.radio.frames(JUDGING_S),
+        )
+        if is_due and not self._controller.leading and beliefs.cabled(frame):
+            self._judged_at = frame
+            beliefs.update(frame)
 
     def answer(self, frame: int) -> Survey | None:
         """Returns none while it hears no gateway, until it has listened for long enough to say so."""
@@ -45,6 +58,7 @@ class Surveyor:
         frames, beliefs = self._mesh.radio.frames, self._controller.beliefs
         if not (self._last and frame - self._last.frame < frames(EVERY_S * 0.8)):
             releases, commit = self._controller.releases, self._controller.commit
+            is_judging = frame <= self._judged_at + frames(EVERY_S)
             is_first = commit is not None and commit.orders.format == FIRST
             self._last = Survey(
                 self._mesh.digest,
@@ -54,14 +68,13 @@ class Surveyor:
                 frozenset(beliefs.lights),
                 beliefs.asks,
                 beliefs.conditions().viewers,
-                self._verdicts(frame) if self._controller.leading else None,
+                self._verdicts(frame) if self._controller.leading or is_judging else None,
                 is_cabled=len(self._silent(frame)) < len(beliefs.mesh.gateways),
                 releases=tuple(releases.stated(frame)),
                 last_digests=() if is_first else tuple(releases.last_digests(frame)),
                 key_serial=releases.key_serial(frame, beliefs.mesh),
                 served=tuple(beliefs.accounts.served.values()),
                 holding=tuple(beliefs.accounts.holding.values()),
-                thin_lines=tuple((g, layers_under(cap)) for g, cap in self._caps.items() if cap is not None),
             )
         return self._last
 

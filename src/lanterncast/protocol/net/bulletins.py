@@ -50,7 +50,7 @@ class Stated(Struct, frozen=True, array_like=True):
 
 
 class Verdicts(Struct, frozen=True, array_like=True):
-    """What only a leader works out."""
+    """What a controller that hears a gateway works out."""
 
     dead: frozenset[int]
     cut: frozenset[Link]
@@ -91,9 +91,8 @@ class Survey(Struct, frozen=True, array_like=True):
     """Whether it hears any gateway. Nobody leads who does not."""
     releases: tuple[Stated, ...] = ()
     spells: tuple[SpellFact, ...] = ()
-    """Only a controller of 0.5.0 gives any, and nothing reads them."""
     thin_lines: tuple[tuple[int, int], ...] = ()
-    """Each gateway whose line is not given every layer, with those that it is."""
+    """Only a controller of 0.5.0 fills these two, and nothing reads them."""
     served: tuple[ServedFact, ...] = ()
     holding: tuple[HoldingFact, ...] = ()
     """The newest of each relay. One's age is the time from its frame to the survey's."""

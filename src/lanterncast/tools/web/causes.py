@@ -105,7 +105,7 @@ def in_words(change: Change) -> str:
         case "less capacity" | "more capacity":
             return f"{change.kind} on {who}"
         case "darkness":
-            return f"darkness at {who}"
+            return f"a break in the video to {who}"
         case "demand":
             return f"a change of demand at {who}"
         case kind:

@@ -56,6 +56,10 @@ class Ailments:
         else:
             self._troubles[node] = note.trouble
 
+    def has_cable(self, node: Node, peer: str) -> bool:
+        """By that node's last word."""
+        return peer in self._peers.get(node, ())
+
     def forget(self, killed: Action) -> None:
         self._lines = {
             line: change for line, change in self._lines.items() if line[0] not in killed.head_ends

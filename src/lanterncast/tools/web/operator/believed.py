@@ -1,6 +1,6 @@
 """What the controllers believe about the mesh, from their surveys.
 
-Invariant: only a leader gives verdicts, and the last one's stand until there is another.
+Invariant: every controller that hears a gateway gives verdicts, and the last stand until there are others.
 """
 
 from collections.abc import Iterable, Mapping
@@ -9,9 +9,10 @@ from typing import NamedTuple
 import numpy as np
 
 from lanterncast.model.mesh import Link, Mesh, Way, link_to
-from lanterncast.protocol.messages.formats import FIRST
+from lanterncast.protocol.messages.formats import FIRST, SECOND
 from lanterncast.protocol.net.bulletins import LOSS_STEPS, Stated, Survey, backhaul_ways, ways_of
 from lanterncast.protocol.net.releases import Release
+from lanterncast.tools.web.operator.accounts import Accounts
 
 
 class Belief(NamedTuple):
@@ -27,28 +28,31 @@ class Belief(NamedTuple):
     """When those were surveyed, by the nodes' count of frames."""
     format: int = FIRST
     """The one in use."""
-    is_measured: bool = False
-    """Whether relays measure their darkness, so that nothing else believed of them decides it."""
+    accounts: Accounts | None = None
+    """What the roofs say that their viewers get, unless the emulator knows."""
+    is_stale: bool = False
+    """No controller answers, so all of this is only the last that was believed."""
+    unstarted: frozenset[int] = frozenset()
+    """Real roofs that have been added, and have never been heard. They are among the `dead`."""
 
 
 class Believed:
-    def __init__(self, mesh: Mesh) -> None:
-        self.belief = Belief()
+    def __init__(self, mesh: Mesh, *, has_roofs: bool = False) -> None:
+        self.belief, self._has_roofs = Belief(), has_roofs
         self.losses: Mapping[Link, float] = {}
         """In each link's worse direction. Each change makes a new one."""
         self.way_losses: Mapping[Way, float] = {}
         """By `ways_of` each link."""
         self._ways: list[Way] = []
         self._relays = len(mesh.relays)
-        self._unstarted: set[int] = set()
-        """Real roofs that have been added, and have yet to state their releases."""
         self.take_mesh(mesh)
 
     def take_mesh(self, mesh: Mesh) -> None:
         """A new link is taken to lose what the file says."""
-        if _by_relay(self.belief.releases):
-            self._unstarted.update(range(self._relays, len(mesh.relays)))
-            self.belief = self.belief._replace(dead=self.belief.dead | self._unstarted)
+        belief, self._gateways = self.belief, frozenset(mesh.gateways) - mesh.retired - mesh.uncabled
+        if _by_relay(belief.releases) or (self._has_roofs and belief.format >= SECOND):
+            unstarted = belief.unstarted.union(range(self._relays, len(mesh.relays)))
+            self.belief = belief._replace(dead=belief.dead | unstarted, unstarted=unstarted)
         known, self._relays = set(self._ways), len(mesh.relays)
         self._ways = [way for ends in sorted(mesh.links) for way in ways_of(ends)] + backhaul_ways(mesh)
         filed = dict(mesh.way_loss)
@@ -69,15 +73,16 @@ class Believed:
         self.belief = self.belief._replace(dark=survey.dark)
         if verdicts:
             stated = _by_relay(survey.releases)
-            self._unstarted -= stated.keys()
+            unstarted = self.belief.unstarted.difference(stated, (fact.origin for fact in survey.served))
             refused = (
                 r
                 for r, release in stated.items()
                 if r < self._relays and not release.speaks(self.belief.format)
             )
-            dead = verdicts.dead.union(self._unstarted, refused)
+            dead = verdicts.dead.union(unstarted, refused)
             cut = frozenset(ends for ends in verdicts.cut if dead.isdisjoint(ends))
-            self.belief = self.belief._replace(dead=dead, cut=cut, unfed=verdicts.unfed)
+            unfed = verdicts.unfed & self._gateways  # One that has been removed needs no cable.
+            self.belief = self.belief._replace(dead=dead, cut=cut, unfed=unfed, unstarted=unstarted)
             self._follow_losses(np.array(steps) / LOSS_STEPS)
 
     def _follow_losses(self, rates: np.ndarray) -> None:

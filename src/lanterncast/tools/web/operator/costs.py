@@ -45,6 +45,8 @@ class Cost(Struct, frozen=True):
     """The access points that were dark for longest."""
     lost_layers: int
     """The access points that kept a picture, but lost a layer that they were using."""
+    not_known: int = 0
+    """The access points that have not been heard since, and may be dark."""
 
     def in_words(self) -> str:
         clauses = []
@@ -55,7 +57,10 @@ class Cost(Struct, frozen=True):
             clauses.append(f"{self.dark_access_points:,} dark {spell} ({', '.join(self.why)}): {who}")
         if self.lost_layers:
             clauses.append(f"{self.lost_layers:,} lost a layer")
-        return "; ".join(clauses if self.dark_access_points else ["nobody went dark", *clauses])
+        if self.not_known:
+            clauses.append(f"{self.not_known:,} not known")
+        is_harmless = not (self.dark_access_points or self.not_known)
+        return "; ".join(["nobody went dark"] * is_harmless + clauses)
 
 
 class Failure:
@@ -65,6 +70,8 @@ class Failure:
         """When it last did new harm."""
         self.holds: set[int] = set()
         """The relays whose darkness is being charged to it."""
+        self.awaits: set[int] = set()
+        """Those that it has silenced, and that may be dark."""
         self.dark_s: dict[int, float] = defaultdict(float)
         """By relay."""
         self.whys: set[int] = set()
@@ -73,7 +80,7 @@ class Failure:
         self._monitor, self._mesh = monitor, monitor.mesh
 
     def cost(self) -> Cost:
-        if len(self._mesh.relays) <= max((0, *self.dark_s, *self.holds)):
+        if len(self._mesh.relays) <= max((0, *self.dark_s, *self.holds, *self.awaits)):
             self._mesh = self._monitor.mesh  # It has come to cost a roof that was added since.
         points_at = self._mesh.access_points_at
         dark = {point: s for relay, s in self.dark_s.items() for point in points_at[relay] if s}
@@ -88,6 +95,7 @@ class Failure:
             why=[WHYS[why] for why in sorted(self.whys)],
             worst_hit=[self._mesh.access_points[point].id for point in worst],
             lost_layers=len(self.lost_layer.difference(self._mesh.access_points[point].id for point in dark)),
+            not_known=sum(len(points_at[relay]) for relay in self.awaits),
         )
 
 
@@ -211,7 +219,7 @@ class Ledger:
         over = [
             number
             for number, failure in self._open.items()
-            if not failure.holds and monitor.now_s > failure.renewed_s + self._open_s
+            if not (failure.holds or failure.awaits) and monitor.now_s > failure.renewed_s + self._open_s
         ]
         for number in over:
             if number not in WITHOUT_FAILURE:
@@ -243,27 +251,35 @@ class Ledger:
         )
 
     def _charge_darkness(self) -> None:
+        """A silent roof keeps the failure that its silence began with, for what it may yet report."""
         monitor, darkness, before = self._monitor, self._monitor.darkness, self._holders
-        points = np.flatnonzero(darkness.now & (darkness.why != WHYS.index(STARTING)))
-        dark = dict(zip(monitor.homes[points].tolist(), points.tolist(), strict=True))
-        self._holders = {relay: failure for relay, failure in before.items() if relay in dark}
-        for relay in before.keys() - dark.keys():
-            spent_s = self._line(before[relay], relay).dark_s
-            late_s = float(darkness.added_s[list(monitor.mesh.access_points_at[relay][:1])].sum())
-            spent_s[relay] = max(0, round(spent_s[relay] + late_s, 6))
-        for relay, point in dark.items():
-            if frames := monitor.mesh.radio.frames(darkness.added_s[point]):
-                span, so_far = (monitor.frame - frames, monitor.frame), before.get(relay)
-                known = _BY_REASON.get(WHYS[darkness.why[point]])
-                pieces = [(*span, known)] if known else self._blame.for_darkness(relay, *span, so_far)
-                for start, end, failure in pieces:
-                    line, self._holders[relay] = self._line(failure, relay), failure
-                    line.dark_s[relay] += monitor.seconds(end - start)
-                    line.whys.add(int(darkness.why[point]))
+        is_charged = darkness.now | darkness.unknown | (darkness.added_s != 0)
+        is_charged &= np.where(darkness.now, darkness.why, darkness.charged_why) != WHYS.index(STARTING)
+        points, self._holders = np.flatnonzero(is_charged), {}
         for line in self._open.values():
             line.holds.clear()
-        for relay, failure in self._holders.items():
-            self._line(failure, relay).holds.add(relay)
+            line.awaits.clear()
+        for relay, point in dict(zip(monitor.homes[points].tolist(), points.tolist(), strict=True)).items():
+            failure, added_s, is_dark = before.get(relay), float(darkness.added_s[point]), darkness.now[point]
+            why = int(darkness.charged_why[point])
+            known, frames = _BY_REASON.get(WHYS[why]), monitor.mesh.radio.frames(added_s)
+            if failure is not None and (not is_dark or added_s < 0):
+                line = self._line(failure := known or failure, relay)
+                line.dark_s[relay] = max(0, round(line.dark_s[relay] + added_s, 6))
+                line.whys.update([why] * (added_s > 0))
+            elif frames > 0:
+                span = monitor.frame - frames, monitor.frame
+                pieces = [(*span, known)] if known else self._blame.for_darkness(relay, *span, failure)
+                for start, end, failure in pieces:
+                    line = self._line(failure, relay)
+                    line.dark_s[relay] += monitor.seconds(end - start)
+                    line.whys.add(why)
+            if failure in (None, NOBODY) and darkness.unknown[point] and (self._open or known):
+                found = known or self._blame.for_loss(relay, 1, monitor.frame, monitor.frame + 1)
+                failure = failure if found == NOBODY else found
+            if failure is not None and (is_dark or darkness.unknown[point]):
+                self._holders[relay], line = failure, self._line(failure, relay)
+                (line.holds if is_dark else line.awaits).add(relay)
 
     def _line(self, failure: int, relay: int) -> Failure:
         number = NO_PATH if failure == NOBODY and relay not in self._joined else failure
@@ -275,10 +291,12 @@ class Ledger:
     def _charge_layers(self) -> None:
         monitor, used = self._monitor, self._used
         self._used = np.minimum(monitor.served[monitor.homes], monitor.asks)
-        for point in (
-            np.flatnonzero(self._used < np.minimum(used, monitor.asks)).tolist() if self._open else ()
-        ):
-            relay, layer = int(monitor.homes[point]), int(self._used[point]) + 1
-            since = min(monitor.run.served_since[relay], monitor.frame)
+        known = monitor.known
+        least = np.minimum(monitor.served[monitor.homes] - (known.unseen_layer_s < 0), monitor.asks)
+        has_fallen = (least < np.minimum(used, monitor.asks)) & known.has_layers
+        for point in np.flatnonzero(has_fallen).tolist() if self._open else ():
+            relay, layer = int(monitor.homes[point]), max(0, int(least[point])) + 1
+            is_over = least[point] < self._used[point]  # Only its totals show it, and they have no date.
+            since = monitor.frame if is_over else min(monitor.run.served_since[relay], monitor.frame)
             if failure := self._open.get(self._blame.for_loss(relay, layer, since, monitor.frame + 1)):
                 failure.lost_layer.add(monitor.mesh.access_points[point].id)

@@ -35,6 +35,8 @@ class Darkness:
 
     def __init__(self, world: World, homes: NDArray[np.intp]) -> None:
         self.now = np.zeros(len(homes), dtype=bool)
+        self.unknown = np.zeros(len(homes), dtype=bool)
+        """Those that are not known to be either dark or lit."""
         self.spell_s = np.zeros(len(homes))
         """How long each has been dark without a break."""
         self.length_s = np.zeros(len(homes))
@@ -43,6 +45,10 @@ class Darkness:
         """What the last sample added to that. It is negative when news comes late of a spell's end."""
         self.why = np.zeros(len(homes), dtype=np.intp)
         """As a position in `WHYS`: why each is dark, or would be."""
+        self.charged_why = self.why
+        """The reason for `added_s`."""
+        self._open_s = np.zeros(len(homes))
+        """The length so far of each spell that is not known to be over."""
         self.total_s = np.zeros(len(WHYS))
         """Access-point seconds so far, for each of `WHYS`."""
         self.peak_total_s = np.zeros(len(WHYS))
@@ -62,33 +68,51 @@ class Darkness:
         self._homes, self._explained, self._lit_s = homes, None, move(self._lit_s)
         self.now, self.why, self.added_s = move(self.now), move(self.why), move(self.added_s)
         self.spell_s, self._same_why_s = move(self.spell_s), move(self._same_why_s)
+        self.unknown, self._open_s = move(self.unknown), move(self._open_s)
+        self.charged_why = move(self.charged_why)
 
-    def sample(
-        self,
-        layers: NDArray[np.intp],
-        counted_s: float,
-        since_s: NDArray[np.float64],
-        unserved: Set[int],
-        installing: Set[int],
-        *,
-        is_measured: bool = False,
-    ) -> None:
-        """`since_s` is how long ago each began to get its `layers`, or 0 if that is unknown.
-
-        News comes late, so that is where a spell starts or ends. If unknown, it is at the sample before.
-        If darkness `is_measured`, it is never unknown, and an end may be dated ahead.
-        """
-        world, why_before = self._world, self.why
+    def explain(self, unserved: Set[int], installing: Set[int]) -> NDArray[np.intp]:
+        """Returns why each is dark, or would be."""
+        world = self._world
         if world.reachable() is not self._explained:  # Every event makes a new one.
             self._explained, reasons = world.reachable(), _reasons(world)
             whys = [WHYS.index(reasons.get(relay, Why.OUTAGE).value) for relay in range(len(world.relays))]
             self._mesh_why = np.array(whys, dtype=np.intp)[self._homes]
         past_the_relay = np.isin(self._homes, list(unserved & world.reachable()))
-        self.why = np.where(past_the_relay, WHYS.index(NO_SERVER), self._mesh_why)
-        self.why[np.isin(self._homes, list(installing))] = WHYS.index(STARTING)
+        why = np.where(past_the_relay, WHYS.index(NO_SERVER), self._mesh_why)
+        why[np.isin(self._homes, list(installing))] = WHYS.index(STARTING)
+        return why
+
+    def take_account(
+        self,
+        now: NDArray[np.bool_],
+        unknown: NDArray[np.bool_],
+        added_s: NDArray[np.float64],
+        why: NDArray[np.intp],
+    ) -> None:
+        """Takes what the roofs have counted since the last sample, in place of `sample`.
+
+        Darkness that comes to light after a silence goes to the reason that the silence had.
+        """
+        is_late = self.now | self.unknown
+        is_explained = why != WHYS.index(Why.OUTAGE.value)
+        self.charged_why = np.where(is_late & ~is_explained, self.charged_why, why)
+        self.now, self.unknown, self.added_s, self.why = now, unknown, added_s, why
+        self.length_s = np.maximum(self._open_s + added_s, 0)
+        self._open_s, self.spell_s = self.length_s * (now | unknown), self.length_s * now
+        self._add()
+
+    def sample(
+        self, layers: NDArray[np.intp], counted_s: float, since_s: NDArray[np.float64], why: NDArray[np.intp]
+    ) -> None:
+        """`since_s` is how long ago each began to get its `layers`, or 0 if that is unknown.
+
+        News comes late, so that is where a spell starts or ends. If unknown, it is at the sample before.
+        """
+        why_before, self.why = self.why, why
         was_dark, self.now = self.now, layers == 0
         began, ended = self.now & ~was_dark, was_dark & ~self.now
-        since_s = np.where((since_s > 0) | is_measured, since_s, counted_s)
+        since_s = np.where(since_s > 0, since_s, counted_s)
         self.added_s = np.select(
             [began, ended, self.now],
             [
@@ -101,7 +125,11 @@ class Darkness:
         self.length_s = (self.spell_s + self.added_s) * (self.now | ended)
         self.spell_s = self.length_s * self.now
         self._same_why_s = (self._same_why_s * (self.why == why_before) + self.added_s) * self.now
-        self.total_s += np.bincount(np.where(ended, why_before, self.why), self.added_s, minlength=len(WHYS))
+        self.charged_why = np.where(ended, why_before, self.why)
+        self._add()
+
+    def _add(self) -> None:
+        self.total_s += np.bincount(self.charged_why, self.added_s, minlength=len(WHYS))
         self.peak_total_s = np.maximum(self.peak_total_s, self.total_s)
 
     def counts(self) -> NDArray[np.intp]:

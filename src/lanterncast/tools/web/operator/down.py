@@ -1,7 +1,7 @@
 """What is out of order in a live run, and the words for it."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from lanterncast.model.backhaul import is_backhaul
@@ -77,6 +77,18 @@ def faults_of(monitor: Monitor) -> Iterator[Fault]:
         )
 
 
+def doubted_cuts(monitor: Monitor, links: Iterable[Link] | None = None) -> dict[Fault, str]:
+    """Returns the cuts that no node can tell from the death of a silent roof at one end, with that roof."""
+    if not (accounts := monitor.belief.accounts):
+        return {}
+    sites, missing = monitor.mesh.relays, {r for r, each in enumerate(accounts.tallies) if each.is_missing}
+    return {
+        _link_fault(sites, ends, "cut"): sites[max(missing.intersection(ends))].id
+        for ends in (monitor.run.world.cut if links is None else links)
+        if not missing.isdisjoint(ends)
+    }
+
+
 def faults_in(action: Action, monitor: Monitor) -> Iterator[Fault]:
     """What an event puts out of order among nodes and links, as `faults_of` would name it."""
     if not (state := _DONE.get(action.do)):
@@ -144,8 +156,8 @@ def grouped(faults: Iterable[Fault]) -> dict[tuple[str, str], list[Fault]]:
     return groups
 
 
-def in_words(faults: Iterable[Fault]) -> list[str]:
-    """Such as "relays r1, r7 down" and "12 links cut"."""
+def in_words(faults: Iterable[Fault], doubts: Mapping[Fault, str] | None = None) -> list[str]:
+    """Such as "relays r1, r7 down" and "12 links cut". `doubts` are as `doubted_cuts` gives them."""
     phrases = []
     for (kind, state), some in grouped(faults).items():
         names = ", ".join(fault.name for fault in some)
@@ -153,6 +165,9 @@ def in_words(faults: Iterable[Fault]) -> list[str]:
             phrases.append(f"{len(some):,} {kind}s {state}")
         else:
             phrases.append(f"{kind}{'s' * (len(some) > 1)} {names}".rstrip() + f" {state}")
+        if roofs := [*dict.fromkeys(doubts[fault] for fault in some if doubts and fault in doubts)]:
+            who = f"{len(roofs):,} relays" if len(roofs) > MOST_NAMED else ", ".join(roofs)
+            phrases[-1] += f", or {who} down"
     return phrases
 
 

@@ -5,7 +5,7 @@ The run's events add each failure's cause, and the failures that came and went b
 
 import logging
 from collections import deque
-from collections.abc import Set
+from collections.abc import Mapping, Set
 from dataclasses import dataclass
 from typing import Literal
 
@@ -20,6 +20,7 @@ from lanterncast.tools.web.operator.costs import NO_KNOWN_CAUSE, WINDOW_S, Cost,
 from lanterncast.tools.web.operator.down import (
     Fault,
     ailments_of,
+    doubted_cuts,
     faults_in,
     faults_of,
     in_words,
@@ -32,7 +33,8 @@ from lanterncast.tools.web.operator.reasons import thinning
 
 MAX_ENTRIES = 60
 """Of failures that are over, of those that are not, and of other news. None pushes another kind out."""
-WEATHER_S = 60
+WEATHER_S, HISTORY_S = 60, 0.4
+BEFORE_THE_PAGE = "since before this page started"
 
 Tone = Literal["fault", "recovery", "control"]
 
@@ -73,14 +75,21 @@ def _eased_in_words(world: World) -> str:
 
 class Log:
     def __init__(self, monitor: Monitor) -> None:
-        self.down_since_s = dict.fromkeys(faults_of(monitor), 0.0)
+        standing = dict.fromkeys(faults_of(monitor), monitor.seconds(monitor.run.frame))
+        self.down_since_s = standing if monitor.run.is_emulated else {}
+        self.inherited: set[Fault] = set() if monitor.run.is_emulated else set(standing)
+        """Those that a page on real roofs found at its start. It cannot know how long they had stood."""
+        self._cuts: list[tuple[Failure, list[Fault], set[Link]]] = []
+        """The newest lines that tell of cuts, with their faults and the links that were then cut."""
+        self._history_until_s: float | None = None
+        self._newest_old = Entry(0, "control", "")
         self._monitor, self._run, self._ledger = monitor, monitor.run, Ledger(monitor)
         self._notes: deque[Entry] = deque(maxlen=MAX_ENTRIES)
         self._closed: deque[Cost] = deque(maxlen=MAX_ENTRIES)
         self._before_their_events: dict[Fault, Failure] = {}
         """The line of each fault that has been seen in the world, until its event comes."""
         self._loss = dict(self._run.world.loss)
-        self._seen = self._run.world.reachable(), {*self._run.out_of_reach.items(), *self._run.misconfigured}
+        self._seen: tuple[frozenset[int] | None, object] = None, None
         self._plan: Plan | None = None
         self._mesh = monitor.mesh
         self._weather: _Weather | None = None
@@ -111,6 +120,7 @@ class Log:
             self._seen = reachable, away
             self._follow_faults()
         self._follow_events()
+        self._doubt_cuts()
         self._active = self._active if run.active_head_end is None else run.active_head_end
         for failure in self._ledger.sample():
             self._closed.append(cost := failure.cost())
@@ -127,10 +137,34 @@ class Log:
             self._note("control", "Rescue: only the base layer is sent" if rescuing else "The rescue is over")
         for plan in run.commits:
             if self._plan is None or plan.epoch > self._plan.epoch:
-                self._follow_plan(plan)
+                (self._pass_over if self._is_history() else self._follow_plan)(plan)
         if run.first_frame is not None and not self._ready:
             self._ready = True
-            self._note("recovery", "Video reaches all with a path")
+            self._note(
+                "recovery",
+                "Video reaches all with a path" if run.is_emulated else "This page counts from here",
+            )
+
+    def _is_history(self) -> bool:
+        """The store first gives a page its earlier commits, which have no sure dates."""
+        now_s = self._monitor.now_s
+        self._history_until_s = self._history_until_s or now_s + HISTORY_S
+        return not self._run.is_emulated and now_s <= self._history_until_s
+
+    def _pass_over(self, plan: Plan) -> None:
+        if self._plan is None:
+            self._newest_old = self._note("control", "")
+        self._plan, self._newest_old.text = plan, f"Epoch {plan.epoch} is the newest that this page found"
+
+    def _doubt_cuts(self) -> None:
+        """The roof at one end of a cut may turn out to be silent only afterwards."""
+        self._cuts = [each for each in self._cuts if self._monitor.now_s < each[0].seconds + WINDOW_S]
+        for line, faults, links in self._cuts:
+            if doubts := doubted_cuts(self._monitor, links):
+                line.text = self._in_words(faults, doubts)
+
+    def _in_words(self, faults: list[Fault], doubts: Mapping[Fault, str] | None = None) -> str:
+        return sentence(in_words(faults, doubts)) + f", {BEFORE_THE_PAGE}" * self.inherited.issuperset(faults)
 
     def _note(self, tone: Tone, text: str) -> Entry:
         self._routine = None
@@ -142,6 +176,7 @@ class Log:
         self.down_since_s = {
             fault: before.get(fault, self._monitor.now_s) for fault in faults_of(self._monitor)
         }
+        self.inherited &= self.down_since_s.keys()
         new: list[Fault] = [fault for fault in self.down_since_s if fault not in before]
         still = {(fault.kind, fault.name) for fault in new}
         over = [f.remedied() for f in before if f not in self.down_since_s and (f.kind, f.name) not in still]
@@ -155,6 +190,8 @@ class Log:
             line = self._add_failure(failed, keeps_down=refused_relays(failed, self._monitor.mesh))
             if not self._run.is_emulated and any(fault.kind in ("head-end", "gateway") for fault in failed):
                 self._ledger.explain(line, WINDOW_S)
+            if self._monitor.belief.accounts and any(fault.state == "cut" for fault in failed):
+                self._cuts.append((line, failed, set(self._run.world.cut)))
             self._before_their_events |= dict.fromkeys(failed, line)
         if worse:
             self._follow_weather([fault for fault in new if fault.state == "too lossy"], worse)
@@ -168,7 +205,7 @@ class Log:
     ) -> Failure:
         self._routine = None
         return self._ledger.add(
-            sentence(in_words(faults)),
+            self._in_words(faults),
             stops_video=any(fault.stops_video for fault in faults),
             stops_stream=any((fault.kind, fault.name) == ("head-end", str(self._active)) for fault in faults),
             undone=undone,

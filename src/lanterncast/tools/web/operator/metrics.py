@@ -101,7 +101,7 @@ def _cluster(monitor: Monitor) -> Iterator[Metric]:
     yield _metric(
         "relays_drained", "Relays that are ordered to send no video.", len(world.drained & standing.keys())
     )
-    unmet = sum(not each.met for each in guaranteed(monitor))
+    unmet = sum(each.is_known and not each.met for each in guaranteed(monitor))
     yield _metric("guarantees_unmet", "Access points that get less than their least_mbps.", unmet)
     yield _metric("rescue_running", "1 while the city has only the base layer.", monitor.rescue is not None)
     gateways = [world.relays[relay] for relay in world.gateways]
@@ -134,7 +134,9 @@ def _audience(monitor: Monitor) -> Iterator[Metric]:
     yield _metric(
         "access_points_dark", "Access points without video, reachable or not.", sum(counts.values())
     )
-    meaning = "Those of them that the mesh itself gives no usable path."
+    meaning = "Access points on real roofs that are not known to be either lit or dark."
+    yield _metric("access_points_unknown", meaning, int(darkness.unknown.sum()))
+    meaning = "Those of the dark that the mesh itself gives no usable path."
     yield _metric("access_points_without_path", meaning, monitor.without_path)
     yield _metric("access_points_dark_by_reason", "Access points without video now.", counts, "reason")
     yield _metric("dark_seconds_total", "Time without video, summed over access points.", totals, "reason")

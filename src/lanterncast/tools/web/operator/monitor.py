@@ -21,6 +21,7 @@ from lanterncast.tools.audit.outages import LAUNCH_S, MAX_OUTAGE_S
 from lanterncast.tools.audit.quality import WORST_WINDOW_S
 from lanterncast.tools.audit.timing import MIN_REAL_TIME
 from lanterncast.tools.web.operator.darkness import AIR_STOPPED, STARTING, WHYS, DarkGroup, Darkness
+from lanterncast.tools.web.operator.known import Known
 from lanterncast.tools.web.operator.moves import Moves
 from lanterncast.tools.web.operator.notices import NoticeWatch
 from lanterncast.tools.web.operator.outages import Outages, SureOutages, past_no_long_bursts
@@ -81,8 +82,10 @@ class Monitor:
         self.reachable = np.zeros(len(mesh.relays), dtype=bool)
         self.history: deque[Point] = deque(maxlen=HISTORY_POINTS)
         self.darkness = Darkness(run.world, self.homes)
+        self.known = Known(len(mesh.relays), len(self.homes), mesh.radio.frames(run.delay_s + MAX_OUTAGE_S))
+        self._lit_since = np.full(len(mesh.relays), run.frame)
         self.lowest_mbps: float | None = None
-        """Of the reachable access points now, or 0 if there is none."""
+        """Of the reachable access points now, or 0 if there is none. None if no such rate is known."""
         self.lowest_access_point: int | None = None
         self.lowest_count = 0
         self.plan_costs, self.shares = PlanCosts(), Shares(len(self.homes))
@@ -137,7 +140,24 @@ class Monitor:
     @property
     def is_blind(self) -> bool:
         """All that it shows of the mesh is stale."""
-        return not (self.run.is_emulated or self.run.world.working_controllers())
+        return not self.run.is_emulated and self.belief.is_stale
+
+    @property
+    def is_current(self) -> bool:
+        """Whether it hears of the air now, and holds the newest commit that is known to have reached it."""
+        run, newest = self.run, self.run.commits[-1].epoch if self.run.commits else 0
+        return run.is_emulated or (
+            not self.is_blind and self.belief.is_cabled and run.running_epoch <= newest + 1
+        )
+
+    def served_span(self, relay: int) -> tuple[int, int] | None:
+        """Returns the frames from and until which the relay has said that it served without a break."""
+        until = self.frame
+        if accounts := self.belief.accounts:
+            if relay >= len(accounts.tallies) or not accounts.tallies[relay].is_known:
+                return None
+            until = accounts.tallies[relay].said_frame
+        return (min(int(self._lit_since[relay]), until), until) if self.served[relay] else None
 
     @property
     def real_time_factor(self) -> float | None:
@@ -218,13 +238,16 @@ class Monitor:
         return frames * self.mesh.radio.frame_ms / 1000
 
     def gets(self) -> NDArray[np.intp]:
-        """The layers that each access point's relay hands its viewers."""
-        return self.served[self.homes] * (not self.air_has_stopped)
+        """The layers that each access point's viewers get, or last got. `known` says how sure that is."""
+        return self.served[self.homes] * (not self.air_has_stopped) * ~self.darkness.now
 
     def short(self) -> list[int]:
         """For each layer, the reachable access points that ask for it and do not get it whole now."""
         has = np.minimum(self.gets(), whole_layers(self.mesh, self.ladder))
-        reachable, layers = self.reachable[self.homes], range(1, len(self.mesh.layers) + 1)
+        reachable, layers = (
+            self.reachable[self.homes] & self.known.has_layers,
+            range(1, len(self.mesh.layers) + 1),
+        )
         return [int((reachable & (has < layer) & (self.asks >= layer)).sum()) for layer in layers]
 
     def _take_mesh(self, mesh: Mesh) -> None:
@@ -235,6 +258,7 @@ class Monitor:
             np.pad(each, (0, len(added))) for each in (self.served, self.reachable, self._firm)
         )
         self._paused_at = np.append(self._paused_at, [-np.inf] * len(added))
+        self._lit_since = np.append(self._lit_since, [self.frame] * len(added))
         if newest := self._newest:  # It has been given rows for the added.
             self._newest = next((plan for plan in self.run.commits if plan.epoch == newest.epoch), newest)
         self.homes = np.array([point.relay for point in mesh.access_points], dtype=np.intp)
@@ -244,7 +268,14 @@ class Monitor:
         self.lowest_access_point = self.worst_access_point = None
         self.darkness.take_homes(self.homes, move)
         self._pathless = _without_path(mesh)
-        for tally in (self._outages, self._overdue, self.sure_outages, self.plan_costs, self.shares):
+        for tally in (
+            self._outages,
+            self._overdue,
+            self.sure_outages,
+            self.plan_costs,
+            self.shares,
+            self.known,
+        ):
             tally.move(move)
 
     def sample(self, waited_s: float = 0) -> None:
@@ -271,24 +302,13 @@ class Monitor:
         self.reachable[list(world.reachable())] = True
         self._pathless &= ~self.reachable
         self.served[:] = run.served
-        if not self.belief.is_measured:
+        if self.belief.accounts is None:
             self.served[[state is not State.LIVE for state in world.relays]] = 0
         self._doubt_the_resumed()
         self._follow_installing()
         self._follow_asks()
         self._check_commits(run.commits)
-        # A paused relay is dark from now on, whatever it last said and whenever it said it.
-        since = np.maximum(run.served_since, self.frame if run.first_frame is None else run.first_frame)
-        since = np.maximum(since, np.where(self.served, self._paused_at, 0))
-        since_s = self.seconds(1) * (self.frame - since) * (self.served == run.served)
-        self.darkness.sample(
-            self.served[self.homes],
-            self.counted_s,
-            since_s[self.homes],
-            run.unserved,
-            self.installing,
-            is_measured=self.belief.is_measured,
-        )
+        self._follow_darkness()
         self._time_outages(passed_s, launching=launching)
         if run.first_frame is not None:
             if self.seconds(self.frame - run.first_frame) > WORST_WINDOW_S:
@@ -347,6 +367,22 @@ class Monitor:
             base,
         ]
 
+    def _follow_darkness(self) -> None:
+        run, darkness, known = self.run, self.darkness, self.known
+        why = darkness.explain(run.unserved, self.installing)
+        if accounts := self.belief.accounts:
+            known.sample(accounts, self.mesh, self.homes, self.frame, self.counted_s, run.world.drained)
+            darkness.take_account(known.is_dark, known.is_unknown, known.added_s, known.explained(why))
+            is_broken = (self.served == 0) | known.has_had_break
+        else:
+            # A paused relay is dark from now on, whatever it last said and whenever it said it.
+            since = np.maximum(run.served_since, self.frame if run.first_frame is None else run.first_frame)
+            since = np.maximum(since, np.where(self.served, self._paused_at, 0))
+            since_s = self.seconds(1) * (self.frame - since) * (self.served == run.served)
+            darkness.sample(self.served[self.homes], self.counted_s, since_s[self.homes], why)
+            is_broken = self.served == 0
+        self._lit_since[is_broken] = self.frame
+
     def _doubt_the_resumed(self) -> None:
         """What a relay said before its pause counts again only once it has had time to take it back."""
         self._paused_at[[state is State.PAUSED for state in self.run.world.relays]] = self.frame
@@ -355,6 +391,7 @@ class Monitor:
 
     def _follow_installing(self) -> None:
         states, due_s = self.run.world.relays, self.now_s + MAX_OUTAGE_S
+        self._installing |= dict.fromkeys(self.belief.unstarted, math.inf)
         self._installing = {
             relay: min(by_s, due_s) if states[relay] is State.LIVE else by_s
             for relay, by_s in self._installing.items()
@@ -418,15 +455,22 @@ class Monitor:
             self._doubts["there was no controller majority"] = None
 
     def _follow_rates(self) -> None:
-        has, reachable = self.gets(), self.reachable[self.homes]
+        """A silent roof counts at its last rate, which its next account puts right."""
+        has, known = self.gets(), self.known
+        reachable = self.reachable[self.homes] & known.is_rated
         rates = np.array(rate_table(self.mesh, self.ladder))[self.asks, has]
         self.shares.sample(self.counted_s, reachable, self.asks, has, self.darkness.added_s)
         self._reachable_s += self.counted_s * reachable
         self._megabits += self.counted_s * reachable * rates
+        if self.belief.accounts:
+            late_s = self.darkness.added_s - self.counted_s * (has == 0)
+            self._megabits += reachable * rates * (known.unseen_layer_s / np.maximum(has, 1) - late_s)
+            self._megabits = np.clip(self._megabits, 0, self._reachable_s * self.mesh.layers[-1].mbps)
         averages = self._megabits / np.maximum(self._reachable_s, 1e-9)
 
-        self.lowest_mbps = float(rates[reachable].min()) if reachable.any() else 0.0
-        lowest = np.flatnonzero(reachable & (rates == self.lowest_mbps))
+        sure = reachable & known.has_layers
+        self.lowest_mbps = float(rates[sure].min()) if sure.any() else 0.0 if known.has_layers.all() else None
+        lowest = np.flatnonzero(sure & (rates == self.lowest_mbps))
         self.lowest_count = len(lowest)
         self.lowest_access_point = int(lowest[averages[lowest].argmin()]) if len(lowest) else None
         if (longest_s := self._reachable_s.max(initial=0)) > 0:

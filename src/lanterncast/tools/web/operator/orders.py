@@ -29,6 +29,8 @@ class Guaranteed(Struct, frozen=True):
     met: bool
     is_ordered: bool
     """Or else it is the mesh file's."""
+    is_known: bool = True
+    """If not, `met` is false, and `mbps` is only the least that it is known to get."""
 
 
 def drained(monitor: Monitor) -> list[Drained]:
@@ -60,12 +62,13 @@ def _plans_from_now(monitor: Monitor) -> list[Plan]:
 
 def guaranteed(monitor: Monitor) -> list[Guaranteed]:
     mesh, found = monitor.mesh, []
-    whole, gets = mesh.rates_mbps(mesh.whole_ladder), monitor.gets()
+    whole, gets = mesh.rates_mbps(mesh.whole_ladder), monitor.gets() * ~monitor.darkness.unknown
     for point, least in sorted(monitor.run.world.least_mbps.items()):
         asks = monitor.asks[point]
         asked, mbps = whole[asks], monitor.rates_mbps[min(gets[point], asks)]
         name, met = mesh.access_points[point].id, mbps >= min(least, asked)
-        found.append(Guaranteed(name, least, asked, mbps, met, name in monitor.run.world.guaranteed))
+        is_ordered, is_known = name in monitor.run.world.guaranteed, met or monitor.known.has_layers[point]
+        found.append(Guaranteed(name, least, asked, mbps, met, is_ordered, bool(is_known)))
     return found
 
 

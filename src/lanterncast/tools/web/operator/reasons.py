@@ -30,6 +30,7 @@ class Verdict(Struct, frozen=True):
     """The relay to look at, if the reason names one."""
     link: Link | None = None
     """The link that it names, if any."""
+    is_known: bool = True
 
 
 def interferers(mesh: Mesh, relay: int) -> list[int]:
@@ -60,6 +61,8 @@ def thinning(mesh: Mesh, ladder: Ladder, layers: int | None = None) -> str | Non
 def verdict(monitor: Monitor, access_point: int) -> Verdict:
     relay, asks = monitor.mesh.access_points[access_point].relay, int(monitor.asks[access_point])
     gets, darkness = min(asks, int(monitor.gets()[access_point])), monitor.darkness
+    if doubt := monitor.known.in_words(monitor.mesh, access_point):
+        return Verdict(asks, gets, 0, int(monitor.viewers[access_point]), doubt, relay, is_known=False)
     owed = monitor.plan_costs.owed_at(access_point) if gets else {}
     reason, culprit = _reason(
         monitor, relay, asks, gets, WHYS[darkness.why[access_point]], is_owed=bool(owed)
@@ -106,6 +109,8 @@ def _reason(
     if monitor.air_has_stopped:
         return "The air has stopped, so nobody has video.", None
     if dark_for == STARTING:
+        if relay not in monitor.installing:
+            return f"Its roof, {name}, serves it only once it runs with its new site file.", relay
         return f"Its roof, {name}, is new, and is starting.", relay
     if relay in monitor.down_relays:
         return (
@@ -132,7 +137,8 @@ def _reason(
         )
     if why is not Why.OUTAGE:
         if relay in mesh.hops(mesh.retired_links, mesh.retired):
-            return f"Failures have cut every usable path from {name} to a gateway.", None
+            doubt = "" if monitor.run.is_emulated else ", or it is down"
+            return f"Failures have cut every usable path from {name} to a gateway{doubt}.", None
         return f"No link in the mesh file leads from {name} to a gateway.", None
     if gets == asks:
         what = "every layer" if thinning(mesh, monitor.ladder, gets) else "all"

@@ -1,7 +1,7 @@
 """A city as its own nodes know it. This is the `RunView` of a page that has no emulator to ask.
 
-Invariant: all that it shows was said by a controller, a head-end or a viewer server, or follows from that and
-the running plan. Only the emulator could count collisions or make a fault, so this claims and does neither.
+Invariant: all that it shows was said by a relay, a controller, a head-end or a viewer server, and it says
+what is not known. Only the emulator could count collisions or make a fault, so this claims and does neither.
 """
 
 import math
@@ -15,11 +15,11 @@ from lanterncast.model.notices import Notices
 from lanterncast.model.plan import Plan, padded
 from lanterncast.model.reason import Reason
 from lanterncast.model.scenario import Cause, Event
-from lanterncast.model.score import heard_layers
 from lanterncast.model.world import Action, Cable, State, World
 from lanterncast.nodes.controller.installation import install
 from lanterncast.nodes.relay.viewers.news import Service
-from lanterncast.protocol.messages.cable import CONTROLLER, HEAD_END, Commit, Typed
+from lanterncast.protocol.messages.cable import CONTROLLER, GATEWAY, HEAD_END, Commit, Typed
+from lanterncast.protocol.messages.formats import SECOND
 from lanterncast.protocol.messages.store import Awaited
 from lanterncast.protocol.net.bulletins import EVERY_S, Bulletin, Survey
 from lanterncast.protocol.net.config import Cluster
@@ -27,29 +27,18 @@ from lanterncast.protocol.net.reporting import Cabled, HeadEndWaits, Lined, Memb
 from lanterncast.record.shows import Lineup, SourceState
 from lanterncast.tools.audit.outages import LAUNCH_S
 from lanterncast.tools.web.front.entrance import Ways
+from lanterncast.tools.web.operator.accounts import Accounts, Holdings
 from lanterncast.tools.web.operator.ailments import Ailments, Node
 from lanterncast.tools.web.operator.believed import Belief, Believed
 from lanterncast.tools.web.operator.ordering import Ordering
 from lanterncast.tools.web.operator.releases import refusals
 from lanterncast.tools.web.operator.run import Ailment, running_rescue
-from lanterncast.tools.web.operator.spells import Spells
+from lanterncast.tools.web.operator.signs import signs_of
 from lanterncast.tools.web.operator.standing import Standing
+from lanterncast.tools.web.operator.tallies import NEWS_S, Sign, Tallies
 
 SILENT_S = 4 * EVERY_S
 """A controller or head-end that has sent no bulletin for so long counts as down."""
-UNHIDDEN_S = 1 + EVERY_S
-"""Of the delay, a relay needs a second to catch up after a break, and news of the break is late."""
-
-
-def _layers_heard(
-    mesh: Mesh, plan: Plan, down: Set[Link], unfed: Set[int], thin: Mapping[int, int]
-) -> list[int]:
-    """`thin` has the layers of each gateway whose line does not bring all."""
-    top, heard = len(mesh.layers), [0] * len(mesh.relays)
-    for most in {min(top, thin.get(gateway, top)) for gateway in mesh.gateways}:
-        lacking = {*unfed, *(gateway for gateway, layers in thin.items() if layers < most)}
-        heard = [*map(max, heard, heard_layers(mesh, plan, down, most, lacking))]
-    return heard
 
 
 class ReportedView:
@@ -79,24 +68,28 @@ class ReportedView:
         self._standing, self._ailments, self._believed = (
             Standing(self.world),
             Ailments(self.world, member_grace_s=0),  # An operator restarts the next controller at "Live".
-            Believed(mesh),
+            Believed(mesh, has_roofs=not has_hub),
         )
         self._heard_s: dict[Node, float] = {}
         self._overdue: set[Node] = set()
-        self._surveys: dict[int, Survey] = {}
+        self._surveys: dict[int, tuple[float, Survey]] = {}
+        """Each controller's last, and when it came."""
+        self._unread: dict[int, tuple[int, Survey]] = {}
+        """Those whose accounts are yet to be read, and by how many frames the page was ahead of each."""
         self._survey: Survey | None = None
-        self._has_hub, self._frame_0_s = has_hub, 0.0
+        self._has_hub, self._is_stale = has_hub, False
+        self._frame_0_s: float | None = None
         self._sources: dict[int, Sourced] = {}
         self._imagined: object = None
-        self._cut_off_at: dict[int, int] = {}
-        self._spells = Spells(mesh.radio, self.delay_s)
+        self._tallies, self._holdings = Tallies(mesh.radio, self.delay_s), Holdings(mesh)
+        self._accounts = Accounts([], [], {})
         self._aired_at: int | None = None
-        self._planned_for: object = None
-        self._planned, self._joined = [1] * len(mesh.relays), set[int]()
+        self._signed_for: object = None
+        self._last_signs: Sequence[Sign] = ()
 
     @property
     def belief(self) -> Belief:
-        belief = self._believed.belief._replace(is_measured=not self._has_hub)
+        belief = self._believed.belief._replace(accounts=self._accounts, is_stale=self._is_stale)
         if self._survey and not self._survey.is_cabled:
             return belief._replace(dead=belief.dead.union(self._mesh.gateways))
         return belief
@@ -178,10 +171,15 @@ class ReportedView:
             else:
                 self._standing.hear(node, note)
         if bulletin.survey:
-            self._surveys[node.number] = bulletin.survey
+            self._surveys[node.number] = now_s, bulletin.survey
+            self._unread[node.number] = (
+                self._frame_of(bulletin.survey, now_s) - bulletin.survey.frame,
+                bulletin.survey,
+            )
 
     def hear_commit(self, commit: Commit) -> None:
         if commit.mesh_fingerprint == (mesh := commit.orders.mesh_in(self._mesh)).fingerprint:
+            self._believed.belief = self._believed.belief._replace(format=commit.orders.format)
             if mesh is not self._mesh:
                 self._take_mesh(mesh)
             self.commits.append(commit.plan)
@@ -193,7 +191,6 @@ class ReportedView:
                 world.apply(Action("undrain", drains=tuple(world.drained)))
                 world.apply(Action("drain", drains=tuple(drained), is_works=True))
                 world.apply(Action("drain", drains=tuple(ordered)))
-            self._believed.belief = self._believed.belief._replace(format=commit.orders.format)
             world.notices = commit.orders.notices
             world.guaranteed = {name for name, mbps in commit.orders.least_mbps if mbps}
             if self.ordering:
@@ -212,7 +209,8 @@ class ReportedView:
             None,
         )
         self._believed.take_mesh(mesh)
-        for each in (self.served, self.served_since, self._planned):
+        self._holdings.take_mesh(mesh)
+        for each in (self.served, self.served_since):
             each += [0] * (len(mesh.relays) - len(each))
 
     def look(self, now_s: float, words: Mapping[int, Service]) -> None:
@@ -222,23 +220,22 @@ class ReportedView:
         for kind, states in ((CONTROLLER, world.controllers), (HEAD_END, world.head_ends)):
             silences_s = (now_s - self._heard_s.get(Node(kind, n), -math.inf) for n in range(len(states)))
             states[:] = [State.LIVE if silent_s < SILENT_S else State.DEAD for silent_s in silences_s]
-        if heard := self._surveys.keys() & world.working_controllers():
-            survey = self._surveys[min(heard, key=lambda number: (number != self.leader, number))]
+        fresh = {n: survey for n, (at_s, survey) in self._surveys.items() if now_s - at_s < SILENT_S}
+        self._is_stale = not fresh
+        if fresh:
+            survey = fresh[min(fresh, key=lambda n: (not fresh[n].is_cabled, n != self.leader, n))]
             if survey is not self._survey:
-                self._survey = survey
+                self._survey, self.running_epoch = survey, max(self.running_epoch, survey.epoch)
                 self._believed.hear(survey)
-                self.frame, self.running_epoch = (
-                    self._frame_of(survey, now_s),
-                    max(self.running_epoch, survey.epoch),
-                )
         if self._survey:
-            if self._survey.is_fed and not world.working_head_ends():  # Only this page has lost it.
+            self.frame = self._frame_of(self._survey, now_s)
+            if fresh and self._survey.is_fed and not world.working_head_ends():  # Only this page has lost it.
                 world.head_ends[self._standing.last_active] = State.LIVE
             self.out_of_reach = refusals(self.belief, self._mesh)
             if self.ordering and self.ordering.issuing:
-                self.ordering.issuing.hear_air(self.running_epoch, self.belief.releases)
+                self.ordering.issuing.hear_air(self.running_epoch)
             self._imagine()
-            self._serve(self._survey, words)
+            self._tally(self._survey, words)
             self._count_viewers(self._survey, words)
         if self.first_frame is None and self.frame and self._is_under_way():
             self.first_frame = self.frame
@@ -246,7 +243,7 @@ class ReportedView:
     def _frame_of(self, survey: Survey, now_s: float) -> int:
         """With no hub, frames follow wall clocks, which may step. So the page counts on by its own."""
         radio = self._mesh.radio
-        if not self.frame:
+        if self._frame_0_s is None:
             self._frame_0_s = now_s - survey.frame * radio.frame_ms / 1000
         return max(self.frame, survey.frame if self._has_hub else radio.frames(now_s - self._frame_0_s))
 
@@ -286,60 +283,57 @@ class ReportedView:
                 across = tuple((a - ACROSS, b) for a, b in ways if a >= ACROSS)
                 world.apply(Action("loss", links=links, rate=rate, ways=on_air, backhaul_ways=across))
 
-    def _serve(self, survey: Survey, words: Mapping[int, Service]) -> None:
-        """A server hears of its relay's pause only while somebody watches. Without one, the plan says."""
-        mesh, belief = self._mesh, self.belief
-        running = [plan for plan in self.commits if plan.epoch <= self.running_epoch]
-        plan, down = (
-            self.rescue or (running[-1] if running else None),
-            belief.cut | mesh.links_at(belief.dead),
-        )
-        if (now := (plan, down, belief.unfed, survey.thin_lines)) != self._planned_for:
-            self._planned_for, self._joined = now, set(mesh.hops(down, belief.dead, belief.unfed))
-            if plan:
-                self._planned = _layers_heard(mesh, plan, down, belief.unfed, dict(survey.thin_lines))
-        has_video = survey.is_fed and survey.epoch > 0
-        signs = [
-            min(word.layers, len(mesh.layers)) * (relay in self._joined or bool(word.viewers))
-            if (word := words.get(relay))
-            else planned * (has_video and relay in self._joined and relay not in belief.dark)
-            for relay, planned in enumerate(self._planned)
-        ]
-        watched = {relay for relay, word in words.items() if word.viewers}
-        if self._has_hub:
-            self._follow_signs(signs, watched, has_video=has_video)
+    def _tally(self, survey: Survey, words: Mapping[int, Service]) -> None:
+        mesh, belief, tallies = self._mesh, self.belief, self._tallies
+        tallies.grow(len(mesh.relays), self.frame)
+        signs = self._signs(belief)
+        if self._has_hub or belief.format < SECOND:
+            signs = self._hear_words(survey, signs, words)
+            self._holdings.forget()
         else:
-            self._follow_spells(signs, watched, survey)
+            for ahead_frames, each in self._unread.values():
+                tallies.hear(each.served, ahead_frames)
+                self._holdings.hear(each.holding, ahead_frames, mesh.radio.frames(SILENT_S))
+        self._unread.clear()
+        found = tallies.look(self.frame, signs)
+        facts = [tallies.fact_of(relay) for relay in range(len(found))]
+        self._accounts = Accounts(found, facts, dict(self._holdings.boards), *self._holdings.points())
+        for relay, tally in enumerate(found):
+            if tally.layers != self.served[relay]:
+                self.served[relay], self.served_since[relay] = tally.layers, self.frame
 
-    def _follow_signs(self, signs: Sequence[int], watched: Set[int], *, has_video: bool) -> None:
-        """The emulator's relays report no spells, since its record has them."""
-        mesh, belief = self._mesh, self.belief
-        has_lost_no_feed = has_video and (belief.dead | belief.unfed).isdisjoint(
-            set(mesh.gateways) - self.world.drained
-        )
-        hidden_frames = mesh.radio.frames(max(0, self.delay_s - UNHIDDEN_S)) * has_lost_no_feed
-        cut_off = {
-            r for r, layers in enumerate(self.served) if layers and r not in self._joined
-        } - belief.dead
-        self._cut_off_at = {relay: self._cut_off_at.get(relay, self.frame) for relay in cut_off}
-        for relay, layers in enumerate(signs):
-            if (
-                relay in cut_off
-                and self.frame < self._cut_off_at[relay] + hidden_frames
-                and relay not in watched
-            ):
-                continue  # It still plays what the delay has kept, and the break may be over by then.
-            if layers != self.served[relay]:
-                self.served[relay], self.served_since[relay] = layers, self.frame
+    def _signs(self, belief: Belief) -> Sequence[Sign]:
+        """A gateway may have video while some head-end has its cable, or while the page hears none."""
+        mesh = self._mesh
+        if belief.is_stale:
+            return [Sign.UNSEEN] * len(mesh.relays)
+        heard = [node for node in self._heard_s if node.kind == HEAD_END and node not in self._overdue]
+        maybe_fed = {
+            gateway
+            for gateway in belief.dead.intersection(mesh.gateways)
+            if not heard or any(self._ailments.has_cable(node, f"{GATEWAY} {gateway}") for node in heard)
+        }
+        if (now := (mesh, belief[:3], maybe_fed)) != self._signed_for:
+            self._signed_for, self._last_signs = now, signs_of(mesh, belief, maybe_fed)
+        return self._last_signs
 
-    def _follow_spells(self, signs: Sequence[int], watched: Set[int], survey: Survey) -> None:
-        """A silent gateway may only have lost its cable, so its death is a sign like any other."""
-        self._spells.hear(survey, self.frame)
-        sure = self.belief.dead.difference(self._mesh.gateways) | watched
-        for relay, layers in enumerate(signs):
-            self.served[relay], self.served_since[relay] = self._spells.follow(
-                relay, layers, self.frame, is_sure=relay in sure
-            )
+    def _hear_words(self, survey: Survey, signs: Sequence[Sign], words: Mapping[int, Service]) -> list[Sign]:
+        """In the first format, or beside the emulator, relays only say whether they are dark.
+
+        A viewer server knows the layers, but hears of its relay's pause only while somebody watches.
+        """
+        signs, has_video = list(signs), survey.is_fed and survey.epoch > 0
+        for relay, sign in enumerate(signs):
+            if sign is Sign.NONE and not (has_video and relay not in survey.dark):
+                signs[relay] = Sign.CUT_OFF
+            if (word := words.get(relay)) and (word.viewers or sign is Sign.NONE):
+                signs[relay], layers = Sign.NONE, min(word.layers, len(self._mesh.layers))
+                self._tallies.hear_word(relay, layers, self.frame, is_exact=True)
+            elif signs[relay] is Sign.NONE:
+                self._tallies.hear_word(
+                    relay, 1, self.frame - self._mesh.radio.frames(NEWS_S), is_exact=False
+                )
+        return signs
 
     def _count_viewers(self, survey: Survey, words: Mapping[int, Service]) -> None:
         mesh = self._mesh

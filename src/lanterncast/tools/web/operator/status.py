@@ -2,6 +2,7 @@
 
 from typing import Any, Literal
 
+import numpy as np
 from msgspec import Struct
 
 from lanterncast.model.alteration import named
@@ -12,13 +13,15 @@ from lanterncast.tools.web.operator.darkness import STARTING
 from lanterncast.tools.web.operator.down import (
     MISCONFIGURED,
     SOURCE_WORDS,
+    Fault,
     ailments_of,
+    doubted_cuts,
     grouped,
     in_words,
     is_unfed,
     sentence,
 )
-from lanterncast.tools.web.operator.log import Log
+from lanterncast.tools.web.operator.log import BEFORE_THE_PAGE, Log
 from lanterncast.tools.web.operator.monitor import RESTARTS_WINDOW_S, Monitor
 from lanterncast.tools.web.operator.reasons import thinning
 from lanterncast.tools.web.operator.sources import backup_on_air, described, is_lossy
@@ -44,12 +47,14 @@ def health(monitor: Monitor, log: Log) -> Health:
     if not monitor.follows:
         return Health("failing", "The page has lost track of the run")
     if monitor.is_blind:
-        return Health("failing", "No controller answers")
+        return Health("failing", "No controller answers, so who is dark is not known")
     if run.first_frame is None:
         return Health("starting", "Lighting up" if run.commits else "Planning")
     down = sum(fault.state != "too lossy" for fault in log.down_since_s) + len(monitor.ailments)
     down += len(monitor.source_failed_s)
+    unknown, guarantees = int(monitor.darkness.unknown.sum()), orders.guaranteed(monitor)
     source, restarts = monitor.source, monitor.recent_restarts
+    awaits_file = monitor.belief.accounts and monitor.belief.accounts.unserved_points
     failing = (
         (monitor.air_has_stopped, "The air has stopped"),
         (not world.working_head_ends(), "Head-end down"),
@@ -58,13 +63,14 @@ def health(monitor: Monitor, log: Log) -> Health:
         (dark and any(a.unfed_gateway is not None for a in monitor.ailments), "A gateway gets no video"),
         (is_unfed(monitor), "No head-end feeds a gateway"),
         (source.state != "up", f"No source: {SOURCE_WORDS.get(source.state)}"),
-        (dark, f"{dark:,} of {len(monitor.homes):,} dark"),
+        (dark, f"{dark:,} of {len(monitor.homes):,} dark" + f", {unknown:,} not known" * bool(unknown)),
         (any(a.state == "full" for a in monitor.ailments), "A server for viewers is full"),
         (any(a.kind == "server" for a in monitor.ailments), "A server for viewers has stopped"),
         (not monitor.majority, "No controller majority"),
         (run.store_waits, "The store waits"),
     )
     degraded = (
+        (unknown, f"{down:,} down, " * bool(down) + f"{unknown:,} of {len(monitor.homes):,} not known"),
         (any(promise.state == "broken" for promise in monitor.promises()), "A promise was broken"),
         ((run.real_time_factor or 1) < SLOW, f"{run.real_time_factor or 1:.2f} of real time"),
         (
@@ -78,13 +84,17 @@ def health(monitor: Monitor, log: Log) -> Health:
         (is_lossy(source), "The source is losing picture and sound on its way here"),
         (slow := next((a.state for a in monitor.ailments if a.line), ""), f"A gateway's line is {slow}"),
         (down, f"{down:,} down, nobody {'else ' * bool(pathless)}dark"),
-        (not all(each.met for each in orders.guaranteed(monitor)), "A guarantee is not met"),
+        (any(each.is_known and not each.met for each in guarantees), "A guarantee is not met"),
+        (not all(each.is_known for each in guarantees), "Whether a guarantee is met is not known"),
         (monitor.leader is None, "No controller leads"),
         (worse := lossy_links.worsened(monitor), sentence([lossy_links.in_words(monitor, worse)])),
         (source.repeats_per_s > MOST_REPEATS_PER_S, f"Only {source.new_per_s:.0f} new pictures a second"),
         (restarts > MOST_RESTARTS, f"Restarted {restarts} times in {RESTARTS_WINDOW_S // 60} min"),
         (planned, f"{planned:,} dark for maintenance"),
-        (starting, f"{starting:,} starting on a new roof"),
+        (
+            starting,
+            f"{starting:,} " + ("waiting for a new site file" if awaits_file else "starting on a new roof"),
+        ),
     )
     found = [Health("failing", text) for holds, text in failing if holds]
     found += [Health("degraded", text) for holds, text in degraded if holds]
@@ -108,6 +118,15 @@ def _head_end(monitor: Monitor, head_end_index: int) -> str:
     return "too far" if gateways and gateways <= too_far else "standby"
 
 
+def _more_of(fault: Fault, monitor: Monitor, log: Log) -> str:
+    if monitor.is_blind:
+        is_node = fault.kind in ("controller", "head-end")
+        return "or this page is cut off" if is_node else "as last known"
+    if fault in log.inherited:
+        return BEFORE_THE_PAGE
+    return MISCONFIGURED * (fault.state == "misconfigured")
+
+
 def _believed(monitor: Monitor, most_named: int | None) -> dict[str, Any]:
     """A roof or link that has been taken down is no longer missed."""
     belief, mesh, sites = monitor.belief, monitor.mesh, monitor.mesh.relays
@@ -129,12 +148,12 @@ def status(
         return None if point is None else mesh.access_points[point].id
 
     faults = ailments_of(monitor) | {
-        f: (monitor.now_s - since_s, MISCONFIGURED * (f.state == "misconfigured"))
-        for f, since_s in log.down_since_s.items()
+        f: (monitor.now_s - since_s, _more_of(f, monitor, log)) for f, since_s in log.down_since_s.items()
     }
+    doubts = doubted_cuts(monitor)
     down = [
         {
-            "text": sentence(in_words(some)),
+            "text": sentence(in_words(some, doubts)),
             "kind": kind,
             "state": state,
             "count": len(some),
@@ -144,6 +163,7 @@ def status(
         }
         for (kind, state), some in grouped(faults).items()
     ]
+    unrated = int((~(monitor.reachable[monitor.homes] & monitor.known.has_layers)).sum())
     layers = zip(monitor.rates_mbps[1:], ladder, mesh.whole_ladder, strict=True)
     return {
         "ready": run.first_frame is not None,
@@ -175,6 +195,10 @@ def status(
         "access_points_without_path": monitor.without_path,
         "dark_ap_s": round(float(darkness.total_s.sum()), 1),
         "dark": monitor.dark_groups(most_named),
+        "unknown_access_points": int(darkness.unknown.sum()),
+        "unknown_ap_s": round(monitor.known.unknown_ap_s, 1),
+        "unknown": monitor.known.unknown_group(mesh, most_named),
+        "unsure": np.flatnonzero(monitor.known.is_unsure).tolist(),
         "down": down,
         "drained": orders.drained(monitor),
         "stranded_by_drains": orders.stranded_by(run.world, run.world.drained),
@@ -192,7 +216,7 @@ def status(
         "lowest_mbps": monitor.lowest_mbps,
         "lowest_access_point": id_of(monitor.lowest_access_point),
         "lowest_count": monitor.lowest_count,
-        "lowest_note": leaves_out(monitor.unreachable_count, len(monitor.homes)),
+        "lowest_note": leaves_out(unrated, len(monitor.homes)),
         "worst_served_mbps": monitor.worst_served_mbps,
         "worst_served_access_point": id_of(monitor.worst_access_point),
         "worst_served_leaves_out": monitor.uncounted,

@@ -1,6 +1,7 @@
 """Asking the viewer servers what their relays hand them, and who watches.
 
-Most roofs have only the radio, so any server may be out of reach. Nothing is concluded from that.
+Most roofs have only the radio, so any server may be out of reach. Nothing is concluded from that, and its
+last word no longer counts.
 """
 
 import asyncio
@@ -29,6 +30,7 @@ class ViewerPoll:
         self._words: dict[int, tuple[float, Service]] = {}
         self._spokesmen: set[tuple[str, int]] = set()
         """One address of each server that answers. It speaks for all that server's relays."""
+        self._spoken_for: dict[tuple[str, int], list[int]] = {}
 
     def ask_at(self, addresses: Mapping[int, tuple[str, int]]) -> None:
         self._relays = {address: relay for relay, address in addresses.items()}
@@ -75,6 +77,10 @@ class ViewerPoll:
             if known := words.keys() & self._relays.keys():
                 self._words |= {self._relays[at]: (time.monotonic(), words[at]) for at in known}
                 self._spokesmen.add(min(known))
+                self._spoken_for[min(known)] = [self._relays[at] for at in known]
+                return
+        for relay in self._spoken_for.pop(address, ()):
+            self._words.pop(relay, None)
 
 
 def _session() -> aiohttp.ClientSession:

@@ -38,6 +38,8 @@ function showTrouble({ mesh, state }, commands) {
   const lines = [
     ...(state.ready ? state.dark : []).map(({ why, count, longest_s, access_points }) =>
       line(`${number(count)} dark: ${REASONS[why]}`, longest_s, "dark", access_points, count)),
+    state.ready && state.unknown && line(`${number(state.unknown.count)} not known: no word from their roofs`,
+      state.unknown.longest_s, "dark", state.unknown.access_points, state.unknown.count),
     state.ready && !state.majority && line("No controller majority, so nothing can be repaired"),
     state.store_waits && line(state.store_waits),
     ...state.down.map(({ text, why, longest_s, kind, names, count }) =>

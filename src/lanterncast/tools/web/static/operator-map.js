@@ -35,7 +35,7 @@ export class CityMap {
     const { mesh, plan, state, selection, watched, draft } = (this.#scene = scene);
     if (mesh !== this.mesh) [this.mesh, this.camera.sites, this.#backdrop] = [mesh, mesh.relays, {}];
     const key = JSON.stringify(
-      [mesh.edition, draft, plan?.epoch, state.served, state.lives, state.cut, state.losses, state.unreachable, state.relay, selection, watched]);
+      [mesh.edition, draft, plan?.epoch, state.served, state.lives, state.cut, state.losses, state.unreachable, state.unsure, state.relay, selection, watched]);
     if (key !== this.#key) this.#redraw();
     this.#key = key;
   }
@@ -169,7 +169,7 @@ export class CityMap {
 
   #drawRelays(brush, size) {
     const { plan, state } = this.#scene;
-    const unreachable = new Set(state.unreachable);
+    const unreachable = new Set([...state.unreachable, ...state.unsure]);
     const groups = new Map();
     this.mesh.standing.forEach((relay) => {
       if (state.lives[relay] || this.mesh.relays[relay].gateway) return;

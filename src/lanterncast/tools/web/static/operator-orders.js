@@ -14,8 +14,8 @@ function drainWords({ is_off: off, safe_to_switch_off: safe, sends_nothing: idle
   return off ? "Switched off for maintenance." : safe ? "Drained, and safe to switch off." : "Being drained. Do not switch it off yet.";
 }
 
-const guaranteeWords = ({ least_mbps: least, mbps: got, met }) =>
-  `Guaranteed ${mbps(least)}, ${got >= least ? "which is met" : `but it ${met ? "asks for only" : "gets"} ${mbps(got)}`}.`;
+const guaranteeWords = ({ least_mbps: least, mbps: got, met, is_known }) =>
+  `Guaranteed ${mbps(least)}, ${!is_known ? "but what it gets is not known" : got >= least ? "which is met" : `but it ${met ? "asks for only" : "gets"} ${mbps(got)}`}.`;
 
 export function showOrders({ state, mayAct }, commands) {
   const orders = [

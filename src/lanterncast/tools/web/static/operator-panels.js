@@ -60,7 +60,7 @@ export function showWatched({ mesh, state, watched }, commands) {
   byId("watching").hidden = !point;
   if (!point || state.access_point?.position !== watched) return;
 
-  const { asks, gets, dark_s, viewers, reason, culprit, link } = state.access_point;
+  const { asks, gets, dark_s, viewers, reason, culprit, link, is_known } = state.access_point;
   write("point-name", point.id);
   byId("open-viewer").href = address;
   const rungs = state.layers.map(({ slots, whole_slots }, layer) =>
@@ -72,7 +72,8 @@ export function showWatched({ mesh, state, watched }, commands) {
     return rung;
   });
   const rate = gets ? mbps(state.layers[gets - 1].mbps) : state.ready ? `Dark for ${duration(dark_s)}` : "No video yet";
-  write("gets", `${rate} · ${gets} of ${counted(asks, "layer")} asked for · ${counted(viewers, "viewer")}`);
+  const got = is_known ? `${rate} · ${gets} of` : "Rate not known ·";
+  write("gets", `${got} ${counted(asks, "layer")} asked for · ${counted(viewers, "viewer")}`);
   write("reason", reason);
   byId("culprit").hidden = culprit === null && !link;
   write("culprit", link ? "Show the link" : culprit === null ? "" : "Show it");
@@ -97,6 +98,7 @@ function offer({ mesh, state }, label, what, event, commands) {
 }
 
 function serving(state, relay) {
+  if (state.unsure.includes(relay)) return "not known";
   const layers = state.served[relay];
   return layers ? `${mbps(state.layers[layers - 1].mbps)} in ${counted(layers, "layer")}` : "no video";
 }

@@ -89,6 +89,22 @@ def test_the_recording_keeps_them_beside_it_and_replaces_no_file(tmp_path):
     )
 
 
+@pytest.mark.parametrize("fault", ["deleted", "saved anew", "saved in place", "saved with a backup"])
+def test_d2011_a_caption_file_that_is_tampered_with_is_told_of_and_later_lines_are_kept(tmp_path, fault):
+    posts = {9033: [((("en", "one"),), 4)], 9063: [((("en", "two"),), 1)]}
+    files, path = RecordingFiles(tmp_path / "show.webm", Size(640, 360)), tmp_path / "show.en.vtt"
+    for number, (keyframe, _, base) in enumerate(aired(range(9000, 9120), posts=posts)):
+        if number == 50 and fault != "saved in place":
+            path.rename(tmp_path / "backup") if "backup" in fault else path.unlink()
+        if number == 50 and fault != "deleted":
+            path.write_text("edited")
+        files.add([base], keyframe)
+    assert "show.en.vtt was deleted or changed" in files.standing.trouble
+    files.end_file()
+    assert "two" in (path if fault == "deleted" else tmp_path / "show.en.2.vtt").read_text()
+    assert fault == "deleted" or path.read_text() == "edited"
+
+
 @pytest.fixture(params=["mkv", "mp4", "webm"])
 def film(request, tmp_path):
     command = ["ffmpeg", "-v", "error", "-f", "lavfi", "-i", "testsrc=160x90:30:d=3"]

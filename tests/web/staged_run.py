@@ -26,6 +26,7 @@ from lanterncast.tools.web.front.entrance import Ways
 from lanterncast.tools.web.front.process import door_to
 from lanterncast.tools.web.operator.believed import Belief
 from lanterncast.tools.web.operator.port import operator_server
+from lanterncast.tools.web.operator.run import Boards
 
 
 class StagedRun:
@@ -37,7 +38,7 @@ class StagedRun:
         self.frame = self.first_frame = self.collisions = self.leader = self.active_head_end = 0
         self.real_time_factor, self.longest_still_s = 1.0, 0.0
         self.commits, self.running_epoch = [plan], plan.epoch
-        self.reasons, self.typed = [], []
+        self.reasons, self.typed, self.boards = [], [], Boards(0, {})
         self.out_of_reach, self.unasked, self.rescue, self.misconfigured = {}, {}, None, set()
         self.ending, self.store_waits = False, None
         self.watching, self.events = {}, deque()
@@ -72,7 +73,7 @@ class StagedRun:
     def notices(self):
         return self.world.notices
 
-    def caption(self, line):
+    async def caption(self, line):
         self.typed.append(line)
 
     def viewer_address(self, relay):

@@ -9,32 +9,43 @@ import pytest
 from playwright.sync_api import expect
 
 from lanterncast.cli.main import main
-from lanterncast.model.errors import UserError
-from lanterncast.nodes.head_end.captioner import MOST_WAITING
-from lanterncast.protocol.messages.cable import Typed
-from lanterncast.tools.web.operator import captions
 from lanterncast.tools.web.operator.notices import NoticeWatch
+from lanterncast.tools.web.operator.run import Boards
 from tests.web.staged_run import serving
 from tests.web.test_operator_page import SECRET, browser, click, page  # noqa: F401
 from tests.web.test_orders import MESH, run  # noqa: F401
 
 
-def test_an_access_point_counts_once_it_has_played_a_round_and_until_its_relay_dies(run):  # noqa: F811
-    def count(after_s, is_in_touch=True):
-        watch.sample(run, is_in_touch=is_in_touch)
-        run.frame += round(100 * after_s)
-        watch.sample(run, is_in_touch=is_in_touch)
-        return [(each.access_points, each.have_it, each.dark) for each in watch.spreads(run)]
+def hold(run, serial, *, by, **more):  # noqa: F811
+    """The store has reached this serial, and each relay has said which board its server holds."""
+    run.boards = Boards(serial, {MESH.relay_index[name]: board for name, board in by.items()}, **more)
 
-    watch, run.delay_s = NoticeWatch(), 2.5
+
+def test_w2025_an_access_point_counts_only_on_its_relays_word(run):  # noqa: F811
+    def count():
+        watch.sample(run)
+        return [(each.access_points, each.have_it, each.dark, each.unknown) for each in watch.spreads(run)]
+
+    watch, leapt = NoticeWatch(), 1 << 40 | 7
     run.do("kill", relays=("d",))
-    run.do("notice", text={"en": "Leave"}, seconds=9000)
-    assert count(60, is_in_touch=False) == count(3.5) == [(5, 0, 1)]
-    assert count(0.3) == [(5, 4, 1)]
-    run.do("cut", links=(("a", "c"), ("b", "c")))
-    assert count(1) == [(5, 4, 1)]
-    run.do("kill", relays=("c",))
-    assert count(1) == [(5, 3, 2)]
+    run.do("notice", text={"en": "Leave"}, seconds=9000, aps=("at-a", "at-b", "at-c", "at-d"))
+    hold(run, 5, by={"a": 5, "b": 4, "c": 900})
+    assert count() == [(4, 1, 1, 0)]
+    hold(run, leapt, by={"a": 5, "b": 7, "c": 7}, unserved_points={"at-c"})
+    assert count() == [(4, 2, 1, 0)]
+    run.do("notice", text={}, aps=("at-b", "at-c", "at-d"))
+    hold(run, leapt + 1, by={"a": 5})
+    assert count() == [(1, 1, 0, 0)]
+    hold(run, leapt + 1, by={}, are_told=False)
+    assert count() == [(1, 0, 0, 1)]
+
+
+def test_w2025_the_command_fails_for_a_notice_that_ended_unseen_or_a_withdrawal_that_leaves_one(run, capsys):  # noqa: F811
+    with serving(run, SECRET) as url:
+        assert main(["notice", "en=Stand back", "--seconds=1", "--url", url]) == 1
+        run.do("notice", text={"en": "Leave"}, seconds=9000)
+        assert main(["notice", "--withdraw", "--at=at-a", "--url", url]) == 1
+        assert "still shown there" in capsys.readouterr().err
 
 
 def test_the_commands_refuse_bad_words_and_a_captioner_goes_on_after_a_bad_line(run, capsys, monkeypatch):  # noqa: F811
@@ -45,16 +56,6 @@ def test_the_commands_refuse_bad_words_and_a_captioner_goes_on_after_a_bad_line(
         for words, why in ((["Leave"], "after its language"), (["en=a", "--withdraw"], "no text")):
             assert main(["notice", *words, "--url", url]) == 2 and why in capsys.readouterr().err
         assert main(["notice", "--withdraw", "--url", url]) == 0 and "no notice" in capsys.readouterr().out
-
-
-def test_w1582_a_line_that_the_head_end_would_drop_is_refused_until_there_is_room(monkeypatch):
-    monkeypatch.setattr(captions, "time", SimpleNamespace(monotonic=lambda: now_s))
-    line, typed, now_s = captions.CaptionLine(MESH), Typed((("en", "a"),), 5, 0), 100
-    with pytest.raises(UserError, match="faster"):
-        for _ in range(MOST_WAITING):
-            line.send_line(typed)
-    now_s += 1
-    line.send_line(typed)
 
 
 @pytest.mark.skipif(not shutil.which("chromium"), reason="needs chromium on PATH")

@@ -3,6 +3,7 @@
 import argparse
 import json
 import re
+import sys
 from collections.abc import Sequence
 from typing import Any
 
@@ -43,13 +44,32 @@ def run(args: argparse.Namespace) -> int:
             {"do": "notice", "text": text, "seconds": args.seconds} | ({"aps": args.at} if args.at else {})
         )
 
+    places = sorted(set(args.at)) if args.at else None
+    counts: list[dict[str, Any]] = []
+
     def has_spread(status: dict[str, Any]) -> bool:
-        own = (each for each in status["notices"] if each["text"] == text)
-        return all(each["have_it"] + each["dark"] == each["access_points"] for each in own)
+        """The last count stands for a notice that ends meanwhile."""
+        own = [each for each in status["notices"] if (each["text"], each["aps"]) == (text, places)]
+        counts[:] = own or counts
+        return all(_lacking(each) <= each["dark"] for each in own)
 
     notices = cluster.wait_until(has_spread)["notices"]
+    notices += [each | {"seconds": 0} for each in counts if each not in notices]
     print(json.dumps(notices) if args.json else "\n".join(map(_in_words, notices)) or "no notice is in force")
-    return int(any(each["have_it"] < each["access_points"] for each in notices if each["text"] == text))
+    if args.withdraw and any(each["aps"] is None for each in notices if places):
+        return _fail("the notice for everywhere is still shown there; only --withdraw without --at ends it")
+    if text and not counts:
+        return _fail("the notice ended or was replaced before any access point was known to have it")
+    return int(any(map(_lacking, counts)))
+
+
+def _lacking(notice: dict[str, Any]) -> int:
+    return int(notice["access_points"] - notice["have_it"] - notice.get("unknown", 0))
+
+
+def _fail(why: str) -> int:
+    print(f"lanterncast: {why}", file=sys.stderr)
+    return 1
 
 
 def _by_language(given: Sequence[str]) -> dict[str, str]:
@@ -64,7 +84,8 @@ def _by_language(given: Sequence[str]) -> dict[str, str]:
 
 def _in_words(notice: dict[str, Any]) -> str:
     dark = f", and {notice['dark']:,} are dark" * bool(notice["dark"])
+    unknown = f"; of {notice.get('unknown', 0):,} it is not known in format 1" * bool(notice.get("unknown"))
     return (
         f"{next(iter(notice['text'].values()))!r}, for {notice['seconds']:.0f} s more: "
-        f"{notice['have_it']:,} of {notice['access_points']:,} access points have it{dark}"
+        f"{notice['have_it']:,} of {notice['access_points']:,} access points have it{dark}{unknown}"
     )

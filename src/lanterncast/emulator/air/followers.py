@@ -7,6 +7,7 @@ head-end that has a standby.
 
 import asyncio
 import socket
+import time
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
 
@@ -82,7 +83,10 @@ class Followers:
             follower.done_frame, follower.owes_answer, follower.silent_s = None, False, 0
 
     def tick(self, frame: int) -> None:
-        self._frame, tick = frame, packed(replace(self.news, frame=frame, physics=self.physics))
+        self._frame, tick = (
+            frame,
+            packed(replace(self.news, frame=frame, physics=self.physics, unix_s=time.time())),
+        )
         for name, follower in self._followers.items():
             resting = name in self._resting
             follower.owes_answer = not resting

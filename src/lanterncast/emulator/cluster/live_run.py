@@ -72,7 +72,7 @@ from lanterncast.tools.web.front.entrance import Ways
 from lanterncast.tools.web.operator.ailments import Ailments
 from lanterncast.tools.web.operator.believed import Belief, Believed
 from lanterncast.tools.web.operator.captions import CaptionLine
-from lanterncast.tools.web.operator.run import Ailment, has_majority, running_rescue
+from lanterncast.tools.web.operator.run import Ailment, Boards, has_majority, running_rescue
 
 RECORDER_S = 1.5
 """For which the air stands still for a recorder that does nothing. A busy one gets `STALL_S`."""
@@ -88,7 +88,7 @@ class LiveRun:
     """Set by `begin`."""
 
     def __init__(self, cluster: Cluster, mesh: Mesh) -> None:
-        self._captions = CaptionLine(mesh)
+        self._captions = CaptionLine()
         self.hub = HubLine(cluster, self._hear_hub)
         self.attendance = Attendance(
             cluster, self, self._hear_keeper, self._follow_role, self._record_server_death
@@ -235,8 +235,12 @@ class LiveRun:
     def notices(self) -> Notices:
         return self.faults.stored_orders.notices
 
-    def caption(self, line: Typed) -> None:
-        self._captions.send_line(line)
+    @property
+    def boards(self) -> Boards:
+        return Boards(self.faults.stored_orders.serial, self._notes.service.boards)
+
+    async def caption(self, line: Typed) -> None:
+        await self._captions.send_line(line)
 
     def ailments(self) -> list[Ailment]:
         found = self._ailments.look(self.frame, store_waits=self.store_waits is not None)

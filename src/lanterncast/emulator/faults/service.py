@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterable, Sequence
 
 from lanterncast.emulator.faults.bookkeeping import Bookkeeping
 from lanterncast.emulator.machines.keeper_messages import Trouble
+from lanterncast.protocol.messages.accounts import BOARDS
 from lanterncast.protocol.net.reporting import Serving
 from lanterncast.record.record import RecordWriter
 from lanterncast.tools.audit.outages import MAX_OUTAGE_S
@@ -21,6 +22,8 @@ class Service:
         self.served, self.served_since = list(self.received), list(self.received)
         self.unserved: set[int] = set()
         """The relays whose viewers have no server."""
+        self.boards: dict[int, int] = {}
+        """As `Boards.held`."""
         self._unconnected: set[int] = set()
         self._announced: dict[int, deque[tuple[int, int]]] = {}
         self._changed_at = list(self.received)
@@ -48,10 +51,15 @@ class Service:
 
     def hear_line(self, note: Serving) -> None:
         (self._unconnected.discard if note.works else self._unconnected.add)(note.relay)
+        if note.board:
+            self.boards[note.relay] = note.board % BOARDS
+        else:
+            self.boards.pop(note.relay, None)
 
     def forget(self, frame: int, killed: int) -> None:
         self._unconnected.discard(killed)
         self._announced.pop(killed, None)
+        self.boards.pop(killed, None)
         self.received[killed] = 0
         if self.served[killed]:
             self.served_since[killed], self.served[killed] = frame, 0

@@ -11,9 +11,8 @@ from lanterncast.model.notices import Notices, in_force, most_bytes
 from lanterncast.model.scenario import Event, Scenario
 from lanterncast.nodes.head_end.announcer import round_s
 from lanterncast.protocol.messages.board import read_board
-from lanterncast.tools.web.operator.notices import MARGIN_S
 
-LOOK_S = 0.1
+LOOK_S, MARGIN_S = 0.1, 0.2
 JUDGED_S = 4
 """A run lasts so much longer, for the last notice to be due everywhere."""
 
@@ -34,7 +33,7 @@ def with_notices(mesh: Mesh, scenario: Scenario) -> Scenario:
 
 
 class NoticeJudge:
-    """A relay must have the notices once it has played through a round of them, as the operator is told."""
+    """A relay must have the notices once it has played through a round of them."""
 
     def __init__(self, simulation: Simulation, delay_s: float) -> None:
         self.problems: list[str] = []

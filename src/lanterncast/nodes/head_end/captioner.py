@@ -7,6 +7,8 @@ wait in order, and repeats give way.
 """
 
 from collections import deque
+from collections.abc import Callable
+from typing import NamedTuple
 
 from msgspec import structs
 
@@ -23,32 +25,64 @@ from lanterncast.video.stream.captions import (
 )
 from lanterncast.video.stream.picture import PICTURES_PER_S
 
-MOST_WAITING = 64
+MOST_WAITING, LONGEST_WAIT_S = 64, 2
+"""It is full with so many lines, or with bytes for so long."""
 BREAK_MS = 1000
 """After so long with no picture, what it has is out of date, and the other head-end may have aired it."""
 FORGET_MS = 600_000
 """A language that has been silent for so long is no longer offered, unless the source has it."""
 
 
+class _Waiting(NamedTuple):
+    """A captioner's line in one language."""
+
+    tag: str
+    text: str
+    seconds: float
+    air_ms: int
+    """When it came."""
+    name: int
+    on_aired: Callable[[], None] | None
+    """Only a line's last language has it."""
+
+
 class Captioner:
     def __init__(self, mesh: Mesh) -> None:
         self._bytes_a_tick = side_bytes_per_s(mesh.radio, mesh.layers[0]) / PICTURES_PER_S
         self._allowance, self._time_ms = 0.0, 0
-        self._waiting: deque[tuple[str, str, float, int]] = deque(maxlen=MOST_WAITING)
-        """The captioner's lines, each as its language, text, seconds and the air time that it came."""
+        self._waiting: deque[_Waiting] = deque()
         self._showing: dict[str, Caption] = {}
         self._live_until_ms: dict[str, int] = {}
         self._to_repeat: list[str] = []
 
-    def post(self, lines: Lines, seconds: float, air_ms: int) -> None:
-        self._waiting += ((language.lower(), text, seconds, air_ms) for language, text in lines)
+    @property
+    def is_full(self) -> bool:
+        size = sum(len(each.text.encode()) for each in self._waiting)
+        return (
+            len(self._waiting) >= MOST_WAITING or size > LONGEST_WAIT_S * PICTURES_PER_S * self._bytes_a_tick
+        )
+
+    def holds(self, name: int) -> bool:
+        return any(each.name == name for each in self._waiting)
+
+    def post(
+        self,
+        lines: Lines,
+        seconds: float,
+        air_ms: int,
+        name: int = 0,
+        on_aired: Callable[[], None] | None = None,
+    ) -> None:
+        for number, (tag, text) in enumerate(lines, 1):
+            last = on_aired if number == len(lines) else None
+            self._waiting.append(_Waiting(tag.lower(), text, seconds, air_ms, name, last))
 
     def add_to(self, base: bytes, subtitles: Lines, *, keyframe: bool) -> bytes:
         """Call for each picture. The repeats follow a keyframe, with which a newcomer begins."""
         before_ms, self._time_ms = self._time_ms, (now_ms := slices.time_ms(base))
         if now_ms > before_ms + BREAK_MS:
             self._showing, self._live_until_ms = {}, {}
-            while self._waiting and self._waiting[0][-1] < now_ms - BREAK_MS:
+            while self._waiting and self._waiting[0].air_ms < now_ms - BREAK_MS:
                 self._waiting.popleft()
         self._allowance = min(self._allowance + self._bytes_a_tick, PICTURES_PER_S * self._bytes_a_tick)
         if keyframe:
@@ -68,8 +102,10 @@ class Captioner:
         return base
 
     def _next(self, now_ms: int, subtitles: dict[str, str]) -> Caption | None:
-        if self._waiting and self._may_change(self._waiting[0][0], now_ms):
-            tag, text, seconds, _ = self._waiting.popleft()
+        if self._waiting and self._may_change(self._waiting[0].tag, now_ms):
+            tag, text, seconds, _, _, on_aired = self._waiting.popleft()
+            if on_aired:
+                on_aired()
             self._live_until_ms[tag] = until_ms = now_ms + round(1000 * seconds)
             return self._show(Caption(tag, text, now_ms, until_ms))
         for tag in dict.fromkeys([*subtitles, *self._showing]):

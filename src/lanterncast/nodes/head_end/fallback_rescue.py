@@ -35,6 +35,10 @@ class FallbackRescue:
         return {*self._vouchers, *self._removed}
 
     @property
+    def boards(self) -> list[bytes]:
+        return [voucher.board for voucher in self._vouchers.values()]
+
+    @property
     def _removed(self) -> frozenset[str]:
         return frozenset.intersection(
             *[voucher.removed for voucher in self._vouchers.values()] or [frozenset()]

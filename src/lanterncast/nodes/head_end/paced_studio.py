@@ -2,16 +2,19 @@
 
 import asyncio
 from collections import deque
+from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Ladder
 from lanterncast.nodes.head_end.captioner import Captioner
+from lanterncast.nodes.head_end.typed_lines import TypedLines
+from lanterncast.protocol.messages.cable import Typed
 from lanterncast.protocol.net.reporting import Sourced, new_choices, tell_conductor
+from lanterncast.protocol.net.request_line import Fate
 from lanterncast.record.shows import MAX_SOURCES, SOURCE_DOWN_S, Places
 from lanterncast.video.encoding.clip import Clip
 from lanterncast.video.encoding.studio import Shot, Video, open_studio
-from lanterncast.video.stream.captions import Lines
 from lanterncast.video.stream.keyframes import KeyframeRequest
 from lanterncast.video.stream.picture import PICTURES_PER_S, EncodedPicture, tick_at
 
@@ -29,6 +32,7 @@ class PacedStudio:
         """With a clip it replays that. Only the emulator's `air_waits`."""
         self._air_waits = air_waits
         self._radio, self._captioner = mesh.radio, Captioner(mesh)
+        self._typed = TypedLines(self._captioner)
         self._thread = ThreadPoolExecutor(1, "studio")
         self._studio = self._thread.submit(
             open_studio, mesh.radio, mesh.layers, video, clip or False, SOURCE_DOWN_S
@@ -64,8 +68,8 @@ class PacedStudio:
 
         self._thread.submit(choose)
 
-    def caption(self, lines: Lines, seconds: float) -> None:
-        self._captioner.post(lines, seconds, self._tick * 1000 // PICTURES_PER_S)
+    def caption(self, line: Typed, answer: Callable[[Fate], None], now_s: float) -> None:
+        self._typed.hear(line, answer, now_s, self._tick * 1000 // PICTURES_PER_S)
 
     def request_keyframe(self, request: KeyframeRequest) -> None:
         self._thread.submit(lambda: self._studio.result().request_keyframe(request))

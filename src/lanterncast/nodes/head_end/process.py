@@ -3,8 +3,7 @@
 import asyncio
 import secrets
 import signal
-import time
-from collections import deque
+from collections.abc import Callable
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -38,6 +37,7 @@ from lanterncast.protocol.net.cables import Cables
 from lanterncast.protocol.net.clocks import CableFilter, Clock
 from lanterncast.protocol.net.config import Cluster
 from lanterncast.protocol.net.reporting import Active, HeadEndWaits, Lined, tell_conductor
+from lanterncast.protocol.net.request_line import Fate
 from lanterncast.protocol.net.ticks import PictureLine
 from lanterncast.protocol.net.watermark import Watermark
 from lanterncast.system.garbage import collect_in_short_pauses
@@ -48,8 +48,6 @@ from lanterncast.video.stream.sizes import picture_size
 RETIRING_S = 3 * PATIENCE_S
 """The longest that SIGTERM waits for a hand-over."""
 STILL_AIR_S = 0.5
-SKEW_S, KEPT_LINES = 5, 4096
-"""A captioner's clock may be so far behind. It remembers more lines than a page takes meanwhile."""
 
 
 async def run_head_end(
@@ -96,7 +94,6 @@ class _Shell:
         self._studio = PacedStudio(mesh, videos_of(cluster, head_end_index), clip, air_waits=airing is None)
         self._cables = Cables(cluster, HEAD_END, head_end_index, self._hear)
         self._cables.hear_operator, self._cables.hear_captioner = self._hear_operator, self._hear_captioner
-        self._last_typed: deque[int] = deque(maxlen=KEPT_LINES)
         self._signing_key, self._chosen_at_ns = signing_key(cluster.plan_key, mesh), 0
         self._lines = LineWatch(mesh, head_end_index)
         self._tasks = asyncio.TaskGroup()
@@ -126,12 +123,10 @@ class _Shell:
         if isinstance(message, Choice) and is_signed(message, self._signing_key):
             self._choose(message.source, message.at_ns)
 
-    def _hear_captioner(self, line: Typed) -> None:
-        """A page sends its last line again whenever it connects."""
-        is_new = line.at_ns not in self._last_typed and time.time() < line.at_ns / 1e9 + line.seconds + SKEW_S
-        if is_new and is_signed(line, self._signing_key) and self._station and self._station.ladder:
-            self._last_typed.append(line.at_ns)
-            self._studio.caption(line.lines, line.seconds)
+    def _hear_captioner(self, line: Typed, answer: Callable[[Fate], None]) -> None:
+        if (station := self._station) and station.ladder and is_signed(line, self._signing_key):
+            now_s = station.frame_0_s + self._played_frame * self._mesh.radio.frame_ms / 1000
+            self._studio.caption(line, answer, now_s)
 
     def _choose(self, source: int | None, at_ns: int) -> None:
         if at_ns > self._chosen_at_ns:
@@ -190,7 +185,7 @@ class _Shell:
         else:
             studio.idle(frame, station.others_places(frame))
         station.places = studio.places
-        station.frame_0_s = time.time() - frame * self._mesh.radio.frame_ms / 1000
+        station.frame_0_s = self._clock.frame_0_s(self._mesh.radio)
         mail, self._played_frame = station.tick(frame, pictures), frame
         self._lateness.note_feed(frame, self._clock.frame)
         if not self._record or self._record.is_open:  # Under the emulator no packet is sent unrecorded.

@@ -65,7 +65,8 @@ class RecordingFiles:
             if self._file and not self._trouble:
                 self._write(self._file, picture := slices.playable(layers))
                 at_ms = self._file.length_ms - slices.sound_span_ms(layers[0])[1] + picture.time_ms
-                self._captions.add(captions_in(layers[0]), picture.time_ms, at_ms)
+                for path in self._captions.add(captions_in(layers[0]), picture.time_ms, at_ms):
+                    self._tell_of_loss(f"{path.name} was deleted or changed, so it goes on in a new file")
         except OSError as error:
             self.end_file()
             self._trouble = error.strerror

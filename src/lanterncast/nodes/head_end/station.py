@@ -172,7 +172,7 @@ class Station:
                 frame, head_end.commit.orders.serial, head_end.commit.orders.notices, self.frame_0_s
             )
         else:
-            self.announcer.forget()
+            self.announcer.recall(frame, head_end.fallback_rescue.boards if head_end.fallback_rescue else ())
         head_end.has_notices = bool(self.announcer.board)
         for picture in map(self.announcer.add_to, pictures):
             head_end.add_picture(self.signer.signed(picture) if self.signer else picture)

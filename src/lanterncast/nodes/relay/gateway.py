@@ -32,7 +32,8 @@ class Gateway:
         if isinstance(message, Feed) and self._recollection.admits(message):
             self._relay.feed(_without_trials(message))
         elif isinstance(message, Inquiry):
-            return self._recollection.answer(message)
+            voucher = self._recollection.answer(message)
+            return voucher and replace(voucher, board=self._relay.pictures.board())
         elif isinstance(message, Claim) and self._relay.frame:
             self._relay.note_claim(message)
             return self._arbiter.answer(message, self._relay.frame, CLOCK_LAG_FRAMES)

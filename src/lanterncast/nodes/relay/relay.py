@@ -43,7 +43,16 @@ from lanterncast.protocol.mac.radio import (
     item,
     nearest,
 )
-from lanterncast.protocol.messages.cable import PROMISE_S, Advisory, Claim, Feed, ReleaseFact, Report, Stamp
+from lanterncast.protocol.messages.cable import (
+    PROMISE_S,
+    Advisory,
+    Claim,
+    Feed,
+    ReleaseFact,
+    Report,
+    Stamp,
+    is_rescue,
+)
 from lanterncast.protocol.messages.formats import FIRST, SECOND
 from lanterncast.protocol.messages.leases import Leases
 from lanterncast.protocol.messages.notes import CARRIED, CHUNK, PROBE, WANT_ROWS
@@ -293,7 +302,11 @@ class Relay:
         if stamp.epoch == leases.stamp.epoch:
             self._has_drains = has_drains(rest)
         if advisory := advisory_in(stamp, rest):
-            self._streams.steadiness.advisory, self._prompt = advisory, mac.PROMPT * advisory.has_notices
+            self._streams.steadiness.advisory = advisory
+        if advisory and not is_rescue(stamp.epoch):  # A rescue's stamps have no room to speak of notices.
+            self._prompt = mac.PROMPT * advisory.has_notices
+            if not advisory.has_notices:
+                self.pictures.end_notices(pulse_of(rest))
         if self._has_drains and clears(stamp, rest, self.config.index):
             self._timetable.cleared = stamp.epoch
 
@@ -315,8 +328,10 @@ class Relay:
         while at < len(inbox):
             route, kind, seq, size = RUN.unpack_from(inbox, at)
             start, at = at + RUN.size, at + RUN.size + size
-            if route == VIDEO:
+            if route == VIDEO and kind:
                 self.pictures.push(kind, seq, inbox, start, at)
+            elif route == VIDEO:
+                self.pictures.look_past_hole(seq, inbox[start:at])
             elif route == mac.OUTLET:
                 self._outlets.note_waiting(seq, inbox[start:at])
             elif kind in (PROBE, CARRIED):

@@ -54,6 +54,7 @@ class Shell:
         self.has_woken = self._complained = False
         self._pieces: list[bytes] = []
         self._serving: bool | None = None
+        self._board = 0
         self._wakes = config.index * 37  # Relays then trim at different times.
 
     @staticmethod
@@ -104,9 +105,9 @@ class Shell:
     def tend(self) -> None:
         """Call each time the radio has had its answer."""
         self.viewers.tend()
-        if (works := self.viewers.works) is not self._serving:
-            self._serving = works
-            tell_conductor(Serving(self._index, works))
+        if (works := self.viewers.works) is not self._serving or self.viewers.held_board != self._board:
+            self._serving, self._board = works, self.viewers.held_board
+            tell_conductor(Serving(self._index, works, self._board))
         if (account := self.relay.account) is not None and self.relay.frame:
             account.note_server(self.relay.frame, works, self.viewers.held_board)
 

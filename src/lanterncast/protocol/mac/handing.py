@@ -4,6 +4,8 @@ The radio's buffer is the only one, so it waits at a hole until the order's pati
 on after it. A relay that is dark cannot wait so long, and has the radio *seek* a whole keyframe beyond the
 hole.
 
+While notices stand, what waits behind a hole in the base layer is also handed over early, as layer 0.
+
 Invariant: a layer's packets are handed over in order, and each once. Nothing here changes a radio
 (`inboxes`).
 """
@@ -28,6 +30,8 @@ from lanterncast.protocol.mac.state import Radios
 from lanterncast.system.native import native_borrowing
 
 _OLDEST_AGE = 0x7FFF
+_LOOK_PAST_PICTURES = 15
+"""For so long a hole may hold up the notices behind it. Most are mended sooner."""
 
 
 @native_borrowing
@@ -47,7 +51,8 @@ def most_to_hand(radios: Radios, inbox: np.void) -> int:
     count = 0
     for layer in range(1, radios.layer_count + 1):
         top = radios.tracks[inbox["relay"], layer]["top"]
-        count += min(max(0, top - inbox["next_seq"][layer]), 2 * reach(radios, layer))
+        waiting = min(max(0, top - inbox["next_seq"][layer]), 2 * reach(radios, layer))
+        count += waiting * (2 if layer == 1 and radios.each[inbox["relay"]]["order"]["flags"] & PROMPT else 1)
     return count
 
 
@@ -75,35 +80,51 @@ def describe(radios: Radios, relay: int, layer: int, frame: int, flow: np.void) 
 def hand_over(radios: Radios, inbox: np.void, layer: int, frame: int, out: Octets, at: int) -> int:
     """Writes `RUN`s from `at` on, and returns where they end."""
     relay, seq = wide(inbox["relay"]), wide(inbox["next_seq"][layer])
-    track, order = radios.tracks[relay, layer], radios.each[relay]["order"]
-    run_at, follower = -1, 0
-    ripeness = 0 if layer == 1 and order["flags"] & PROMPT else wide(order["ripeness"])
+    order = radios.each[relay]["order"]
+    is_prompt, patience = layer == 1 and order["flags"] & PROMPT != 0, wide(order["patience"])
     if order["flags"] & SEEK:
         keyframe = _keyframe_past_hole(radios, relay, layer, max(seq, oldest_seq(radios, relay, layer)))
-        seq = max(seq, keyframe)
+        inbox["next_seq"][layer] = max(seq, keyframe)
+    ripeness = 0 if is_prompt else wide(order["ripeness"])
+    at = _write_runs(radios, inbox, layer, frame - ripeness, frame - patience, out, at)
+    if is_prompt:
+        inbox["next_seq"][0] = max(inbox["next_seq"][0], inbox["next_seq"][1])
+        at = _write_runs(
+            radios, inbox, 0, frame, frame - _LOOK_PAST_PICTURES * radios.picture_frames, out, at
+        )
+    return at
+
+
+@native_borrowing
+def _write_runs(
+    radios: Radios, inbox: np.void, kind: int, ripe_born: int, overdue_born: int, out: Octets, at: int
+) -> int:
+    """Hands over what is ripe, up to a hole behind which nothing is overdue. Kind 0 is of the base layer."""
+    relay, layer, seq = wide(inbox["relay"]), max(kind, 1), wide(inbox["next_seq"][kind])
+    track, run_at, follower = radios.tracks[relay, layer], -1, 0
     while seq < track["top"]:
         if not holds(radios, relay, layer, seq):
             after = next_held(radios, relay, layer, seq)
             awaited = track["start"] < after < track["top"] or after < track["top_before"]
-            if awaited and frame - born_of(radios, layer, after) < order["patience"]:
+            if awaited and born_of(radios, layer, after) > overdue_born:
                 break
             seq, run_at = after, -1
             continue
         place = place_of(radios, layer, seq)
         # A packet is dated by its newest picture, and its oldest may be that of the packet before.
-        if holds(radios, relay, layer, seq - 1) and frame - born_of(radios, layer, seq - 1) < ripeness:
+        if holds(radios, relay, layer, seq - 1) and born_of(radios, layer, seq - 1) > ripe_born:
             break
         true_seq = wide(radios.video[place]["true_seq"])
         if run_at < 0 or true_seq != follower:
             run_at, at = at, at + RUN_BYTES
             run = record_at(out, run_at, fields.RUN)
-            run["route"], run["kind"], run["target"] = VIDEO, layer, true_seq
+            run["route"], run["kind"], run["target"] = VIDEO, kind, true_seq
         size = wide(radios.video[place]["size"])
         copy(out, at, radios.payloads, place * radios.payload_bytes, size)
         at, seq, follower = at + size, seq + 1, true_seq + 1
         record_at(out, run_at, fields.RUN)["size"] = at - run_at - RUN_BYTES
         run_at = run_at if size == radios.payload_bytes else -1
-    inbox["next_seq"][layer] = seq
+    inbox["next_seq"][kind] = seq
     return at
 
 

@@ -240,6 +240,8 @@ class Voucher(Struct, frozen=True, tag=True):
     advisory: Advisory | None = None
     gateways: int = 0
     removed: frozenset[str] = frozenset()
+    board: bytes = b""
+    """The notices as it last heard them, with the head-end's signature. It is sent in any format."""
 
 
 class Intake(Struct, frozen=True, array_like=True):
@@ -337,7 +339,7 @@ class Typed(Struct, frozen=True, tag=True):
     lines: tuple[tuple[str, str], ...]
     seconds: float
     at_ns: int
-    """By the sender's wall clock. A head-end takes each once, and none whose time is over."""
+    """By the clock that notices end by. A head-end takes each once, and none whose time is over."""
     signature: bytes = b""
 
 

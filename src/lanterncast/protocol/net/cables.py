@@ -40,7 +40,7 @@ from lanterncast.protocol.net.connections import REDIAL_S, dial, listen, serve
 from lanterncast.protocol.net.fec_channel import FecChannel
 from lanterncast.protocol.net.releases import STATED_EVERY_S, Release, Statement, WrongRelease, own_release
 from lanterncast.protocol.net.reporting import Cabled, last_notes, tell_conductor
-from lanterncast.protocol.net.request_line import OPERATOR, FromOperator, listen_to_operator
+from lanterncast.protocol.net.request_line import OPERATOR, Fate, FromOperator, listen_to_operator
 from lanterncast.protocol.net.routes import BEAT_S, MISSED_BEATS, Beat, Route, Routed, Routes
 from lanterncast.protocol.net.transport import Channel, packed
 
@@ -69,7 +69,7 @@ class Cables:
         self.survey: Callable[[], Awaitable[Survey | None]] | None = None
         """For a controller's bulletins."""
         self.hear_operator: Callable[[Request | Choice], None] = lambda _: None
-        self.hear_captioner: Callable[[Typed], None] = lambda _: None
+        self.hear_captioner: Callable[[Typed, Callable[[Fate], None]], None] = lambda line, answer: None
         self.hear_release: Callable[[str, Release], None] = lambda name, release: None
         """Takes what a peer has stated, or has greeted with before it was refused."""
         self._cluster = cluster
@@ -191,9 +191,9 @@ class Cables:
             self._strangers |= {caller_name.partition("@")[0]} - {OPERATOR}
             connection.close()
 
-    def _hand_on(self, message: FromOperator) -> None:
+    def _hand_on(self, message: FromOperator, answer: Callable[[Fate], None]) -> None:
         if isinstance(message, Typed):
-            self.hear_captioner(message)
+            self.hear_captioner(message, answer)
         else:
             self.hear_operator(message)
 

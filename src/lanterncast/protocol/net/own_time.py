@@ -75,6 +75,9 @@ class OwnTime:
         """Whether the wall clock has been stepped since it was read."""
         return abs(wall_lead_ns() - self._lead_ns) > STEP_NS
 
+    def frame_0_s(self, radio: Radio) -> float:
+        return self._began_s
+
     def admits(self, message: Message, *, vouches: bool = False) -> bool:
         """Not if it is from the future. A gateway's report can confirm this clock, as can what `vouches`."""
         vouches |= isinstance(message, Report)

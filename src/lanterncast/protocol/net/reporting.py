@@ -91,6 +91,8 @@ class Serving(Struct, frozen=True, tag=True, array_like=True):
 
     relay: int
     works: bool
+    board: int = 0
+    """The serial of the notices that the server holds."""
 
 
 class Sourced(Struct, frozen=True, tag=True, array_like=True):

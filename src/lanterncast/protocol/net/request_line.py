@@ -1,12 +1,15 @@
 """The line on which an operator's service reaches the controllers and head-ends, at their cable ports.
 
 Invariant: each node is sent the newest message when that changes, and when a connection to it is made.
-Nothing comes back on it: the answer to a request is read in the store.
+The answer to a request is read in the store. Only the fate of a caption comes back on the line.
 """
 
 import asyncio
 import socket
 from collections.abc import Callable, Iterable
+from typing import Literal
+
+from msgspec import Struct
 
 from lanterncast.model.standing_orders import Request
 from lanterncast.protocol.messages.cable import Choice, Typed
@@ -21,22 +24,37 @@ OPERATOR = "operator"
 FromOperator = Request | Choice | Typed
 
 
+class Fate(Struct, frozen=True):
+    """A head-end's answer to a `Typed` line. It is refused if it would wait too long."""
+
+    at_ns: int
+    state: Literal["waiting", "aired", "refused"]
+
+
 class RequestLine:
     def __init__(self) -> None:
         self._newest = b""
-        self._channels: set[Channel[None]] = set()
+        self._channels: set[Channel[Fate]] = set()
 
     def send(self, message: FromOperator) -> None:
         self._newest = packed(message)
         for channel in self._channels:
             channel.send_packed(self._newest)
 
+    def send_once(self, message: FromOperator) -> None:
+        """Only to the nodes that it reaches now."""
+        for channel in self._channels:
+            channel.send(message)
+
+    def hear(self, fate: Fate) -> None:
+        """Only a line that sends captions is told any."""
+
     async def run(self, cluster: Cluster, nodes: Iterable[Address]) -> None:
         """Until cancelled, through any restart of the nodes."""
 
         async def keep_open(node: Address) -> None:
             while True:
-                channel = Channel[None](None, lambda _: None)
+                channel = Channel[Fate](Fate, self.hear)
                 await channel.open(await dial(node, cluster.secret, cluster.caller_name(OPERATOR)))
                 self._channels.add(channel)
                 try:
@@ -49,7 +67,10 @@ class RequestLine:
         await first_of(*map(keep_open, nodes))
 
 
-async def listen_to_operator(connection: socket.socket, hear: Callable[[FromOperator], None]) -> None:
-    """Until it has gone."""
-    await (channel := Channel[FromOperator](FromOperator, hear)).open(connection)
+async def listen_to_operator(
+    connection: socket.socket, hear: Callable[[FromOperator, Callable[[Fate], None]], None]
+) -> None:
+    """Until it has gone. `hear` gets each message, and a way to answer it."""
+    channel: Channel[FromOperator] = Channel(FromOperator, lambda message: hear(message, channel.send))
+    await channel.open(connection)
     await channel.until_closed()

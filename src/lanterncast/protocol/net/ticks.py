@@ -31,6 +31,8 @@ class Tick(Struct, frozen=True, array_like=True):
     """How many have been asked for in this run."""
     physics: bytes = b""
     """Followers only hand it on, to a deputy that finds the air lost from every shard's machine."""
+    unix_s: float = 0
+    """When it was sent, by the hub's clock."""
 
 
 class Pictures(Struct, frozen=True, tag=True, array_like=True):

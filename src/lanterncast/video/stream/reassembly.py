@@ -21,6 +21,8 @@ from lanterncast.video.stream.slices import sides
 BASE_MARGIN_S, UPPER_MARGIN_S = 0.05, 0.15
 """The least buffer with which a relay starts to play the base layer alone, and with others or after a
 stall."""
+STAMP_LAG_S = 2.0
+"""What a stamp says of the notices may be so old, since it has come down a gateway's line."""
 SLACK_FRAMES = 3
 """A relay may wake so much later than it meant to."""
 CUT_SPREAD_S = 1.0
@@ -80,6 +82,8 @@ class Reassembler:
         self._scanners = [Scanner(radio.payload_bytes, most_records) for _ in range(layer_count)]
         self.base_scanner = self._scanners[0]
         self._base = self.base_scanner.whole
+        self._past_hole: Scanner | None = None
+        self._stamp_lag_frames = radio.frames(STAMP_LAG_S)
         self._shown: list[Record] = []
         """The base of the last keyframe that was handed over, and of each picture since."""
         self.payload_bytes, self._frame_ms, self._lag_ms = radio.payload_bytes, radio.frame_ms, 0
@@ -126,7 +130,22 @@ class Reassembler:
     def board(self) -> bytes:
         """Returns the notices as they last came, though their picture may not be due yet."""
         record = self.base_scanner.with_board
-        return next(sides(record.joined(self.payload_bytes)), (0, b""))[1] if record is not None else b""
+        if record is None or not record.flags:
+            return b""
+        return next(sides(record.joined(self.payload_bytes)), (0, b""))[1]
+
+    def look_past_hole(self, seq: int, data: bytes) -> None:
+        """Takes base packets that wait behind a hole, for the sake of the notices in them."""
+        scanner = self._past_hole = self._past_hole or Scanner(self.payload_bytes, 1)
+        scanner.push(seq, data, 0, len(data))
+        if scanner.with_board is not None:
+            self.base_scanner.note_board(scanner.with_board)
+
+    def end_notices(self, frame: int) -> None:
+        """A stamp of this frame says that none stand. That ends a board which the store has forgotten."""
+        record = self.base_scanner.with_board
+        if record is None or record.flags:
+            self.base_scanner.note_board(Record(-1, frame - self._stamp_lag_frames, 0, 0, 0))
 
     def ahead(self) -> list[WholePicture]:
         """Returns the bases that come next, as far as the signature of those handed over may be."""

@@ -62,7 +62,7 @@ class Scanner:
         self.whole: list[Record] = []
         """The oldest first. The caller drains it."""
         self.with_board: Record | None = None
-        """The newest that had the notices."""
+        """The newest that had the notices. One with no flags stands for the word that there are none."""
         self._stride, self._most_records = payload_bytes, most_records
         self._open = Record(-1, 0, 0, 0, 0)
         self._missing_bytes = self._next_seq = 0
@@ -109,4 +109,8 @@ class Scanner:
             self.whole.pop(0)
         self.whole.append(record)
         if record.flags & HAS_BOARD:
+            self.note_board(record)
+
+    def note_board(self, record: Record) -> None:
+        if self.with_board is None or record.frame >= self.with_board.frame:
             self.with_board = record

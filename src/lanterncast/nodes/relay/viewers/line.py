@@ -75,7 +75,9 @@ class ViewerLine:
         """Kept up to date even with nobody watching, for the first who comes."""
         self._base_scanner = relay.pictures.base_scanner
         self._with_board: Record | None = None
-        self._board, self._owes_board = b"", False
+        self._board: bytes | None = None
+        """It is empty if no notice stands, and None until that is known."""
+        self._owes_board = False
         self.held_board = 0
         """The serial of the notices that the server says that it holds, or 0."""
 
@@ -135,7 +137,7 @@ class ViewerLine:
             self._board, self._owes_board, self._told_layers = board, True, -1
 
     def _open(self) -> None:
-        self._connection, self._owes_board = self._connect(), bool(self._board)
+        self._connection, self._owes_board = self._connect(), self._board is not None
         if self._connection:
             self._poller.register(self._connection)
             self._tell()
@@ -178,7 +180,7 @@ class ViewerLine:
                 self._point_ids,
                 source.payload_bytes,
                 len(ahead),
-                (self._board, self._relay.air_ms) if self._owes_board else None,
+                (self._board, self._relay.air_ms) if self._owes_board and self._board is not None else None,
             )
         )
         self._owes_board = False

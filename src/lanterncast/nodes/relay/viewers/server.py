@@ -103,7 +103,8 @@ class ViewerServer:
             held.stay()
         self._told = {}
         self._tell_counts()
-        self._tell_board()
+        if self.texts.serial:
+            self._tell_board()
         await lines.serve(line, connection)
         if self._line is line:
             self._relay_is_here.clear()
@@ -221,8 +222,7 @@ class ViewerServer:
             self._loop.call_later(COUNT_EVERY_S, self._keep_counting)
 
     def _tell_board(self) -> None:
-        if self.texts.serial:
-            self._line.send(Held(self.texts.serial))
+        self._line.send(Held(self.texts.serial))
 
     def _tell_counts(self) -> bool:
         nobody = (0,) * len(self._layers)

@@ -44,14 +44,17 @@ class Texts:
     @property
     def serial(self) -> int:
         """Of the board that it shows, or 0."""
-        return self._board.serial
+        return self._board.serial if self._board.notices else 0
 
     def begin_again(self) -> None:
         """Air time has. The notices stand until they end, or until any others come."""
         self._board, self._captions = Board(0, self._board.end_ms, self._board.notices), {}
 
     def hear_board(self, data: bytes, air_ms: int) -> bool:
-        """Returns whether it was taken. `air_ms` is the relay's time."""
+        """Returns whether it was taken. `air_ms` is the relay's time. No data means that none stand."""
+        if not data:
+            last, self._board = self._board, Board(self._board.serial, self._board.end_ms, ())
+            return bool(last.notices)
         board, now_s = read_board(data, self._key), time.monotonic()
         has_ended = now_s >= self._air_began_s + self._board.end_ms / 1000
         if board is None or not (has_ended or board.serial >= self._board.serial):

@@ -1,18 +1,19 @@
-"""A captioner's line, as `POST /captions` takes it."""
+"""A captioner's line, as `POST /captions` takes it.
 
-import time
+Invariant: a line is confirmed only once a head-end has said that it went with a picture.
+"""
+
+import asyncio
+import random
 from typing import Annotated
 
 from msgspec import Meta, Struct
 
 from lanterncast.model.errors import UserError
 from lanterncast.model.files import decode_json
-from lanterncast.model.mesh import Mesh
 from lanterncast.model.notices import text_problems
-from lanterncast.nodes.head_end.captioner import MOST_WAITING
-from lanterncast.protocol.messages.cable import Typed
-from lanterncast.protocol.net.request_line import RequestLine
-from lanterncast.video.encoding.budget import side_bytes_per_s
+from lanterncast.protocol.messages.cable import PROMISE_S, Typed
+from lanterncast.protocol.net.request_line import Fate, RequestLine
 from lanterncast.video.stream.captions import (
     MAX_CHARACTERS,
     MAX_LANGUAGES,
@@ -21,8 +22,8 @@ from lanterncast.video.stream.captions import (
     USUAL_SECONDS,
 )
 
-LONGEST_WAIT_S, WRAPPING_BYTES = 2, 16
-LEAST_LINE_S = 2 * LONGEST_WAIT_S / MOST_WAITING
+RESEND_S = 0.2
+NOT_AIRED = "no head-end is making pictures, so nobody has seen this line"
 
 
 class _Line(Struct, forbid_unknown_fields=True):
@@ -31,23 +32,40 @@ class _Line(Struct, forbid_unknown_fields=True):
 
 
 class CaptionLine(RequestLine):
-    """It refuses a line that would wait too long at the head-ends, so that none is dropped there."""
-
-    def __init__(self, mesh: Mesh) -> None:
+    def __init__(self) -> None:
         super().__init__()
-        self._bytes_per_s, self._aired_s = side_bytes_per_s(mesh.radio, mesh.layers[0]), 0.0
+        self._fates: dict[int, asyncio.Future[str]] = {}
+        self._silences: dict[int, int] = {}
+        """For each line on its way, how often it has been sent since a head-end spoke of it."""
 
-    def send_line(self, line: Typed) -> None:
-        if self._aired_s > (now_s := time.monotonic()) + LONGEST_WAIT_S:
+    async def send_line(self, line: Typed, *, is_answered: bool = True) -> None:
+        """Asks again through a takeover. Head-ends of 0.5.0 never answer, so with them it asks once."""
+        name, most_silences = line.at_ns, PROMISE_S / RESEND_S if is_answered else 1
+        fate = self._fates[name] = asyncio.get_running_loop().create_future()
+        self._silences[name] = 0
+        try:
+            while not fate.done() and self._silences[name] < most_silences:
+                self._silences[name] += 1
+                self.send_once(line)
+                await asyncio.wait([fate], timeout=RESEND_S)
+        finally:
+            del self._fates[name], self._silences[name]
+        if fate.done() and fate.result() == "refused":
             raise UserError(TOO_FAST)
-        sizes = (len(f"{tag}{text}".encode()) + WRAPPING_BYTES for tag, text in line.lines)
-        takes_s = sum(max(size / self._bytes_per_s, LEAST_LINE_S) for size in sizes)
-        self._aired_s = max(self._aired_s, now_s) + takes_s
-        self.send(line)
+        if is_answered and not fate.done():
+            raise UserError(NOT_AIRED)
+
+    def hear(self, fate: Fate) -> None:
+        if (awaited := self._fates.get(fate.at_ns)) and not awaited.done():
+            self._silences[fate.at_ns] = 0
+            if fate.state != "waiting":
+                awaited.set_result(fate.state)
 
 
-def read_line(body: str) -> Typed:
+def read_line(body: str, now_s: float) -> Typed:
+    """Its time is also its name, so chance tells it from another of the same millisecond."""
     line = decode_json(body, _Line, "caption")
     for problem in text_problems(line.text, MAX_CHARACTERS):
         raise UserError(f"caption: {problem}")
-    return Typed(tuple((tag, text.strip()) for tag, text in line.text.items()), line.seconds, time.time_ns())
+    at_ns = round(now_s * 1000) * 10**6 + random.randrange(10**6)
+    return Typed(tuple((tag, text.strip()) for tag, text in line.text.items()), line.seconds, at_ns)

@@ -26,6 +26,7 @@ class _Look:
         self.real_time_factor, self.longest_still_s = run.real_time_factor, run.longest_still_s
         self.commits, self.running_epoch, self.rescue = list(run.commits), run.running_epoch, run.rescue
         self.reasons, self.notices = list(run.reasons), run.notices
+        self.boards = run.boards._replace(held=dict(run.boards.held))
         self.leader, self.active_head_end, self.store_waits = run.leader, run.active_head_end, run.store_waits
         self.misconfigured, self.out_of_reach = set(run.misconfigured), dict(run.out_of_reach)
         self.unasked, self.collisions, self.restarts = dict(run.unasked), run.collisions, list(run.restarts)
@@ -71,10 +72,7 @@ class Mirror(_Look):
         return await ask(self._loop, self._run.perform(event))
 
     async def caption(self, line: Typed) -> None:
-        async def send() -> None:
-            self._run.caption(line)
-
-        await ask(self._loop, send())
+        await ask(self._loop, self._run.caption(line))
 
     async def choose_source(self, source: int | None) -> None:
         async def choose() -> None:

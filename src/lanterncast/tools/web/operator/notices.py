@@ -1,20 +1,17 @@
 """The notices in force, and how many access points have each.
 
-No relay reports that. The head-end repeats them in the base layer, so a relay has them once it has played
-through one round that began after they were stored. It keeps them until it dies. The swarm checks this.
+Invariant: an access point has a notice only if its relay has said that its server holds a board with that.
 """
 
-import math
+from collections import deque
 
-import numpy as np
 from msgspec import Struct
 
-from lanterncast.model.notices import Notice, in_force
-from lanterncast.model.world import State
-from lanterncast.nodes.head_end.announcer import round_s
+from lanterncast.model.notices import Texts, in_force
+from lanterncast.protocol.messages.accounts import BOARDS
 from lanterncast.tools.web.operator.run import RunState
 
-MARGIN_S = 0.2
+KEPT_SERIALS = 256
 
 
 class Spread(Struct, frozen=True):
@@ -26,46 +23,32 @@ class Spread(Struct, frozen=True):
     have_it: int
     dark: int
     """Of those that lack it."""
+    unknown: int
+    """In format 1, those that get video. Their relays cannot say."""
 
 
 class NoticeWatch:
     def __init__(self) -> None:
-        self._watched: dict[Notice, tuple[int, np.ndarray]] = {}
-        """For each, the epoch that has it, and for each relay the frame by which that will have it."""
+        self._serials: dict[tuple[Texts, float], deque[int]] = {}
+        """For each notice's text and end, which outlast its withdrawal at some places, its latest boards."""
 
-    def sample(self, run: RunState, *, is_in_touch: bool) -> None:
-        """Unless it `is_in_touch` with the controllers, a restarted head-end may not know of them."""
-        standing, mesh = in_force(run.notices, run.world.clock()), run.world.mesh
-        epoch = run.commits[-1].epoch if run.commits else 0
-        self._watched = {each: self._watched.get(each, (epoch, np.empty(0))) for each in standing}
-        if not standing:
-            return
-        wait_frames = mesh.radio.frames(run.delay_s + round_s(run.notices, mesh) + MARGIN_S)
-        is_dead = np.array([state is State.DEAD for state in run.world.relays])
-        is_lit = np.array(run.served) > 0
-        for notice, (epoch, due) in self._watched.items():
-            due = np.append(due, [math.inf] * (len(is_lit) - len(due)))
-            is_hearing = is_lit & (is_in_touch and run.running_epoch >= epoch)
-            due = np.where(
-                is_hearing | (due <= run.frame), np.minimum(due, run.frame + wait_frames), math.inf
-            )
-            self._watched[notice] = epoch, np.where(is_dead, math.inf, due)
+    def sample(self, run: RunState, *, is_in_touch: bool = True) -> None:
+        names, serial = ((each.text, each.ends_s) for each in run.notices), run.boards.serial % BOARDS
+        self._serials = {name: self._serials.get(name, deque(maxlen=KEPT_SERIALS)) for name in names}
+        for serials in self._serials.values():
+            serials += [serial] * (serial not in serials)
 
     def spreads(self, run: RunState) -> list[Spread]:
-        mesh, found = run.world.mesh, []
-        for notice in in_force(run.notices, run.world.clock()):
-            due, named = self._watched.get(notice, (0, ()))[1], set(notice.aps or ())
-            homes = [point.relay for point in mesh.access_points if not named or point.id in named]
-            lacking = [relay for relay in homes if relay >= len(due) or due[relay] > run.frame]
-            dark, left_s = sum(not run.served[relay] for relay in lacking), notice.ends_s - run.world.clock()
+        mesh, boards, now_s, found = run.world.mesh, run.boards, run.world.clock(), []
+        for notice in in_force(run.notices, now_s):
+            serials, named = set(self._serials.get((notice.text, notice.ends_s), ())), set(notice.aps or ())
+            points = [point for point in mesh.access_points if not named or point.id in named]
+            served = (point for point in points if point.id not in boards.unserved_points)
+            having = {point.id for point in served if boards.held.get(point.relay) in serials}
+            dark = sum(not run.served[point.relay] for point in points if point.id not in having)
+            unknown = 0 if boards.are_told else len(points) - len(having) - dark
+            left_s = round(notice.ends_s - now_s, 1)
             found.append(
-                Spread(
-                    dict(notice.text),
-                    notice.aps,
-                    round(left_s, 1),
-                    len(homes),
-                    len(homes) - len(lacking),
-                    dark,
-                )
+                Spread(dict(notice.text), notice.aps, left_s, len(points), len(having), dark, unknown)
             )
         return found

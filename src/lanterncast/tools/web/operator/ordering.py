@@ -32,7 +32,7 @@ from lanterncast.model.stranding import Failures, Hindrances
 from lanterncast.model.world import Action, World
 from lanterncast.nodes.controller.installation import install
 from lanterncast.protocol.messages.cable import Choice, Typed
-from lanterncast.protocol.messages.formats import SPOKEN
+from lanterncast.protocol.messages.formats import FIRST, SPOKEN
 from lanterncast.protocol.messages.signing import signed, signing_key
 from lanterncast.protocol.net.config import Cluster
 from lanterncast.protocol.net.processes import first_of
@@ -66,7 +66,7 @@ class Ordering:
         self._world, mesh = world, world.mesh
         world.admit = lambda grown: install(mesh, spares_masts=cluster.spares_masts).admit(grown)
         self.to_controllers, self.to_head_ends = RequestLine(), RequestLine()
-        self._captions = CaptionLine(mesh)
+        self._captions = CaptionLine()
         self.issuing: Issuing | None = None
         self._cluster, self._key = cluster, signing_key(cluster.plan_key, mesh)
         self._sender, self._number = secrets.randbits(62), 0
@@ -109,8 +109,9 @@ class Ordering:
 
         self._begin(wish)
 
-    def caption(self, line: Typed) -> None:
-        self._captions.send_line(signed(line, self._key))
+    async def caption(self, line: Typed) -> None:
+        is_answered = self._stored is not None and self._stored.format > FIRST
+        await self._captions.send_line(signed(line, self._key), is_answered=is_answered)
 
     async def use_format(self, number: int) -> None:
         """Returns once it is stored. The leader refuses it unless every node speaks that format."""

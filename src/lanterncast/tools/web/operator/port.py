@@ -266,7 +266,9 @@ class _Front:
 
     async def caption(self, request: web.Request) -> web.Response:
         try:
-            line = captions.read_line((await request.read()).decode(errors="replace"))
+            line = captions.read_line(
+                (await request.read()).decode(errors="replace"), self._run.world.clock()
+            )
             if not self._run.world.working_head_ends():
                 raise UserError("no head-end is running, so nobody would see this line")
             await self._run.caption(line)

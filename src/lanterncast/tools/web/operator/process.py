@@ -13,6 +13,7 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.nodes.controller.installation import install
 from lanterncast.nodes.controller.store.reader import committed
+from lanterncast.nodes.standalone.network import KEYS_FILE, Keys, load
 from lanterncast.nodes.standalone.site_folder import SiteFolder
 from lanterncast.protocol.messages.cable import CONTROLLER, HEAD_END
 from lanterncast.protocol.net.bulletins import EVERY_S, Bulletin, subscribe
@@ -24,6 +25,7 @@ from lanterncast.tools.web.front.process import door_to, say_how_to_unlock
 from lanterncast.tools.web.operator.ailments import Node
 from lanterncast.tools.web.operator.issuing import Issuing
 from lanterncast.tools.web.operator.logbook_writer import LogbookWriter
+from lanterncast.tools.web.operator.network_clock import NetworkClock
 from lanterncast.tools.web.operator.port import operator_server
 from lanterncast.tools.web.operator.reported_view import SILENT_S, ReportedView
 from lanterncast.tools.web.operator.viewer_poll import ViewerPoll
@@ -79,10 +81,12 @@ class Page:
         )
         bulletins = asyncio.Queue[tuple[Node, Bulletin]]()
         surveyed, ordering = asyncio.Event(), reported_view.ordering
-        issuing = None
+        issuing = clock = None
         if ordering and self._network:
             issuing = Issuing(SiteFolder(self._network, self._mesh), self._mesh, cluster.run_id)
             ordering.issuing = issuing
+            began_s = load(self._network / KEYS_FILE, Keys).began_s
+            reported_view.world.clock = clock = NetworkClock(self._mesh.radio, began_s)
 
         def hear(node: Node, bulletin: Bulletin) -> None:
             bulletins.put_nowait((node, bulletin))
@@ -98,6 +102,8 @@ class Page:
                     reported_view.hear(node, bulletin, heard_s)
                     if issuing and bulletin.survey:
                         issuing.hear_survey(node.number, bulletin.survey)
+                    if clock and bulletin.survey:
+                        clock.hear(bulletin.survey)
                     if bulletin.survey:
                         surveyed.set()
                 elif time.monotonic() - heard_s > SILENT_S:

@@ -32,6 +32,19 @@ class Ailment(NamedTuple):
     """A slow line's head-end and gateway."""
 
 
+class Boards(NamedTuple):
+    """What relays say of the notices that their viewers' servers hold."""
+
+    serial: int
+    """Of the newest stored orders, which is that of their board."""
+    held: Mapping[int, int]
+    """By relay, the serial of its board, modulo `accounts.BOARDS`. One that has not said so is left out."""
+    unserved_points: Set[str] = frozenset()
+    """The access points that their roofs are not known to serve."""
+    are_told: bool = True
+    """In format 1 no relay says."""
+
+
 def outside_store(ailments: Sequence[Ailment]) -> set[int]:
     """The controllers that take no part in the store."""
     return {int(ailment.name) for ailment in ailments if ailment.kind == "store member"}
@@ -94,6 +107,9 @@ class RunState(Protocol):
     @property
     def notices(self) -> Notices:
         """Those of the newest commit. The emulator's `world` shows an order before it is stored."""
+
+    @property
+    def boards(self) -> Boards: ...
 
     @property
     def rescue(self) -> Plan | None:
@@ -177,8 +193,8 @@ class RunView(RunState, Protocol):
     def choose_source(self, source: int | None) -> None:
         """Puts the source at this position before the others, at every head-end. None undoes that."""
 
-    def caption(self, line: Typed) -> None:
-        """Sends it to every head-end."""
+    async def caption(self, line: Typed) -> None:
+        """Returns once it has gone with a picture, or raises UserError."""
 
     def viewer_address(self, relay: int) -> tuple[str, int] | None:
         """The host and port on which a relay's viewers are served, or None while its machine is away."""

@@ -10,8 +10,8 @@ function noticePlaces({ aps }) {
   return `At ${aps.length > NAMED_PLACES ? counted(aps.length, "access point") : aps.join(", ")}`;
 }
 
-function spreadWords({ seconds, access_points: all, have_it: have, dark }) {
-  return `for ${duration(seconds)} more. ${number(have)} of ${counted(all, "access point")} have it${dark ? `, and ${number(dark)} are dark` : ""}.`;
+function spreadWords({ seconds, access_points: all, have_it: have, dark, unknown }) {
+  return `for ${duration(seconds)} more. ${number(have)} of ${counted(all, "access point")} have it${dark ? `, and ${number(dark)} are dark` : ""}${unknown ? `; of ${number(unknown)} it is not known in format 1` : ""}.`;
 }
 
 export function showNotices({ mesh, state, mayAct }, commands) {

@@ -31,8 +31,9 @@ MACHINES = (
     "shard:1 relays:1",
 )
 A_FAR_LATER_RELEASE = """
+import functools
 from lanterncast.protocol.net import releases
-releases.own_release = lambda: releases.Release("9.0.0", 900, 901)
+releases.own_release = functools.cache(lambda: releases.Release("9.0.0", 900, 901))
 import lanterncast.__main__
 """
 

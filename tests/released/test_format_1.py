@@ -5,6 +5,7 @@ signed.json holds each signed message as 0.5.0 sent it, with its fields at their
 
 import json
 import logging
+from functools import cache
 from pathlib import Path
 
 import msgspec
@@ -17,6 +18,7 @@ from lanterncast.nodes.head_end.station import Station
 from lanterncast.protocol.messages import signing
 from lanterncast.protocol.messages.cable import Choice, Commit, Committed, HeadEndStatus, Typed
 from lanterncast.protocol.messages.signing import is_signed, signed
+from lanterncast.protocol.net import releases
 from tests.controller.control_room import GRID
 
 KEY = b"k" * 32
@@ -60,3 +62,12 @@ def test_a_new_store_begins_in_its_first_format_and_only_the_emulator_raises_an_
     assert inbox.orders.format == 2
     inbox.hear_store(StandingOrders(serial=3, drained=("a",)))
     assert inbox.orders == StandingOrders(serial=3, drained=("a",), format=in_use)
+
+
+def test_a_machine_of_an_emulated_cluster_refuses_0_5_0_by_name(monkeypatch):
+    monkeypatch.setattr(releases, "_keeps_to_newest", False)
+    monkeypatch.setattr(releases, "own_release", cache(releases.own_release.__wrapped__))
+    releases.check_release("shard 1", old := releases.Release("0.5.0", 1, 1))
+    releases.keep_to_newest_format()
+    with pytest.raises(releases.WrongRelease, match=r"shard 1 is refused, because it runs 0\.5\.0"):
+        releases.check_release("shard 1", old)

@@ -18,6 +18,7 @@ from lanterncast.nodes.hosting.roles import cabled_roles, roles_of
 from lanterncast.nodes.standalone.cabled import CabledNodes
 from lanterncast.nodes.standalone.network import is_network
 from lanterncast.protocol.net.config import MESH_FILE, load_cluster, page_credential_in
+from lanterncast.protocol.net.releases import keep_to_newest_format
 from lanterncast.tools.follower import Follower
 
 AIR = "air"
@@ -42,6 +43,8 @@ def run(args: argparse.Namespace) -> int:
     mesh = load_mesh(args.folder / MESH_FILE)
     cabled = CabledNodes(args.folder, mesh) if is_network(args.folder) else None
     cluster = cabled.cluster if cabled else load_cluster(args.folder).placed(mesh)
+    if not cabled:
+        keep_to_newest_format()
     known = {str(role): role for role in (cabled_roles if cabled else roles_of)(cluster)}
     offered = [*known] if cabled else [AIR, *known]
     args.roles = [name.removesuffix(":0") if name == "head-end:0" else name for name in args.roles]

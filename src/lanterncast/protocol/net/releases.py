@@ -44,6 +44,7 @@ class Statement(Struct, frozen=True, tag=True):
 
 BEFORE_GREETINGS = Release("0.4.0 or earlier", 0, 0)
 REFUSED = "refused, because"
+_keeps_to_newest = False
 
 
 class WrongRelease(ConnectionError):
@@ -60,7 +61,15 @@ def own_release() -> Release:
     """Call it before forking, so that an upgrade on the disk does not rename the code that is running."""
     from importlib.metadata import version
 
-    return Release(version("lanterncast"), SPOKEN[0], SPOKEN[-1])
+    return Release(version("lanterncast"), SPOKEN[-1 if _keeps_to_newest else 0], SPOKEN[-1])
+
+
+def keep_to_newest_format() -> None:
+    """For a machine of an emulated cluster, which uses no other. It then refuses an earlier release."""
+    global _keeps_to_newest
+    _keeps_to_newest = True
+    own_release.cache_clear()
+    own_release()
 
 
 def opens_a_greeting(first_bytes: bytes) -> bool:

@@ -84,7 +84,7 @@ def _by_language(given: Sequence[str]) -> dict[str, str]:
 
 def _in_words(notice: dict[str, Any]) -> str:
     dark = f", and {notice['dark']:,} are dark" * bool(notice["dark"])
-    unknown = f"; of {notice.get('unknown', 0):,} it is not known in format 1" * bool(notice.get("unknown"))
+    unknown = f"; of {notice.get('unknown', 0):,} it is not known" * bool(notice.get("unknown"))
     return (
         f"{next(iter(notice['text'].values()))!r}, for {notice['seconds']:.0f} s more: "
         f"{notice['have_it']:,} of {notice['access_points']:,} access points have it{dark}{unknown}"

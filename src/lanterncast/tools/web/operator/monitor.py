@@ -291,7 +291,7 @@ class Monitor:
         if run.first_frame is not None:
             self.counted_s = min(passed_s, self.seconds(max(0, self.frame - run.first_frame)))
         self.source, self.ailments, self.belief = run.source_state(), run.ailments(), run.belief
-        self.notices.sample(run, is_in_touch=self.majority)
+        self.notices.sample(run)
         if self.source.lineup and len(run.world.working_head_ends()) < len(run.world.head_ends):
             self.source = self.source._replace(standby_lineup=None)  # Its last word outlasts a lost one.
         since_s = self.source_failed_s

@@ -24,7 +24,7 @@ class Spread(Struct, frozen=True):
     dark: int
     """Of those that lack it."""
     unknown: int
-    """In format 1, those that get video. Their relays cannot say."""
+    """Those that get video, where relays cannot say (`Boards.are_told`)."""
 
 
 class NoticeWatch:
@@ -32,7 +32,7 @@ class NoticeWatch:
         self._serials: dict[tuple[Texts, float], deque[int]] = {}
         """For each notice's text and end, which outlast its withdrawal at some places, its latest boards."""
 
-    def sample(self, run: RunState, *, is_in_touch: bool = True) -> None:
+    def sample(self, run: RunState) -> None:
         names, serial = ((each.text, each.ends_s) for each in run.notices), run.boards.serial % BOARDS
         self._serials = {name: self._serials.get(name, deque(maxlen=KEPT_SERIALS)) for name in names}
         for serials in self._serials.values():

@@ -32,7 +32,7 @@ from lanterncast.tools.web.operator.ailments import Ailments, Node
 from lanterncast.tools.web.operator.believed import Belief, Believed
 from lanterncast.tools.web.operator.ordering import Ordering
 from lanterncast.tools.web.operator.releases import refusals
-from lanterncast.tools.web.operator.run import Ailment, running_rescue
+from lanterncast.tools.web.operator.run import Ailment, Boards, running_rescue
 from lanterncast.tools.web.operator.signs import signs_of
 from lanterncast.tools.web.operator.standing import Standing
 from lanterncast.tools.web.operator.tallies import NEWS_S, Sign, Tallies
@@ -56,7 +56,7 @@ class ReportedView:
         """Under the emulator orders go by the air's page, since they must be on its record."""
         self.out_of_reach: Mapping[str, str] = {}
         self.delay_s, self.ending = cluster.settings.delay_s, False
-        self.frame = self.running_epoch = 0
+        self.frame = self.running_epoch = self._serial = 0
         self.first_frame: int | None = None
         """From when this page counts, which may be long after the launch."""
         self.commits: deque[Plan] = deque(maxlen=16)
@@ -142,10 +142,19 @@ class ReportedView:
     def notices(self) -> Notices:
         return self.world.notices
 
-    def caption(self, line: Typed) -> None:
+    @property
+    def boards(self) -> Boards:
+        if self._has_hub or self.belief.format < SECOND:
+            return Boards(self._serial, {}, are_told=False)
+        accounts = self._accounts
+        said = ((relay, accounts.board_at(relay)) for relay in range(len(accounts.tallies)))
+        held = {relay: board for relay, board in said if board}
+        return Boards(self._serial, held, accounts.unserved_points | accounts.doubtful_points)
+
+    async def caption(self, line: Typed) -> None:
         if not self.ordering:
             raise UserError("this page only looks, so it cannot send captions")
-        self.ordering.caption(line)
+        await self.ordering.caption(line)
 
     def choose_source(self, source: int | None) -> None:
         if not self.ordering:
@@ -191,7 +200,7 @@ class ReportedView:
                 world.apply(Action("undrain", drains=tuple(world.drained)))
                 world.apply(Action("drain", drains=tuple(drained), is_works=True))
                 world.apply(Action("drain", drains=tuple(ordered)))
-            world.notices = commit.orders.notices
+            world.notices, self._serial = commit.orders.notices, commit.orders.serial
             world.guaranteed = {name for name, mbps in commit.orders.least_mbps if mbps}
             if self.ordering:
                 self.ordering.hear_commit(commit.orders, commit.plan)

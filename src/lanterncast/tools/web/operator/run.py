@@ -42,7 +42,7 @@ class Boards(NamedTuple):
     unserved_points: Set[str] = frozenset()
     """The access points that their roofs are not known to serve."""
     are_told: bool = True
-    """In format 1 no relay says."""
+    """In format 1 no relay says, and beside the emulator only the air's page is told."""
 
 
 def outside_store(ailments: Sequence[Ailment]) -> set[int]:

@@ -11,7 +11,7 @@ function noticePlaces({ aps }) {
 }
 
 function spreadWords({ seconds, access_points: all, have_it: have, dark, unknown }) {
-  return `for ${duration(seconds)} more. ${number(have)} of ${counted(all, "access point")} have it${dark ? `, and ${number(dark)} are dark` : ""}${unknown ? `; of ${number(unknown)} it is not known in format 1` : ""}.`;
+  return `for ${duration(seconds)} more. ${number(have)} of ${counted(all, "access point")} have it${dark ? `, and ${number(dark)} are dark` : ""}${unknown ? `; of ${number(unknown)} it is not known` : ""}.`;
 }
 
 export function showNotices({ mesh, state, mayAct }, commands) {

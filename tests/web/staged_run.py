@@ -120,6 +120,14 @@ class StagedRun:
         self.served = heard if self.world.head_end is State.LIVE else [0] * len(heard)
 
 
+class PlayingRun(StagedRun):
+    """Its air plays a tenth of a second each time that the page looks."""
+
+    def take_events(self):
+        self.frame += 10
+        return super().take_events()
+
+
 @contextlib.asynccontextmanager
 async def front_port(run, host, port, secret="", as_if_on=None, fault_buttons=True, **options):
     """The front port's process and the conductor's part, on one event loop. Yields the port."""

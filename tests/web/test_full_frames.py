@@ -14,7 +14,7 @@ from lanterncast.model.row import Row
 from lanterncast.protocol.net.config import Settings
 from tests.simulation.stories import sketch
 from tests.simulation.test_maintenance import document
-from tests.web.staged_run import StagedRun, serving
+from tests.web.staged_run import PlayingRun, StagedRun, serving
 
 MESH = sketch("gacd", "gbc")
 
@@ -27,7 +27,7 @@ def plan(senders, feeder, drained=""):
     return Plan(1, 1, tuple(rows))
 
 
-class NoRoomForTheLastHop(StagedRun):
+class NoRoomForTheLastHop(PlayingRun):
     async def perform(self, event):
         action = await super().perform(event)
         self.commit(plan("gb", feeder="b", drained="a"))

@@ -14,13 +14,13 @@ from lanterncast.record.shows import Lineup
 from lanterncast.tools.web.front.certificate import Certificate
 from tests.simulation.stories import sketch
 from tests.simulation.test_maintenance import document
-from tests.web.staged_run import StagedRun, serving
+from tests.web.staged_run import PlayingRun, serving
 from tests.web.test_operator_page import SECRET, browser, click, find, page  # noqa: F401
 
 MESH = sketch("gacd", "gbc")
 
 
-class ObedientRun(StagedRun):
+class ObedientRun(PlayingRun):
     obeys = True
 
     async def perform(self, event):

@@ -10,10 +10,12 @@ import msgspec
 from msgspec import structs
 
 from lanterncast.cli.remote import Remote, add_remote_arguments, no_room_words
+from lanterncast.cli.switching_off import after_removal
 from lanterncast.model.alteration import (
     Alteration,
     alteration,
     altered,
+    bridged,
     check_new_ids,
     check_rescue,
     differences,
@@ -85,13 +87,15 @@ def run(args: argparse.Namespace) -> int:
             | ({"addresses": read_text(args.addresses)} if args.addresses else {})
         )
         if is_on_roofs := cluster.get("/status").get("applying"):
-            verdict, result["files_due"] = _left_to_do(cluster, args.mesh, before, after)
+            verdict, result["files_due"] = _left_to_do(cluster, args, before, after)
         else:
+            doubt = _see_through(cluster, args, before, after)
             down = msgspec.convert(cluster.get("/mesh?hindrances"), Hindrances).failures.relays
             off = [after.relays[r].id for r in range(len(before.relays), len(after.relays)) if r in down]
             verdict = f"{args.mesh} is " + (
                 f"stored, but {', '.join(off)} must yet start" if off else "in force"
             )
+            verdict += f", but {doubt}" * bool(doubt)
         if not (is_on_roofs and result["files_due"]) and (left_out := cluster.left_out()):
             result["stranded"] = sorted({*stranded, *left_out})
             verdict += f", but {no_room_words(left_out)}"
@@ -99,9 +103,25 @@ def run(args: argparse.Namespace) -> int:
     return 0
 
 
-def _left_to_do(cluster: Remote, file: Path, before: Mesh, after: Mesh) -> tuple[str, dict[str, str]]:
+def _see_through(cluster: Remote, args: argparse.Namespace, before: Mesh, after: Mesh) -> str:
+    """Returns why what it has removed may still be needed. It takes the file back if that darkens anybody."""
+    if bridged(after, before) is after or (outcome := after_removal(cluster)).is_safe:
+        return ""
+    if outcome.darkened and not args.anyway:
+        cluster.act({"do": "apply", "mesh": json.loads(mesh_json(before))})
+        raise UserError(f"{outcome.why_not}. {args.mesh} has been taken back; --anyway lets them go dark")
+    return outcome.why_not
+
+
+def _left_to_do(
+    cluster: Remote, args: argparse.Namespace, before: Mesh, after: Mesh
+) -> tuple[str, dict[str, str]]:
     """Returns what an operator of real roofs must still do, and the site file that each of them lacks."""
+    file, is_proving = args.mesh, cluster.get("/status")["applying"]["proving"]
+    doubt = "" if is_proving else _see_through(cluster, args, before, after)
     state = cluster.wait_until(lambda status: status["applying"]["files_written"])["applying"]
+    if is_proving and not state["proving"]:
+        doubt = _see_through(cluster, args, before, after)
     if not state["files_written"]:
         why = state["trouble"] or "no plan for it is on the air yet, and the page writes the site files then"
         raise UserError(f"{file} is stored, but {why}")
@@ -114,6 +134,8 @@ def _left_to_do(cluster: Remote, file: Path, before: Mesh, after: Mesh) -> tuple
         lines.append(
             "switch nothing off yet: what it removes stays in use until the new paths are seen to work"
         )
+    elif doubt:
+        lines.append(f"switch nothing off yet: {doubt}")
     elif removed:
         lines.append(f"{', '.join(removed)} may be switched off")
     return "\n".join(lines), due

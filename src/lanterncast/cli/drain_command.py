@@ -2,10 +2,10 @@
 
 import argparse
 import json
-from typing import Any
 from urllib.parse import urlencode
 
 from lanterncast.cli.remote import PATIENCE_S, Remote, add_remote_arguments, no_room_words
+from lanterncast.cli.switching_off import after_drain, undrained
 from lanterncast.model.errors import UserError
 
 
@@ -18,27 +18,35 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(args: argparse.Namespace) -> int:
     cluster, names = Remote(args), ", ".join(args.relays)
 
-    def look_for_paths(outcome: str) -> tuple[list[str], str]:
+    def look_for_paths() -> tuple[list[str], str]:
         stranded = cluster.get("/drain?" + urlencode({"relay": args.relays}, doseq=True))["stranded"]
         dark = f"no other path leads to {len(stranded):,} of the access points: {', '.join(stranded)}"
-        if stranded and not args.anyway:
-            raise UserError(outcome.format(names=names, dark=dark))
-        return stranded, dark
+        return stranded, dark * bool(stranded)
 
-    look_for_paths("{dark}. Nothing was drained; --anyway lets them go dark")
+    if (dark := look_for_paths()[1]) and not args.anyway:
+        raise UserError(f"{dark}. Nothing was drained; --anyway lets them go dark")
+    own = undrained(cluster.get("/status"), args.relays)
     cluster.act({"do": "drain", "relays": args.relays} | ({} if args.anyway else {"may_strand": []}))
 
-    def is_idle(status: dict[str, Any]) -> bool:
-        return {each["relay"] for each in status["drained"] if each["sends_nothing"]} >= set(args.relays)
-
-    if not is_idle(status := cluster.wait_until(is_idle)):
+    outcome = after_drain(cluster, args.relays)
+    status, sequel = outcome.status, "`undrain` ends the drain"
+    if ended := undrained(status, args.relays):
+        raise UserError(f"do not switch {names} off: another order has undrained {', '.join(ended)}")
+    if outcome.darkened and own and not args.anyway:
+        cluster.act({"do": "undrain", "relays": own, "by_id": True})
+        sequel = "The drain has been taken back; --anyway lets them go dark"
+    elif not all(each["sends_nothing"] for each in status["drained"] if each["relay"] in args.relays):
         why = status["health"]["text"]
         raise UserError(f"do not switch {names} off yet: not drained after {PATIENCE_S} s ({why}); ask again")
-    stranded, dark = look_for_paths("do not switch {names} off: {dark}. `undrain` ends the drain")
-    if (left_out := status["left_out"] and cluster.left_out()) and not args.anyway:
-        raise UserError(f"do not switch {names} off: {no_room_words(left_out)}. `undrain` ends the drain")
-    verdict = f"but {no_room_words(left_out)}" if left_out else "and safe to switch off"
-    lines = [dark] * bool(stranded) + [f"{names}: drained, {verdict}"]
-    result = {"relays": args.relays, "safe_to_switch_off": not left_out, "stranded": stranded + left_out}
+
+    (stranded, dark), left_out = look_for_paths(), status["left_out"]
+    trouble = "" if outcome.is_safe else no_room_words(left_out) if left_out else outcome.why_not
+    if (dark or trouble) and not args.anyway:
+        raise UserError(f"do not switch {names} off: {dark or trouble}. {sequel}")
+    lines = [dark] * bool(dark) + [
+        f"{names}: drained, " + (f"but {trouble}" if trouble else "and safe to switch off")
+    ]
+    without = list(dict.fromkeys(stranded + left_out + outcome.darkened))
+    result = {"relays": args.relays, "safe_to_switch_off": outcome.is_safe, "stranded": without}
     print(json.dumps(result) if args.json else "\n".join(lines))
     return 0

@@ -37,7 +37,13 @@ class Orders:
             is_confirmed = order["code"] == (200 if "ask" in order else 0)
             may_hold = order["code"] is None or NOT_STORED in said or "no running cluster" in said
             may_hold |= "words" in order and order["code"] == 1
-            is_confirmed |= "`undrain` ends the drain" in said
+            is_confirmed |= "`undrain` ends the drain" in said or "another order has undrained" in said
+            if (
+                "The drain has been taken back" in said
+            ):  # It held for a time, and does not from its answer on.
+                key = "drain", order["words"][1]
+                self.writes[key].append(Write(order["sent"], math.nextafter(answered, 0), False, True))
+                self.writes[key].append(Write(answered, answered, True, None))
             if is_confirmed or may_hold:
                 for key, value, *seconds in _written(order):
                     self.writes[key].append(Write(order["sent"], answered, is_confirmed, value, *seconds))

@@ -4,15 +4,14 @@ Invariant: a trial is the repair that the leader would make for those orders, an
 that is away for the moment excuses no order, since it will need a path when it is back.
 """
 
-from collections.abc import Callable, Set
-from functools import partial
+from collections.abc import Set
 from typing import NamedTuple
 
 from msgspec import structs
 
 from lanterncast.model.alteration import new_links
 from lanterncast.model.mesh import Link, Mesh
-from lanterncast.model.plan import Conditions, Plan, padded
+from lanterncast.model.plan import Conditions, padded
 from lanterncast.model.score import received_layers
 from lanterncast.model.standing_orders import Phase, StandingOrders
 from lanterncast.nodes.controller.beliefs import Beliefs
@@ -27,11 +26,12 @@ class Trial(NamedTuple):
     mesh: Mesh
     owed: frozenset[int]
     """The relays with access points that the plan must serve."""
-    late: Callable[[Mesh, Plan, Set[Link]], set[int]]
+    delay_frames: int
 
     def darkened(self, done: PlanDone) -> list[str]:
         mesh, now = self.mesh, self.job.conditions
-        joined = _joined(mesh, now.down_links, now.drained) - self.late(mesh, done.plan, now.down_links)
+        joined = _joined(mesh, now.down_links, now.drained)
+        joined -= late_relays(mesh, done.plan, now.down_links, self.delay_frames)
         dark = {relay for relay in self.owed if not (done.received[relay] and relay in joined)}
         return [point.id for point in mesh.access_points if point.relay in dark]
 
@@ -124,12 +124,7 @@ def _trial(
     before, goal = commit.orders.mesh_in(beliefs.mesh), orders.goal_in(beliefs.mesh)
     planned = received_layers(before, commit.plan)
     left_out = {r for r in _joined(before, commit.down_links, commit.plan.drained) if not planned[r]}
-    late = partial(
-        late_relays,
-        delay_frames=beliefs.delay_frames,
-        link_frames=lambda each: each.delay_frames(goal.radio.frame_ms),
-    )
-    left_out |= late(before, commit.plan, believed.down_links)
+    left_out |= late_relays(before, commit.plan, believed.down_links, beliefs.delay_frames)
     if goal.access_points != beliefs.mesh.access_points:
         filed = Conditions.of(goal)
         believed = structs.replace(believed, asks=filed.asks, viewers=filed.viewers, least_mbps=())
@@ -151,7 +146,7 @@ def _trial(
         outgrown=commit.mesh_fingerprint != goal.fingerprint,
         is_trial=True,
     )
-    return Trial(job, goal, frozenset(owed - left_out), late)
+    return Trial(job, goal, frozenset(owed - left_out), beliefs.delay_frames)
 
 
 def _feeding(mesh: Mesh, drained: Set[int]) -> set[int]:

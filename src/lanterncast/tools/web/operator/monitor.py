@@ -21,6 +21,7 @@ from lanterncast.tools.audit.outages import LAUNCH_S, MAX_OUTAGE_S
 from lanterncast.tools.audit.quality import WORST_WINDOW_S
 from lanterncast.tools.audit.timing import MIN_REAL_TIME
 from lanterncast.tools.web.operator.darkness import AIR_STOPPED, STARTING, WHYS, DarkGroup, Darkness
+from lanterncast.tools.web.operator.detours import Detours
 from lanterncast.tools.web.operator.known import Known
 from lanterncast.tools.web.operator.moves import Moves
 from lanterncast.tools.web.operator.notices import NoticeWatch
@@ -90,6 +91,7 @@ class Monitor:
         self.lowest_count = 0
         self.plan_costs, self.shares = PlanCosts(), Shares(len(self.homes))
         self.notices = NoticeWatch()
+        self.detours = Detours(mesh)
         self._pathless = _without_path(mesh)
         """For each relay, whether the mesh gives it no usable path, and it has had none since."""
         self.uncounted = len(self.homes)
@@ -309,6 +311,7 @@ class Monitor:
         self._follow_asks()
         self._check_commits(run.commits)
         self._follow_darkness()
+        self.detours.sample(run, self.served, self.served_span)
         self._time_outages(passed_s, launching=launching)
         if run.first_frame is not None:
             if self.seconds(self.frame - run.first_frame) > WORST_WINDOW_S:

@@ -3,21 +3,35 @@
 from collections.abc import Collection
 
 from msgspec import Struct
+from msgspec.structs import astuple
 
 from lanterncast.model.plan import Plan
 from lanterncast.model.score import heard_layers
 from lanterncast.model.stranding import Hindrances
 from lanterncast.model.world import World
+from lanterncast.tools.web.operator.detours import Detour
 from lanterncast.tools.web.operator.monitor import Monitor
 
 
 class Drained(Struct, frozen=True):
     relay: str
     safe_to_switch_off: bool
-    """It `sends_nothing`, and nobody is `left_out`."""
+    """It `sends_nothing`, its detour works, nobody is `left_out`, and the page is sure to be up to date."""
     is_off: bool
     sends_nothing: bool
     """In the running plan, and in any that is to follow."""
+    awaited: list[str]
+    darkened: list[str]
+    """These two are as in `Unproven`."""
+
+
+class Unproven(Struct, frozen=True):
+    """What stands against a detour."""
+
+    awaited: list[str]
+    """The relays that have yet to say that they get the base layer by it."""
+    darkened: list[str]
+    """The access points that had a picture before it, and that it brings none."""
 
 
 class Guaranteed(Struct, frozen=True):
@@ -36,9 +50,26 @@ class Guaranteed(Struct, frozen=True):
 def drained(monitor: Monitor) -> list[Drained]:
     world, sites, plans = monitor.run.world, monitor.mesh.relays, _plans_from_now(monitor)
     relays = sorted(world.drained - world.mesh.retired)
-    fits = not (relays and left_out(monitor))
-    idle = {relay for relay in relays if plans and all(plan.rows[relay].drained for plan in plans)}
-    return [Drained(sites[r].id, r in idle and fits, r in monitor.down_relays, r in idle) for r in relays]
+    is_sure, found = bool(relays) and monitor.is_current and not left_out(monitor), []
+    for relay in relays:
+        detour = monitor.detours.drains.get(relay) or Detour(frozenset({relay}))
+        is_idle = bool(plans) and all(plan.rows[relay].drained for plan in plans)
+        is_safe, is_off = is_sure and is_idle and detour.works, relay in monitor.down_relays
+        found.append(Drained(sites[relay].id, is_safe, is_off, is_idle, *astuple(_unproven(monitor, detour))))
+    return found
+
+
+def removal(monitor: Monitor) -> Unproven | None:
+    """None once what the last `apply` has removed may be switched off, or while that is still in use."""
+    return _unproven(monitor, detour) if (detour := monitor.detours.removal) else None
+
+
+def _unproven(monitor: Monitor, detour: Detour) -> Unproven:
+    mesh = monitor.mesh
+    return Unproven(
+        [mesh.relays[relay].id for relay in sorted(detour.awaited | detour.dark)],
+        [mesh.access_points[n].id for relay in sorted(detour.darkened) for n in mesh.access_points_at[relay]],
+    )
 
 
 def left_out(monitor: Monitor) -> list[str]:

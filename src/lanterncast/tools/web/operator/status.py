@@ -203,6 +203,7 @@ def status(
         "drained": orders.drained(monitor),
         "stranded_by_drains": orders.stranded_by(run.world, run.world.drained),
         "left_out": orders.left_out(monitor),
+        "removal": orders.removal(monitor),
         "applying": applying,
         "guarantees": orders.guaranteed(monitor),
         "notices": monitor.notices.spreads(run),

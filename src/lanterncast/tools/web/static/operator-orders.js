@@ -9,8 +9,12 @@ const named = (names) => names.slice(0, MOST_NAMED).join(", ") + (names.length >
 const strandedWords = (names) => `No other path leads to ${counted(names.length, "access point")}: ${named(names)}.`;
 const leftOutWords = (names) => `The plan has no room for ${counted(names.length, "access point")}: ${named(names)}.`;
 
-function drainWords({ is_off: off, safe_to_switch_off: safe, sends_nothing: idle }) {
-  if (idle && !safe && !off) return "Drained, but the plan does not serve everybody.";
+const detourWords = ({ darkened, awaited }) =>
+  darkened.length ? `The way round brings no video to ${named(darkened)}.` : awaited.length ? `Waiting for ${named(awaited)} to say that the way round works.` : "";
+
+function drainWords(drain) {
+  const { is_off: off, safe_to_switch_off: safe, sends_nothing: idle } = drain;
+  if (idle && !safe && !off) return `Drained, but do not switch it off. ${detourWords(drain)}`.trim();
   return off ? "Switched off for maintenance." : safe ? "Drained, and safe to switch off." : "Being drained. Do not switch it off yet.";
 }
 
@@ -22,12 +26,13 @@ export function showOrders({ state, mayAct }, commands) {
     ...state.drained.map((each) => [each.relay, drainWords(each), "Undrain", { do: "undrain", relays: [each.relay], by_id: true }, mayAct]),
     ...state.guarantees.map((each) => [each.ap, guaranteeWords(each), "Withdraw", { do: "guarantee", ap: each.ap, least_mbps: 0 }, mayAct]),
   ];
-  byId("orders").hidden = !orders.length;
+  byId("orders").hidden = !orders.length && !state.removal;
   list("orders-list", orders, ([name, words, label, event, allowed]) =>
     make("p", {}, make("b", {}, name), ` ${words} `,
       make("button", { className: "link", disabled: !allowed, onclick: () => commands.act(event) }, label)));
   const { stranded_by_drains: stranded, left_out: leftOut } = state;
-  write("stranded", [stranded.length && strandedWords(stranded), leftOut.length && leftOutWords(leftOut)].filter(Boolean).join(" "));
+  const removal = state.removal && `Switch off nothing that the last change removed. ${detourWords(state.removal)}`;
+  write("stranded", [stranded.length && strandedWords(stranded), leftOut.length && leftOutWords(leftOut), removal].filter(Boolean).join(" "));
   showReleases(state);
 }
 

@@ -1,0 +1,184 @@
+"""Whether those behind a drain, or behind what an `apply` has removed, get the base layer by their new path.
+
+A *detour* begins with such an order. Its *witnesses* are the relays that could hear what it takes away, since
+all the others were fed through those. It *works* once each witness has said that it served the base layer for
+a second, at a time when the delay can have held nothing from the old path, and while nobody behind is dark.
+
+Invariant: only a relay's own word counts for a detour. One that is silent or restarting proves nothing.
+"""
+
+from collections.abc import Callable, Set
+from dataclasses import dataclass, field
+from functools import lru_cache
+
+import numpy as np
+from numpy.typing import NDArray
+
+from lanterncast.model.backhaul import is_backhaul
+from lanterncast.model.mesh import Link, Mesh
+from lanterncast.model.plan import Conditions, Plan, padded
+from lanterncast.model.row import Row
+from lanterncast.model.score import all_unusable, feeding_link
+from lanterncast.nodes.controller.lateness import arrival_frames
+from lanterncast.protocol.messages.cable import DARK_S, STEADY_S
+from lanterncast.tools.web.operator.run import RunState
+
+UNBROKEN_S = 1
+BORNE_SHARE = 1 / 3
+"""Of the delay. A detour has failed if it brings no video for so long, and the old path can then be back
+before viewers notice."""
+
+ServedSpan = Callable[[int], tuple[int, int] | None]
+
+
+@dataclass
+class Detour:
+    relays: frozenset[int]
+    links: frozenset[Link] = frozenset()
+    cables: frozenset[int] = frozenset()
+    """These three are what it takes away."""
+    behind: set[int] = field(default_factory=set)
+    """The witnesses, and those that the tree fed through it. Nobody counts who has no other path."""
+    awaited: set[int] = field(default_factory=set)
+    """The witnesses that have yet to give their word."""
+    dark: set[int] = field(default_factory=set)
+    """Those behind it that are running, and have no video now."""
+    darkened: set[int] = field(default_factory=set)
+    """Those that had a picture before it, and have lost that or are about to, while it has yet to work."""
+    taken_at: int | None = None
+    """By when the air had left the old path."""
+    arrives_at: int = 0
+    """When the new path should bring video to everybody, by the mesh file's delays."""
+    starved_frames: dict[int, int] = field(default_factory=dict)
+    """For each behind it that had a picture before, for how long no video has reached it since then."""
+
+    @property
+    def works(self) -> bool:
+        return self.taken_at is not None and not (self.awaited or self.dark)
+
+    def is_taken_by(self, mesh: Mesh, plan: Plan) -> bool:
+        rows = plan.rows
+        return (
+            all(rows[relay].drained for relay in self.relays)
+            and all(rows[relay].parent is not None or not rows[relay].most_layers for relay in self.cables)
+            and not any(
+                rows[child].parent == parent and feeding_link(mesh, plan, parent, child) == pair
+                for pair in self.links
+                for parent, child in (pair, pair[::-1])
+            )
+        )
+
+
+class Detours:
+    def __init__(self, mesh: Mesh) -> None:
+        self.drains: dict[int, Detour] = {}
+        self.removal: Detour | None = None
+        """That of the last `apply` that removed anything in this page's sight, until it works."""
+        self._mesh, self._frame = mesh, 0
+        self._plan: Plan | None = None
+        """The ordinary plan that ran at the last sample."""
+        self._feeders: dict[int, tuple[int, Link]] = {}
+        """The last parent that each relay has had, and the link to it. One that is away has none now."""
+        self._lit_at = np.zeros(0, np.int64)
+        """When each relay last had video, or came into this page's sight."""
+
+    def sample(self, run: RunState, served: NDArray[np.intp], span_of: ServedSpan) -> None:
+        mesh, world = run.world.mesh, run.world
+        seen = self._lit_at[: len(served) * bool(self._frame)]
+        self._lit_at = np.append(seen, np.full(len(served) - len(seen), run.frame))
+        plan = next((each for each in reversed(run.commits) if each.epoch <= run.running_epoch), None)
+        if mesh is not self._mesh:
+            self._take_mesh(run)
+        drains = {}
+        for relay in world.drained - mesh.retired:
+            known = self.drains.get(relay)
+            has_ended = known and known.taken_at is not None and plan and not known.is_taken_by(mesh, plan)
+            drains[relay] = known if known and not has_ended else self._begun(run, Detour(frozenset({relay})))
+        self.drains = drains
+        for detour in filter(None, (*drains.values(), self.removal)):
+            if detour.taken_at is None and plan and not run.rescue and detour.is_taken_by(mesh, plan):
+                arrivals = arrival_frames(mesh, plan, mesh.retired_links)
+                detour.taken_at = run.frame
+                detour.arrives_at = run.frame + max((arrivals.get(r, 0) for r in detour.behind), default=0)
+            self._follow(run, detour, served, span_of)
+        if self.removal and self.removal.works:
+            self.removal = None
+        if plan and plan is not self._plan:
+            fed = ((relay, row.parent) for relay, row in enumerate(plan.rows) if row.parent is not None)
+            self._feeders |= {r: (parent, feeding_link(mesh, plan, parent, r)) for r, parent in fed}
+        self._plan, self._frame = plan, run.frame
+        self._lit_at[served > 0] = run.frame
+
+    def _take_mesh(self, run: RunState) -> None:
+        """What an unproven `apply` removed still counts, unless this one has put it back."""
+        before, mesh = self._mesh, run.world.mesh
+        last, self._mesh = self.removal or Detour(frozenset()), mesh
+        relays = mesh.retired - (before.retired - last.relays)
+        links = mesh.retired_links - (before.retired_links - last.links)
+        cables = last.cables.union(before.gateways).difference(mesh.gateways, mesh.retired)
+        if (relays, links, cables) != (last.relays, last.links, last.cables):
+            self.removal = (
+                self._begun(run, Detour(relays, links, cables)) if relays | cables or links else None
+            )
+
+    def _begun(self, run: RunState, detour: Detour) -> Detour:
+        """Finds who is behind it. A relay that has been dark for a minute was not being fed by anything."""
+        mesh, down = self._mesh, run.world.down_relays()
+        plan = self._plan and padded(self._plan, mesh)
+        ways = [(r, near, pair) for r in detour.relays for near, pair in mesh.links_from[r]]
+        ways += [(a, b, pair) for pair in detour.links for a, b in (pair, pair[::-1])]
+        # With no plan in sight, the order is older than this page.
+        hearers = {b for a, b, pair in ways if not plan or _sends(plan.rows[a], b, pair)} | detour.cables
+        fed, lately = self._fed_through(detour), run.frame - mesh.radio.frames(STEADY_S)
+        detour.behind = {r for r in (fed | (hearers - down)) - detour.relays if self._lit_at[r] >= lately}
+        detour.awaited = detour.behind & hearers
+        detour.starved_frames = {
+            r: 0 for r in detour.behind - down if plan and self._lit_at[r] == self._frame
+        }
+        return detour
+
+    def _fed_through(self, detour: Detour) -> set[int]:
+        children: dict[int, list[int]] = {}
+        found = {*detour.relays, *detour.cables}
+        for relay, (parent, pair) in self._feeders.items():
+            children.setdefault(parent, []).append(relay)
+            found.update([relay] * (pair in detour.links))
+        todo = list(found)
+        while todo:
+            below = set(children.get(todo.pop(), ())) - found
+            found |= below
+            todo += below
+        return found
+
+    def _follow(self, run: RunState, detour: Detour, served: NDArray[np.intp], span_of: ServedSpan) -> None:
+        frames, down = self._mesh.radio.frames, run.world.down_relays()
+        doubted = {relay for relay in detour.behind if not served[relay] or relay in run.belief.dark}
+        if doubted or detour.awaited:
+            detour.behind &= _with_another_path(self._mesh, frozenset(run.world.drained))
+            detour.behind -= down & run.world.drained  # Those are off for maintenance.
+        doubted, detour.awaited = doubted & detour.behind, detour.awaited & detour.behind
+        detour.dark = doubted - down
+        if detour.taken_at is None:
+            return
+        due = detour.taken_at + frames(run.delay_s + DARK_S)
+        for relay in list(detour.awaited):
+            if (span := span_of(relay)) and span[1] >= max(due, span[0] + frames(UNBROKEN_S)):
+                detour.awaited.remove(relay)
+        if detour.works:
+            detour.starved_frames, detour.darkened = {}, set()
+        has_video = any(served[g] and g not in run.belief.dark for g in self._mesh.gateways)
+        for relay in doubted & detour.starved_frames.keys() if has_video else ():
+            detour.starved_frames[relay] += max(0, run.frame - max(self._frame, detour.arrives_at))
+            if detour.starved_frames[relay] >= max(1, frames(BORNE_SHARE * run.delay_s)):
+                detour.darkened.add(relay)
+
+
+def _sends(row: Row, near: int, pair: Link) -> bool:
+    return bool(row.layers_to(near) if is_backhaul(pair) else row.slots)
+
+
+@lru_cache(maxsize=2)
+def _with_another_path(mesh: Mesh, drained: frozenset[int]) -> Set[int]:
+    """By the mesh file. Only an order that was given anyway leaves anybody without one."""
+    unusable = mesh.retired_links | all_unusable(mesh, Conditions.of(mesh))
+    return mesh.hops(unusable, mesh.retired, drained=drained).keys()

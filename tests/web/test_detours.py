@@ -1,0 +1,153 @@
+"""W2020: nothing is safe to switch off until those behind it have said that their new path works."""
+
+import json
+
+import pytest
+from msgspec.structs import replace
+
+from lanterncast import api
+from lanterncast.cli.main import main
+from lanterncast.model.standing_orders import StandingOrders
+from lanterncast.protocol.messages.cable import Commit
+from lanterncast.protocol.messages.formats import FIRST, SECOND
+from lanterncast.tools.web.operator import orders
+from lanterncast.tools.web.operator.monitor import Monitor
+from tests.simulation.test_maintenance import document
+from tests.web import test_operator_monitor as hills
+from tests.web.staged_run import PlayingRun, StagedRun, serving
+from tests.web.test_full_frames import MESH, plan
+from tests.web.test_reported_view import FAR, HILL, City
+
+BY_A, BY_B = plan("gac", feeder="a"), plan("gbc", feeder="b", drained="a")
+C, D = (MESH.relay_index[name] for name in "cd")
+
+
+class Watched:
+    def __init__(self):
+        self.run = StagedRun(MESH, BY_A)
+        self.run.delay_s = 2.5
+        self.monitor = Monitor(self.run)
+        self.after(1)
+
+    def drain(self):
+        self.run.do("drain", relays=("a",))
+        self.run.commit(BY_B)
+
+    def after(self, seconds):
+        for _ in range(round(10 * seconds)):
+            self.run.frame += 10
+            self.monitor.sample(0.1)
+        return next(iter(orders.drained(self.monitor)), None)
+
+
+def test_what_the_delay_still_holds_from_the_old_path_proves_nothing():
+    (page := Watched()).drain()
+    early = page.after(2.5)
+    assert early.sends_nothing and not early.safe_to_switch_off and "c" in early.awaited
+    assert page.after(1).safe_to_switch_off
+
+
+def test_those_whom_the_way_round_fails_are_named_before_the_delay_is_over():
+    (page := Watched()).drain()
+    page.run.belief = page.run.belief._replace(dark=frozenset({C, D}))
+    assert not page.after(0.5).darkened and page.after(0.7).darkened == ["at-c", "at-d"]
+    page.run.unserve(C, D)
+    assert not page.after(30).safe_to_switch_off
+
+
+def test_a_loss_of_all_video_is_not_blamed_on_the_way_round():
+    (page := Watched()).drain()
+    page.run.do("kill", head_end=True)
+    assert not (drained := page.after(10)).darkened and not drained.safe_to_switch_off
+
+
+@pytest.mark.parametrize(("roof", "away_s", "is_safe"), [("c", 5, False), ("c", 70, True), ("d", 5, True)])
+def test_a_roof_that_it_lately_fed_must_be_back_first(roof, away_s, is_safe):
+    page = Watched()
+    page.run.do("kill", relays=(roof,))
+    page.after(away_s)
+    page.drain()
+    assert page.after(20).safe_to_switch_off == is_safe
+    page.run.do("restart", relays=(roof,))
+    assert page.after(4).safe_to_switch_off
+
+
+def test_a_roof_behind_it_that_is_off_for_maintenance_holds_nothing_up():
+    page = Watched()
+    page.run.do("drain", relays=("c",))
+    page.run.do("kill", relays=("c",))
+    page.run.do("drain", relays=("a",))
+    page.run.commit(plan("gb", feeder="b", drained="ac"))
+    assert page.after(4).safe_to_switch_off
+
+
+def test_a_roof_that_sent_nothing_is_safe_at_once():
+    page = Watched()
+    page.run.do("drain", relays=("b",))
+    page.run.commit(plan("gac", feeder="a", drained="b"))
+    assert page.after(0.1).safe_to_switch_off
+
+
+def drained_roofs(in_format):
+    """The far roof is fed by the hill, and then round it."""
+    roofs = City(in_format, has_hub=False)
+    roofs.after(5)
+    new = api.repair(hills.MESH, hills.BY_HILL, api.conditions(hills.MESH, drained=["hill"]))
+    new, stored = replace(new, epoch=hills.BY_HILL.epoch + 2), StandingOrders(1, ("hill",), format=in_format)
+    roofs.reported_view.hear_commit(Commit(new, hills.MESH.fingerprint, 0, 0, orders=stored))
+    roofs.survey = replace(roofs.survey, epoch=new.epoch)
+    return roofs
+
+
+def is_safe_after(roofs, seconds):
+    roofs.after(seconds)
+    [drained] = orders.drained(roofs.monitor)
+    assert drained.relay == hills.MESH.relays[HILL].id and drained.sends_nothing
+    return drained.safe_to_switch_off
+
+
+def test_a_real_roof_that_falls_silent_proves_nothing():
+    roofs = drained_roofs(SECOND)
+    roofs.roofs[FAR].is_heard = False
+    assert not any(is_safe_after(roofs, 1) for _ in range(10))
+    roofs.roofs[FAR].is_heard = True
+    assert is_safe_after(roofs, 3)
+
+
+@pytest.mark.parametrize("in_format", [FIRST, SECOND])
+def test_w2024_a_page_that_is_cut_off_calls_nothing_safe(in_format):
+    roofs = drained_roofs(in_format)
+    assert not is_safe_after(roofs, 2) and is_safe_after(roofs, 3)
+    roofs.notes = {}
+    assert not is_safe_after(roofs, 3)
+
+
+class FalseWayRound(PlayingRun):
+    """Nothing says so, but b brings c no video."""
+
+    async def perform(self, event):
+        action = await super().perform(event)
+        is_round = MESH.relay_index["a"] in self.world.drained | self.world.mesh.retired
+        self.commit(BY_B if is_round else BY_A)
+        self.unserve(*[C, D] * is_round)
+        return action
+
+
+@pytest.mark.parametrize("anyway", [[], ["--anyway"]])
+@pytest.mark.parametrize("verb", ["drain", "apply"])
+def test_an_order_whose_way_round_brings_no_video_is_taken_back(tmp_path, capsys, verb, anyway):
+    (file := tmp_path / "new.json").write_text(json.dumps(document(MESH, without="a")))
+    with serving(run := FalseWayRound(MESH, BY_A)) as url:
+        code = main([verb, "a" if verb == "drain" else str(file), *anyway, "--url", url])
+    said = "".join(capsys.readouterr())
+    assert "brings no video to at-c, at-d" in said and "safe to switch off" not in said
+    assert (code, "taken back" in said, bool(run.served[D])) == (
+        (0, False, False) if anyway else (2, True, True)
+    )
+
+
+def test_a_drain_that_stood_before_the_command_is_not_taken_back(capsys):
+    with serving(run := FalseWayRound(MESH, BY_A)) as url:
+        assert main(["drain", "a", "--anyway", "--url", url]) == 0
+        assert main(["drain", "a", "--url", url]) == 2
+    assert "`undrain` ends the drain" in capsys.readouterr().err and run.world.drained

@@ -76,6 +76,7 @@ def test_d2008_a_run_takes_the_rescue_slots_that_its_store_depends_on(tmp_path):
 
 def test_d2008_so_it_does_after_0_5_0_has_committed_them_under_its_own_fingerprint():
     _, mesh = stored()
+    assert install(mesh).rescue == install(mesh, spares_masts=False).rescue is not None
     assert not spares_masts_for(mesh, install(mesh, spares_masts=True).fingerprint)
 
 
@@ -85,7 +86,7 @@ def test_d2008_controllers_with_other_slots_commit_no_rescue_that_would_collide(
         mesh.installed, stored=StoreRead(5, Head(commit.run_id, 1, 0, commit.plan.epoch), commit)
     )
     room.wait(300)
-    plans = install(mesh).plans_of(room.newest)
+    plans = install(mesh, spares_masts=True).plans_of(room.newest)
     assert room.newest.run_id != commit.run_id
     assert room.newest.mesh_fingerprint == mesh.fingerprint and not room.newest.rescue_lease_frames
     assert [broken_rules(mesh, plan) for plan in plans] == [[]]

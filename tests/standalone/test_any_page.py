@@ -105,6 +105,41 @@ async def test_g2012_a_folder_that_lacks_the_newest_key_hands_out_nothing_until_
     assert await roofs.due_at(page) == {*"gbcde"} and files_in(second) == files_in(roofs.folder)
 
 
+@story
+async def test_g2012_a_page_that_is_given_only_the_keys_writes_its_files_with_them(tmp_path):
+    start_all(roofs := Roofs(tmp_path))
+    page = roofs.page_in(second := shutil.copytree(roofs.folder, tmp_path / "second"))
+    assert not await roofs.due_at(page)
+    roofs.set_up(key_at(1))
+    shutil.copy(roofs.folder / "keys.json", second)
+    roofs.stated["a"] = roofs.site("a")
+    assert await roofs.due_at(page) == {*"gbcd"} and files_in(second) == files_in(roofs.folder)
+
+
+@story
+async def test_g2012_setup_in_a_folder_that_is_behind_can_only_draw_a_new_key(tmp_path, capsys):
+    start_all(roofs := Roofs(tmp_path))
+    await roofs.due_at(roofs.issuing, key_serial=2**32 - 1)
+    with pytest.raises(AssertionError):
+        roofs.set_up()
+    assert "newer key" in capsys.readouterr().err
+    roofs.set_up(key_at(1))
+    start_all(roofs)
+    assert not await roofs.due_at(roofs.issuing) and not roofs.issuing.status()["trouble"]
+    roofs.set_up()
+
+
+@story
+async def test_w2033_files_that_are_copied_over_a_pages_own_are_put_right(tmp_path):
+    first = shutil.copytree((roofs := Roofs(tmp_path)).folder, tmp_path / "first")
+    roofs.add("e", "d")
+    await roofs.apply("e 10.1.0.9")
+    start_all(roofs)
+    before = files_in(roofs.folder)
+    shutil.copytree(first, roofs.folder, dirs_exist_ok=True)
+    assert not await roofs.due_at(roofs.issuing) and files_in(roofs.folder) == before
+
+
 def test_g2012_roofs_state_their_newest_key_in_format_2_alone(tmp_path, monkeypatch):
     def stated_in(number):
         last = street._head_end.commit

@@ -50,3 +50,17 @@ def test_one_that_has_hung_up_is_nobodys():
             assert is_own_users(*ends)
             client.close()
             assert not is_own_users(*ends)
+
+
+@pytest.mark.xfail(strict=True, reason="G2013: such a proxy sends exactly what a local program does")
+def test_so_does_whoever_comes_through_one_that_runs_as_the_pages_user_and_speaks_http_1_1():
+    with (
+        serving(StagedRun(MESH, find_plan(MESH, method="greedy-backbone")), SECRET) as address,
+        socket.create_server(("127.0.0.1", 0)) as proxy,
+        socket.create_connection(proxy.getsockname()) as stranger,
+        socket.create_connection(("127.0.0.1", port := int(address.rpartition(":")[2]))) as onward,
+    ):
+        stranger.sendall(f"GET /mesh HTTP/1.1\r\nHost: 127.0.0.1:{port}\r\n\r\n".encode())
+        with proxy.accept()[0] as inward:
+            onward.sendall(inward.recv(1000))
+        assert onward.recv(100).split()[1] == b"401"

@@ -21,7 +21,8 @@ from lanterncast.model.mesh_file import load_mesh
 from lanterncast.nodes.controller.installation import spares_masts_for
 from lanterncast.nodes.hosting.roles import cabled_roles
 from lanterncast.nodes.standalone.addresses import read_addresses
-from lanterncast.nodes.standalone.network import Network, applied_in
+from lanterncast.nodes.standalone.key_serials import LACKS_A_KEY, newest_serial, noted_serial
+from lanterncast.nodes.standalone.network import KEYS_FILE, Network, applied_in
 from lanterncast.nodes.standalone.setup import (
     SITES_FOLDER,
     issued_sites,
@@ -54,6 +55,8 @@ def set_up(args: argparse.Namespace, mesh: Mesh, settings: Settings, earlier: Ne
     if {before.radio.frame_ms, *(site.config.radio.frame_ms for site in issued)} != {mesh.radio.frame_ms}:
         raise UserError(f"{args.out} counts frames of another length; give --out a new folder")
     keys, run_ids = keys_for(folder, mesh.radio, None), {site.cables.run_id for site in issued if site.cables}
+    if not args.new_key_at and noted_serial(folder) > newest_serial(keys.radio, keys.began_s, mesh.radio):
+        raise UserError(LACKS_A_KEY)
     run_ids |= {earlier.cables(before, keys).run_id} if earlier else set()
     keeps_mesh = earlier is not None and run_ids == {earlier.cables(mesh, keys).run_id}
     if args.new_key_at and earlier:
@@ -122,6 +125,7 @@ def set_up(args: argparse.Namespace, mesh: Mesh, settings: Settings, earlier: Ne
     for frame in keys.radio:
         if (at_s := keys.began_s + frame * mesh.radio.frame_ms / 1000) > time.time():
             print(f"The relays change to the new key at {datetime.fromtimestamp(at_s, UTC):%F %T} UTC.")
+            print(f"Copy {KEYS_FILE} to every other copy of this folder, above all to any other page's.")
     print(f"These files serve until {until}.")
     return 0
 

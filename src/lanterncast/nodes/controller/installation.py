@@ -120,11 +120,12 @@ class Installation:
         return structs.replace(plan, rows=tuple(rows))
 
 
-def install(mesh: Mesh, turns: Turns | None = None, *, spares_masts: bool = True) -> Installation:
+def install(mesh: Mesh, turns: Turns | None = None, *, spares_masts: bool | None = None) -> Installation:
     """`turns` are from a plan that may have been made elsewhere. Only the founders' count.
 
-    A cluster's nodes must all give its `Cluster.spares_masts`.
+    A cluster's nodes must all give its `Cluster.spares_masts`. For others it follows from the revisions.
     """
+    spares_masts = spares_masts_for(mesh) if spares_masts is None else spares_masts
     turns = turns and turns._replace(of_relay=turns.of_relay[: len(founding(mesh).relays)])
     return _install(founding(mesh), turns or roomy_turns(founding(mesh)), spares_masts).revised(mesh)
 
@@ -135,7 +136,7 @@ def spares_masts_for(mesh: Mesh, fingerprint: int = 0) -> bool:
     That is the one among whose rescue slots the revisions were fitted. Release 0.5.0 could commit them
     under the other's fingerprint, so that decides only if both would do.
     """
-    if not mesh.revisions:
+    if not mesh.revisions or (not fingerprint and _fits(install(founding(mesh)), mesh)):
         return True
 
     def rank(spares_masts: bool) -> tuple[bool, bool]:
@@ -145,6 +146,7 @@ def spares_masts_for(mesh: Mesh, fingerprint: int = 0) -> bool:
     return max((True, False), key=rank)
 
 
+@lru_cache(maxsize=4)
 def _fits(founders: Installation, mesh: Mesh) -> bool:
     """Whether the revisions move no founder's rescue slots, and collide with nobody's."""
     before, after = founders._fixed_plan(()), founders._fixed_plan(mesh.revisions)

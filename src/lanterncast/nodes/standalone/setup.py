@@ -4,6 +4,7 @@ Invariant: each file is replaced whole, and keys are saved before any site file 
 it can be run again.
 """
 
+import fcntl
 import hashlib
 import logging
 import math
@@ -12,7 +13,7 @@ import re
 import secrets
 import time
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 from datetime import UTC, datetime
 from pathlib import Path
@@ -192,7 +193,21 @@ def write_folder(folder: Path, network: Network, mesh: Mesh, keys: Keys, units: 
     now = altered(mesh, applied.alteration)  # What was applied stands for as long as the mesh is the same.
     sites = site_files(network.grown(now, applied.addresses), now, keys, applied.births)
     files |= {site_path(folder, site.id): file_text(site) for site in sites}
-    write_private(files | {path: text.encode() for path, text in units.items()})
+    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+    with locked(folder):
+        write_private(files | {path: text.encode() for path, text in units.items()})
+
+
+@contextmanager
+def locked(folder: Path) -> Iterator[None]:
+    """`setup` and any pages that share a folder take turns to write it."""
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        with suppress(OSError):  # Not every file system has locks.
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+        yield
+    finally:
+        os.close(descriptor)
 
 
 def write_private(files: Mapping[Path, bytes]) -> None:

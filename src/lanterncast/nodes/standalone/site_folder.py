@@ -5,6 +5,7 @@ Invariant: each is a function of the folder's set-up and of one commit, and is w
 """
 
 import logging
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
@@ -16,7 +17,7 @@ from lanterncast.model.mesh import Mesh
 from lanterncast.model.mesh_file import load_mesh
 from lanterncast.model.standing_orders import Addresses, StandingOrders
 from lanterncast.nodes.standalone.addresses import parse_addresses
-from lanterncast.nodes.standalone.key_serials import newest_serial
+from lanterncast.nodes.standalone.key_serials import LACKS_A_KEY, NEWER_KEY_FILE, newest_serial, noted_serial
 from lanterncast.nodes.standalone.network import (
     APPLIED_FILE,
     KEYS_FILE,
@@ -29,7 +30,7 @@ from lanterncast.nodes.standalone.network import (
     load,
     load_site,
 )
-from lanterncast.nodes.standalone.setup import file_text, site_files, site_path, write_private
+from lanterncast.nodes.standalone.setup import file_text, locked, site_files, site_path, write_private
 from lanterncast.protocol.net.config import MESH_FILE
 
 log = logging.getLogger(__name__)
@@ -37,11 +38,12 @@ log = logging.getLogger(__name__)
 
 class SiteFolder:
     def __init__(self, folder: Path, mesh: Mesh) -> None:
+        self.digests: dict[str, int] = {}
+        """Of each standing roof's file, as it was last issued."""
         self.changed: frozenset[str] = frozenset()
-        """The roofs whose files, as last issued, are not those of the mesh that was set up."""
+        """The roofs whose files are not those of the mesh that was set up."""
         self._folder, self._mesh = folder, founding(mesh)
-        self._digests: dict[Path, tuple[int, int]] = {}
-        """By file, when it was written and its `SiteFile.digest`."""
+        self._written_ns: dict[Path, int] = {}
 
     def addresses_for(self, goal: Mesh, stored: Addresses, text: str) -> Addresses:
         """Returns those to store with a mesh, given the lines of an addresses file.
@@ -65,52 +67,59 @@ class SiteFolder:
         return addresses
 
     def check_key(self, stated_serial: int) -> None:
-        """Raises UserError if a roof has stated a newer key than this folder's newest."""
-        keys = load(self._folder / KEYS_FILE, Keys)
-        if stated_serial > newest_serial(keys.radio, keys.began_s, self._mesh.radio):
-            raise UserError(
-                f"some roofs have a newer key than this page's folder, so copy {KEYS_FILE} here from the "
-                "folder in which the key was changed, and give no roof a file from this one until then"
-            )
+        """Raises UserError if a roof has stated a newer key than this folder's newest, and marks it so."""
+        keys, mark = load(self._folder / KEYS_FILE, Keys), self._folder / NEWER_KEY_FILE
+        own = newest_serial(keys.radio, keys.began_s, self._mesh.radio)
+        if stated_serial > own and noted_serial(self._folder) != stated_serial:
+            write_private({mark: file_text(stated_serial)})
+        elif 0 < stated_serial <= own and mark.exists():  # It may be of a thief's word.
+            mark.unlink(missing_ok=True)
+        if noted_serial(self._folder) > own:
+            raise UserError(LACKS_A_KEY)
 
     def issue(self, orders: StandingOrders, epoch: int, births: tuple[int, ...] = ()) -> list[str]:
         """Brings the files up to date with a commit, and returns the roofs whose files were written.
 
         A commit of the first format has no `births`. They are then the folder's own, or else `epoch`.
         """
-        if load_mesh(self._folder / MESH_FILE).digest != self._mesh.digest:
-            raise UserError("this folder has been set up for another mesh, so restart the page")
-        last, mesh = applied_in(self._folder), orders.mesh_in(self._mesh)
-        births = births or last.births[: shared_revisions(altered(mesh, last.alteration), mesh)]
-        births += (epoch,) * (len(mesh.revisions) - len(births))
-        first, sites = self._sites(self._mesh, (), ()), self._sites(mesh, orders.addresses, births)
-        paths = {name: site_path(self._folder, name) for name in sites}
-        written = [name for name, site in sites.items() if site != _site_at(paths[name])]
-        changed = tuple(name for name, site in sites.items() if site != first.get(name))
-        files = {paths[name]: file_text(sites[name]) for name in written}
-        if (now := Applied(orders.alteration, orders.addresses, births, changed)) != last:
-            files[self._folder / APPLIED_FILE] = file_text(now)
-        write_private(files)
-        self.changed = frozenset(changed)
+        with locked(self._folder):
+            if load_mesh(self._folder / MESH_FILE).digest != self._mesh.digest:
+                raise UserError("this folder has been set up for another mesh, so restart the page")
+            set_up_ns = _written_ns(self._folder / name for name in (KEYS_FILE, NETWORK_FILE, MESH_FILE))
+            last, mesh = applied_in(self._folder), orders.mesh_in(self._mesh)
+            births = births or last.births[: shared_revisions(altered(mesh, last.alteration), mesh)]
+            births += (epoch,) * (len(mesh.revisions) - len(births))
+            first, sites = self._sites(self._mesh, (), ()), self._sites(mesh, orders.addresses, births)
+            paths = {name: site_path(self._folder, name) for name in sites}
+            written = [name for name, site in sites.items() if site != _site_at(paths[name])]
+            changed = tuple(name for name, site in sites.items() if site != first.get(name))
+            files = {paths[name]: file_text(sites[name]) for name in written}
+            if (now := Applied(orders.alteration, orders.addresses, births, changed)) != last:
+                files[self._folder / APPLIED_FILE] = file_text(now)
+            write_private(files)
+            self._written_ns = set_up_ns | _written_ns(paths.values())
+        self.digests, self.changed = {name: site.digest for name, site in sites.items()}, frozenset(changed)
         if written:
             log.info("wrote the site files of %s", named(written))
         return written
 
-    def digests(self, mesh: Mesh) -> dict[str, int]:
-        """Returns that of each standing roof's file, if the folder has a sound one."""
-        found = {}
-        for name in (site.id for relay, site in enumerate(mesh.relays) if relay not in mesh.retired):
-            with suppress(OSError, UserError):
-                written_ns = (path := site_path(self._folder, name)).stat().st_mtime_ns
-                if self._digests.get(path, (0, 0))[0] != written_ns:
-                    self._digests[path] = written_ns, load_site(path).digest
-                found[name] = self._digests[path][1]
-        return found
+    def is_as_issued(self) -> bool:
+        """Whether nobody has replaced a site file since, or any file that they are made from."""
+        return _written_ns(self._written_ns) == self._written_ns
 
     def _sites(self, mesh: Mesh, addresses: Addresses, births: tuple[int, ...]) -> dict[str, SiteFile]:
         """The folder is read each time, since `setup` may have added a key."""
         network, keys = load(self._folder / NETWORK_FILE, Network), load(self._folder / KEYS_FILE, Keys)
         return {site.id: site for site in site_files(network.grown(mesh, addresses), mesh, keys, births)}
+
+
+def _written_ns(paths: Iterable[Path]) -> dict[Path, int]:
+    """A copy may keep a file's modification time, but not its change time."""
+    found = {}
+    for path in paths:
+        with suppress(FileNotFoundError):
+            found[path] = path.stat().st_ctime_ns
+    return found
 
 
 def _site_at(path: Path) -> SiteFile | None:

@@ -35,8 +35,8 @@ class Issuing:
         self._commit: Commit | None = None
         self._first_epoch = self._running_epoch = 0
         """The first that was seen to call for the same files as the newest, and the one on the air."""
-        self._issued_epoch = self._listed_epoch = 0
-        """The `_first_epoch` for which the files were written, and for which those due were listed."""
+        self._issued_epoch = 0
+        """The `_first_epoch` for which the files were written, and those due were listed."""
         self._surveys: dict[int, Survey] = {}
         self._due: frozenset[str] = frozenset()
 
@@ -59,7 +59,7 @@ class Issuing:
         others = {n: each for n, each in self._surveys.items() if abs(each.frame - survey.frame) <= near}
         self._surveys = others | {controller: survey}
 
-    def hear_air(self, running_epoch: int, _: object = ()) -> None:
+    def hear_air(self, running_epoch: int) -> None:
         self._running_epoch = running_epoch
 
     async def run(self) -> None:
@@ -71,40 +71,39 @@ class Issuing:
     async def look(self) -> None:
         if not ((commit := self._commit) and (surveys := [*self._surveys.values()])):
             return
-        orders, epoch = commit.orders, self._first_epoch
+        orders, epoch, issued_epoch = commit.orders, self._first_epoch, self._issued_epoch
         try:
             await asyncio.to_thread(self.folder.check_key, max(each.key_serial for each in surveys))
-            if self._issued_epoch != epoch and self._may_write(commit):
+            is_current = issued_epoch == epoch and await asyncio.to_thread(self.folder.is_as_issued)
+            if not is_current and self._may_write(commit, epoch):
                 await asyncio.to_thread(self.folder.issue, orders, epoch, commit.births)
-                self._issued_epoch = epoch
+                issued_epoch = epoch
         except (OSError, UserError) as error:
             if self._trouble != (trouble := f"the site files cannot be written: {error}"):
                 log.warning("%s", trouble)
             self._trouble, self._due, self._issued_epoch = trouble, frozenset(), 0
             return
         goal = orders.goal_in(self._mesh)
-        digests = await asyncio.to_thread(self.folder.digests, goal)
-        stated, changed = _last_digests(surveys, goal), self.folder.changed
-        due = (
+        stated, leaving = _last_digests(surveys, goal), {goal.relays[relay].id for relay in goal.retired}
+        due = frozenset(
             name
-            for name, own in digests.items()
-            if (stated[name] != own if name in stated else name in changed)
+            for name, own in self.folder.digests.items()
+            if (stated[name] != own if name in stated else name in self.folder.changed)
         )
-        self._trouble, self._due = "", frozenset(due)
-        self._listed_epoch = self._issued_epoch
+        self._trouble, self._due, self._issued_epoch = "", due - leaving, issued_epoch
 
-    def _may_write(self, commit: Commit) -> bool:
+    def _may_write(self, commit: Commit, first_epoch: int) -> bool:
         if commit.run_id != self._run_id:
             # This set-up has yet to air anything, and may be waiting for a gateway that needs its file.
             return not self._running_epoch and not commit.orders.is_for_another(self._mesh)
         # A page that starts reads the store's earlier commits first. Each commit brings two epochs.
-        return self._first_epoch <= self._running_epoch <= commit.plan.epoch + 1
+        return first_epoch <= self._running_epoch <= commit.plan.epoch + 1
 
     def status(self) -> dict[str, Any]:
         """Returns how the last `apply` stands. Any thread may ask."""
         orders = self._commit.orders if self._commit else StandingOrders()
         return {
-            "files_written": self._issued_epoch == self._listed_epoch == self._first_epoch > 0,
+            "files_written": self._issued_epoch == self._first_epoch > 0,
             "trouble": self._trouble or None,
             "proving": orders.phase is Phase.PROVING,
             "files_due": {name: f"{site_name(name)}.json" for name in sorted(self._due)},

@@ -4,10 +4,11 @@ import os
 import signal
 import subprocess
 import sys
-from pathlib import Path
 
 import psutil
 import pytest
+
+from tests.standalone.lone_site import site_file
 
 KEEPER = """
 import os, signal
@@ -58,8 +59,8 @@ rooftop.run_rooftop(load_site(Path(sys.argv[1])), "none", Path(os.devnull))
 
 
 @pytest.mark.real_time
-def test_t103_f104_a_relay_outlives_its_viewer_server_and_gives_it_all_the_files_allowed():
-    command = ["timeout", "60", sys.executable, "-c", ROOF, Path(__file__).with_name("site-0.3.0.json")]
+def test_t103_f104_a_relay_outlives_its_viewer_server_and_gives_it_all_the_files_allowed(tmp_path):
+    command = ["timeout", "60", sys.executable, "-c", ROOF, site_file(tmp_path)]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as keeper:
         tries = [keeper.stdout.readline() for _ in range(2)]
         keeper.terminate()
@@ -91,7 +92,7 @@ rooftop.run_rooftop(load_site(Path(sys.argv[1])), "none", Path(sys.argv[2]))
 @pytest.mark.real_time
 def test_t740_a_relay_starts_afresh_with_its_mark_while_its_disk_hangs(tmp_path):
     """T840: what hangs holds no socket of the roof's."""
-    site = Path(__file__).with_name("site-0.3.0.json")
+    site = site_file(tmp_path)
     command, awaited = (
         ["timeout", "30", sys.executable, "-c", HUNG_DISK, site, tmp_path / "state"],
         {b"3\n", b"writing -1\n"},

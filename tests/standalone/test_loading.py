@@ -4,11 +4,11 @@ import socket
 import subprocess
 import sys
 from contextlib import closing
-from pathlib import Path
 
 from lanterncast.cli.main import main
 from lanterncast.nodes.relay.viewers.socket_store import SocketStore
 from lanterncast.protocol.net.config import LOOPBACK, Address
+from tests.standalone.lone_site import site_file
 
 UNTIL_ITS_PROCESSES_START = """
 import subprocess, sys
@@ -25,7 +25,7 @@ sys.exit(main())
 def test_s3_a_prepared_relay_starts_without_compiling_or_loading_a_compiler_or_the_planners_library(tmp_path):
     """Those two were half of the time for its imports. Unlike a time, this is the same on any machine."""
     assert main(["prepare", "--relay"]) == 0
-    words = "relay", Path(__file__).with_name("site-0.3.0.json"), "--interface=none", f"--state={tmp_path}/s"
+    words = "relay", site_file(tmp_path), "--interface=none", f"--state={tmp_path}/s"
     loaded = subprocess.check_output(
         [sys.executable, "-c", UNTIL_ITS_PROCESSES_START, *words], text=True
     ).split()

@@ -165,7 +165,9 @@ def test_z502_a_relay_runs_ahead_of_ordinary_work_or_says_why_not(refusal, tmp_p
     monkeypatch.setattr(rooftop, "keep", lambda mains, *_, **__: mains["relay r"]())
     monkeypatch.setattr(rooftop, "run_watched", asyncio.run)
     monkeypatch.setattr(rooftop._Rooftop, "run", run)
-    site = SiteFile("r", NOWHERE, (), config_of(MESH, 1, delay_s=0.5), 0, {0: KEY}, None)
+    site = SiteFile(
+        "r", NOWHERE, (), replace(config_of(MESH, 1, delay_s=0.5), plan_key=KEY), 0, {0: KEY}, None
+    )
     rooftop.run_rooftop(site, "radio0", tmp_path / "state")
     assert [(policy, how.sched_priority < TRANSMITTER_PRIORITY) for _, policy, how in asked] == [
         (os.SCHED_RR, True)

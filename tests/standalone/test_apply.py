@@ -21,7 +21,7 @@ from lanterncast.nodes.standalone.site_folder import SiteFolder
 from lanterncast.protocol.net.bulletins import Stated, Survey
 from lanterncast.protocol.net.config import Address
 from lanterncast.protocol.net.releases import own_release
-from lanterncast.tools.web.operator import ordering
+from lanterncast.tools.web.operator import order_line
 from lanterncast.tools.web.operator.issuing import Issuing
 from tests.faults.test_order_client import story
 from tests.simulation.stories import sketch
@@ -100,7 +100,7 @@ def no_wall_clock_or_thread(monkeypatch):
     async def at_once(work, *arguments):
         return work(*arguments)
 
-    monkeypatch.setattr(ordering, "STORED_S", 400)
+    monkeypatch.setattr(order_line, "STORED_S", 400)
     monkeypatch.setattr(asyncio, "to_thread", at_once)
 
 

@@ -18,7 +18,7 @@ from lanterncast.protocol.messages.facts import RELEASE_PAGE, head, read_fact, r
 from lanterncast.protocol.messages.notes import RELEASE
 from lanterncast.protocol.net.bulletins import Stated
 from lanterncast.protocol.net.releases import Release, own_release
-from lanterncast.tools.web.operator import ordering
+from lanterncast.tools.web.operator import order_line, ordering
 from tests.faults.test_order_client import story
 from tests.standalone import ip_street
 from tests.web.test_ordering import MESH, Network, drain
@@ -91,7 +91,7 @@ class Upgrading(Network):
 
 @story
 async def test_the_leader_refuses_a_format_until_every_node_has_stated_it(monkeypatch):
-    monkeypatch.setattr(ordering, "STORED_S", 400)
+    monkeypatch.setattr(order_line, "STORED_S", 400)
     with pytest.raises(UserError, match="does not speak format 3"):
         await (network := Upgrading()).pages[0].ordering.use_format(3)
     network.state(b=OLD, controller_2=OLD, d=None)

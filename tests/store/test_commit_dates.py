@@ -71,4 +71,4 @@ def test_a_follower_dates_a_commit_by_when_it_was_asked_to_keep_it():
     readers.learn({epoch_key(3): msgspec.msgpack.encode(entry)})
     readers.frame = 66
     asyncio.run(readers.update(SimpleNamespace(entries_after=AsyncMock(return_value=[entry]))))
-    channel.send.assert_called_once_with(Sighting(entry, 40))
+    channel.send.assert_called_once_with(Sighting(entry, 40, newest=3))

@@ -211,6 +211,7 @@ def test_t56_the_conductors_loop_turns_however_long_the_pages_sums_take(run, mon
     def until_it_has_turned(*_):
         began.set()
         seen.append(turned.wait(0 if seen else 20))
+        return {}
 
     monkeypatch.setattr(f"lanterncast.tools.web.operator.{slow}", until_it_has_turned)
 

@@ -10,7 +10,7 @@ from lanterncast.model.scenario import Event
 from lanterncast.model.standing_orders import Request, StandingOrders
 from lanterncast.protocol.messages.cable import Choice, HeadEndStatus
 from lanterncast.protocol.messages.signing import is_signed, signed, signing_key
-from lanterncast.tools.web.operator import ordering
+from lanterncast.tools.web.operator import order_line
 from lanterncast.tools.web.operator.reported_view import ReportedView
 from tests.controller.control_room import ControlRoom
 from tests.faults.test_order_client import story
@@ -27,20 +27,26 @@ class Network:
         self.room, self.read = ControlRoom(mesh), 0
         self._key = signing_key(PLAN_KEY, mesh)
         self.room.light_up()
-        cluster = replace(CLUSTER.placed(mesh), plan_key=PLAN_KEY)
-        self.pages = [ReportedView(cluster, mesh, None, has_hub=False) for _ in range(pages)]
-        for page in self.pages:
-            page.ordering.to_controllers.send = self._send
+        self._cluster, self._mesh = replace(CLUSTER.placed(mesh), plan_key=PLAN_KEY), mesh
+        self.deaf, self.mute = set(), set()
+        """The pages that read no commit, and those whose requests are lost."""
+        self.pages = [self.new_page() for _ in range(pages)]
 
-    def _send(self, request):
-        assert is_signed(request, self._key)
-        self.room.controllers.send(request)
+    def new_page(self):
+        def send(request):
+            assert not request or is_signed(request, self._key)
+            if request and page not in self.mute:
+                self.room.controllers.send(request)
+
+        page = ReportedView(self._cluster, self._mesh, None, has_hub=False)
+        page.ordering.to_controllers.send = send
+        return page
 
     async def until_answered(self, *orders, frames=1000):
         answers = asyncio.gather(*orders, return_exceptions=True)
         for _ in range(frames):
             for commit in self.room.commits[self.read :]:
-                for page in self.pages:
+                for page in (page for page in self.pages if page not in self.deaf):
                     page.hear_commit(commit)
             self.read = len(self.room.commits)
             await asyncio.sleep(0)
@@ -49,10 +55,17 @@ class Network:
             self.room.wait(1)
         raise AssertionError("it was never answered")
 
+    async def until_nothing_waits(self, page):
+        async def line_is_empty():
+            while page.ordering.line.orders:
+                await asyncio.sleep(0)
+
+        await self.until_answered(line_is_empty())
+
 
 @pytest.fixture(autouse=True)
 def no_wall_clock(monkeypatch):
-    monkeypatch.setattr(ordering, "STORED_S", 400)
+    monkeypatch.setattr(order_line, "STORED_S", 400)
 
 
 def drain(roof):
@@ -88,12 +101,12 @@ async def test_w107_of_two_pages_drains_the_one_that_would_strand_is_refused():
 
 @story
 async def test_an_order_that_finds_no_majority_says_so_and_waits(monkeypatch):
-    monkeypatch.setattr(ordering, "STORED_S", 0)
+    monkeypatch.setattr(order_line, "STORED_S", 0)
     [page] = (network := Network()).pages
     network.room.do("kill", 0, 1)
-    [error] = await network.until_answered(page.perform(drain("a")))
+    [error] = await asyncio.gather(page.perform(drain("a")), return_exceptions=True)
     network.room.do("restart", "all")
-    await network.until_answered(*page.ordering._waiting)
+    await network.until_nothing_waits(page)
     assert "not stored this order yet" in str(error) and network.room.newest.plan.drained == {1}
 
 
@@ -106,9 +119,7 @@ async def test_faults_need_the_emulator():
 @story
 async def test_the_chosen_source_is_stored_and_outlasts_other_orders():
     [page] = (network := Network()).pages
-    page.choose_source(2)
-    page.choose_source(1)
-    await network.until_answered(*page.ordering._waiting, page.perform(drain("a")))
+    await network.until_answered(*map(page.ordering.choose_source, (2, 1)), page.perform(drain("a")))
     assert network.room.newest.orders.choice[0] == 1 and network.room.newest.orders.drained == ("a",)
 
 

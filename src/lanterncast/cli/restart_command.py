@@ -20,8 +20,9 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.mesh_file import parse_mesh
 from lanterncast.model.resolving import NO_PATH
-from lanterncast.model.standing_orders import NO_ROOM, NOT_STORED_YET
+from lanterncast.model.standing_orders import NO_ROOM
 from lanterncast.model.stranding import Failures, Hindrances
+from lanterncast.model.waiting_orders import NOT_STORED_YET
 from lanterncast.nodes.standalone.setup import site_name
 from lanterncast.protocol.net.bulletins import RELAY
 

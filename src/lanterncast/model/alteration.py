@@ -5,11 +5,12 @@ as a revision (`lineage`), and what has been taken down is only marked as retire
 """
 
 import dataclasses
+import hashlib
 from collections.abc import Iterable, Iterator, Sequence
 from functools import lru_cache
 from weakref import WeakValueDictionary, ref
 
-from msgspec import Struct, structs
+from msgspec import Struct, msgpack, structs
 
 from lanterncast.model.backhaul import Backhaul
 from lanterncast.model.errors import UserError
@@ -211,6 +212,15 @@ def _placed(wanted: Backhaul, place: Sequence[int], mesh: Mesh) -> Backhaul:
     if (had := mesh.backhaul_at.get(a, {}).get(b)) and had.ends != (a, b):
         return structs.replace(wanted, ends=had.ends, loss=wanted.loss_back, loss_back=wanted.loss)
     return structs.replace(wanted, ends=(a, b))
+
+
+@lru_cache(maxsize=2)
+def edition(mesh: Mesh) -> str:
+    """Returns a name for it that any `apply` changes."""
+    change = msgpack.encode(
+        (founding(mesh).digest, mesh.installed and alteration(mesh, mesh)), order="deterministic"
+    )
+    return hashlib.sha256(change).hexdigest()[:16]
 
 
 def differences(before: Mesh, after: Mesh) -> list[str]:

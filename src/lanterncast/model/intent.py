@@ -38,8 +38,7 @@ def steps_to(orders: StandingOrders, world: World, at: float = 0) -> Iterator[Ac
     world.drained_by_order &= drained
     if drains := tuple(sorted(drained - world.drained_by_order)):
         yield Action("drain", at, drains=drains)
-    least, index = orders.least_mbps_in(goal), goal.access_point_index
-    ordered = {name for name, mbps in orders.least_mbps if name in index and least.get(index[name]) == mbps}
+    least, ordered = orders.least_mbps_in(goal), orders.guaranteed_in(goal)
     unknown = ordered - world.guaranteed
     for number, point in enumerate(goal.access_points):
         if least.get(number) != world.least_mbps.get(number) or point.id in unknown:

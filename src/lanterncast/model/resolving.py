@@ -5,7 +5,14 @@ from itertools import starmap
 from typing import TypeVar
 
 from lanterncast.model.actions import TRANSITIONS, Action, Cable, State
-from lanterncast.model.alteration import alteration, altered, check_new_ids, check_rescue
+from lanterncast.model.alteration import (
+    alteration,
+    altered,
+    check_new_ids,
+    check_rescue,
+    differences,
+    edition,
+)
 from lanterncast.model.backhaul import backhaul_link
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh, Way, link
@@ -116,8 +123,20 @@ def _resolve_notice(world: World, event: Event) -> Action:
     return Action(event.do, event.at, notice=notice, notices=notices)
 
 
+def check_compared(event: Event, applied: Mesh) -> None:
+    """Raises UserError if an `apply` would undo another that its giver has not seen."""
+    if event.compared_with is None or event.compared_with == edition(applied):
+        return
+    if differences(applied, altered(applied, alteration(applied, applied_mesh(event)))):
+        raise UserError(
+            "another `apply` has changed the mesh since this one was compared with it, so nothing was "
+            "changed; start again from the mesh that `GET /mesh` gives"
+        )
+
+
 def _resolve_mesh(world: World, event: Event) -> Action:
     try:
+        check_compared(event, world.mesh)
         mesh = altered(world.mesh, alteration(world.mesh, applied_mesh(event)))
         check_new_ids(world.mesh, mesh)
         mesh = mesh if mesh.revisions == world.mesh.revisions else world.admit(mesh)

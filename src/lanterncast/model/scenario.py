@@ -48,7 +48,7 @@ FIELDS: dict[Verb, tuple[str, ...]] = {
     "drain": ("relays", "may_strand"),
     "undrain": ("relays",),
     "guarantee": ("ap", "least_mbps"),
-    "apply": ("mesh", "may_strand"),
+    "apply": ("mesh", "may_strand", "compared_with"),
     "notice": ("text", "seconds", "aps"),
 }
 """What each verb takes."""
@@ -92,6 +92,8 @@ class Event(Struct, frozen=True, omit_defaults=True):
     """A notice, by language tag. An empty one withdraws it."""
     seconds: Annotated[float, Meta(ge=0, le=notices.MAX_SECONDS)] | None = None
     aps: tuple[str, ...] | None = None
+    compared_with: str | None = None
+    """If given, an `apply` is refused unless the mesh that was last applied still has this `edition`."""
 
 
 class Scenario(Struct, frozen=True):
@@ -231,7 +233,7 @@ def _missing_or_extra(event: Event) -> Iterator[str]:
     elif event.do == "notice":
         yield from _notice_problems(event)
     else:
-        needs = takes[:1] if event.do in ("loss", "throttle") else (n for n in takes if n != "may_strand")
+        needs = takes[:1] if event.do in ("loss", "throttle", "drain", "apply") else takes
         yield from (f"{event.do} needs {name!r}" for name in needs if name not in given)
 
 

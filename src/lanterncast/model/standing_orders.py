@@ -23,14 +23,8 @@ from lanterncast.model.subjects import LastOrder, Subject
 
 KEPT_RECEIPTS = 4
 """The last of each of so many senders."""
-STORED_S = 7
-"""For which an answer waits for an order to be committed. A rescue or a failover is over sooner."""
 NO_ROOM = "the plan for this would leave"
 """So begins the refusal of an order whose plan would darken somebody."""
-NOT_STORED_YET = (
-    "the controllers have not stored this order yet; it is carried out as soon as a majority can, "
-    "unless the run ends first"
-)
 
 Addresses = tuple[tuple[str, str, int], ...]
 """Each is a relay's id, a host and a port."""

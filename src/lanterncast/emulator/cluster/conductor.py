@@ -98,7 +98,11 @@ class Conductor:
 
         page = AsyncExitStack()
         server = operator_server(
-            live, self._note_outage, settings=self._cluster.settings, give_way=live.throttle.until_calm
+            live,
+            self._note_outage,
+            settings=self._cluster.settings,
+            give_way=live.throttle.until_calm,
+            waiting=live.acting.waiting,
         )
         serve_page = await page.enter_async_context(server)
         roles = serve(listen(cluster.conductor), cluster.secret, admit, live.attendance.note_refusal)

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -13,7 +14,7 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.plan import Plan
 from lanterncast.model.resolving import NO_MAJORITY, resolve, why_nothing_is_stored
 from lanterncast.model.scenario import ORDERS, Event, Verb
-from lanterncast.model.standing_orders import NOT_STORED_YET, STORED_S
+from lanterncast.model.waiting_orders import NOT_STORED_YET, STORED_S, Outcome, WaitingOrders, in_words
 from lanterncast.model.world import Action
 from lanterncast.nodes.hosting.roles import Role
 from lanterncast.record.record import RecordWriter
@@ -38,6 +39,7 @@ class Acting:
         running_plan: Callable[[], Plan | None],
         has_majority: Callable[[], bool],
     ) -> None:
+        self.waiting, self._told_to_wait = WaitingOrders(), 0
         self._has_majority = has_majority
         self._at_the_order_client = asyncio.Lock()
         self._waiting: set[asyncio.Task[Action]] = set()
@@ -132,6 +134,9 @@ class Acting:
         """The order goes on waiting after an answer that says so."""
         await asyncio.wait([storing := self.order_later(event, record)], timeout=STORED_S)
         if not storing.done():
+            self._told_to_wait += 1
+            self.waiting.note(self._told_to_wait, Outcome(in_words(event)))
+            storing.add_done_callback(partial(self._end_wait, self._told_to_wait))
             raise UserError(NOT_STORED_YET)
         if refusal := (action := storing.result()).refusal:
             raise UserError(refusal[1])
@@ -142,6 +147,12 @@ class Acting:
                 ):
                     await asyncio.sleep(_LOOK_S)
         return action
+
+    def _end_wait(self, key: int, storing: asyncio.Task[Action]) -> None:
+        if storing.cancelled():
+            self.waiting.end(key, "the run ended first")
+        else:
+            self.waiting.end(key, refusal[1] if (refusal := storing.result().refusal) else "")
 
     async def _store(self, event: Event, record: RecordWriter) -> Action:
         """Orders are judged one at a time, each against all before it and all that the store holds."""

@@ -36,8 +36,9 @@ class RequestLine:
         self._newest = b""
         self._channels: set[Channel[Fate]] = set()
 
-    def send(self, message: FromOperator) -> None:
-        self._newest = packed(message)
+    def send(self, message: FromOperator | None) -> None:
+        """With none, the last is not sent again."""
+        self._newest = packed(message) if message else b""
         for channel in self._channels:
             channel.send_packed(self._newest)
 

@@ -10,7 +10,7 @@ import contextlib
 import logging
 import socket
 import sys
-from collections.abc import AsyncGenerator, AsyncIterator, Iterator
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator, Mapping
 
 import msgspec
 from msgspec import Struct
@@ -36,27 +36,51 @@ class Sighting(Struct, frozen=True, array_like=True):
     """In which this member first saw it in the store; None if it did not know the time."""
     proposed: int | None = None
     """From its writer alone: the frame in which it asked to commit. An earlier date is a stale clock's."""
+    generation: int = 0
+    newest: int = 0
+    """The store's generation and its newest epoch, unless that member's release does not say."""
+
+
+class History:
+    """Tells a store that has gone on from what was read of it, from one that has gone back."""
+
+    def __init__(self, seen: Mapping[int, Entry]) -> None:
+        """`seen` is kept up to date with the newest that have been read, by epoch."""
+        self._seen, self._generation = seen, 0
+        self._inherited: Mapping[int, Entry] = {}
+
+    def is_given_up_by(self, sighting: Sighting) -> bool:
+        if sighting.generation > self._generation:
+            self._generation, self._inherited = sighting.generation, dict(self._seen)
+            if sighting.newest < max(self._inherited, default=0):
+                return True
+        return self._inherited.get(sighting.entry.epoch, sighting.entry) != sighting.entry
 
 
 async def committed(
-    cluster: Cluster, joined_run: str = ""
+    cluster: Cluster, joined_run: str = "", on_restore: Callable[[], object] = lambda: None
 ) -> AsyncGenerator[tuple[Commit, int | None], None]:
     """What `sightings` gives, unpacked."""
-    async with contextlib.aclosing(sightings(cluster, joined_run)) as seen:
+    async with contextlib.aclosing(sightings(cluster, joined_run, on_restore)) as seen:
         async for sighting in seen:
             yield sighting.entry.commit(), sighting.frame
 
 
-async def sightings(cluster: Cluster, joined_run: str = "") -> AsyncGenerator[Sighting, None]:
+async def sightings(
+    cluster: Cluster, joined_run: str = "", on_restore: Callable[[], object] = lambda: None
+) -> AsyncGenerator[Sighting, None]:
     """This run's epochs, after the last of any earlier run, for as long as one controller can be reached.
 
     Each comes with the frame in which it was seen. It listens to every member. If one of them contradicts an
     earlier commit, that epoch comes a second time, so that the record shows the broken promise.
 
     For a `joined_run` the deputies also tell what they have read, since the store may have no majority.
+
+    It calls `on_restore` if the store has been founded anew without what has been read, as from a backup.
     """
     arrivals: asyncio.Queue[Sighting] = asyncio.Queue(KEPT_EPOCHS)
     seen: dict[int, Entry] = {}
+    history = History(seen)
 
     async def follow(address: Address, secret: str, only_run: str = "") -> None:
         while True:
@@ -66,6 +90,8 @@ async def sightings(cluster: Cluster, joined_run: str = "") -> AsyncGenerator[Si
                 with contextlib.closing(writer):
                     while True:
                         sighting = await receive(reader, Sighting)
+                        if history.is_given_up_by(sighting):
+                            on_restore()
                         if only_run in ("", sighting.entry.run_id):
                             await arrivals.put(sighting)
             await asyncio.sleep(REDIAL_S)
@@ -123,6 +149,7 @@ class Readers:
     def __init__(self, run_id: str) -> None:
         self.frame: int | None = None
         """Air time, as this controller knows it."""
+        self.generation = 0
         self._run_id = run_id
         self._dates: dict[Entry, int | None] = {}
         self._proposals: dict[int, int | None] = {}
@@ -160,7 +187,13 @@ class Readers:
         unsent = [*self._sent_epochs.values(), *(epoch - 1 for epoch in self._proposals)]
         entries = await client.entries_after(min(unsent, default=sys.maxsize))
         sightings = [
-            Sighting(entry, self._dates.setdefault(entry, self.frame), self._proposals.pop(entry.epoch, None))
+            Sighting(
+                entry,
+                self._dates.setdefault(entry, self.frame),
+                self._proposals.pop(entry.epoch, None),
+                self.generation,
+                entries[-1].epoch,
+            )
             for entry in entries
         ]
         inherited = max((entry.epoch for entry in entries if entry.run_id != self._run_id), default=0)

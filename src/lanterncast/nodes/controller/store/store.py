@@ -220,6 +220,7 @@ class Store:
             running.callback(self._leave)
             level = Level(generation=admission.founding.generation)
             self._watermark.rise(level)
+            self.readers.generation = level.generation
             if seed and admission.founding.resizes:  # Or the mark would vouch for folders that may now go.
                 await disk.keep(seed)
             await disk.raise_mark(level, self._member_count, self.witnesses.count, admitted=seed is None)

@@ -1,14 +1,10 @@
-"""The operator's page as a sender of orders, where there is no emulator.
+"""The operator's page as a sender of orders, where there is no emulator: what each order asks of the store.
 
-Invariant: it holds no order of its own. Each is made anew from the newest commit that it has read, until a
-commit has the leader's receipt for it. So any number of pages may run, and any may end at any time.
+Invariant: it holds no standing order of its own. Each request is made anew from the newest commit that it has
+read. So any number of pages may run, and any may end at any time.
 """
 
-import asyncio
-import secrets
-import time
-from collections.abc import Callable
-from typing import NamedTuple
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -16,38 +12,23 @@ from lanterncast.model.alteration import named
 from lanterncast.model.errors import UserError
 from lanterncast.model.intent import intent_of
 from lanterncast.model.mesh import Mesh
+from lanterncast.model.outbox import OVERTAKEN, Order
 from lanterncast.model.plan import Plan
-from lanterncast.model.resolving import resolve
-from lanterncast.model.scenario import Event
-from lanterncast.model.standing_orders import (
-    NO_ROOM,
-    NOT_STORED_YET,
-    STORED_S,
-    Addresses,
-    Phase,
-    Request,
-    StandingOrders,
-)
+from lanterncast.model.resolving import check_compared, resolve
+from lanterncast.model.scenario import ORDERS, Event
+from lanterncast.model.standing_orders import NO_ROOM, Addresses, Phase, Request, StandingOrders
 from lanterncast.model.stranding import Failures, Hindrances
 from lanterncast.model.world import Action, World
 from lanterncast.nodes.controller.installation import install
 from lanterncast.protocol.messages.cable import Choice, Typed
-from lanterncast.protocol.messages.formats import FIRST, SPOKEN
+from lanterncast.protocol.messages.formats import SECOND, SPOKEN
 from lanterncast.protocol.messages.signing import signed, signing_key
 from lanterncast.protocol.net.config import Cluster
 from lanterncast.protocol.net.processes import first_of
 from lanterncast.protocol.net.request_line import RequestLine
 from lanterncast.tools.web.operator.captions import CaptionLine
 from lanterncast.tools.web.operator.issuing import Issuing
-
-VERBS = ("drain", "undrain", "guarantee", "apply", "notice")
-
-
-class _Wish(NamedTuple):
-    """The part of a `Request` that an order decides."""
-
-    orders: StandingOrders
-    may_darken: tuple[str, ...] | None = None
+from lanterncast.tools.web.operator.order_line import OrderLine, Wish
 
 
 def _check_goal(stored: StandingOrders, world: World, drain: Action, may_strand: tuple[str, ...]) -> None:
@@ -69,78 +50,108 @@ class Ordering:
         self._captions = CaptionLine()
         self.issuing: Issuing | None = None
         self._cluster, self._key = cluster, signing_key(cluster.plan_key, mesh)
-        self._sender, self._number = secrets.randbits(62), 0
-        self._stored: StandingOrders | None = None
+        self.line = OrderLine(self._wish, self._send)
         self._plan: Plan | None = None
-        self._changed, self._in_turn = asyncio.Event(), asyncio.Lock()
-        self._waiting: set[asyncio.Task[str]] = set()
+        self._actions: dict[int, Action] = {}
+        """By the `id` of each order that awaits its answer, what it last stood for."""
 
     async def run(self) -> None:
-        """Until cancelled, which ends the orders that still wait."""
+        """Until cancelled."""
         cluster = self._cluster
-        try:
-            await first_of(
-                self.to_controllers.run(cluster, (place.cable for place in cluster.controllers)),
-                self.to_head_ends.run(cluster, cluster.head_ends),
-                self._captions.run(cluster, cluster.head_ends),
-                *([self.issuing.run()] if self.issuing else []),
-            )
-        finally:
-            for task in self._waiting:
-                task.cancel()
+        for choice in filter(None, (order.choice for order in self.line.orders)):
+            self.to_head_ends.send(signed(Choice(*choice), self._key))
+        await first_of(
+            self.to_controllers.run(cluster, (place.cable for place in cluster.controllers)),
+            self.to_head_ends.run(cluster, cluster.head_ends),
+            self._captions.run(cluster, cluster.head_ends),
+            *([self.issuing.run()] if self.issuing else []),
+        )
 
     def hear_commit(self, orders: StandingOrders, plan: Plan) -> None:
         """Call once the world shows these orders."""
-        self._stored, self._plan = orders, plan
-        self._changed.set()
+        self._plan = plan
+        self.line.hear(orders)
 
-    def choose_source(self, source: int | None) -> None:
-        """It goes straight to the head-ends, so that a failing source can be left with no majority.
+    def status(self) -> dict[str, Any]:
+        """Returns what `/status` has only on real roofs. Any thread may ask."""
+        stored = self.line.stored
+        return {
+            "drained_by_restart": stored.drained_by_restart if stored and stored.format >= SECOND else None
+        }
 
-        It is stored as well, for a head-end that restarts.
+    async def choose_source(self, source: int | None) -> None:
+        """Returns once it is stored.
+
+        It also goes straight to the head-ends, so that a failing source can be left with no majority.
         """
-        last = self._stored and self._stored.choice  # Another page's clock may have been ahead.
-        at_ns = max(time.time_ns(), last[1] + 1 if last else 0)
+        known = self.line.stored and self.line.stored.choice, *(order.choice for order in self.line.orders)
+        at_ns = max([round(1e9 * self._world.clock()), *(choice[1] + 1 for choice in known if choice)])
         self.to_head_ends.send(signed(Choice(source, at_ns), self._key))
-
-        def wish(stored: StandingOrders) -> _Wish:
-            is_overtaken = stored.choice is not None and stored.choice[1] > at_ns
-            return _Wish(stored.intent if is_overtaken else replace(stored.intent, choice=(source, at_ns)))
-
-        self._begin(wish)
+        await self.line.give(Order(choice=(source, at_ns)))
 
     async def caption(self, line: Typed) -> None:
-        is_answered = self._stored is not None and self._stored.format > FIRST
+        is_answered = self.line.stored is not None and self.line.stored.format >= SECOND
         await self._captions.send_line(signed(line, self._key), is_answered=is_answered)
 
     async def use_format(self, number: int) -> None:
         """Returns once it is stored. The leader refuses it unless every node speaks that format."""
         if number not in SPOKEN:
             raise UserError(f"this page's release does not speak format {number}")
-        await self._answer(lambda stored: _Wish(replace(stored.intent, format=number)))
+        await self.line.give(Order(format=number))
 
-    async def give(self, event: Event, addresses: str = "") -> Action:
-        """Returns once it is stored. `addresses` are the lines of an addresses file, for an `apply`."""
-        if event.do not in VERBS:
+    async def give(self, event: Event, addresses: str = "", *, is_by_restart: bool = False) -> Action:
+        """Returns once it is stored. The rest is as in an `Order`."""
+        if event.do not in ORDERS:
             raise UserError(f"only the emulator can carry out `{event.do}`")
-        world, actions = self._world, list[Action]()
+        order = Order(event, addresses, is_by_restart)
+        self._actions[id(order)] = Action(event.do)
+        try:
+            await self.line.give(order)
+            return self._actions[id(order)]
+        finally:
+            del self._actions[id(order)]
 
-        def wish(stored: StandingOrders) -> _Wish:
-            if refusal := (action := resolve(world, event, self._plan)).refusal:
-                raise UserError(refusal[1])
-            actions.append(action)
-            (after := world.copy()).apply(action)
-            wanted = intent_of(after, stored)
-            if action.mesh:
-                wanted = replace(wanted, addresses=self._addresses(action.mesh, stored, addresses))
-            else:  # While an `apply` is being proven, the world shows its old paths too.
-                wanted = replace(wanted, alteration=stored.intent.alteration)
-            if stored.phase is Phase.PROVING and event.do == "drain" and event.may_strand is not None:
-                _check_goal(stored, world, action, event.may_strand)
-            return _Wish(wanted, event.may_strand if action.drains or action.mesh else None)
+    def _send(self, request: Request | None) -> None:
+        self.to_controllers.send(request and signed(request, self._key))
 
-        await self._answer(wish)
-        return actions[-1]
+    def _wish(self, order: Order, stored: StandingOrders) -> Wish:
+        if stored.format not in SPOKEN:
+            raise UserError(f"this page's release cannot read format {stored.format}, so it gives no orders")
+        if order.event:
+            return self._wish_for(order, order.event, stored)
+        if order.choice:
+            if stored.choice and stored.choice[1] > order.choice[1]:
+                raise UserError(OVERTAKEN)
+            return replace(stored.intent, choice=order.choice), None
+        marked = stored.drained_by_restart if order.format >= SECOND else ()
+        return replace(stored.intent, format=order.format, drained_by_restart=marked), None
+
+    def _wish_for(self, order: Order, event: Event, stored: StandingOrders) -> Wish:
+        world, is_proving = self._world, stored.phase is Phase.PROVING
+        check_compared(event, stored.goal_in(world.mesh))
+        if order.is_by_restart and event.do == "undrain" and stored.format >= SECOND:
+            event = replace(
+                event, relays=tuple(r for r in event.relays or () if r in stored.drained_by_restart)
+            )
+        if refusal := (action := resolve(world, replace(event, compared_with=None), self._plan)).refusal:
+            raise UserError(refusal[1])
+        if id(order) in self._actions:
+            self._actions[id(order)] = action
+        (after := world.copy()).apply(action)
+        wanted = intent_of(after, stored)
+        if action.mesh or is_proving:
+            wanted = _with_guarantees(wanted, stored if is_proving else intent_of(world, stored), action.ap)
+        if action.mesh:
+            wanted = replace(wanted, addresses=self._addresses(action.mesh, stored, order.addresses))
+        else:  # While an `apply` is being proven, the world shows its old paths too.
+            wanted = replace(wanted, alteration=stored.intent.alteration)
+        if event.do in ("drain", "undrain") and stored.format >= SECOND:
+            wanted = replace(
+                wanted, drained_by_restart=_drained_by_restart(order, stored, wanted, world.mesh)
+            )
+        if is_proving and event.do == "drain" and event.may_strand is not None:
+            _check_goal(stored, world, action, event.may_strand)
+        return wanted, event.may_strand if action.drains or action.mesh else None
 
     def _addresses(self, goal: Mesh, stored: StandingOrders, text: str) -> Addresses:
         """An `apply` has no fallback here: old paths stand until the installer has started the new roofs."""
@@ -150,35 +161,23 @@ class Ordering:
             raise UserError("no gateway is running to put it on the air; that takes `setup` and a restart")
         return self.issuing.folder.addresses_for(goal, stored.addresses, text)
 
-    async def _answer(self, wish: Callable[[StandingOrders], _Wish]) -> None:
-        """Raises UserError unless it is stored in time. It goes on waiting after an answer that says so."""
-        await asyncio.wait([storing := self._begin(wish)], timeout=STORED_S)
-        if refusal := storing.result() if storing.done() else NOT_STORED_YET:
-            raise UserError(refusal)
 
-    def _begin(self, wish: Callable[[StandingOrders], _Wish]) -> asyncio.Task[str]:
-        self._waiting.add(storing := asyncio.create_task(self._store(wish)))
-        storing.add_done_callback(self._waiting.discard)
-        return storing
+def _with_guarantees(wanted: StandingOrders, kept: StandingOrders, but_for: str) -> StandingOrders:
+    """An `apply` may yet be given up, so the guarantees that it ends are kept until it is in force."""
+    least, withdrawn = (
+        (*(each for each in old if each[0] != but_for), *(each for each in new if each[0] == but_for))
+        for old, new in ((kept.least_mbps, wanted.least_mbps), (kept.withdrawn_mbps, wanted.withdrawn_mbps))
+    )
+    return replace(wanted, least_mbps=least, withdrawn_mbps=withdrawn).intent
 
-    async def _store(self, wish: Callable[[StandingOrders], _Wish]) -> str:
-        """Returns why it was refused, if it was."""
-        async with self._in_turn:
-            stored = await self._other_than(None)
-            while stored.format in SPOKEN:
-                self._number += 1
-                try:
-                    request = Request(self._sender, self._number, stored.serial, *wish(stored))
-                except UserError as error:
-                    return str(error)
-                self.to_controllers.send(signed(request, self._key))
-                stored = await self._other_than(stored.serial)
-                if receipt := stored.receipt_for(request):
-                    return receipt.refusal
-            return f"this page's release cannot read format {stored.format}, so it gives no orders"
 
-    async def _other_than(self, serial: int | None) -> StandingOrders:
-        while self._stored is None or self._stored.serial == serial:
-            self._changed.clear()
-            await self._changed.wait()
-        return self._stored
+def _drained_by_restart(
+    order: Order, stored: StandingOrders, wanted: StandingOrders, mesh: Mesh
+) -> tuple[str, ...]:
+    """A drain that an operator gives as well is the operator's from then on."""
+    marked, names = set(stored.drained_by_restart), (order.event and order.event.relays) or ()
+    if order.is_by_restart:
+        marked |= set(wanted.drained).difference(stored.drained)
+    elif order.event and order.event.do == "drain":
+        marked = set() if "all" in names and "all" not in mesh.relay_index else marked.difference(names)
+    return tuple(sorted(marked.intersection(wanted.drained)))

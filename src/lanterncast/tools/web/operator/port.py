@@ -16,16 +16,18 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from lanterncast.model.alteration import alteration
+from lanterncast.model.alteration import alteration, edition
 from lanterncast.model.errors import UserError
 from lanterncast.model.files import decode_json
 from lanterncast.model.lineage import file_for_setup, founding
+from lanterncast.model.mesh import Mesh
 from lanterncast.model.notices import MAX_CHARACTERS
 from lanterncast.model.plan import Conditions, Plan, relays_below
 from lanterncast.model.scenario import parse_action
 from lanterncast.model.score import reachable, received_layers
 from lanterncast.model.stranding import Hindrances
 from lanterncast.model.terms import TERMS
+from lanterncast.model.waiting_orders import WaitingOrders
 from lanterncast.model.world import Action
 from lanterncast.protocol.net.config import Settings
 from lanterncast.tools.maps.roles import roles
@@ -65,6 +67,7 @@ async def operator_server(
     ordering: Ordering | None = None,
     on_sample: Callable[[Monitor, Log], None] = lambda monitor, log: None,
     give_way: GiveWay | None = None,
+    waiting: WaitingOrders | None = None,
 ) -> AsyncIterator[Callable[[socket.socket], Awaitable[object]]]:
     """Serves `run` until the block ends. Yields what takes a connection, which must come from `Snapshots`.
 
@@ -73,6 +76,7 @@ async def operator_server(
     """
     app, is_open = operator_app(Mirror(run, give_way), settings, takes_orders=takes_orders), True
     app[_FRONT].ordering, app[_FRONT].on_sample = ordering, on_sample
+    app[_FRONT].waiting = ordering.line.waiting if ordering else waiting or WaitingOrders()
     runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.5)
 
     async def take(connection: socket.socket) -> None:
@@ -128,6 +132,7 @@ class _Front:
     def __init__(self, run: Mirror, settings: Settings, *, takes_orders: bool) -> None:
         self._settings, self._takes_orders = settings, takes_orders
         self.ordering: Ordering | None = None
+        self.waiting = WaitingOrders()
         self.on_sample: Callable[[Monitor, Log], None] = lambda monitor, log: None
         self._runs_loop = asyncio.get_running_loop()
         self._fault_buttons = settings.fault_buttons and run.is_emulated
@@ -171,7 +176,17 @@ class _Front:
     def _status(self, most_named: int | None = None) -> dict[str, Any]:
         issuing = self.ordering and self.ordering.issuing
         applying = issuing.status() if issuing else None
-        return status(self._monitor, self._log, most_named, applying)
+        of_orders = {
+            "waiting_orders": [*self.waiting.listed.values()],
+            "mesh_edition": edition(self._applied),
+        }
+        of_roofs = self.ordering.status() if self.ordering else {}
+        return status(self._monitor, self._log, most_named, applying) | of_orders | of_roofs
+
+    @property
+    def _applied(self) -> Mesh:
+        """While an `apply` on real roofs is being proven, the mesh in force has its old paths too."""
+        return self.ordering.issuing.goal if self.ordering and self.ordering.issuing else self._mesh
 
     @contextlib.contextmanager
     def _following(self) -> Iterator[None]:
@@ -225,8 +240,7 @@ class _Front:
             )
         if "alteration" in request.query:
             return _json(alteration(self._mesh, self._mesh))
-        goal = self.ordering.issuing.goal if self.ordering and self.ordering.issuing else self._mesh
-        mesh = founding(goal) if "installed" in request.query else goal
+        mesh = founding(self._applied) if "installed" in request.query else self._applied
         return web.Response(body=file_for_setup(mesh), content_type="application/json")
 
     async def cost_of_drain(self, request: web.Request) -> web.Response:
@@ -242,9 +256,13 @@ class _Front:
             takes_addresses = self.ordering and fields.get("do") == "apply"
             if not isinstance(addresses := fields.pop("addresses", "") if takes_addresses else "", str):
                 raise UserError("action: addresses must be the text of an addresses file")
+            may_be_restart = self.ordering and fields.get("do") in ("drain", "undrain")
+            is_by_restart = bool(may_be_restart and fields.pop("by_restart", False))
             event = parse_action(fields, self._mesh, len(world.controllers), len(world.head_ends))
             if self.ordering:
-                action = await ask(self._runs_loop, self.ordering.give(event, addresses))
+                action = await ask(
+                    self._runs_loop, self.ordering.give(event, addresses, is_by_restart=is_by_restart)
+                )
             else:
                 action = await self._run.perform(event)
         except UserError as error:
@@ -279,7 +297,10 @@ class _Front:
     async def choose_source(self, request: web.Request) -> web.Response:
         try:
             source = read_choice((await request.read()).decode(errors="replace"), self._run.source_state())
-            await self._run.choose_source(source)
+            if self.ordering:
+                await ask(self._runs_loop, self.ordering.choose_source(source))
+            else:
+                await self._run.choose_source(source)
         except UserError as error:
             raise web.HTTPBadRequest(text=f"{error}\n") from error
         return _json({"source": None if source is None else source + 1})

@@ -1,6 +1,7 @@
 """The operator's page as a process of its own, which dials only controllers, head-ends and viewer servers."""
 
 import asyncio
+import logging
 import socket
 import time
 from collections.abc import Awaitable, Callable
@@ -10,6 +11,7 @@ from pathlib import Path
 from msgspec import structs
 
 from lanterncast.model.errors import UserError
+from lanterncast.model.lineage import descends_from
 from lanterncast.model.mesh import Mesh
 from lanterncast.nodes.controller.installation import install
 from lanterncast.nodes.controller.store.reader import committed
@@ -26,9 +28,12 @@ from lanterncast.tools.web.operator.ailments import Node
 from lanterncast.tools.web.operator.issuing import Issuing
 from lanterncast.tools.web.operator.logbook_writer import LogbookWriter
 from lanterncast.tools.web.operator.network_clock import NetworkClock
+from lanterncast.tools.web.operator.order_files import OrderFiles
 from lanterncast.tools.web.operator.port import operator_server
 from lanterncast.tools.web.operator.reported_view import SILENT_S, ReportedView
 from lanterncast.tools.web.operator.viewer_poll import ViewerPoll
+
+log = logging.getLogger(__name__)
 
 
 class Page:
@@ -74,7 +79,10 @@ class Page:
         return ours
 
     async def _follow_a_run(self) -> None:
-        """Until it has fallen silent and another is heard, since each counts its frames from 0."""
+        """Until it has fallen silent and another is heard, since each counts its frames from 0.
+
+        It also begins again after a restore of the store, whose epochs, orders and roofs may be earlier ones.
+        """
         cluster, reported_view = (
             self._cluster,
             ReportedView(self._cluster, self._mesh, self._rescue, has_hub=self._has_hub),
@@ -87,6 +95,8 @@ class Page:
             ordering.issuing = issuing
             began_s = load(self._network / KEYS_FILE, Keys).began_s
             reported_view.world.clock = clock = NetworkClock(self._mesh.radio, began_s)
+            ordering.line.keep_in(OrderFiles(self._network))
+        restored = asyncio.Event()
 
         def hear(node: Node, bulletin: Bulletin) -> None:
             bulletins.put_nowait((node, bulletin))
@@ -110,17 +120,26 @@ class Page:
                     return
 
         async def read_commits() -> None:
-            async for commit, _ in committed(cluster):
+            async for commit, _ in committed(cluster, on_restore=restored.set):
+                mesh = commit.mesh_in(self._mesh)
+                if restored.is_set() or (mesh and not descends_from(mesh, reported_view.world.mesh)):
+                    restored.set()
+                    return
                 reported_view.hear_commit(commit)
                 if issuing:
                     issuing.hear_commit(commit)
                 self._ways = structs.replace(Ways.of(reported_view), down={})
                 self._viewer_poll.ask_at(self._ways.addresses)
 
+        def look() -> None:
+            reported_view.look(time.monotonic(), self._viewer_poll.fresh())
+            if ordering:
+                ordering.line.frame = reported_view.frame
+
         async def show() -> None:
             await surveyed.wait()
             await asyncio.sleep(SILENT_S / 2)  # Or all who have yet to answer would be shown as down.
-            reported_view.look(time.monotonic(), self._viewer_poll.fresh())
+            look()
             on_sample = LogbookWriter(self._network).sample if self._network else lambda monitor, log: None
             async with operator_server(
                 reported_view,
@@ -132,7 +151,7 @@ class Page:
                 try:
                     while True:
                         await asyncio.sleep(EVERY_S / 2)
-                        reported_view.look(time.monotonic(), self._viewer_poll.fresh())
+                        look()
                 finally:
                     self._take = None
 
@@ -143,5 +162,12 @@ class Page:
         places |= {Node(CONTROLLER, number): place.cable for number, place in enumerate(cluster.controllers)}
         lines = (subscribe(address, cluster.secret, partial(hear, node)) for node, address in places.items())
         await first_of(
-            read_bulletins(), read_commits(), show(), *lines, *([ordering.run()] if ordering else [])
+            read_bulletins(),
+            read_commits(),
+            show(),
+            restored.wait(),
+            *lines,
+            *([ordering.run()] if ordering else []),
         )
+        if restored.is_set():
+            log.warning("the store has gone back, as after a restore, so this page begins again")

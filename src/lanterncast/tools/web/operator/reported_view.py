@@ -157,9 +157,8 @@ class ReportedView:
         await self.ordering.caption(line)
 
     def choose_source(self, source: int | None) -> None:
-        if not self.ordering:
-            raise UserError("this page only looks, so it cannot choose a source")
-        self.ordering.choose_source(source)
+        """A page of real roofs has its `ordering` for that."""
+        raise UserError("this page only looks, so it cannot choose a source")
 
     async def perform(self, event: Event) -> Action:
         if not self.ordering:
@@ -201,7 +200,7 @@ class ReportedView:
                 world.apply(Action("drain", drains=tuple(drained), is_works=True))
                 world.apply(Action("drain", drains=tuple(ordered)))
             world.notices, self._serial = commit.orders.notices, commit.orders.serial
-            world.guaranteed = {name for name, mbps in commit.orders.least_mbps if mbps}
+            world.guaranteed = commit.orders.guaranteed_in(mesh)
             if self.ordering:
                 self.ordering.hear_commit(commit.orders, commit.plan)
 

@@ -1,0 +1,158 @@
+"""A page's orders on their way to the store, one at a time. `model.outbox` says what becomes of each.
+
+Invariant: a waiting order is refused by this page only once a receipt has shown that it is in touch with a
+working store. Until then its beliefs may be those of the outage.
+"""
+
+import asyncio
+import logging
+import secrets
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from lanterncast.model.errors import UserError
+from lanterncast.model.outbox import Order, Pending, outcome
+from lanterncast.model.standing_orders import Request, StandingOrders
+from lanterncast.model.waiting_orders import NOT_STORED_YET, STORED_S, Outcome, WaitingOrders
+from lanterncast.protocol.messages.formats import SECOND
+from lanterncast.tools.web.operator.order_files import OrderFile, OrderFiles
+
+MOST_WAITING = 256
+DISK_S = 3
+
+Wish = tuple[StandingOrders, tuple[str, ...] | None]
+"""The `orders` and `may_darken` of a request."""
+
+log = logging.getLogger(__name__)
+
+
+class OrderLine:
+    def __init__(
+        self, wish: Callable[[Order, StandingOrders], Wish], send: Callable[[Request | None], None]
+    ) -> None:
+        """`wish` raises UserError to refuse an order. `send` is given None once nothing is asked for."""
+        self.waiting = WaitingOrders()
+        self.stored: StandingOrders | None = None
+        self.frame = 0
+        """Air time, or a little less."""
+        self._wish, self._send = wish, send
+        self._line: list[Pending] = []
+        self._answers: dict[int, asyncio.Future[str]] = {}
+        self._places: dict[int, int] = {}
+        """By sender, of those in line or listed."""
+        self._asked: tuple[int, int] | None = None
+        """The sender of the order that was last asked for, and the serial that the request follows."""
+        self._number = 0
+        self._files: OrderFiles | None = None
+        self._disk = ThreadPoolExecutor(1, "waiting orders")
+
+    @property
+    def orders(self) -> list[Order]:
+        return [pending.order for pending in self._line]
+
+    def keep_in(self, files: OrderFiles) -> None:
+        """Takes up what an earlier page has left there. Call before all else."""
+        self._files = files
+        for file in files.read():
+            self._places[file.sender] = file.place
+            self.waiting.note(file.sender, file.outcome)
+            self._line += [replace(file.pending, is_sent=True)] if file.pending else []
+
+    def hear(self, stored: StandingOrders) -> None:
+        self.stored = stored
+        for pending in list(self._line):
+            earlier = {each for each, place in self._places.items() if place < self._places[pending.sender]}
+            earlier.update([*map(_probe_of, earlier), _probe_of(pending.sender)])
+            if (refusal := outcome(pending, stored, earlier)) is not None:
+                self._end(pending, refusal)
+        if self._line:  # Later commits may have come with this one.
+            asyncio.get_running_loop().call_soon(self._ask)
+
+    async def give(self, order: Order) -> None:
+        """Raises UserError unless it is stored in time. It goes on waiting after an answer that says so."""
+        if len(self._line) >= MOST_WAITING:
+            raise UserError(f"{MOST_WAITING} orders are waiting already, so this one is not taken")
+        pending = Pending(2 * secrets.randbits(61), order)
+        pending.against, pending.frame = (self.stored.serial, 0) if self.stored else (0, self.frame)
+        self._places[pending.sender] = max(self._places.values(), default=0) + 1
+        self._line.append(pending)
+        answer = self._answers[pending.sender] = asyncio.get_running_loop().create_future()
+        self._ask()
+        try:
+            await asyncio.wait([answer], timeout=STORED_S)
+        finally:
+            pending.is_told_to_wait = True  # Or its giver has gone.
+        trouble = "" if answer.done() else await self._keep(pending)
+        if refusal := answer.result() if answer.done() else NOT_STORED_YET + trouble:
+            raise UserError(refusal)
+
+    async def _keep(self, pending: Pending) -> str:
+        """Returns a sentence if the disk does not take it."""
+        self.waiting.note(pending.sender, Outcome(str(pending.order)))
+        try:
+            await asyncio.wait_for(asyncio.shield(self._write(pending.sender, replace(pending))), DISK_S)
+        except OSError as error:
+            return f". It is lost if the page stops, since that cannot save it: {error or 'its disk hangs'}"
+        return ""
+
+    def _write(self, sender: int, pending: Pending | None) -> asyncio.Future[None]:
+        file, files = (
+            OrderFile(sender, self._places[sender], self.waiting.listed[sender], pending),
+            self._files,
+        )
+        return asyncio.wrap_future(self._disk.submit(lambda: files.write(file) if files else None))
+
+    def _end(self, pending: Pending, refusal: str) -> None:
+        sender, listed = pending.sender, self.waiting.listed
+        self._line.remove(pending)
+        if answer := self._answers.pop(sender, None):
+            answer.set_result(refusal)
+        if self._asked and self._asked[0] == sender:
+            self._send(None)
+        if sender in listed:
+            self._write_outcome(sender, refusal)
+        if not self._line:
+            self._places = {each: self._places[each] for each in self.waiting.listed}
+
+    def _write_outcome(self, sender: int, refusal: str) -> None:
+        def complain(writing: asyncio.Future[None]) -> None:
+            with suppress(asyncio.CancelledError):
+                if error := writing.exception():
+                    log.warning("the outcome of a waiting order cannot be saved: %s", error)
+
+        before = self.waiting.listed
+        self.waiting.end(sender, refusal)
+        if sender in self.waiting.listed:
+            self._write(sender, None).add_done_callback(complain)
+        for old in before.keys() - self.waiting.listed.keys() if self._files else ():
+            assert self._files
+            self._disk.submit(self._files.remove, old)
+
+    def _ask(self) -> None:
+        while (stored := self.stored) and self._line and self._asked != (self._line[0].sender, stored.serial):
+            pending, self._number = self._line[0], self._number + 1
+            about = pending.order.subjects if stored.format >= SECOND else ()
+            try:
+                orders, may_darken = self._wish(pending.order, stored)
+                request = Request(
+                    pending.sender, self._number, stored.serial, orders, may_darken, about=about
+                )
+                pending.is_sent = True
+            except Exception as error:  # A fault of the page's must not hold up the line for ever.
+                if not isinstance(error, UserError):
+                    log.exception("the page has failed on the order `%s`", pending.order)
+                probe = _probe_of(pending.sender)
+                if not pending.is_told_to_wait or any(each.sender == probe for each in stored.receipts):
+                    self._end(pending, str(error) or repr(error))
+                    continue
+                request = Request(probe, self._number, stored.serial)
+            self._asked = pending.sender, stored.serial
+            self._send(request)
+
+
+def _probe_of(sender: int) -> int:
+    """Returns the sender of its request for a mere receipt."""
+    return sender + 1

@@ -1,0 +1,123 @@
+"""Every interleaving of one page's drain with others' orders, on the real `outcome` and `rollout`.
+
+The page may miss any commits, may be told to wait at any time, and may then start again from its file.
+"""
+
+from typing import NamedTuple
+
+import pytest
+from msgspec.structs import astuple, replace
+
+from lanterncast.model import outbox, subjects
+from lanterncast.model.outbox import Order, Pending, outcome
+from lanterncast.model.scenario import Event
+from lanterncast.model.standing_orders import Request, StandingOrders
+from lanterncast.model.subjects import Subject
+from lanterncast.nodes.controller import rollout
+from tests.simulation.stories import sketch
+
+MESH, OURS, OTHERS = sketch("gac", "gbc"), 100, 4
+DRAIN = Order(Event(0, "drain", relays=("a",)))
+
+
+class State(NamedTuple):
+    stored: StandingOrders
+    read: int
+    """The serial that the page has read."""
+    pending: tuple | None
+    file: tuple | None = None
+    sent: frozenset = frozenset()
+    others: int = 0
+    rivals: int = 0
+    is_overtaken: bool = False
+    times: int = 0
+
+
+def answered(stored, sender, about):
+    request = Request(sender, 1, stored.serial, stored.intent, about=about if stored.format > 1 else ())
+    return rollout.answered(stored, request, MESH, trusted=MESH)
+
+
+def steps(now):
+    """Gives each next state, and what is wrong with it."""
+    if now.others < OTHERS:
+        for name in ("a", f"other {now.others}"):
+            stored, is_rival = answered(now.stored, now.others, (Subject("drain", name),)), name == "a"
+            is_overtaken = now.is_overtaken or (is_rival and now.file is not None)
+            changes = {
+                "others": now.others + 1,
+                "rivals": now.rivals + is_rival,
+                "is_overtaken": is_overtaken,
+            }
+            yield now._replace(stored=stored, **changes), ""
+    if now.stored.serial in now.sent:
+        after = now._replace(stored=answered(now.stored, OURS, DRAIN.subjects), times=now.times + 1)
+        yield after, "twice" * now.times or "over a later order" * now.is_overtaken
+    if now.file:
+        yield now._replace(pending=astuple(replace(Pending(*now.file), is_sent=True)), read=0), ""
+    if not now.pending:
+        return
+    if now.read:
+        asking = astuple(replace(Pending(*now.pending), is_sent=True))
+        yield now._replace(pending=asking, sent=now.sent | {now.read}), ""
+    if not now.file:
+        told = astuple(replace(Pending(*now.pending), is_told_to_wait=True))
+        yield now._replace(pending=told, file=told), ""
+    refusal = outcome(pending := Pending(*now.pending), now.stored, ())
+    after = now._replace(pending=astuple(pending) if refusal is None else None, read=now.stored.serial)
+    if refusal == "" and not now.times:
+        yield after, "confirmed, and not carried out"
+    yield after, "refused for nothing" * bool(refusal and not now.rivals)
+
+
+def faults(in_format):
+    first = answered(StandingOrders(format=in_format), 99, (Subject("mesh"),))
+    seen, found = {start := State(first, first.serial, astuple(Pending(OURS, DRAIN, first.serial)))}, set()
+    todo = [start]
+    while todo:
+        for state, fault in steps(todo.pop()):
+            found.add(fault)
+            if not fault and state not in seen:
+                seen.add(state)
+                todo.append(state)
+    assert any(state.times and not state.pending for state in seen)
+    return found - {""}
+
+
+@pytest.fixture(autouse=True)
+def few_receipts(monkeypatch):
+    for module in (rollout, outbox):
+        monkeypatch.setattr(module, "KEPT_RECEIPTS", 2)
+
+
+def test_d2000_an_order_runs_at_most_once_never_over_a_later_one_and_gives_way_to_no_other():
+    assert not faults(2)
+
+
+@pytest.mark.parametrize("in_format", [1, 2])
+def test_d2000_where_the_store_cannot_say_what_orders_were_about_it_gives_way(monkeypatch, in_format):
+    monkeypatch.setattr(subjects, "KEPT_SUBJECTS", 2)
+    assert faults(in_format) == {"refused for nothing"}
+
+
+def test_the_model_finds_an_order_that_never_gives_way(monkeypatch):
+    monkeypatch.setattr(outbox, "_overtaken", lambda *_: "")
+    assert faults(2) == {"twice", "over a later order"}
+
+
+@pytest.mark.parametrize(
+    ("ours", "theirs", "is_the_same_thing"),
+    [
+        ({"do": "drain", "relays": ("a", "b")}, {"do": "undrain", "relays": ("b",)}, True),
+        ({"do": "drain", "relays": ("a",)}, {"do": "undrain", "relays": ("all",)}, True),
+        ({"do": "drain", "relays": ("a",)}, {"do": "guarantee", "ap": "a"}, False),
+        ({"do": "guarantee", "ap": "a"}, {"do": "guarantee", "ap": "b"}, False),
+        ({"do": "apply"}, {"do": "apply"}, True),
+        ({"do": "notice", "text": {"en": "x"}, "aps": ("a",)}, {"do": "notice", "text": ""}, True),
+        ({"do": "notice", "text": {"en": "x"}}, {"do": "notice", "text": {"en": "y"}}, True),
+        ({"do": "notice", "text": {"en": "x"}}, {"do": "notice", "text": {"en": "y"}, "aps": ("a",)}, False),
+    ],
+)
+def test_which_orders_are_about_the_same_thing(ours, theirs, is_the_same_thing):
+    one, other = (Order(Event(0, **fields)).subjects for fields in (ours, theirs))
+    assert any(a.overlaps(b) for a in one for b in other) == is_the_same_thing

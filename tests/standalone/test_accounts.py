@@ -1,10 +1,14 @@
 """Each real roof gives an account of what its viewers get, in running totals that outlast a restart."""
 
 from itertools import pairwise
+from unittest.mock import Mock
 
 import pytest
 
 from lanterncast.model.backhaul import ACROSS
+from lanterncast.nodes.controller.beliefs import Beliefs
+from lanterncast.nodes.controller.releases import Releases
+from lanterncast.nodes.controller.survey import Surveyor
 from lanterncast.nodes.relay.account import Account, Totals
 from lanterncast.nodes.relay.collector import Collector
 from lanterncast.protocol.messages.accounts import (
@@ -18,6 +22,7 @@ from lanterncast.protocol.messages.accounts import (
 )
 from lanterncast.protocol.messages.facts import read_fact
 from lanterncast.protocol.messages.formats import FIRST, SECOND
+from lanterncast.protocol.net.bulletins import LOSS_STEPS, backhaul_ways
 from tests.mac.shadow import config_of
 from tests.standalone.ip_street import MESH, IpStreet
 
@@ -100,3 +105,33 @@ def test_a_gateway_passes_on_no_account_once_the_format_has_been_lowered():
 
 def test_a_city_of_4000_gives_about_200_accounts_a_second():
     assert account_every_s(19) == 1 and sum(1 / account_every_s(relay) for relay in range(4000)) < 205
+
+
+def test_w2030_no_restart_has_the_boot_number_of_the_one_before(tmp_path, monkeypatch):
+    """A packet has 4 bits of it. With the same ones, its neighbours take the reset of its count for loss."""
+    street, boots = IpStreet(tmp_path, monkeypatch), []
+    for _ in range(100):
+        roof = street.boot(LAST)
+        boots.append(int(roof.top._roof.radio._radios.each["boot"][0]))
+        roof.mark.write(roof.top._roof.mark_now())
+        roof.loop.close()
+    assert all(one != other for one, other in pairwise(boots))
+
+
+def test_w2030_the_operator_is_told_what_a_link_really_loses_in_bursts(tmp_path, monkeypatch):
+    street, beliefs, shown = IpStreet(tmp_path, monkeypatch), Beliefs(MESH), []
+    surveyor = Surveyor(MESH, Mock(beliefs=beliefs, leading=True, releases=Releases(MESH)))
+    way, street._dice.random = (LAST - 1 + ACROSS, LAST), lambda: 0.5
+    street.wait(3)
+    for _ in range(8):
+        street.cut.add(LAST)
+        street.wait(0.1)
+        street.cut.clear()
+        street.wait(1.9)
+        for report in street.reports:
+            beliefs.hear(report.frame, report)
+        street.reports.clear()
+        beliefs.update(street.frame)
+        steps = surveyor.survey(street.frame).verdicts.backhaul_losses[backhaul_ways(MESH).index(way)]
+        shown.append((steps / LOSS_STEPS, beliefs.links.poor_backhaul.latest_rate(way)))
+    assert all(0.04 <= told <= 0.06 for told, _ in shown[3:]) and max(priced for _, priced in shown) > 0.1

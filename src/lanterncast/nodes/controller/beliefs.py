@@ -14,7 +14,7 @@ from lanterncast.nodes.controller.accounts import Accounts
 from lanterncast.nodes.controller.capacities import FoundCapacities
 from lanterncast.nodes.controller.line_proofs import LineProofs
 from lanterncast.nodes.controller.links import Links
-from lanterncast.protocol.messages.accounts import HoldingFact, ServedFact
+from lanterncast.protocol.messages.accounts import AccountFact
 from lanterncast.protocol.messages.cable import (
     DARK_S,
     DRAINING,
@@ -127,7 +127,7 @@ class Beliefs:
                     self._hear_light(frame, fact)
                 elif isinstance(fact, CapacityFact):
                     self.capacities.hear(self._mesh, fact)
-                elif isinstance(fact, ServedFact | HoldingFact):
+                elif isinstance(fact, AccountFact):
                     self.accounts.hear(fact)
 
     def _hear_lag(self, gateway: int, lag: int) -> None:

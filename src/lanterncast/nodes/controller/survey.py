@@ -2,7 +2,7 @@
 
 import math
 
-from lanterncast.model.mesh import Mesh, Way
+from lanterncast.model.mesh import USABLE_LOSS, Mesh, Way
 from lanterncast.nodes.controller.cables import radio_links, unfed_gateways
 from lanterncast.nodes.controller.controller import Controller
 from lanterncast.protocol.messages.cable import KeyFact, ReleaseFact, Report
@@ -90,15 +90,19 @@ class Surveyor:
         silent = beliefs.silent_gateways(frame).intersection(mesh.gateways)
         dead = {gateway for gateway in silent if not beliefs.has_spoken_by_air(gateway)}
         unfed = unfed_gateways(mesh, links.reported) - dead
+        across = {
+            way: round(links.poor_backhaul.latest_rate(way) * LOSS_STEPS) for way in backhaul_ways(mesh)
+        }
+        bursty = dict(beliefs.accounts.bursty_losses(mesh, frame))
         return Verdicts(
             frozenset(links.presumed_dead).union(dead),
             radio_links(links.reported),
             unfed,
-            self._losses(),
-            [round(links.poor_backhaul.latest_rate(way) * LOSS_STEPS) for way in backhaul_ways(mesh)],
+            _as_measured(self._losses(), bursty),
+            _as_measured(across, bursty),
         )
 
-    def _losses(self) -> list[int]:
+    def _losses(self) -> dict[Way, int]:
         """Going through all of a large city's links would keep the leader from its work for 0.1 s."""
         mesh, losses = self._controller.beliefs.mesh, self._controller.beliefs.links.losses
         if self._steps_for != (mesh, losses.weather):
@@ -108,4 +112,11 @@ class Surveyor:
         rates = dict(losses.latest_rates(ways := losses.remeasured & self._steps.keys()))
         self._steps |= {way: round(rates.get(way, 0) * LOSS_STEPS) for way in ways}
         losses.remeasured.clear()
-        return list(self._steps.values())
+        return self._steps
+
+
+def _as_measured(steps: dict[Way, int], bursty: dict[Way, float]) -> list[int]:
+    """Plans take bursts for more loss than they are. The operator is told what a usable link really loses."""
+    most = USABLE_LOSS * LOSS_STEPS
+    real = {way: round(loss * LOSS_STEPS) for way, loss in bursty.items() if 0 < steps.get(way, 0) <= most}
+    return list((steps | real).values())

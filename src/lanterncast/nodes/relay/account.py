@@ -11,6 +11,7 @@ from lanterncast.nodes.relay.config import RelayConfig
 from lanterncast.protocol.mac.radio import FACT
 from lanterncast.protocol.messages.accounts import (
     BOARDS,
+    BURSTS_PAGE,
     DARK_STEP_S,
     DARK_STEPS,
     HOLDING,
@@ -22,6 +23,7 @@ from lanterncast.protocol.messages.accounts import (
     SERVED,
     SERVED_PAGE,
     account_every_s,
+    pack_bursts,
     points_digest,
 )
 from lanterncast.protocol.messages.cable import Light
@@ -85,14 +87,19 @@ class Account:
             self._say_by(self._settled_frame)
         self._senders = senders
 
-    def take(self, frame: int, feeder: int, base_age: int) -> list[tuple[int, int, bytes]]:
+    def take(
+        self, frame: int, feeder: int, base_age: int, bursty: Sequence[tuple[int, float]] = ()
+    ) -> list[tuple[int, int, bytes]]:
         """Returns the route, kind and body of each fact that is due.
 
         `feeder` is a place among its neighbours, or -1. `base_age` is in frames, or -1 while it is dark.
+        `bursty` is as in a `BurstsFact`, with the links that are most overstated first.
         """
         due: list[tuple[int, int, bytes]] = []
         if frame >= self._served_due:
             due.append(self._fact(frame, SERVED_PAGE, self._served(frame, feeder, base_age)))
+            if body := pack_bursts(bursty):
+                due.append(self._fact(frame, BURSTS_PAGE, body))
             self._served_due = frame + self._every_frames - self._news_frames
             if frame < self._settled_frame:
                 self._served_due = min(self._served_due, self._settled_frame)

@@ -9,7 +9,7 @@ Invariant: the gateway that brought the newest stamp has its uplink, so facts al
 from collections import defaultdict, deque
 
 from lanterncast.nodes.relay.streams import TIMELY_SHARE
-from lanterncast.protocol.messages.accounts import HoldingFact, ServedFact
+from lanterncast.protocol.messages.accounts import BurstsFact, HoldingFact, ServedFact
 from lanterncast.protocol.messages.cable import (
     REPORT_EVERY_FRAMES,
     CapacityFact,
@@ -32,6 +32,7 @@ STEADY_CLAIMS, LATELY_CLAIMS = 20, 300
 """The first is more than a cut or a pause can hold up for less than a term."""
 GONE_TERMS = 3
 """A line whose delay has just grown is silent for over a term."""
+_SECOND_FORMATS: tuple[type, ...] = (ServedFact, HoldingFact, BurstsFact, KeyFact)
 
 
 class _Claims:
@@ -64,7 +65,7 @@ def _part_of(fact: Fact) -> int:
         return fact.first
     if isinstance(fact, CapacityFact):
         return fact.far
-    return -3 if isinstance(fact, KeyFact) else -2 if isinstance(fact, HoldingFact) else -1
+    return -2 - _SECOND_FORMATS.index(type(fact)) if isinstance(fact, _SECOND_FORMATS) else -1
 
 
 class Collector:
@@ -127,7 +128,7 @@ class Collector:
         elif not facts:
             return None
         if in_format == FIRST:  # It may have been lowered since they came.
-            facts = [fact for fact in facts if not isinstance(fact, (ServedFact, HoldingFact, KeyFact))]
+            facts = [fact for fact in facts if not isinstance(fact, _SECOND_FORMATS)]
         awake_since, feed_cap = self._awake_since, self._feed_cap
         claim_lag = max((each.lag for each in self._claims.values() if frame <= each.gone_frame), default=0)
         return Report(

@@ -25,6 +25,8 @@ BURST_SIGMAS = 1.5
 """Bursts count as the loss of a second that is so much worse than the usual."""
 MISSING_RUNS = 9
 """A loss has ended once so many runs of it should have come, and none has. Chance does that once in 8,000."""
+LONG_MEMORY_S, BURSTY_RUN = 20.0, 2
+"""A second holds too few bursts to tell what they take. Their runs are so many times as long as chance's."""
 COUNTS = 1 << HEADER.widths["number"]
 """A sender's count wraps after so many packets."""
 
@@ -68,6 +70,8 @@ class LinkLoss:
         "_clear",
         "_due_runs",
         "_frame_ms",
+        "_long",
+        "_long_clear_frames",
         "_recent",
         "_said",
         "_said_frames",
@@ -84,6 +88,14 @@ class LinkLoss:
         self._frame_ms, self._recent, self._said, self._said_frames = radio.frame_ms, Sample(), 0.0, 0
         self._clear, self._due_runs = 0.0, 0.0
         """The packets since the last loss, and the runs for each packet until then."""
+        self._long, self._long_clear_frames = Sample(), 0
+        """From just before its loss began, until that has ended for half of `LONG_MEMORY_S`."""
+
+    @property
+    def bursty_loss(self) -> float:
+        """The share that it has lost over `LONG_MEMORY_S`, if that came in bursts, or else 0."""
+        long = self._long
+        return long.loss if long.run * (1 - long.loss) > BURSTY_RUN else 0.0
 
     def unwrapped(self, missed: int, runs: int, run_frames: int) -> int:
         """With the wraps of the count that the longest run hid, at the sender's recent pace.
@@ -106,6 +118,8 @@ class LinkLoss:
         kept = min(1.0, max(kept, LEAST_MEMORY_PACKETS / (recent.packets + 1)))
         latest.frames, self.latest = float(frames), Sample()
         self._said_frames += frames
+        if latest.missed or self._long.missed:
+            self._remember(latest, frames)
         if not (latest.missed or recent.missed or self._said):
             recent.add(latest, kept)
             return False
@@ -131,6 +145,15 @@ class LinkLoss:
             _doubt(max(self.loss, (low + high) / 2), 1, recent.packets),
         )
         return moved or (low > USABLE_LOSS and recent.packets > 2 * self._said_packets)
+
+    def _remember(self, latest: Sample, frames: int) -> None:
+        memory_frames = LONG_MEMORY_S * 1000 / self._frame_ms
+        if not self._long.missed:
+            self._long.packets = self._recent.packets
+        self._long.add(latest, math.exp(-frames / memory_frames))
+        self._long_clear_frames = 0 if latest.missed else self._long_clear_frames + frames
+        if 2 * self._long_clear_frames > memory_frames:
+            self._long = Sample()
 
     def report(self) -> LinkState:
         cost, self._said_frames, self._said_packets = self._cost(), 0, self._recent.packets

@@ -146,6 +146,15 @@ class Neighbours:
     def loss_of(self, relay: int) -> float:
         return self._links[self._places[relay]].loss
 
+    def bursty_losses(self) -> list[tuple[int, float]]:
+        """Returns the place and real loss of each link that is reported to lose, and does so in bursts."""
+        found = [
+            (link.state.loss - link.bursty_loss, place, link.bursty_loss)
+            for place, link in enumerate(self._links)
+            if link.up and link.state and link.state.loss and link.bursty_loss
+        ]
+        return [(place, loss) for _, place, loss in sorted(found, reverse=True)]
+
     def choppy(self, frame: int) -> list[int]:
         links = zip(self.relays, self._links, strict=True)
         return [

@@ -523,7 +523,12 @@ class Relay:
             if frame >= account.due_frame:
                 near, feeder = self._neighbours.relays, mac.FEEDERS.unpack(streams.feeders)[0]
                 base_age = -1 if streams.is_dark(frame) else streams.base_age
-                facts += account.take(frame, near.index(feeder) if feeder in near else -1, base_age)
+                facts += account.take(
+                    frame,
+                    near.index(feeder) if feeder in near else -1,
+                    base_age,
+                    self._neighbours.bursty_losses(),
+                )
             self._reports.due_frame = min(self._reports.due_frame, account.due_frame)
         return facts
 

@@ -9,6 +9,7 @@ leaves its mark in its keeper's memory, and another process writes that down.
 
 import asyncio
 import logging
+import secrets
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -22,6 +23,8 @@ from lanterncast.protocol.mac.keyring import FIRST_LAP, Lap, key_frame
 from lanterncast.protocol.net.restart_memory import RestartMemory
 from lanterncast.system.durable import write_durably
 
+BOOTS_SUFFIX = ".boots"
+"""Its count of boots has a file of its own, since 0.5.0 could not read it in the mark's."""
 EVERY_S = 0.5
 STALE_S = 4 * EVERY_S
 """A mark on a sound disk is no older than this when its process dies."""
@@ -41,6 +44,8 @@ class Mark(NamedTuple):
     lap: Lap = FIRST_LAP
     """That of `frame`."""
     totals: Totals = Totals()
+    boots: int = 0
+    """Of its radio. By a change in this, neighbours tell a restart from a loss of packets."""
 
     def lap_for(self, frame: int) -> Lap:
         """The first in which that frame is new."""
@@ -62,8 +67,10 @@ class ReplayMark:
         """How frames are counted. Another network's mark means nothing."""
         self._clock = crc32(Path("/proc/sys/kernel/random/boot_id").read_bytes() + b"%d" % shift_ns())
         self._keys, self._newest_key_frame, self._warned = site.keys, max(site.keys), False
-        self._kept, self._written = RestartMemory[Mark](Mark), self.read()
-        self._kept.save(self._written)
+        self._boots_path = path.with_name(path.name + BOOTS_SUFFIX)
+        self._kept, self._written = RestartMemory[Mark](Mark), self.read()._replace(boots=self._read_boots())
+        # The last process may have booted once more than it could write.
+        self._kept.save(self._written._replace(boots=self._written.boots + 1))
 
     @property
     def newest(self) -> Mark:
@@ -94,6 +101,12 @@ class ReplayMark:
         lap = lap if lap.key_frame == in_force else Lap(in_force)
         return Mark(frame, sure_ns * (clock == self._clock), ahead_ns, lap, totals)
 
+    def _read_boots(self) -> int:
+        try:
+            return int(self._boots_path.read_text())
+        except (OSError, ValueError):
+            return secrets.randbits(8)
+
     async def keep(self, now: Callable[[], Mark]) -> None:
         """Until cancelled, and then once more."""
         try:
@@ -106,9 +119,9 @@ class ReplayMark:
     def keep_writing(self) -> None:
         """Until killed."""
         while True:
-            time.sleep(EVERY_S)
             if (mark := self.newest) != self._written:
                 self.write(mark)
+            time.sleep(EVERY_S)
 
     def write(self, mark: Mark) -> None:
         numbers = [
@@ -120,7 +133,10 @@ class ReplayMark:
         ]
         numbers += [*self._count, self._newest_key_frame, mark.frame]
         try:
-            write_durably(self.path, _line([crc32(_line(numbers)), *numbers]))
+            if mark.boots != self._written.boots:
+                write_durably(self._boots_path, _line([mark.boots]))
+            if mark._replace(boots=0) != self._written._replace(boots=0):
+                write_durably(self.path, _line([crc32(_line(numbers)), *numbers]))
             self._written = mark
         except OSError as error:
             if not self._warned:

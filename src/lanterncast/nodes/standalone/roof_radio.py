@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import secrets
 from typing import Protocol
 
 from lanterncast.nodes.relay.relay import Relay
@@ -65,7 +64,8 @@ class RoofRadio:
 
     def boot(self, not_before_frame: int, lap: Lap) -> None:
         site, backhaul = self.site, [far.link for far in self.site.far_ends]
-        self.radio = OneRadio(site.config, site.keys, secrets.randbits(8), not_before_frame, lap, backhaul)
+        self.left = self.left._replace(boots=self.left.boots + 1)
+        self.radio = OneRadio(site.config, site.keys, self.left.boots, not_before_frame, lap, backhaul)
 
     def wanted_lap(self, frame: int) -> Lap:
         """Returns the first lap in which that frame is new. A relay that has the true time enters it."""

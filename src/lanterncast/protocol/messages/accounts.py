@@ -5,6 +5,7 @@ subtracts. The totals wrap, since a fact has only six bytes.
 """
 
 from collections.abc import Iterable
+from itertools import islice
 from zlib import crc32
 
 from msgspec import Struct
@@ -13,10 +14,11 @@ from lanterncast.model.lineage import neighbours_by_age
 from lanterncast.model.mesh import Mesh
 from lanterncast.protocol.mac.layout import Bits
 
-SERVED_PAGE, HOLDING_PAGE = 0x1D0, 0x1D1
+SERVED_PAGE, HOLDING_PAGE, BURSTS_PAGE = 0x1D0, 0x1D1, 0x1CF
 """Their subjects among the findings (`facts`)."""
 SERVED = Bits(layers=4, dark=16, layer_time=13, feeder=10, lag=3, has_server=1, was_off=1)
 HOLDING = Bits(board=32, points=16)
+BURSTS, MOST_BURSTY = Bits(place=10, half_percent=6), 3
 DARK_STEP_S, LAYER_STEP_S = 0.1, 0.5
 DARK_STEPS, LAYER_STEPS = 1 << SERVED.widths["dark"], 1 << SERVED.widths["layer_time"]
 BOARDS = 1 << HOLDING.widths["board"]
@@ -71,6 +73,31 @@ class HoldingFact(Struct, frozen=True, tag=True, array_like=True, gc=False):
     """The `points_digest` of the access points that it serves."""
 
 
+class BurstsFact(Struct, frozen=True, tag=True, array_like=True, gc=False):
+    """What the links to `origin` that lose in bursts have really lost.
+
+    A `LinksFact` gives them as more, since bursts need more slots than their share of the time.
+    """
+
+    origin: int
+    frame: int
+    losses: tuple[tuple[int, float], ...]
+    """Each has a place among its neighbours, and the share of that one's packets."""
+
+
+AccountFact = ServedFact | HoldingFact | BurstsFact
+
+
+def pack_bursts(losses: Iterable[tuple[int, float]]) -> bytes:
+    most = (1 << BURSTS.widths["half_percent"]) - 1
+    packed = (
+        BURSTS.pack(place=at, half_percent=min(most, round(200 * loss)))
+        for at, loss in losses
+        if at < NO_FEEDER
+    )
+    return b"".join(islice(packed, MOST_BURSTY))
+
+
 def points_digest(names: Iterable[str]) -> int:
     return crc32("\n".join(sorted(names)).encode()) % (1 << HOLDING.widths["points"])
 
@@ -84,7 +111,7 @@ def account_every_s(relay: int) -> float:
     return min(SLOWEST_S, max(QUICKEST_S, relay / RELAYS_PER_S))
 
 
-def read_account(origin: int, frame: int, page: int, body: bytes) -> ServedFact | HoldingFact | None:
+def read_account(origin: int, frame: int, page: int, body: bytes) -> AccountFact | None:
     if page == SERVED_PAGE and len(body) == SERVED.size:
         layers, dark, layer_time, feeder, lag, has_server, was_off = SERVED.unpack(body).values()
         return ServedFact(
@@ -92,4 +119,7 @@ def read_account(origin: int, frame: int, page: int, body: bytes) -> ServedFact 
         )
     if page == HOLDING_PAGE and len(body) == HOLDING.size:
         return HoldingFact(origin, frame, *HOLDING.unpack(body).values())
+    if page == BURSTS_PAGE and len(body) % BURSTS.size == 0:
+        each = (BURSTS.unpack(body[at : at + BURSTS.size]) for at in range(0, len(body), BURSTS.size))
+        return BurstsFact(origin, frame, tuple((one["place"], one["half_percent"] / 200) for one in each))
     return None

@@ -12,7 +12,7 @@ from lanterncast.model.mesh import Link, Mesh
 from lanterncast.model.plan import Ladder, Plan, padded
 from lanterncast.model.reason import Reason
 from lanterncast.model.standing_orders import Request, StandingOrders
-from lanterncast.protocol.messages.accounts import HoldingFact, ServedFact
+from lanterncast.protocol.messages.accounts import AccountFact
 from lanterncast.protocol.messages.store import Testify, Testimony
 from lanterncast.record.shows import Places
 
@@ -181,7 +181,7 @@ class SpellFact(Struct, frozen=True, tag=True, array_like=True, gc=False):
     since_boot: bool
 
 
-Fact = LinksFact | AskFact | ReleaseFact | KeyFact | CapacityFact | SpellFact | ServedFact | HoldingFact
+Fact = LinksFact | AskFact | ReleaseFact | KeyFact | CapacityFact | SpellFact | AccountFact
 
 
 class Advisory(Struct, frozen=True, array_like=True):

@@ -31,7 +31,7 @@ def test_a_run_goes_on_from_the_last_epoch_that_the_release_committed(start, tmp
     assert load_plan(run.record / f"epochs/{last.epoch}.json", mesh) == last
 
 
-@pytest.mark.parametrize("release", ["0.2.0", "0.3.0", "7de563e", "db982211"])
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0", "7de563e", "db982211", "44872c2e"])
 def test_a_cluster_is_upgraded_in_place_and_keeps_its_status_and_metrics(start, tmp_path, release):
     with tarfile.open(Path(__file__).with_name(f"released-cluster-{release}.tar.xz")) as archive:
         archive.extractall(tmp_path, filter="data")
@@ -44,7 +44,7 @@ def test_a_cluster_is_upgraded_in_place_and_keeps_its_status_and_metrics(start, 
     assert set(then["status"]) <= set(status := air.status()) and status["epoch"] > last > 1
     with urllib.request.urlopen(f"{air.url}/metrics") as answer:
         assert set(then["metrics"]) <= set(re.findall(r"# TYPE (\w+)", answer.read().decode()))
-    if release in ("7de563e", "db982211"):
+    if release in ("7de563e", "db982211", "44872c2e"):
         assert [each["relay"] for each in status["drained"]] == ["b1"]
         assert [(each["ap"], each["least_mbps"]) for each in status["guarantees"]] == [("at-b2", 1.2)]
         with urllib.request.urlopen(f"{air.url}/mesh") as answer:

@@ -1,7 +1,7 @@
 """What each release wrote, in the folder of its name, means the same today.
 
-7de563e is a commit after 0.3.0 that still bore that number, and db982211 is the last of 0.4.0. Their records
-have an `apply` and a drain.
+7de563e is a commit after 0.3.0 that still bore that number, db982211 is the last of 0.4.0, and 44872c2e is
+0.5.0. Their records have an `apply` and a drain, and the last has a notice too.
 The plan's figures are the output of its `plan --json`, and the record is from its `run`. A simulated record
 is opened in tests/audit, and a cluster folder and a store folder in tests/cluster.
 """
@@ -31,7 +31,7 @@ def within(then, now):
     return then == now
 
 
-@pytest.fixture(autouse=True, params=["0.1.0", "0.2.0", "0.3.0", "7de563e", "db982211"])
+@pytest.fixture(autouse=True, params=["0.1.0", "0.2.0", "0.3.0", "7de563e", "db982211", "44872c2e"])
 def in_a_copy(request, tmp_path, monkeypatch):
     monkeypatch.chdir(shutil.copytree(Path(__file__).with_name(request.param), tmp_path / "written"))
 
@@ -44,6 +44,7 @@ def test_its_plan_is_valid_scores_the_same_and_is_saved_whole():
 
     assert api.broken_rules(mesh, plan) == []
     assert within(read("plan.json"), read("again.json"))
+    then["mean_mbps"] = then.get("mean_sent_mbps", then["mean_mbps"])  # So 0.5.0's command calls it.
     for key in ("short", "viewers_short", "floor", "floor_mbps", "mean_mbps", "senders", "depth"):
         assert now[key] == pytest.approx(then[key], abs=0.001)
 

@@ -3,6 +3,7 @@
 import json
 
 import pytest
+from msgspec.structs import replace
 
 from lanterncast.cli.main import main
 from lanterncast.tools.web.logbook import KEPT_NIGHTS, Stretch, night_files
@@ -67,3 +68,22 @@ def test_old_nights_go_and_an_empty_logbook_is_no_night(writer, tmp_path, capsys
         writer.write(Stretch(at_s := START_S + 86_400 * night, at_s + night + 1, "town"))
     assert len(night_files(tmp_path)) == KEPT_NIGHTS + 1
     assert report(tmp_path, capsys)["seen_s"] == KEPT_NIGHTS + 5
+
+
+def test_w2029_two_pages_give_one_history_and_silence_that_no_account_settled_is_owned(
+    writer, tmp_path, capsys
+):
+    (city := City(has_hub=False)).after(4)
+    pages = [Stretches(), Stretches()]
+    for half_s in range(80):
+        city.verdicts = replace(city.verdicts, cut=frozenset([(2, 3)] * (half_s >= 20)))
+        city.roofs[FAR].is_heard = half_s < 40
+        city.after(0.5)
+        # The first page stops before it has written of the cut, and comes back afterwards.
+        for page in pages[14 < half_s < 26 : 1 + (half_s > 4)]:
+            if stretch := page.sample(city.monitor, city.log, START_S + city.now_s):
+                writer.write(stretch)
+    night = report(tmp_path, capsys)
+    assert 10 <= night["unknown_ap_s"] <= 17 and night["dark_s"] == {}
+    with open(night["page"], encoding="utf-8") as page:
+        assert page.read().count(" cut") == 1

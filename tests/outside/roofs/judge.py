@@ -252,7 +252,9 @@ class Judge:
                 if self._is_lit(roof, since, answered + DELAY_S, WAIT_S):
                     self._hold("P112 a lit roof is not listed as dark", not is_listed, sent, what)
                 elif 0 < before == after and is_named and roof not in removed:
-                    when = "with no controller" if label == "No controller answers" else "in 3 s"
+                    is_blind = label.startswith("No controller answers")
+                    is_listed |= is_blind and status.get("unknown_access_points") == status["access_points"]
+                    when = "as not known with no controller" if is_blind else "in 3 s"
                     self._hold(f"P112 a dark roof is listed {when}", is_listed, sent, what)
 
     def _check_links(self):

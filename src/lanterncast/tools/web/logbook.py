@@ -17,7 +17,7 @@ UnixTime = Annotated[float, Meta(ge=0, le=1e11)]
 
 
 class News(Struct, frozen=True, array_like=True):
-    """An entry of the page's log. It replaces any earlier one with the same `key`."""
+    """An entry of a page's log. It replaces any earlier one with its `key`, which begins with the page."""
 
     key: str
     at_s: UnixTime
@@ -40,6 +40,8 @@ class Stretch(Struct, frozen=True, omit_defaults=True):
     """The promises that the page has seen broken, and how."""
     releases: tuple[str, ...] = ()
     news: tuple[News, ...] = ()
+    unknown_s: float = 0
+    """Access-point seconds that were not known to be lit or dark, less those that accounts have settled."""
 
 
 def night_file(network: Path, at_s: float) -> Path:

@@ -27,6 +27,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Access points without video: {{ $value }}. /status says why."
+      - alert: LanterncastRoofsSilent
+        expr: lanterncast_access_points_unknown > 0 and lanterncast_monitor_up == 1 and lanterncast_ready == 1
+        for: 15s
+        labels: {severity: warning}
+        annotations:
+          summary: "Access points that may have no video, since their roofs are silent: {{ $value }}."
       - alert: LanterncastGatewayDown
         expr: sum without (state) (lanterncast_gateways{state!="live"}) > 0 and lanterncast_ready == 1
         for: 15s

@@ -28,7 +28,7 @@ class Stretches:
 
     def __init__(self) -> None:
         self._page, self._told = secrets.token_hex(4), dict[str, tuple[str, str]]()
-        self._start_s = self._last_s = 0.0
+        self._start_s = self._last_s = self._unknown_s = 0.0
         self._begin(0)
 
     def _begin(self, at_s: float) -> None:
@@ -44,7 +44,7 @@ class Stretches:
             self._begin(now_s)
             return ended
         darkness, points = monitor.darkness, monitor.mesh.access_points
-        viewers = int(monitor.viewers[~darkness.now].sum())
+        viewers = int(monitor.viewers[~(darkness.now | darkness.unknown)].sum())
         self._peak, self._viewer_s = max(self._peak, viewers), self._viewer_s + viewers * (now_s - last_s)
         for point in np.flatnonzero(darkness.added_s).tolist():
             self._dark_s[name := points[point].id] += float(darkness.added_s[point])
@@ -56,6 +56,7 @@ class Stretches:
         return ended
 
     def _end(self, monitor: Monitor, entries: Log, end_s: float) -> Stretch:
+        before_s, self._unknown_s = self._unknown_s, round(monitor.known.unknown_ap_s, 1)
         return Stretch(
             round(self._start_s, 2),
             round(end_s, 2),
@@ -67,6 +68,7 @@ class Stretches:
             {promise.name: promise.figure for promise in monitor.promises() if promise.state == "broken"},
             tuple(sorted({word.release.version for word in monitor.belief.releases})),
             tuple(self._news(monitor, entries)),
+            round(self._unknown_s - before_s, 1),
         )
 
     def _news(self, monitor: Monitor, entries: Log) -> Iterator[News]:

@@ -1,6 +1,6 @@
 """The report of a night on real roofs, from the page's logbook. No record exists there to audit.
 
-Invariant: it counts only the time that a page saw, and counts it once however many pages did.
+Invariant: it counts only what a page saw, or roofs later accounted for, and that once however many pages did.
 """
 
 from collections import defaultdict
@@ -16,6 +16,8 @@ from lanterncast.tools.web.logbook import News, Stretch
 from lanterncast.tools.web.report.page import counted, duration, page, section, table, tag, tiles
 
 LEAST_GAP_S, MOST_LISTED = 1, 50
+TOGETHER_S = 2
+"""Two pages date one event within so long of each other."""
 NOT_JUDGED = (
     "Collisions: no node can count them.",
     "The epochs and layers in each packet: only the committed plans were checked.",
@@ -35,7 +37,7 @@ class RoofsNight:
             raise UserError("the logbook is empty; `lanterncast page` writes it while a controller answers")
         self.mesh, self.start_s, self.end_s = stretches[-1].mesh, stretches[0].start_s, stretches[0].start_s
         self.gaps: list[tuple[float, float]] = []
-        self.peak_viewers, self.viewer_s = 0, 0.0
+        self.peak_viewers, self.viewer_s, self.unknown_s = 0, 0.0, 0.0
         self.dark_s, self.spells_s = defaultdict[str, float](float), defaultdict[str, float](float)
         self.broken: dict[str, str] = {}
         self.releases: set[str] = set()
@@ -54,14 +56,15 @@ class RoofsNight:
     def _add(self, stretch: Stretch) -> None:
         """Where two pages saw the same time, the one whose stretch began first counts."""
         self.broken |= stretch.broken
+        self.news |= {each.key: each for each in stretch.news}
         if stretch.end_s <= stretch.start_s or stretch.start_s < self.end_s - LEAST_GAP_S / 10:
             return
         if stretch.start_s > self.end_s + LEAST_GAP_S:
             self.gaps.append((self.end_s, stretch.start_s))
         self.end_s, self.peak_viewers = stretch.end_s, max(self.peak_viewers, stretch.peak_viewers)
         self.viewer_s += stretch.viewer_s
+        self.unknown_s += stretch.unknown_s
         self.releases.update(stretch.releases)
-        self.news |= {each.key: each for each in stretch.news}
         for name, dark_s in stretch.dark_s.items():
             self.dark_s[name] += dark_s
             self.spells_s[name] = max(self.spells_s[name], stretch.longest_spell_s.get(name, 0))
@@ -75,6 +78,17 @@ class RoofsNight:
         """Each access point that was dark, with its total and its longest spell."""
         found = ((name, total, min(total, self.spells_s[name])) for name, total in self.dark_s.items())
         return sorted((each for each in found if each[1] > 0), key=lambda each: -each[1])
+
+    @property
+    def events(self) -> list[News]:
+        """Oldest first, and each once however many pages logged it."""
+        found, last = list[News](), dict[str, News]()
+        for each in sorted(self.news.values(), key=lambda each: each.at_s):
+            twin = last.get(each.text)
+            if not twin or each.at_s > twin.at_s + TOGETHER_S or twin.key.split()[:1] == each.key.split()[:1]:
+                last[each.text] = each
+                found.append(each)
+        return found
 
     def figures(self) -> list[tuple[str, str]]:
         dark = self.darkest
@@ -92,6 +106,10 @@ class RoofsNight:
     def not_judged(self) -> list[str]:
         gaps = f"{duration(self.unseen_s)} in {counted(len(self.gaps), 'gap')}"
         unseen = [f"{gaps}: no page ran then, or it heard no controller."] * bool(self.gaps)
+        if self.unknown_s >= LEAST_GAP_S:
+            unseen.append(
+                f"{duration(self.unknown_s)}, summed over access points: not known to be lit or dark."
+            )
         damaged = [f"{counted(self.damaged_lines, 'line')} of the logbook: damaged."] * bool(
             self.damaged_lines
         )
@@ -105,6 +123,7 @@ class RoofsNight:
             "began_at": datetime.fromtimestamp(self.start_s).astimezone().isoformat(timespec="seconds"),
             "seen_s": round(self.end_s - self.start_s - self.unseen_s, 1),
             "unseen_s": round(self.unseen_s, 1),
+            "unknown_ap_s": round(max(0, self.unknown_s), 1),
             "viewers_peak": self.peak_viewers,
             "viewer_hours": round(self.viewer_s / 3600, 6),
             "dark_s": {name: round(total, 2) for name, total, _ in self.darkest},
@@ -113,7 +132,7 @@ class RoofsNight:
 
     def page(self) -> str:
         dark = [(name, duration(total), duration(spell)) for name, total, spell in self.darkest]
-        news = sorted(self.news.values(), key=lambda each: each.at_s)
+        news = self.events
         gaps = [(_clock(start_s), duration(end_s - start_s)) for start_s, end_s in self.gaps]
         listed = (
             ("Promises that were broken", ("Promise", "How"), [*self.broken.items()]),

@@ -1,12 +1,15 @@
 """The standing orders when every controller is restored from a backup, or comes back empty."""
 
+import time
+
 import pytest
 from msgspec.structs import replace
 
 from lanterncast.emulator.simulation.store import EMPTY
 from lanterncast.model.standing_orders import Request, StandingOrders
 from lanterncast.nodes.controller.store.keys import REVISIONS_PER_GENERATION
-from lanterncast.protocol.messages.cable import HeadEndStatus
+from lanterncast.nodes.head_end.kept_orders import KeptOrders
+from lanterncast.protocol.messages.cable import HeadEndStatus, Heartbeat
 from tests.controller.control_room import ControlRoom
 from tests.simulation.stories import sketch
 
@@ -69,3 +72,30 @@ def test_d2007_a_lost_store_waits_for_the_orders_of_a_head_end_that_is_out_of_re
     room.wait(200)
     assert {commit.orders.drained for commit in room.commits[before:]} == {("a",)}
     assert room.head_end.epoch > 1000
+
+
+def rebooted(path, network=1):
+    while not path.exists():
+        time.sleep(0.01)
+    return KeptOrders(path, network).load()
+
+
+def test_l105_a_head_end_that_has_rebooted_too_gives_a_restored_store_its_orders_back(tmp_path):
+    show, backup = a_show_and_its_backup()
+    KeptOrders(tmp_path / "orders", 1).hear_commit(show.newest)
+    kept = rebooted(tmp_path / "orders")
+    kept.hear_commit(backup.commit)
+    room = restored(backup, aired=0, head_end=kept.noted_in(HeadEndStatus(2, 0, 0)))
+    room.light_up()
+    assert not room.commits and not room.told
+    kept.hear_leader(Heartbeat(0, 1, 1, serial=backup.commit.orders.serial))
+    room.head_end = kept.noted_in(HeadEndStatus(2, 0, 0))
+    room.wait(200)
+    assert room.head_end.epoch > 1000 and {told.commit.orders.drained for told in room.told} == {("a",)}
+
+
+def test_d2002_a_head_end_keeps_the_chosen_source_of_its_own_network(tmp_path):
+    KeptOrders(tmp_path / "orders", 1).hear_choice(1, 5)
+    kept = rebooted(tmp_path / "orders")
+    kept.hear_choice(0, 4)
+    assert kept.choice == (1, 5) and rebooted(tmp_path / "orders", network=2).choice is None

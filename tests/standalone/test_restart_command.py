@@ -21,6 +21,7 @@ MESH = sketch("gacd", "gbc")
 class Page(remote.Remote):
     def __init__(self):
         self.done, self.drained, self.joined, self.cut = [], set(), {}, []
+        self.own, self.due, self.darkened = set(), {"b"}, []
         self.runs = {site.id: "0.5.0" for site in MESH.relays}
         self.frame, self.no_room, self.on_restart = 100, Counter(), self.come_back
 
@@ -45,13 +46,23 @@ class Page(remote.Remote):
         ]
         return {
             "emulated": False,
-            "applying": {"files_due": {"b": "b.json"}},
+            "applying": {"files_due": {roof: f"{roof}.json" for roof in sorted(self.due)}},
+            "delay_s": 1,
+            "drained_by_restart": sorted(self.own),
             "frame": self.frame,
             "format": 2,
             "releases": releases,
             "joined": dict(self.joined),
             "believed": {"dead": [], "dark": [], "cut": list(self.cut)},
-            "drained": [{"relay": roof, "sends_nothing": True} for roof in self.drained],
+            "drained": [
+                {
+                    "relay": roof,
+                    "sends_nothing": True,
+                    "safe_to_switch_off": not self.darkened,
+                    "darkened": self.darkened,
+                }
+                for roof in self.drained
+            ],
         }
 
     def act(self, event, path=""):
@@ -59,8 +70,13 @@ class Page(remote.Remote):
         if self.no_room[roof] > 0:
             self.no_room[roof] -= 1
             raise UserError(f"{NO_ROOM} 1 of the access points dark")
-        (self.drained.add if event["do"] == "drain" else self.drained.remove)(roof)
+        assert event["by_restart"]
+        if event["do"] == "undrain" and roof not in self.own:
+            return {"relays": []}
+        for roofs in (self.drained, self.own):
+            (roofs.add if event["do"] == "drain" else roofs.remove)(roof)
         self.done.append(f"{event['do']} {roof}")
+        return {"relays": [roof]}
 
 
 @pytest.fixture
@@ -119,3 +135,34 @@ def test_it_can_go_on_where_it_stopped_or_take_only_the_roofs_with_new_files(pag
     assert restart("--unless-release=0.6.0", "--dry-run") == 0 and not page.done
     assert restart("--unless-release=0.6.0") == restart("--due") == 0
     assert [each for each in page.done if "reboot" in each] == ["reboot d", "reboot b"]
+
+
+@pytest.mark.parametrize("comes_back", [True, False])
+@pytest.mark.parametrize("which", [("--roofs", "a", "b"), ("--unless-release=0.6.0",)])
+def test_w2032_given_again_it_first_ends_the_drain_that_it_left(page, capsys, which, comes_back):
+    page.runs |= dict.fromkeys("gcd", "0.6.0")
+    page.on_restart = page.runs.pop
+    assert restart(*which) == 1 and capsys.readouterr().out.endswith("and left a drained\n")
+    page.on_restart, page.done = page.come_back, []
+    if comes_back:
+        page.come_back("a")
+    assert restart(*which) == 0 and not page.drained
+    assert page.done[-4:] == ["undrain a", "drain b", "reboot b", "undrain b"]
+
+
+def test_d2003_a_drain_that_an_operator_gives_meanwhile_stands(page, capsys):
+    page.on_restart = lambda roof: (page.come_back(roof), page.own.clear())
+    assert restart("--roofs", "a") == 0 and page.drained == {"a"}
+    assert "stays drained" in capsys.readouterr().out
+
+
+def test_w2020_a_drain_whose_way_round_brings_no_video_is_taken_back(page):
+    page.darkened = ["at-d"]
+    assert restart("--roofs", "a") == 0 and page.done == ["drain a", "undrain a", "reboot a"]
+
+
+def test_w2021_due_roofs_go_from_the_gateway_outwards_and_only_while_they_are_due(page):
+    del page.runs["a"]
+    page.due = set("gacd")
+    page.on_restart = lambda roof: (page.come_back(roof), page.due.discard("d"))
+    assert restart("--due") == 0 and page.done == ["reboot g", "reboot a", "reboot c"]

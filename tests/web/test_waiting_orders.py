@@ -204,8 +204,8 @@ async def test_d2003_restart_ends_only_its_own_drains():
         await confirmed(network, page.ordering.give(order, is_by_restart=True))
         return network.room.newest.orders.drained, page.ordering.status()["drained_by_restart"]
 
-    assert await restart(drain("a")) == (("a",), ("a",))
-    assert await restart(undrain("a")) == ((), ())
+    assert await restart(drain("a")) == (("a",), ["a"])
+    assert await restart(undrain("a")) == ((), [])
     await restart(drain("a"))
     await confirmed(network, page.perform(drain("a")))
-    assert await restart(drain("a")) == await restart(undrain("a")) == (("a",), ())
+    assert await restart(drain("a")) == await restart(undrain("a")) == (("a",), [])

@@ -56,6 +56,7 @@ def run(args: argparse.Namespace) -> int:
     if not 0 <= args.seconds < math.inf:
         raise UserError("--seconds must be a number, 0 or more")
     cluster, file = Remote(args), load_mesh(args.mesh)
+    compared = _unless_changed(cluster.get("/status"))  # It is read first, so that it cannot be too new.
     installed = parse_mesh(json.dumps(cluster.get("/mesh?installed")))
     before = altered(installed, msgspec.convert(cluster.get("/mesh?alteration"), Alteration | None))
     after = altered(before, alteration(before, file))
@@ -83,6 +84,7 @@ def run(args: argparse.Namespace) -> int:
     else:
         cluster.act(
             {"do": "apply", "mesh": json.loads(mesh_json(after))}
+            | compared
             | ({} if args.anyway else {"may_strand": []})
             | ({"addresses": read_text(args.addresses)} if args.addresses else {})
         )
@@ -103,12 +105,18 @@ def run(args: argparse.Namespace) -> int:
     return 0
 
 
+def _unless_changed(status: dict[str, Any]) -> dict[str, str]:
+    """Returns what has an `apply` refused after any other. A page of release 0.5.0 cannot do that."""
+    return {"compared_with": status["mesh_edition"]} if "mesh_edition" in status else {}
+
+
 def _see_through(cluster: Remote, args: argparse.Namespace, before: Mesh, after: Mesh) -> str:
     """Returns why what it has removed may still be needed. It takes the file back if that darkens anybody."""
+    own = cluster.get("/status")
     if bridged(after, before) is after or (outcome := after_removal(cluster)).is_safe:
         return ""
     if outcome.darkened and not args.anyway:
-        cluster.act({"do": "apply", "mesh": json.loads(mesh_json(before))})
+        cluster.act({"do": "apply", "mesh": json.loads(mesh_json(before))} | _unless_changed(own))
         raise UserError(f"{outcome.why_not}. {args.mesh} has been taken back; --anyway lets them go dark")
     return outcome.why_not
 

@@ -2,6 +2,7 @@
 
 Invariant: no roof is touched until the one before it is back, with every link that worked before. A roof
 that is some access point's only way is not drained, since that would only lengthen their wait.
+It ends only drains that it gave, in this run or in one that was cut short. The page says which those are.
 """
 
 import argparse
@@ -15,6 +16,7 @@ from urllib.parse import urlencode
 
 from lanterncast.cli.arguments import between
 from lanterncast.cli.remote import Remote, add_remote_arguments
+from lanterncast.cli.switching_off import after_drain
 from lanterncast.model.alteration import named
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
@@ -59,18 +61,35 @@ def run(args: argparse.Namespace) -> int:
     cluster = Remote(args)
     if (status := cluster.get("/status"))["emulated"] or not status.get("applying"):
         raise UserError("this restarts real roofs; under the emulator, restart a machine's command")
+    if args.due and (trouble := status["applying"].get("trouble")):
+        raise UserError(trouble)
     mesh = parse_mesh(json.dumps(cluster.get("/mesh")))
-    stranded = {roof: _stranded_by(cluster, roof) for roof in _chosen(args, mesh, status)}
+    left = [roof for roof in _own_drains(status) if roof in (args.roofs or mesh.relay_index)]
+    chosen = [*_chosen(args, mesh, status), *(roof for roof in left if _is_away(status, roof))]
+    stranded = {roof: _stranded_by(cluster, roof) for roof in chosen}
     hops = {mesh.relays[relay].id: count for relay, count in mesh.hops().items()}
-    order = sorted(
-        stranded, key=lambda r: (1, hops.get(r, math.inf)) if _is_away(status, r) else (0, len(stranded[r]))
-    )
+
+    def turn(roof: str) -> tuple[bool, bool, float]:
+        """A roof with a new file, or one that is away, may be heard only once those before it have theirs."""
+        goes_outwards = args.due or _is_away(status, roof)
+        return (
+            roof not in left,
+            goes_outwards,
+            hops.get(roof, math.inf) if goes_outwards else len(stranded[roof]),
+        )
+
+    order = sorted(stranded, key=turn)
     done: list[str] = []
-    stopped, why = None, ""
+    stopped, why, step = None, "", None
+    for roof in (roof for roof in left if roof not in order and not args.dry_run):
+        _Step(cluster, mesh, roof, roof, args).end_earlier_drain()
     for number, roof in enumerate(order, 1):
         step = _Step(cluster, mesh, roof, f"[{number}/{len(order)}] {roof}", args)
         if args.dry_run:
             step.say(_only_way(stranded[roof]) if stranded[roof] else "strands nobody")
+            continue
+        if args.due and roof not in left and roof not in cluster.get("/status")["applying"]["files_due"]:
+            step.say("is no longer due")
             continue
         try:
             step.take()
@@ -85,7 +104,9 @@ def run(args: argparse.Namespace) -> int:
     if args.json:
         print(json.dumps({"order": order, "restarted": done, "stopped_at": stopped, "why": why or None}))
     else:
-        print("nothing was restarted" if args.dry_run else f"restarted {len(done):,} of {len(order):,} roofs")
+        words = f"restarted {len(done):,} of {len(order):,} roofs"
+        words += f", and left {stopped} drained" * bool(step and step.has_drained)
+        print("nothing was restarted" if args.dry_run else words)
     return int(stopped is not None)
 
 
@@ -96,6 +117,10 @@ def _chosen(args: argparse.Namespace, mesh: Mesh, status: Status) -> list[str]:
     has_it = (each["nodes"] for each in status["releases"] if each["release"] == args.unless_release)
     upgraded = {node for nodes in has_it for node in nodes}
     return [roof for roof in roofs if f"{RELAY} {roof}" not in upgraded]
+
+
+def _own_drains(status: Status) -> list[str]:
+    return list(status.get("drained_by_restart", ()))
 
 
 def _stranded_by(cluster: Remote, roof: str) -> list[str]:
@@ -111,7 +136,6 @@ def _release_of(status: Status, roof: str) -> dict[str, Any] | None:
 
 
 def _is_away(status: Status, roof: str) -> bool:
-    """Such roofs go last, from the gateways outwards: a new one is heard only once its far ends know it."""
     return roof in status["believed"]["dead"] or not _release_of(status, roof)
 
 
@@ -142,7 +166,8 @@ class _Step:
     def take(self) -> None:
         """Raises UserError with the reason to stop."""
         cluster, roof, began_s = self._cluster, self._roof, time.monotonic()
-        if not (was_away := _is_away(before := cluster.get("/status"), roof)):
+        self.has_drained = roof in _own_drains(before := cluster.get("/status"))
+        if not (was_away := _is_away(before, roof)):
             self._drain(before)
         frame = cluster.get("/status")["frame"]
         self._restart()
@@ -163,10 +188,25 @@ class _Step:
             raise UserError(f"it runs {release['release']}, which cannot read format {status['format']}")
         if not release or missing(status):
             raise UserError(f"not back after {self._patience_s:g} s: {', '.join(sorted(missing(status)))}")
-        if self.has_drained:
-            cluster.act({"do": "undrain", "relays": [roof], "by_id": True})
-            self.has_drained = False
-        self.say(f"back on {release['release']} after {time.monotonic() - began_s:.1f} s")
+        is_undrained = self.has_drained and self._undrain()
+        stays = not is_undrained and any(each["relay"] == roof for each in status["drained"])
+        words = f"back on {release['release']} after {time.monotonic() - began_s:.1f} s"
+        self.say(words + ", and stays drained until `undrain`" * stays)
+
+    def end_earlier_drain(self) -> None:
+        if self._undrain():
+            self.say("is back, and no longer drained")
+
+    def _undrain(self) -> bool:
+        """Returns False if an operator has drained it as well."""
+        answer = self._order({"do": "undrain", "by_id": True})
+        self.has_drained = False
+        return bool(answer["relays"])
+
+    def _order(self, event: dict[str, Any]) -> Any:
+        """A page of release 0.5.0 cannot tell whose a drain is."""
+        mark = {"by_restart": True} if "drained_by_restart" in self._cluster.get("/status") else {}
+        return self._cluster.act(event | {"relays": [self._roof]} | mark)
 
     def _drain(self, before: Status) -> None:
         """One that the operator has drained stays so."""
@@ -182,11 +222,16 @@ class _Step:
 
         if not is_idle(status := cluster.wait_until(is_idle, self._patience_s)):
             raise UserError(f"not drained after {self._patience_s:g} s ({status['health']['text']})")
-        self.say("drained")
+        if not self.has_drained or (outcome := after_drain(cluster, [roof])).is_safe:
+            self.say("drained")
+        elif outcome.darkened and self._undrain():
+            self.say(f"is not drained: {outcome.why_not}")
+        else:
+            self.say(f"drained, but {outcome.why_not}")
 
     def _order_drain(self, before: Status) -> str:
         """Returns why it cannot be drained. A way round that is down is waited for, since that may pass."""
-        cluster, roof, mesh = self._cluster, self._roof, self._mesh
+        roof, mesh = self._roof, self._mesh
         dark = [point.id for point in mesh.access_points if _is_away(before, mesh.relays[point.relay].id)]
         drained = {each["relay"] for each in before["drained"]}
         others, own = (
@@ -197,7 +242,7 @@ class _Step:
             return _only_way(always)
         for _ in range(DRAIN_TRIES):
             try:
-                cluster.act({"do": "drain", "relays": [roof], "may_strand": dark})
+                self._order({"do": "drain", "may_strand": dark})
             except UserError as error:
                 if not (why := str(error)).startswith((NO_ROOM, NO_PATH)):
                     self.has_drained = NOT_STORED_YET in why

@@ -288,6 +288,8 @@ class Controller:
         commit = self.commit
         if commit is None or status.epoch >= commit.plan.epoch or frame < self._resend_at:
             return []
+        if commit.plan.epoch < status.kept_epoch:  # The store has lost the later ones.
+            return []
         needs_no_proof = status.epoch or 0 < status.inherited <= commit.plan.epoch + 1
         message = Committed(commit) if needs_no_proof else self._proof_for(status)
         if message is None:
@@ -326,7 +328,8 @@ class Controller:
     def _aired_epoch(self) -> int:
         """The store has held this one. A gateway's, like an inherited one, may be a commit's rescue."""
         status = self._head_end
-        return max(self._gateways_epoch - 1, *((status.epoch, status.inherited - 1) if status else (0,)))
+        held = (status.epoch, status.inherited - 1, status.kept_epoch) if status else (0,)
+        return max(self._gateways_epoch - 1, *held)
 
     def _leap(self, known: Commit, reason: Reason) -> Commit | None:
         """Returns it with an epoch and a serial past all that were lost, if it has the newest orders."""

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.standing_orders import Request
 from lanterncast.nodes.head_end.airing import Airing
+from lanterncast.nodes.head_end.kept_orders import KeptOrders
 from lanterncast.nodes.head_end.lateness import OwnLateness
 from lanterncast.nodes.head_end.launch import videos_of
 from lanterncast.nodes.head_end.line_watch import LineWatch
@@ -27,6 +28,7 @@ from lanterncast.protocol.messages.cable import (
     HEAD_END,
     Choice,
     HeadEndStatus,
+    Heartbeat,
     Message,
     Report,
     Rise,
@@ -60,10 +62,12 @@ async def run_head_end(
     cable_filter: CableFilter,
     record: PictureLine | None = None,
     airing: Airing | None = None,
+    kept: KeptOrders | None = None,
 ) -> None:
-    """Only the emulator has a `record`, and only real roofs an `airing`."""
+    """Only the emulator has a `record`, and only real roofs an `airing` and `kept` orders."""
     collect_in_short_pauses()
-    await _Shell(cluster, mesh, head_end_index, watermark, clip, clock, cable_filter, record, airing).run()
+    shell = _Shell(cluster, mesh, head_end_index, watermark, clip, clock, cable_filter, record, airing, kept)
+    await shell.run()
 
 
 class _Shell:
@@ -78,7 +82,9 @@ class _Shell:
         cable_filter: CableFilter,
         record: PictureLine | None = None,
         airing: Airing | None = None,
+        kept: KeptOrders | None = None,
     ) -> None:
+        self._kept = kept
         self._airing, self._lateness, self._played_frame = airing, OwnLateness(), 0
         self._clock, self._filter, self._record, self._off_air = clock, cable_filter, record, set[int]()
         self._cluster, self._mesh, self._head_end_index, self._watermark = (
@@ -106,6 +112,8 @@ class _Shell:
         self._told_wait: HeadEndWaits | None = None
 
     async def run(self) -> None:
+        if self._kept and (choice := self._kept.load().choice):
+            self._choose(*choice)
         async with self._tasks as tasks:
             asyncio.get_running_loop().add_signal_handler(
                 signal.SIGTERM, lambda: tasks.create_task(self._retire())
@@ -132,6 +140,8 @@ class _Shell:
         if at_ns > self._chosen_at_ns:
             self._chosen_at_ns = at_ns
             self._studio.choose(source)
+            if self._kept:
+                self._kept.hear_choice(source, at_ns)
 
     def _hear(self, message: Message) -> None:
         if not self._clock.admits(message):
@@ -148,6 +158,8 @@ class _Shell:
             self._lines.hear(message)
             self._waits.hear(message)
             self._post(self._station.hear(message))
+            if self._kept and isinstance(message, Heartbeat):
+                self._kept.hear_leader(message)
 
     def _pass_on(self, report: Report) -> None:
         """A gateway not yet on the air must know how the others' air spreads (`standalone.precedence`)."""
@@ -177,6 +189,8 @@ class _Shell:
         self._cut(self._filter.cut)
         if self._hand_overs is not None and hand_overs > self._hand_overs:
             station.hand_over()
+        if self._kept and station.newest_commit:
+            self._kept.hear_commit(station.newest_commit)
         if station.choice:
             self._choose(*station.choice)
         self._hand_overs, station.source_rank, pictures = hand_overs, studio.source_rank, []
@@ -211,6 +225,8 @@ class _Shell:
         for to, message in mail:
             if self._airing and isinstance(message, HeadEndStatus):
                 message = self._airing.noted_in(message)
+            if self._kept and isinstance(message, HeadEndStatus):
+                message = self._kept.noted_in(message)
             if isinstance(message, HeadEndStatus) and message.serial:
                 message = signed(message, self._signing_key)
             self._cables.send(to, message)

@@ -88,6 +88,7 @@ class Station:
         """The second is when air time began, by the clock that notices end by."""
         self._darkness_alarm = DarknessAlarm(mesh, first_frame, watch)
         self._lines = Lines(mesh, restarted=first_frame > 0)
+        self.newest_commit: Commit | None = None
         self._newest_mesh, self._newest_epoch = mesh, 0
         """Of any commit that it has heard."""
         self._dropped: tuple[int, str] | None = None
@@ -154,7 +155,7 @@ class Station:
 
     def _follow_mesh(self, commit: Commit) -> None:
         is_first = not self._newest_epoch  # Its gateways may then be old ones, with lines that are thin.
-        self.choice = commit.orders.choice
+        self.newest_commit, self.choice = commit, commit.orders.choice
         self._newest_epoch, old = commit.plan.epoch, self._newest_mesh
         if (mesh := commit.mesh_in(old)) and mesh is not old and len(mesh.revisions) >= len(old.revisions):
             self._newest_mesh = mesh

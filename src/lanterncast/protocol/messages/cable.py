@@ -322,6 +322,8 @@ class HeadEndStatus(Struct, frozen=True, tag=True):
     """Without the emulator: it has held an epoch under this set-up, even before a reboot."""
     signature: bytes = b""
     """Of `serial` and `orders`, since a controller may put those back into the store."""
+    kept_epoch: int = 0
+    """If the orders are from its disk (`head_end.kept_orders`), an epoch that had them."""
 
 
 class Choice(Struct, frozen=True, tag=True):

@@ -52,6 +52,8 @@ class Ordering:
         self._cluster, self._key = cluster, signing_key(cluster.plan_key, mesh)
         self.line = OrderLine(self._wish, self._send)
         self._plan: Plan | None = None
+        self._by_restart: frozenset[str] = frozenset()
+        """Format 1 cannot store `drained_by_restart`, so there only this page knows."""
         self._actions: dict[int, Action] = {}
         """By the `id` of each order that awaits its answer, what it last stood for."""
 
@@ -69,15 +71,19 @@ class Ordering:
 
     def hear_commit(self, orders: StandingOrders, plan: Plan) -> None:
         """Call once the world shows these orders."""
+        if last := self.line.stored:
+            self._by_restart -= set(last.drained).difference(orders.drained)
         self._plan = plan
         self.line.hear(orders)
 
     def status(self) -> dict[str, Any]:
         """Returns what `/status` has only on real roofs. Any thread may ask."""
         stored = self.line.stored
-        return {
-            "drained_by_restart": stored.drained_by_restart if stored and stored.format >= SECOND else None
-        }
+        return {"drained_by_restart": sorted(self._drained_by_restart(stored)) if stored else []}
+
+    def _drained_by_restart(self, stored: StandingOrders) -> frozenset[str]:
+        known = frozenset(stored.drained_by_restart) if stored.format >= SECOND else self._by_restart
+        return known.intersection(stored.drained)
 
     async def choose_source(self, source: int | None) -> None:
         """Returns once it is stored.
@@ -145,13 +151,26 @@ class Ordering:
             wanted = replace(wanted, addresses=self._addresses(action.mesh, stored, order.addresses))
         else:  # While an `apply` is being proven, the world shows its old paths too.
             wanted = replace(wanted, alteration=stored.intent.alteration)
-        if event.do in ("drain", "undrain") and stored.format >= SECOND:
-            wanted = replace(
-                wanted, drained_by_restart=_drained_by_restart(order, stored, wanted, world.mesh)
-            )
+        if event.do in ("drain", "undrain"):
+            wanted = self._with_owners(order.is_by_restart, event, stored, wanted)
         if is_proving and event.do == "drain" and event.may_strand is not None:
             _check_goal(stored, world, action, event.may_strand)
         return wanted, event.may_strand if action.drains or action.mesh else None
+
+    def _with_owners(
+        self, is_by_restart: bool, event: Event, stored: StandingOrders, wanted: StandingOrders
+    ) -> StandingOrders:
+        """A drain that an operator gives as well is the operator's from then on."""
+        marked, names = self._drained_by_restart(stored), event.relays or ()
+        if is_by_restart:
+            marked |= set(wanted.drained).difference(stored.drained)
+        elif event.do == "drain":
+            is_all = "all" in names and "all" not in self._world.mesh.relay_index
+            marked = marked.difference(wanted.drained if is_all else names)
+        if stored.format < SECOND:
+            self._by_restart = marked
+            return wanted
+        return replace(wanted, drained_by_restart=tuple(sorted(marked.intersection(wanted.drained))))
 
     def _addresses(self, goal: Mesh, stored: StandingOrders, text: str) -> Addresses:
         """An `apply` has no fallback here: old paths stand until the installer has started the new roofs."""
@@ -169,15 +188,3 @@ def _with_guarantees(wanted: StandingOrders, kept: StandingOrders, but_for: str)
         for old, new in ((kept.least_mbps, wanted.least_mbps), (kept.withdrawn_mbps, wanted.withdrawn_mbps))
     )
     return replace(wanted, least_mbps=least, withdrawn_mbps=withdrawn).intent
-
-
-def _drained_by_restart(
-    order: Order, stored: StandingOrders, wanted: StandingOrders, mesh: Mesh
-) -> tuple[str, ...]:
-    """A drain that an operator gives as well is the operator's from then on."""
-    marked, names = set(stored.drained_by_restart), (order.event and order.event.relays) or ()
-    if order.is_by_restart:
-        marked |= set(wanted.drained).difference(stored.drained)
-    elif order.event and order.event.do == "drain":
-        marked = set() if "all" in names and "all" not in mesh.relay_index else marked.difference(names)
-    return tuple(sorted(marked.intersection(wanted.drained)))

@@ -21,15 +21,19 @@ function drainWords(drain) {
 const guaranteeWords = ({ least_mbps: least, mbps: got, met, is_known }) =>
   `Guaranteed ${mbps(least)}, ${!is_known ? "but what it gets is not known" : got >= least ? "which is met" : `but it ${met ? "asks for only" : "gets"} ${mbps(got)}`}.`;
 
+const waitingWords = ({ state, why }) =>
+  state === "waiting" ? "waits for the controllers to store it." : `had to wait, and was ${state}${why && `: ${why}`}.`;
+
 export function showOrders({ state, mayAct }, commands) {
   const orders = [
     ...state.drained.map((each) => [each.relay, drainWords(each), "Undrain", { do: "undrain", relays: [each.relay], by_id: true }, mayAct]),
     ...state.guarantees.map((each) => [each.ap, guaranteeWords(each), "Withdraw", { do: "guarantee", ap: each.ap, least_mbps: 0 }, mayAct]),
   ];
+  orders.unshift(...state.waiting_orders.map((each) => [each.order, waitingWords(each)]));
   byId("orders").hidden = !orders.length && !state.removal;
   list("orders-list", orders, ([name, words, label, event, allowed]) =>
     make("p", {}, make("b", {}, name), ` ${words} `,
-      make("button", { className: "link", disabled: !allowed, onclick: () => commands.act(event) }, label)));
+      label ? make("button", { className: "link", disabled: !allowed, onclick: () => commands.act(event) }, label) : ""));
   const { stranded_by_drains: stranded, left_out: leftOut } = state;
   const removal = state.removal && `Switch off nothing that the last change removed. ${detourWords(state.removal)}`;
   write("stranded", [stranded.length && strandedWords(stranded), leftOut.length && leftOutWords(leftOut), removal].filter(Boolean).join(" "));

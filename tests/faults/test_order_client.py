@@ -450,3 +450,15 @@ async def test_w823_an_apply_is_answered_though_the_next_is_still_being_proven()
     show.new_paths_work = False
     await show.play(0.5)
     assert (await first).mesh and not second.done()
+
+
+@story
+async def test_d2001_an_order_that_was_told_to_wait_is_listed_and_then_its_outcome(monkeypatch):
+    monkeypatch.setattr(acting, "STORED_S", 0)
+    waiting = (show := Show()).live.acting.waiting
+    with pytest.raises(UserError, match="not stored this order yet"):
+        await show.live.perform(Event(0, "drain", relays=("a",)))
+    assert [(each.order, each.state) for each in waiting.listed.values()] == [("drain a", "waiting")]
+    await show.answer(*show.live.acting._waiting)
+    await asyncio.sleep(0)
+    assert [each.state for each in waiting.listed.values()] == ["carried out"]

@@ -137,7 +137,7 @@ class Acting:
             self._told_to_wait += 1
             self.waiting.note(self._told_to_wait, Outcome(in_words(event)))
             storing.add_done_callback(partial(self._end_wait, self._told_to_wait))
-            raise UserError(NOT_STORED_YET)
+            raise UserError(f"{NOT_STORED_YET}. It is dropped if this run ends first")
         if refusal := (action := storing.result()).refusal:
             raise UserError(refusal[1])
         with suppress(TimeoutError):

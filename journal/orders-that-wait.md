@@ -1,0 +1,31 @@
+# Orders that wait, and one ordering of orders
+
+## The problem
+
+Testers lost or revived orders in seven ways, and the store lost no commit in any of them (D2000 to D2003, D2006, D2007, W2032). A page kept waiting orders as tasks in memory, and made each again on top of whatever was newest, for ever. Serials began again after a restore, while epochs leapt.
+
+## One ordering
+
+A new order's serial is at least the store's generation times 2^20. Generations are numbered by the controllers' clocks, so they already could not go back. The commit that leaps the epoch leaps the serial too.
+
+- **Only leaping with the epoch** was the first idea. It is not enough: if every node reboots, nobody remembers an epoch, and nothing leaps.
+- **Renumbering at every founding** would need no order to come first. But an empty store would then outrank the copy of a head-end that comes late, which is D2007.
+- **Merging** a late copy with newer orders, thing by thing, cannot work for the mesh, whose revisions form one line. So a leader that is behind the air waits for a head-end, without which its commits are useless anyway.
+
+## Who keeps a waiting order
+
+With every controller down, only the page's disk is left. It has one file for each order. Two pages in one folder, or a copy of the folder, may both hold an order, so nothing relies on a lock. Each order sends under a random number of its own, and the store's receipts and last orders repeat that.
+
+**Not chosen.** Refusing new orders while one waits breaks the promise that an order waits. Leaving them with the controllers that still run fails when none does, and needs the leader to apply changes, which 0.5.0 cannot.
+
+The cost is that only the page which took an order lists it or carries it out. Under the emulator the page is part of the run, and its waiting orders end with that, as the answer says. There one sender gives all orders in turn, so none can be overtaken. Both share the list of outcomes, the check of an `apply`, and all that the leader does.
+
+## When an order gives way
+
+Comparing the orders with those that it was given against fails, since a roof that was drained and undrained looks untouched. Refusing after any other order is safe, but would drop most waiting orders once two operators work. That is kept only for format 1. In format 2 the orders list the last order on each of 128 subjects, and one entry for everything older.
+
+An order gives way only once its giver has been answered. Until then it is concurrent with the others, and a refusal would hit any script that alternates between two pages. A page that has read no orders at all has no serial to go by, so entries also have a frame.
+
+**Wrong guesses.** Exempting all of a page's own orders would let a stale file run an order again over its successor, so only earlier ones are exempt. The entry for everything older first took the leapt serial, and so refused every order behind the first. A test caught that. Two new fields made 16, for which msgspec writes a longer header, and so 0.5.0's signatures failed although both were left out. What is signed is now packed anew.
+
+tests/model/test_outbox.py tries every interleaving of one order with four others, missed commits and restarts.

@@ -47,9 +47,9 @@ def outcomes(page):
 def restarted(network, folder, *, reads=True):
     network.pages[0].ordering.line._disk.shutdown()
     page = network.pages[0] = network.new_page()
-    page.ordering.line.keep_in(OrderFiles(folder))
     for commit in network.room.commits * reads:
         page.hear_commit(commit)
+    page.ordering.keep_in(OrderFiles(folder))
     return page
 
 
@@ -122,6 +122,21 @@ async def test_d2001_a_waiting_apply_is_not_refused_for_the_outage_that_it_waite
     await roofs.until_answered(notice_the_controllers_late())
     await roofs.until_nothing_waits(page)
     assert "tent" in page.world.mesh.access_point_index
+
+
+@story
+async def test_d2001_a_notice_that_has_waited_out_its_time_is_not_shown(tmp_path):
+    page = restarted(network := Network(), tmp_path)
+    page.world.clock, network.mute = lambda: 1000, {page}
+    notices = (
+        Event(0, "notice", text={"en": "Leave"}, seconds=s, aps=(ap,))
+        for s, ap in ((60, "at-c"), (900, "at-d"))
+    )
+    await told_to_wait(*map(page.perform, notices))
+    (page := restarted(network, tmp_path)).world.clock = lambda: 1600
+    await network.until_nothing_waits(page)
+    assert [state for _, state, _ in outcomes(page)] == ["refused", "carried out"]
+    assert [notice.aps for notice in network.room.newest.orders.notices] == [("at-d",)]
 
 
 @story

@@ -35,6 +35,8 @@ class Order(Struct, frozen=True, omit_defaults=True):
     """The lines of an addresses file, for an `apply`."""
     is_by_restart: bool = False
     """A drain that `lanterncast restart` is to end again, or an undrain of only such drains."""
+    given_s: float = 0
+    """Of an event, by the clock that notices end by."""
     choice: tuple[int | None, int] | None = None
     """As `StandingOrders.choice`. Its time says whether another has overtaken it."""
     format: int = 0

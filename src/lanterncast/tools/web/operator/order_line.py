@@ -54,12 +54,14 @@ class OrderLine:
         return [pending.order for pending in self._line]
 
     def keep_in(self, files: OrderFiles) -> None:
-        """Takes up what an earlier page has left there. Call before all else."""
+        """Takes up what an earlier page has left there. Call before any is given."""
         self._files = files
         for file in files.read():
             self._places[file.sender] = file.place
             self.waiting.note(file.sender, file.outcome)
             self._line += [replace(file.pending, is_sent=True)] if file.pending else []
+        if self.stored:
+            self.hear(self.stored)
 
     def hear(self, stored: StandingOrders) -> None:
         self.stored = stored

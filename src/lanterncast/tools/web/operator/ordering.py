@@ -12,12 +12,14 @@ from lanterncast.model.alteration import named
 from lanterncast.model.errors import UserError
 from lanterncast.model.intent import intent_of
 from lanterncast.model.mesh import Mesh
+from lanterncast.model.notices import texts_of
 from lanterncast.model.outbox import OVERTAKEN, Order
 from lanterncast.model.plan import Plan
 from lanterncast.model.resolving import check_compared, resolve
 from lanterncast.model.scenario import ORDERS, Event
 from lanterncast.model.standing_orders import NO_ROOM, Addresses, Phase, Request, StandingOrders
 from lanterncast.model.stranding import Failures, Hindrances
+from lanterncast.model.waiting_orders import STORED_S
 from lanterncast.model.world import Action, World
 from lanterncast.nodes.controller.installation import install
 from lanterncast.protocol.messages.cable import Choice, Typed
@@ -28,6 +30,7 @@ from lanterncast.protocol.net.processes import first_of
 from lanterncast.protocol.net.request_line import RequestLine
 from lanterncast.tools.web.operator.captions import CaptionLine
 from lanterncast.tools.web.operator.issuing import Issuing
+from lanterncast.tools.web.operator.order_files import OrderFiles
 from lanterncast.tools.web.operator.order_line import OrderLine, Wish
 
 
@@ -60,14 +63,18 @@ class Ordering:
     async def run(self) -> None:
         """Until cancelled."""
         cluster = self._cluster
-        for choice in filter(None, (order.choice for order in self.line.orders)):
-            self.to_head_ends.send(signed(Choice(*choice), self._key))
         await first_of(
             self.to_controllers.run(cluster, (place.cable for place in cluster.controllers)),
             self.to_head_ends.run(cluster, cluster.head_ends),
             self._captions.run(cluster, cluster.head_ends),
             *([self.issuing.run()] if self.issuing else []),
         )
+
+    def keep_in(self, files: OrderFiles) -> None:
+        """Takes up the orders that an earlier page has left. Call once the world has the network's time."""
+        self.line.keep_in(files)
+        for choice in filter(None, (order.choice for order in self.line.orders)):
+            self.to_head_ends.send(signed(Choice(*choice), self._key))
 
     def hear_commit(self, orders: StandingOrders, plan: Plan) -> None:
         """Call once the world shows these orders."""
@@ -109,7 +116,7 @@ class Ordering:
         """Returns once it is stored. The rest is as in an `Order`."""
         if event.do not in ORDERS:
             raise UserError(f"only the emulator can carry out `{event.do}`")
-        order = Order(event, addresses, is_by_restart)
+        order = Order(event, addresses, is_by_restart, self._world.clock())
         self._actions[id(order)] = Action(event.do)
         try:
             await self.line.give(order)
@@ -134,6 +141,8 @@ class Ordering:
 
     def _wish_for(self, order: Order, event: Event, stored: StandingOrders) -> Wish:
         world, is_proving = self._world, stored.phase is Phase.PROVING
+        if texts_of(event.text or {}) and world.clock() > order.given_s + STORED_S + (event.seconds or 0):
+            raise UserError("its time was over before it could be stored")
         check_compared(event, stored.goal_in(world.mesh))
         if order.is_by_restart and event.do == "undrain" and stored.format >= SECOND:
             event = replace(

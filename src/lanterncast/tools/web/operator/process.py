@@ -95,7 +95,6 @@ class Page:
             ordering.issuing = issuing
             began_s = load(self._network / KEYS_FILE, Keys).began_s
             reported_view.world.clock = clock = NetworkClock(self._mesh.radio, began_s)
-            ordering.line.keep_in(OrderFiles(self._network))
         restored = asyncio.Event()
 
         def hear(node: Node, bulletin: Bulletin) -> None:
@@ -140,6 +139,8 @@ class Page:
             await surveyed.wait()
             await asyncio.sleep(SILENT_S / 2)  # Or all who have yet to answer would be shown as down.
             look()
+            if ordering and self._network:
+                ordering.keep_in(OrderFiles(self._network))
             on_sample = LogbookWriter(self._network).sample if self._network else lambda monitor, log: None
             async with operator_server(
                 reported_view,

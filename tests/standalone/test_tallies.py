@@ -1,5 +1,6 @@
 """The page on real roofs says what the roofs' own accounts say, or that it does not know."""
 
+from dataclasses import replace as replace_fields
 from unittest.mock import Mock
 
 import pytest
@@ -15,10 +16,12 @@ from lanterncast.nodes.relay.viewers.news import Service
 from lanterncast.protocol.messages.accounts import HoldingFact, points_digest
 from lanterncast.protocol.messages.cable import Commit, Report
 from lanterncast.protocol.messages.formats import FIRST, SECOND
+from lanterncast.protocol.net.bulletins import Survey, Verdicts
 from lanterncast.protocol.net.reporting import Cabled
 from lanterncast.tools.web.operator.ailments import Node
+from lanterncast.tools.web.operator.believed import Believed
 from lanterncast.tools.web.operator.logbook_writer import Stretches
-from tests.standalone.test_page import stating
+from tests.standalone.test_page import OTHER, TWO, stating
 from tests.web import test_reported_view as rig
 from tests.web.test_operator_monitor import BY_HILL, MESH
 from tests.web.test_reported_view import FAR, HILL, NOTHING, City
@@ -166,6 +169,29 @@ def test_w2026_a_layer_that_is_held_back_is_not_served_and_meets_no_guarantee(ci
     city.roofs[FAR].layers = 1
     seen = city.after(1)
     assert (seen["lowest_mbps"], seen["health"]["text"]) == (0.4, "A guarantee is not met")
+
+
+def test_w1788_a_roof_with_video_counts_in_the_lowest_rate_though_its_links_are_thought_too_lossy(city):
+    losses = [400 * (FAR in ends) for ends in sorted(MESH.links) for _ in ends]
+    city.verdicts, city.roofs[FAR].layers = replace(city.verdicts, losses=losses), 1
+    seen = city.after(1)
+    assert (seen["unreachable_access_points"], seen["lowest_mbps"]) == (1, 0.4)
+
+
+def test_w2028_a_gateway_that_has_been_removed_has_no_cut_cable():
+    believed = Believed(replace_fields(TWO, retired=frozenset([OTHER])))
+    verdicts = Verdicts(NOTHING, NOTHING, frozenset([0, OTHER]), [0] * 2 * len(TWO.links))
+    believed.hear(Survey(TWO.digest, 100, 1, True, NOTHING, (), (), verdicts))
+    assert believed.belief.unfed == {0}
+
+
+def test_w2024_a_follower_gives_verdicts_too():
+    surveyor = Surveyor(TWO, Mock(beliefs=(beliefs := Beliefs(TWO)), leading=False, releases=Releases(TWO)))
+    for frame in range(1, 300):
+        for gateway in TWO.gateways[: 1 + (frame < 100)]:
+            surveyor.hear(frame, report := Report(gateway, frame, [], fed_frame=frame))
+            beliefs.hear(frame, report)
+    assert surveyor.survey(frame).verdicts.dead == {OTHER}
 
 
 def test_w2026_in_the_first_format_no_rate_is_claimed():

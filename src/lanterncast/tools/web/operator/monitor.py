@@ -243,11 +243,19 @@ class Monitor:
         """The layers that each access point's viewers get, or last got. `known` says how sure that is."""
         return self.served[self.homes] * (not self.air_has_stopped) * ~self.darkness.now
 
+    def rated_now(self) -> NDArray[np.bool_]:
+        """The access points that count in the lowest rate: those that are reachable, with known layers.
+
+        On real roofs a path is only believed. One that the mesh gives counts while its roof reports video.
+        """
+        has_video = (self.gets() > 0) & ~self._pathless[self.homes] & (self.belief.accounts is not None)
+        return (self.reachable[self.homes] | has_video) & self.known.has_layers
+
     def short(self) -> list[int]:
         """For each layer, the reachable access points that ask for it and do not get it whole now."""
         has = np.minimum(self.gets(), whole_layers(self.mesh, self.ladder))
         reachable, layers = (
-            self.reachable[self.homes] & self.known.has_layers,
+            self.rated_now(),
             range(1, len(self.mesh.layers) + 1),
         )
         return [int((reachable & (has < layer) & (self.asks >= layer)).sum()) for layer in layers]
@@ -471,7 +479,7 @@ class Monitor:
             self._megabits = np.clip(self._megabits, 0, self._reachable_s * self.mesh.layers[-1].mbps)
         averages = self._megabits / np.maximum(self._reachable_s, 1e-9)
 
-        sure = reachable & known.has_layers
+        sure = self.rated_now()
         self.lowest_mbps = float(rates[sure].min()) if sure.any() else 0.0 if known.has_layers.all() else None
         lowest = np.flatnonzero(sure & (rates == self.lowest_mbps))
         self.lowest_count = len(lowest)

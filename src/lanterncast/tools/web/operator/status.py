@@ -163,7 +163,7 @@ def status(
         }
         for (kind, state), some in grouped(faults).items()
     ]
-    unrated = int((~(monitor.reachable[monitor.homes] & monitor.known.has_layers)).sum())
+    unrated = int((~monitor.rated_now()).sum())
     layers = zip(monitor.rates_mbps[1:], ladder, mesh.whole_ladder, strict=True)
     return {
         "ready": run.first_frame is not None,

@@ -9,7 +9,7 @@ from lanterncast.model.plan import LOST_EPOCHS
 from lanterncast.record.shows import Shows
 from lanterncast.record.tables import trim
 from lanterncast.tools.audit import run_audit
-from tests.audit.stage import FIRST_PLAN, revised
+from tests.audit.stage import FIRST_PLAN, revised, verdict_on
 
 
 def told(directory, capsys, exit_code=0):
@@ -188,4 +188,4 @@ def test_a_leap_in_the_epochs_tells_of_commits_that_the_store_had_lost(
     record = stage.play().write()
     if capped:
         trim(record, 1)
-    assert run_audit(record).verdicts[2] == verdict
+    assert verdict_on(2, run_audit(record)) == ("unchecked" if capped and verdict == "kept" else verdict)

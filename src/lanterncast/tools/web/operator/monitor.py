@@ -248,10 +248,9 @@ class Monitor:
 
         On real roofs a path is only believed. One that the mesh gives counts while its roof reports video.
         """
-        has_video: NDArray[np.bool_] = (
-            (self.gets() > 0) & ~self._pathless[self.homes] & (self.belief.accounts is not None)
-        )
-        return (self.reachable[self.homes] | has_video) & self.known.has_layers
+        has_video = (self.gets() > 0) & ~self._pathless[self.homes] & (self.belief.accounts is not None)
+        is_rated: NDArray[np.bool_] = (self.reachable[self.homes] | has_video) & self.known.has_layers
+        return is_rated
 
     def short(self) -> list[int]:
         """For each layer, the reachable access points that ask for it and do not get it whole now."""

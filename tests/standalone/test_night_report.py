@@ -1,6 +1,7 @@
 """`report` with no emulator: from the page's samples, through its logbook, to the night's page."""
 
 import json
+from datetime import datetime
 
 import pytest
 from msgspec.structs import replace
@@ -18,7 +19,7 @@ START_S = 1_800_000_000
 def writer(tmp_path, monkeypatch):
     (tmp_path / "network.json").touch()
     monkeypatch.setattr(logbook_writer.Thread, "start", lambda thread: None)
-    return LogbookWriter(tmp_path)
+    return LogbookWriter(tmp_path, START_S)
 
 
 def play_a_night(writer, pages):
@@ -55,7 +56,7 @@ def test_a_torn_line_costs_only_itself_and_names_stay_text(writer, tmp_path, cap
     writer.write(Stretch(START_S, START_S + 5, "<b>", dark_s={"<i>": 1}))
     with night_files(tmp_path)[0].open("ab") as file:
         file.write(b'{"start_s": \xff')
-    LogbookWriter(tmp_path).write(Stretch(START_S + 5, START_S + 10, "<b>"))
+    LogbookWriter(tmp_path, START_S).write(Stretch(START_S + 5, START_S + 10, "<b>"))
     night = report(tmp_path, capsys)
     assert night["seen_s"] == 10 and "1 line of the logbook" in night["not_judged"][0]
     with open(night["page"], encoding="utf-8") as page:
@@ -87,3 +88,25 @@ def test_w2029_two_pages_give_one_history_and_silence_that_no_account_settled_is
     assert 10 <= night["unknown_ap_s"] <= 17 and night["dark_s"] == {}
     with open(night["page"], encoding="utf-8") as page:
         assert page.read().count(" cut") == 1
+
+
+def test_w2228_a_logbook_that_cannot_be_written_is_a_failure_and_loses_nothing(writer, tmp_path, capsys):
+    def play(seconds):
+        for _ in range(2 * seconds):
+            seen = city.after(0.5)
+            writer.sample(city.monitor, city.log)
+            writer.write_waiting()
+        return seen["health"]["text"]
+
+    (city := City(has_hub=False)).after(4)
+    city.reported_view.own_ailments = writer.ailments
+    (tmp_path / "nights").touch()
+    city.roofs[FAR].layers = 0
+    play(10)
+    city.roofs[FAR].layers = 2
+    assert play(10) == "The record is not being saved"
+    (tmp_path / "nights").unlink()
+    assert play(10) == "Live"
+    night = report(tmp_path, capsys)
+    assert night["dark_s"]["last"] >= 9 and night["unseen_s"] == 0
+    assert datetime.fromisoformat(night["began_at"]).timestamp() == pytest.approx(START_S + 505, abs=1)

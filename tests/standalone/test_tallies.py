@@ -54,8 +54,8 @@ def order(city, plan=BY_HILL, **orders):
 
 
 def lose_the_gateway(city):
+    """A frozen or unplugged one still has its connections."""
     city.survey = replace(city.survey, is_fed=False, is_cabled=False)
-    city.notes[HEAD_END][0] = Cabled(rig.CABLED.peers - {"gateway 0"})
 
 
 @pytest.mark.parametrize(("away_s", "waited_s"), [(0.5, 1.6), (0.5, 2.8), (4, 2.5), (4, 5.2), (20, 19)])
@@ -71,7 +71,7 @@ def test_a_gateways_restart_costs_what_the_relays_measured(city, away_s, waited_
     wait(1)
     lose_the_gateway(city)
     assert wait(away_s)["dark_access_points"] == 2 * (away_s > 3)
-    city.survey, city.notes[HEAD_END][0] = replace(whole, frame=city.survey.frame), rig.CABLED
+    city.survey = replace(whole, frame=city.survey.frame)
     measured(city, waited_s)
     seen = wait(11)
     assert (seen["dark_access_points"], seen["dark_ap_s"], seen["unknown_ap_s"]) == (0, 2 * waited_s, 0)
@@ -88,7 +88,9 @@ def test_k1723_those_behind_a_lost_gateway_are_not_known_at_once_and_dark_within
 
 
 def test_a_gateway_that_only_the_controllers_have_lost_is_not_known_and_not_dark(city):
-    city.survey = replace(city.survey, is_fed=False, is_cabled=False)
+    lose_the_gateway(city)
+    for node in city.notes.keys() - {HEAD_END}:
+        city.notes[node][0] = Cabled(rig.CABLED.peers - {"gateway 0", "head-end 0"})
     seen = city.after(10)
     assert (seen["unknown_access_points"], seen["dark_ap_s"]) == (2, 0)
 

@@ -242,18 +242,21 @@ class Judge:
                 (before["epoch"], status["epoch"]),
             )
         removed = {whom for _, what, whom, _ in self._truth.events if what == "remove"}
+        blind_at = -np.inf  # The page has its 3 s from when a controller answers again.
         for sent, answered, status in self._readings:
             dark = {place for each in status["dark"] for place in each["access_points"]}
             is_named = sum(each["count"] for each in status["dark"]) == len(dark)
             since, label = sent - PAGE_LAG_S - 1, status["health"]["text"]
+            blind_at = sent if label.startswith("No controller answers") else blind_at
             for roof, times in self._arrivals.items():
                 is_listed, what = f"at-{roof}" in dark, (roof, label)
                 before, after = times.searchsorted([since, answered + PLANNED_S])
                 if self._is_lit(roof, since, answered + DELAY_S, WAIT_S):
                     self._hold("P112 a lit roof is not listed as dark", not is_listed, sent, what)
                 elif 0 < before == after and is_named and roof not in removed:
-                    is_blind = label.startswith("No controller answers")
-                    is_listed |= is_blind and status.get("unknown_access_points") == status["access_points"]
+                    is_blind = sent <= blind_at + PAGE_LAG_S + 1
+                    unknown = (status.get("unknown") or {}).get("access_points", ())
+                    is_listed |= is_blind and f"at-{roof}" in unknown
                     when = "as not known with no controller" if is_blind else "in 3 s"
                     self._hold(f"P112 a dark roof is listed {when}", is_listed, sent, what)
 

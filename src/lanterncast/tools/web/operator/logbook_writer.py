@@ -1,13 +1,10 @@
 """Writes the logbook (`web.logbook`) from the page's samples. The page never waits for that disk."""
 
-import logging
 import secrets
-import time
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, deque
 from collections.abc import Iterator
 from pathlib import Path
-from queue import Full, Queue
-from threading import Thread
+from threading import Event, Thread
 
 import msgspec
 import numpy as np
@@ -15,12 +12,12 @@ import numpy as np
 from lanterncast.tools.web.logbook import KEPT_NIGHTS, News, Stretch, night_file, night_files
 from lanterncast.tools.web.operator.log import Log
 from lanterncast.tools.web.operator.monitor import Monitor
+from lanterncast.tools.web.operator.run import Ailment
 
 STRETCH_S, LONGEST_PAUSE_S = 5, 2
 """A page that has not sampled for the second of these was stopped, and has seen nothing meanwhile."""
-MOST_UNWRITTEN = 1000
-
-log = logging.getLogger(__name__)
+MOST_UNWRITTEN = 10_000
+"""Stretches, which is a whole night."""
 
 
 class Stretches:
@@ -83,27 +80,45 @@ class Stretches:
 
 
 class LogbookWriter:
-    def __init__(self, network: Path) -> None:
-        self._network, self._stretches = network, Stretches()
-        self._unwritten = Queue[Stretch](MOST_UNWRITTEN)
+    """What cannot be written waits, and the page lists that as a failure until it has been."""
+
+    def __init__(self, network: Path, began_s: float) -> None:
+        """`began_s` is the network's frame 0. The page's own clock may be wrong, so it dates nothing."""
+        self._network, self._began_s, self._stretches = network, began_s, Stretches()
+        self._unwritten, self._has_more = deque[Stretch](), Event()
         self._file: Path | None = None
-        self._has_warned = False
+        self._trouble, self._now_s = "", 0.0
         Thread(target=self._keep_writing, name="logbook", daemon=True).start()
 
     def sample(self, monitor: Monitor, entries: Log) -> None:
-        if stretch := self._stretches.sample(monitor, entries, time.time()):
-            try:
-                self._unwritten.put_nowait(stretch)
-            except Full:
-                self._warn("its disk does not answer")
+        self._now_s = self._began_s + monitor.now_s
+        stretch = self._stretches.sample(monitor, entries, self._now_s)
+        if stretch and len(self._unwritten) < MOST_UNWRITTEN:
+            self._unwritten.append(stretch)
+            self._has_more.set()
+
+    def ailments(self) -> list[Ailment]:
+        """Any thread may ask."""
+        try:
+            unsaved_s = self._now_s - self._unwritten[0].end_s
+        except IndexError:
+            return []
+        why = self._trouble or "its disk does not answer" * (unsaved_s > STRETCH_S)
+        return [Ailment("record", "", f"the logbook cannot be written: {why}", unsaved_s)] if why else []
 
     def _keep_writing(self) -> None:
-        while True:
-            try:
-                self.write(self._unwritten.get())
-            except OSError as error:
-                self._file = None
-                self._warn(str(error))
+        while self._has_more.wait():
+            self._has_more.clear()
+            self.write_waiting()
+
+    def write_waiting(self) -> None:
+        try:
+            while self._unwritten:
+                self.write(self._unwritten[0])
+                self._unwritten.popleft()
+            self._trouble = ""
+        except OSError as error:
+            self._file, self._trouble = None, error.strerror or str(error)
 
     def write(self, stretch: Stretch) -> None:
         """The first line in a file begins with a line break, in case the last one there was torn."""
@@ -112,11 +127,6 @@ class LogbookWriter:
             path.parent.mkdir(mode=0o700, exist_ok=True)
             for old in night_files(self._network)[:-KEPT_NIGHTS]:
                 old.unlink(missing_ok=True)
-        with path.open("ab", buffering=0) as file:
+        with path.open("ab") as file:
             file.write(b"\n" * is_first + msgspec.json.encode(stretch) + b"\n")
-        self._file, self._has_warned = path, False
-
-    def _warn(self, why: str) -> None:
-        if not self._has_warned:
-            log.warning("the logbook is not being written, so `report` will lack this time: %s", why)
-        self._has_warned = True
+        self._file = path

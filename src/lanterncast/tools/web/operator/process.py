@@ -89,12 +89,14 @@ class Page:
         )
         bulletins = asyncio.Queue[tuple[Node, Bulletin]]()
         surveyed, ordering = asyncio.Event(), reported_view.ordering
-        issuing = clock = None
+        issuing = clock = logbook = None
         if ordering and self._network:
             issuing = Issuing(SiteFolder(self._network, self._mesh), self._mesh, cluster.run_id)
             ordering.issuing = issuing
             began_s = load(self._network / KEYS_FILE, Keys).began_s
             reported_view.world.clock = clock = NetworkClock(self._mesh.radio, began_s)
+            logbook = LogbookWriter(self._network, began_s)
+            reported_view.own_ailments = logbook.ailments
         restored = asyncio.Event()
 
         def hear(node: Node, bulletin: Bulletin) -> None:
@@ -141,7 +143,7 @@ class Page:
             look()
             if ordering and self._network:
                 ordering.keep_in(OrderFiles(self._network))
-            on_sample = LogbookWriter(self._network).sample if self._network else lambda monitor, log: None
+            on_sample = logbook.sample if logbook else lambda monitor, log: None
             async with operator_server(
                 reported_view,
                 settings=cluster.settings,

@@ -6,7 +6,7 @@ what is not known. Only the emulator could count collisions or make a fault, so 
 
 import math
 from collections import defaultdict, deque
-from collections.abc import Mapping, Sequence, Set
+from collections.abc import Callable, Mapping, Sequence, Set
 
 from lanterncast.model.backhaul import ACROSS
 from lanterncast.model.errors import UserError
@@ -77,6 +77,9 @@ class ReportedView:
         self._unread: dict[int, tuple[int, Survey]] = {}
         """Those whose accounts are yet to be read, and by how many frames the page was ahead of each."""
         self._survey: Survey | None = None
+        self._surveyor = Node(CONTROLLER, 0)
+        self.own_ailments: Callable[[], Sequence[Ailment]] = tuple
+        """Those of the page's own machine."""
         self._has_hub, self._is_stale = has_hub, False
         self._frame_0_s: float | None = None
         self._sources: dict[int, Sourced] = {}
@@ -119,9 +122,11 @@ class ReportedView:
         return running_rescue(self._rescue, self.running_epoch, self.commits)
 
     def ailments(self) -> Sequence[Ailment]:
-        return self._ailments.look(
-            self.frame, store_waits=self.store_waits is not None, overdue=self._overdue
-        )
+        store_waits = self.store_waits is not None
+        return [
+            *self._ailments.look(self.frame, store_waits=store_waits, overdue=self._overdue),
+            *self.own_ailments(),
+        ]
 
     def take_events(self) -> Sequence[tuple[Action, Cause | None]]:
         return ()
@@ -231,7 +236,8 @@ class ReportedView:
         fresh = {n: survey for n, (at_s, survey) in self._surveys.items() if now_s - at_s < SILENT_S}
         self._is_stale = not fresh
         if fresh:
-            survey = fresh[min(fresh, key=lambda n: (not fresh[n].is_cabled, n != self.leader, n))]
+            number = min(fresh, key=lambda n: (not fresh[n].is_cabled, n != self.leader, n))
+            survey, self._surveyor = fresh[number], Node(CONTROLLER, number)
             if survey is not self._survey:
                 self._survey, self.running_epoch = survey, max(self.running_epoch, survey.epoch)
                 self._believed.hear(survey)
@@ -311,14 +317,19 @@ class ReportedView:
                 self.served[relay], self.served_since[relay] = tally.layers, self.frame
 
     def _signs(self, belief: Belief) -> Sequence[Sign]:
-        """A gateway may have video while some head-end has its cable, or while the page hears none."""
+        """Reports go round a broken line, so a controller that has the head-end hears all whom that feeds.
+
+        Otherwise a silent gateway may have video while some head-end has its cable, or the page hears none.
+        """
         mesh = self._mesh
         if belief.is_stale:
             return [Sign.UNSEEN] * len(mesh.relays)
         heard = [node for node in self._heard_s if node.kind == HEAD_END and node not in self._overdue]
+        has_head_end = self._ailments.has_cable(self._surveyor, f"{HEAD_END} {self._standing.last_active}")
         maybe_fed = {
             gateway
             for gateway in belief.dead.intersection(mesh.gateways)
+            if not has_head_end
             if not heard or any(self._ailments.has_cable(node, f"{GATEWAY} {gateway}") for node in heard)
         }
         if (now := (mesh, belief[:3], maybe_fed)) != self._signed_for:

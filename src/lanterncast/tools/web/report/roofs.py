@@ -105,7 +105,7 @@ class RoofsNight:
 
     def not_judged(self) -> list[str]:
         gaps = f"{duration(self.unseen_s)} in {counted(len(self.gaps), 'gap')}"
-        unseen = [f"{gaps}: no page ran then, or it heard no controller."] * bool(self.gaps)
+        unseen = [f"{gaps}: no page ran then, heard a controller and could write."] * bool(self.gaps)
         if self.unknown_s >= LEAST_GAP_S:
             unseen.append(
                 f"{duration(self.unknown_s)}, summed over access points: not known to be lit or dark."

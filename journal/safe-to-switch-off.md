@@ -24,7 +24,7 @@ after the order (W1153). Testers then found three more ways round that exist on 
 | The leader takes the order back | A confirmed order would vanish, which the rest of this round works to end. Under the emulator the record would need a new kind of refusal. |
 | The order is confirmed only after the proof | Every drain would take about 4 s of the 7 that an answer may wait, with other orders queued behind it. |
 | Prove the new path while the old still runs | A relay takes each packet from whoever brings it first, so it cannot tell what the slower path would have done. |
-| The command undoes its own order (chosen) | It is an ordinary second order. It does not help a drain from the page's button, or a removal whose proof ends after `apply` has exited. Those have the first guard, and are never called safe wrongly. |
+| The command, or the page's button, undoes its own order (chosen) | It is an ordinary second order. It does not help a drain by a bare `POST /actions`, or a removal whose proof ends after `apply` has exited. Those have the first guard, and are never called safe wrongly. |
 
 An earlier release tried taking a drain back after 3 s *instead of* a trial, and darkened those whom it then named (W890). Here it comes after the trial, and inside the delay.
 

@@ -1,9 +1,11 @@
 """W2020: nothing is safe to switch off until those behind it have said that their new path works."""
 
 import json
+import shutil
 
 import pytest
 from msgspec.structs import replace
+from playwright.sync_api import expect
 
 from lanterncast import api
 from lanterncast.cli.main import main
@@ -16,6 +18,7 @@ from tests.simulation.test_maintenance import document
 from tests.web import test_operator_monitor as hills
 from tests.web.staged_run import PlayingRun, StagedRun, serving
 from tests.web.test_full_frames import MESH, plan
+from tests.web.test_operator_page import browser, click, find, page  # noqa: F401
 from tests.web.test_reported_view import FAR, HILL, City
 
 BY_A, BY_B = plan("gac", feeder="a"), plan("gbc", feeder="b", drained="a")
@@ -41,51 +44,51 @@ class Watched:
 
 
 def test_what_the_delay_still_holds_from_the_old_path_proves_nothing():
-    (page := Watched()).drain()
-    early = page.after(2.5)
+    (show := Watched()).drain()
+    early = show.after(2.5)
     assert early.sends_nothing and not early.safe_to_switch_off and "c" in early.awaited
-    assert page.after(1).safe_to_switch_off
+    assert show.after(1).safe_to_switch_off
 
 
 def test_those_whom_the_way_round_fails_are_named_before_the_delay_is_over():
-    (page := Watched()).drain()
-    page.run.belief = page.run.belief._replace(dark=frozenset({C, D}))
-    assert not page.after(0.5).darkened and page.after(0.7).darkened == ["at-c", "at-d"]
-    page.run.unserve(C, D)
-    assert not page.after(30).safe_to_switch_off
+    (show := Watched()).drain()
+    show.run.belief = show.run.belief._replace(dark=frozenset({C, D}))
+    assert not show.after(0.5).darkened and show.after(0.7).darkened == ["at-c", "at-d"]
+    show.run.unserve(C, D)
+    assert not show.after(30).safe_to_switch_off
 
 
 def test_a_loss_of_all_video_is_not_blamed_on_the_way_round():
-    (page := Watched()).drain()
-    page.run.do("kill", head_end=True)
-    assert not (drained := page.after(10)).darkened and not drained.safe_to_switch_off
+    (show := Watched()).drain()
+    show.run.do("kill", head_end=True)
+    assert not (drained := show.after(10)).darkened and not drained.safe_to_switch_off
 
 
 @pytest.mark.parametrize(("roof", "away_s", "is_safe"), [("c", 5, False), ("c", 70, True), ("d", 5, True)])
 def test_a_roof_that_it_lately_fed_must_be_back_first(roof, away_s, is_safe):
-    page = Watched()
-    page.run.do("kill", relays=(roof,))
-    page.after(away_s)
-    page.drain()
-    assert page.after(20).safe_to_switch_off == is_safe
-    page.run.do("restart", relays=(roof,))
-    assert page.after(4).safe_to_switch_off
+    show = Watched()
+    show.run.do("kill", relays=(roof,))
+    show.after(away_s)
+    show.drain()
+    assert show.after(20).safe_to_switch_off == is_safe
+    show.run.do("restart", relays=(roof,))
+    assert show.after(4).safe_to_switch_off
 
 
 def test_a_roof_behind_it_that_is_off_for_maintenance_holds_nothing_up():
-    page = Watched()
-    page.run.do("drain", relays=("c",))
-    page.run.do("kill", relays=("c",))
-    page.run.do("drain", relays=("a",))
-    page.run.commit(plan("gb", feeder="b", drained="ac"))
-    assert page.after(4).safe_to_switch_off
+    show = Watched()
+    show.run.do("drain", relays=("c",))
+    show.run.do("kill", relays=("c",))
+    show.run.do("drain", relays=("a",))
+    show.run.commit(plan("gb", feeder="b", drained="ac"))
+    assert show.after(4).safe_to_switch_off
 
 
 def test_a_roof_that_sent_nothing_is_safe_at_once():
-    page = Watched()
-    page.run.do("drain", relays=("b",))
-    page.run.commit(plan("gac", feeder="a", drained="b"))
-    assert page.after(0.1).safe_to_switch_off
+    show = Watched()
+    show.run.do("drain", relays=("b",))
+    show.run.commit(plan("gac", feeder="a", drained="b"))
+    assert show.after(0.1).safe_to_switch_off
 
 
 def drained_roofs(in_format):
@@ -151,3 +154,16 @@ def test_a_drain_that_stood_before_the_command_is_not_taken_back(capsys):
         assert main(["drain", "a", "--anyway", "--url", url]) == 0
         assert main(["drain", "a", "--url", url]) == 2
     assert "`undrain` ends the drain" in capsys.readouterr().err and run.world.drained
+
+
+@pytest.fixture
+def run():
+    return FalseWayRound(MESH, BY_A)
+
+
+@pytest.mark.skipif(not shutil.which("chromium"), reason="needs chromium on PATH")
+def test_the_pages_button_takes_such_a_drain_back_too(page, run):  # noqa: F811
+    find(page, "a")
+    click(page, "Drain")
+    expect(page.locator("body")).to_contain_text("The drain of a has been taken back")
+    assert not run.world.drained

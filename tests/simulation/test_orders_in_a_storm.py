@@ -5,7 +5,7 @@ from tests.simulation.stories import sketch, unaudited
 LADDER = sketch("gaceki", "gbdfhj", "adehi", "bcfkj", "ab", "cd", "ef", "hk")
 
 
-def test_f2050_only_an_order_that_moves_somebody_ends_its_rescue(tmp_path):
+def test_f2050_only_an_order_that_changes_the_plan_ends_its_rescue(tmp_path):
     with unaudited(LADDER, tmp_path) as city:
         city.do("loss", rate=0.58)
         city.wait(15)
@@ -15,9 +15,10 @@ def test_f2050_only_an_order_that_moves_somebody_ends_its_rescue(tmp_path):
         city.wait(4)
         client._ask(None)
         city.wait(0.5)
-        city.do("guarantee", ap="at-i", least_mbps=1)
+        city.do("guarantee", ap="at-i", least_mbps=0)
+        city.do("notice", text={"en": "Take shelter"}, seconds=60)
         city.wait(4)
-        assert city.head_ends.running_epoch == rescue and client.is_stored and client.stored.least_mbps
+        assert city.head_ends.running_epoch == rescue and client.is_stored and client.stored.notices
         city.do("drain", relays=["a"])
         city.wait(3)
         assert city.head_ends.running_epoch > rescue

@@ -109,17 +109,18 @@ async def test_d2001_a_waiting_apply_is_not_refused_for_the_outage_that_it_waite
     await confirmed(roofs, page.perform(guarantee("at-d", 0.8)))
     roofs.room.do("kill", 0, 1)
     roofs.file["access_points"].append({"id": "tent", "relay": "c", "asks": 2})
-    await told_to_wait(page.perform(drain("a")), page.perform(Event(0, "apply", mesh=roofs.file)))
+    await told_to_wait(page.perform(undrain("a")), page.perform(Event(0, "apply", mesh=roofs.file)))
     page.world.controllers[:2] = State.DEAD, State.DEAD
+    page.world.relays[0] = State.DEAD
     roofs.room.do("restart", "all")
 
-    async def notice_the_controllers_late():
+    async def notice_the_gateway_late():
         while len(page.ordering.line.orders) > 1:
             await asyncio.sleep(0)
         await asyncio.sleep(0)
-        page.world.controllers[:2] = State.LIVE, State.LIVE
+        page.world.relays[0] = State.LIVE
 
-    await roofs.until_answered(notice_the_controllers_late())
+    await roofs.until_answered(notice_the_gateway_late())
     await roofs.until_nothing_waits(page)
     assert "tent" in page.world.mesh.access_point_index
 

@@ -109,10 +109,15 @@ class StandingOrders(Struct, frozen=True, omit_defaults=True):
             fallback=self.fallback and self.fallback.intent,
         )
 
-    def moves_nobody(self, stored: "StandingOrders") -> bool:
-        """Whether it has the same mesh and drains. A rescue overrides all else, and so need not end."""
-        ours, theirs = ((set(each.drained), each.alteration, each.goal) for each in (self, stored))
-        return ours == theirs
+    def keeps_plan(self, stored: "StandingOrders", mesh: Mesh) -> bool:
+        """Whether a plan for the stored orders would do for these as well."""
+        if (set(self.drained), self.alteration, self.goal) != (
+            set(stored.drained),
+            stored.alteration,
+            stored.goal,
+        ):
+            return False
+        return self.least_mbps_in(mesh) == stored.least_mbps_in(mesh)
 
     def undated_in(self, mesh: Mesh) -> list[str]:
         """The access points whose filed guarantee is lowered by an order from before 0.4.0.

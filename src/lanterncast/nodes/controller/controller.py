@@ -202,11 +202,14 @@ class Controller:
         return []
 
     def _is_due(self, frame: int) -> bool:
-        """Whether some change of the orders waits. One that moves nobody is no reason to end a rescue."""
+        """Whether some change of the orders waits. One that keeps the plan is no reason to end a rescue."""
         if not (commit := self.commit):
             return False
         if commit.orders.serial < self._followed.serial:
-            return not (self._followed.moves_nobody(commit.orders) and self.beliefs.cabled(frame))
+            return not (
+                self._followed.keeps_plan(commit.orders, self._installation.mesh)
+                and self.beliefs.cabled(frame)
+            )
         is_stalled = self._decider.awaits_air(self._gateways_epoch) and not self.beliefs.cabled(frame)
         return is_stalled or self._inbox.request is not None
 
@@ -239,7 +242,7 @@ class Controller:
         mesh, orders = self._installation.mesh, self._policy.obeying.orders
         if (
             not self.commit
-            or orders.moves_nobody(self.commit.orders)
+            or orders.keeps_plan(self.commit.orders, mesh)
             or frame < status.rescue_start + mesh.radio.frames(OVERDUE_S)
         ):
             return False

@@ -2,7 +2,7 @@
 
 While `State.SERVING`, failures are repaired, and otherwise the plan is improved. While `PATCHING`, each
 repair is committed with a patch over it, and the next sets out from the plan beneath. While `RESCUING`,
-nothing is committed, unless a storm holds the rescue and the plan beneath it has lost a link.
+nothing is committed, unless an order waits, or a storm holds the rescue and the plan beneath has lost a link.
 Once `RETURNING`, the next repair is committed whatever it changes, and ends the rescue.
 
 Invariant: every proposal was planned from the newest commit, and takes the next ordinary epoch. A repair
@@ -215,10 +215,10 @@ class Policy:
     def _is_broken_beneath(self, newest: Commit) -> bool:
         """Whether a storm holds the rescue over a tree with a broken link that no repair has looked at.
 
-        An order that moves nobody is committed beneath the rescue too, since it must not end that.
+        An order that keeps the plan is committed beneath any long rescue, since it must not end that.
         """
         if newest.orders != self.obeying.orders:
-            return self.watch.is_weathering and self.obeying.orders.moves_nobody(newest.orders)
+            return self.watch.holds_orders_up and self.obeying.orders.keeps_plan(newest.orders, self._mesh)
         is_seen = self._settled == (newest.plan.epoch, self._links)
         if is_seen or not self.watch.is_weathering:
             return False
@@ -365,8 +365,10 @@ class Policy:
     def _is_current(self, job: PlanJob, running: Commit | None) -> bool:
         if job.plan is None or running is None:
             return job.plan is None and running is None
-        is_no_order = job.orders.moves_nobody(running.orders)
-        may_lie_beneath = self.watch.is_weathering and job.kind == "repair" and is_no_order
+        is_due = self.watch.is_weathering if job.orders == running.orders else self.watch.holds_orders_up
+        may_lie_beneath = (
+            is_due and job.kind == "repair" and job.orders.keeps_plan(running.orders, self._mesh)
+        )
         must_end = self._state in _IN_RESCUE and not may_lie_beneath
         if job.plan.epoch != running.plan.epoch or job.ends_rescue != must_end:
             return False

@@ -13,7 +13,7 @@ from lanterncast.nodes.controller.effects import PlanDone
 from lanterncast.nodes.controller.reach import Reach
 from lanterncast.nodes.controller.relighting import Relighting
 from lanterncast.nodes.controller.rescue import Rescue
-from lanterncast.protocol.messages.cable import Alarm, Commit, HeadEndStatus
+from lanterncast.protocol.messages.cable import OVERDUE_S, Alarm, Commit, HeadEndStatus
 
 
 class State(Enum):
@@ -40,12 +40,19 @@ class Watch:
         self._rescue_lease_frames = rescue_lease_frames
         self._rescue: Rescue | None = None
         self._needed = False
-        self._joined_at = self._welcomed_at = 0
+        self._joined_at = self._welcomed_at = self._frame = 0
 
     @property
     def is_weathering(self) -> bool:
         """Whether a storm holds the rescue, which may then last for any time."""
         return self.state is State.RESCUING and self._rescue is not None and self._rescue.is_held
+
+    @property
+    def holds_orders_up(self) -> bool:
+        """Whether the rescue has gone on for too long for an order to await its end."""
+        if not (self.state is State.RESCUING and self._rescue):
+            return False
+        return self._frame >= self._rescue.start + self._radio.frames(OVERDUE_S)
 
     def take_mesh(self, mesh: Mesh, rescue_lease_frames: int, widest: Plan | None) -> None:
         """A later one of the lineage. A failure or a rescue that is under way goes on."""
@@ -60,7 +67,7 @@ class Watch:
         goes by what relays say of themselves. One that knows no commit as new as the head-end's takes every
         earlier rescue to have ended.
         """
-        plan, self._needed = newest.plan if newest else self._widest, False
+        plan, self._needed, self._frame = newest.plan if newest else self._widest, False, frame
         if plan is None:
             return
         self._beliefs.update(frame)

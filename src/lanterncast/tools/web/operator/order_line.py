@@ -31,7 +31,7 @@ log = logging.getLogger(__name__)
 
 class OrderLine:
     def __init__(
-        self, wish: Callable[[Order, StandingOrders], Wish], send: Callable[[Request | None], None]
+        self, wish: Callable[[Pending, StandingOrders], Wish], send: Callable[[Request | None], None]
     ) -> None:
         """`wish` raises UserError to refuse an order. `send` is given None once nothing is asked for."""
         self.waiting = WaitingOrders()
@@ -138,7 +138,7 @@ class OrderLine:
             pending, self._number = self._line[0], self._number + 1
             about = pending.order.subjects if stored.format >= SECOND else ()
             try:
-                orders, may_darken = self._wish(pending.order, stored)
+                orders, may_darken = self._wish(pending, stored)
                 request = Request(
                     pending.sender, self._number, stored.serial, orders, may_darken, about=about
                 )

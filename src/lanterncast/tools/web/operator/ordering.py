@@ -13,14 +13,14 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.intent import intent_of
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.notices import texts_of
-from lanterncast.model.outbox import OVERTAKEN, Order
+from lanterncast.model.outbox import OVERTAKEN, Order, Pending
 from lanterncast.model.plan import Plan
 from lanterncast.model.resolving import check_compared, resolve
 from lanterncast.model.scenario import ORDERS, Event
 from lanterncast.model.standing_orders import NO_ROOM, Addresses, Phase, Request, StandingOrders
 from lanterncast.model.stranding import Failures, Hindrances
 from lanterncast.model.waiting_orders import STORED_S
-from lanterncast.model.world import Action, World
+from lanterncast.model.world import Action, State, World
 from lanterncast.nodes.controller.installation import install
 from lanterncast.protocol.messages.cable import Choice, Typed
 from lanterncast.protocol.messages.formats import SECOND, SPOKEN
@@ -127,11 +127,16 @@ class Ordering:
     def _send(self, request: Request | None) -> None:
         self.to_controllers.send(request and signed(request, self._key))
 
-    def _wish(self, order: Order, stored: StandingOrders) -> Wish:
+    def _wish(self, pending: Pending, stored: StandingOrders) -> Wish:
+        order, world = pending.order, self._world
+        if pending.is_told_to_wait:  # It is for the store to show whether it works.
+            world = world.copy()
+            for states in (world.controllers, world.head_ends):
+                states[:] = [State.LIVE] * len(states)
         if stored.format not in SPOKEN:
             raise UserError(f"this page's release cannot read format {stored.format}, so it gives no orders")
         if order.event:
-            return self._wish_for(order, order.event, stored)
+            return self._wish_for(order, order.event, stored, world)
         if order.choice:
             if stored.choice and stored.choice[1] > order.choice[1]:
                 raise UserError(OVERTAKEN)
@@ -139,8 +144,8 @@ class Ordering:
         marked = stored.drained_by_restart if order.format >= SECOND else ()
         return replace(stored.intent, format=order.format, drained_by_restart=marked), None
 
-    def _wish_for(self, order: Order, event: Event, stored: StandingOrders) -> Wish:
-        world, is_proving = self._world, stored.phase is Phase.PROVING
+    def _wish_for(self, order: Order, event: Event, stored: StandingOrders, world: World) -> Wish:
+        is_proving = stored.phase is Phase.PROVING
         if texts_of(event.text or {}) and world.clock() > order.given_s + STORED_S + (event.seconds or 0):
             raise UserError("its time was over before it could be stored")
         check_compared(event, stored.goal_in(world.mesh))

@@ -1,6 +1,6 @@
 # Z1760: controllers that are starved of CPU do not found their store
 
-**Found by** a model, running the script of [T5](bug-T5-founding-needed-everyone.md) again. **Open.** It costs time, and no wrong answer was seen.
+**Found by** a model, running the script of [T5](bug-T5-founding-needed-everyone.md) again. **Fixed as [T2051](bug-T2051-starved-controllers-kept-founding.md).** It costs time, and no wrong answer was seen.
 
 Five controllers are killed and restarted, while one of them reaches only one other. A relay is killed 10 s later.
 

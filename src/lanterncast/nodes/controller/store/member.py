@@ -150,19 +150,19 @@ class Member:
         with contextlib.suppress(EtcdError, TimeoutError):
             if was_open:
                 self._missed_probes += 1
-                async with asyncio.timeout(PROBE_S):
+                async with asyncio.timeout(PROBE_S * self._peers.stretch):
                     answer = await self.etcd.call("maintenance/status")
                 self._missed_probes = 0
                 leader, own_id = answer.get("leader"), str(self._member_id or answer["header"]["member_id"])
                 revision = int(answer["header"]["revision"])
-                async with asyncio.timeout(PROBE_S):
+                async with asyncio.timeout(PROBE_S * self._peers.stretch):
                     await self._copying.retry()
         leads = bool(leader) and leader == own_id
         self.status = Running(self.status.founding, bool(leader), leads, starting=not was_open)
         if self.status.leads and revision >= self._compacted + COMPACT_EVERY:
             self._compacted = revision
             with contextlib.suppress(EtcdError, TimeoutError):
-                async with asyncio.timeout(PROBE_S):
+                async with asyncio.timeout(PROBE_S * self._peers.stretch):
                     await self.etcd.call("kv/compaction", revision=revision)
 
     async def rise(self, question: AskToRise) -> bool:

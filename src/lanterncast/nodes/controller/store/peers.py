@@ -18,6 +18,7 @@ from lanterncast.protocol.messages.store import Level
 from lanterncast.protocol.net.config import Cluster
 from lanterncast.protocol.net.connections import dial_once
 from lanterncast.protocol.net.transport import packed, receive, round_trip_s
+from lanterncast.system.crowding import Crowding
 
 QUESTION, TUNNEL, READER = "question", "tunnel", "reader"
 """What a connection is for: the first word of the name that its dialler gives."""
@@ -26,6 +27,8 @@ DIAL_S = 1
 IDLE_LINES = 4
 NEAR_S = 0.08
 """The longest round trip for which the store's timers suffice as they are."""
+BORNE_SLOWDOWN, ETCDS_BORNE_SLOWDOWN = 2, 6
+"""The same for a core that others want too."""
 
 
 class AskStatus(Struct, frozen=True, tag=True):
@@ -90,7 +93,7 @@ _Line = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 
 class Peers:
     def __init__(self, cluster: Cluster) -> None:
-        self._cluster = cluster
+        self._cluster, self._crowding = cluster, Crowding()
         self._isolated = False
         self._open: set[asyncio.WriteTransport] = set()
         self._idle: dict[int, list[_Line]] = {}
@@ -99,9 +102,19 @@ class Peers:
         """By place, those of the latest connections."""
 
     @property
-    def stretch(self) -> float:
-        """By how much every timer that waits for another controller is longer, for the farthest of them."""
+    def _farness(self) -> float:
+        """The round trip to the farthest controller, in `NEAR_S`, and at least 1."""
         return max([NEAR_S, *map(min, self._round_trips.values())]) / NEAR_S
+
+    @property
+    def stretch(self) -> float:
+        """By how much every timer of the store is longer, for far controllers or for a crowded core."""
+        return max(self._farness, self._crowding.slowdown / BORNE_SLOWDOWN)
+
+    @property
+    def election_stretch(self) -> float:
+        """The same for etcd's elections. A member keeps it for life, so a busy moment must not count."""
+        return max(self._farness, self._crowding.slowdown / ETCDS_BORNE_SLOWDOWN)
 
     @property
     def isolated(self) -> bool:
@@ -187,6 +200,7 @@ class Peers:
     async def _dial(self, member_index: int, name: str, within_s: float) -> socket.socket:
         if self._isolated:
             raise ConnectionAbortedError
+        within_s *= self.stretch / self._farness  # `dial_once` allows for the distance itself.
         line = await dial_once(
             self._cluster.controllers[member_index].store, self._cluster.store_secret, name, within_s
         )

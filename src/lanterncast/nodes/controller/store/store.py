@@ -228,7 +228,13 @@ class Store:
             program, member_count = await self._binary.program(), range(self._member_count)
             etcd = await running.enter_async_context(
                 running_etcd(
-                    program, disk, member_index, member_count, NO_SYNC, *flags, stretch=self.peers.stretch
+                    program,
+                    disk,
+                    member_index,
+                    member_count,
+                    NO_SYNC,
+                    *flags,
+                    stretch=self.peers.election_stretch,
                 )
             )
             member = self._member = Member(

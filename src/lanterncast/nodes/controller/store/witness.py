@@ -21,9 +21,9 @@ HEARD_S = 0.6
 
 
 class _Line:
-    def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, peers: Peers) -> None:
         self.closed = asyncio.Event()
-        self._reader, self._writer = reader, writer
+        self._reader, self._writer, self._peers = reader, writer, peers
         self._turn = asyncio.Lock()
 
     async def ask(self, question: Testify) -> Testimony:
@@ -39,7 +39,7 @@ class _Line:
                 self.closed.set()
                 raise ConnectionResetError
             try:
-                async with asyncio.timeout(ANSWER_S):
+                async with asyncio.timeout(ANSWER_S * self._peers.stretch):
                     self._writer.write(packed(question))
                     answer: Testimony = await receive(self._reader, Testimony)
                     return answer
@@ -81,7 +81,7 @@ class Witnesses:
         with contextlib.suppress(OSError):
             reader, writer = await asyncio.open_connection(sock=connection)
             with self._peers.cuttable(writer.transport):
-                line = self._lines[member_index] = _Line(reader, writer)
+                line = self._lines[member_index] = _Line(reader, writer, self._peers)
                 async with self._dialled:
                     self._dialled.notify_all()
                 await line.closed.wait()

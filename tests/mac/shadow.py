@@ -62,6 +62,7 @@ class Shadow:
             backhaul=tuple(self._mesh.backhaul_at.get(relay, {}).values()),
         )
         self._radios[relay].dropped = self.dropped
+        self._radios[relay].keep_time(0)
 
     def _silence(self, air, _, relay):
         self._radios.pop(relay, None)
@@ -119,9 +120,9 @@ class Shadow:
             ours = relay, far, packet.frame, packet.epoch, len(data), packet.video and packet.video.covers
             assert ours == (row["relay"], row["to"], frame, row["epoch"], row["bytes"], video)
             if not row["lost"]:
-                delay_frames = (link := self._mesh.backhaul_at[relay][far]).delay_frames(radio.frame_ms)
+                delay_frames = self._mesh.backhaul_at[relay][far].delay_frames(radio.frame_ms)
                 self._on_backhaul[frame + 1 + delay_frames].append(
-                    (far, data, frame * radio.frame_ns + round(link.delay_ms * 1e6))
+                    (far, data, (frame + delay_frames) * radio.frame_ns)
                 )
 
     def _check(self, data, row):

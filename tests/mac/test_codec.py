@@ -64,7 +64,7 @@ def packets(draw, relays=MAX_RELAYS, slots=WIDEST.slots, layers=MAX_LAYERS):
 @cache
 def compiled(radio, layers):
     ladder = [DEFAULT_LAYERS[0]] * layers
-    kit = alone.new_kit(radios_for(radio, ladder, 0, np.array([0]), [1], 1), radio, ())
+    kit = alone.new_kit(radios_for(radio, ladder, 0, np.array([0]), [1], 1), radio)
     return kit, Linked(alone, kit)
 
 

@@ -8,14 +8,22 @@ once, so the result holds for any number of relays and any loss.
 Stamps cross the air packed, with so little room that long ones are cut short. A relay's order may stand to
 the end of its lease while the relay thinks, sleeps or hangs, so every such order is checked in every frame.
 An order whose lease has lapsed may stand for ever, and its radio may hear any stamp.
+
+A beacon may also cross backhaul, and arrive in any frame by a clock that is wrong either way. An outlet whose
+lease has lapsed may hear any stamp too, and must not go on once it has one of a newer epoch.
 """
 
 import copy
 import os
+from functools import cache
 
+import numpy as np
 import pytest
 
-from lanterncast.protocol.mac.filters import renews
+from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
+from lanterncast.protocol.mac.filters import keeps_outlet_open, renews
+from lanterncast.protocol.mac.state import PACKET, radios_for
+from lanterncast.protocol.mac.transit import note_arrival
 from lanterncast.protocol.messages.cable import Stamp
 from lanterncast.protocol.messages.leases import Leases, Lessor
 from lanterncast.protocol.messages.stamps import LONGEST_SPAN, pack_horizon, pack_stamp, unpack_stamp
@@ -59,6 +67,26 @@ def resumed(epochs, stamps, frame):
     return {e for e in epochs for words in packed if renews(*words, pack_horizon(e, frame + LONG))}
 
 
+@cache
+def across(epoch, start, end):
+    """What a beacon can say, once it has been dated by its arrival."""
+    radios, said = radios_for(Radio(), DEFAULT_LAYERS, 0, np.array([0]), [1], 1), set()
+    for arrival in range(FRAMES + LONG):
+        packet = np.zeros(1, PACKET)[0]
+        packet["frame"], packet["order"]["lease"] = start, end - start
+        note_arrival(radios, 0, packet, arrival, 0)
+        if lease := int(packet["order"]["lease"]):
+            said.add((epoch, int(packet["frame"]), int(packet["frame"]) + lease))
+    return said
+
+
+def check_outlets(epochs, stamps, frame):
+    for epoch, stamp in ((epoch, stamp) for epoch in epochs for stamp in stamps):
+        lapsed, first = pack_horizon(epoch, frame + LONG), pack_horizon(stamp.epoch, stamp.horizon + LONG)
+        if keeps_outlet_open(first, 0, lapsed) != (stamp.epoch == epoch):
+            raise BreachError("an outlet went by another epoch's stamp, or stopped at its own")
+
+
 def twin(leases):
     other = copy.copy(leases)
     other._spans = dict(leases._spans)
@@ -98,7 +126,7 @@ def explore(restart, boot, frame=0, head_end=None, relays=(), stamps=frozenset()
         for leases, floor in all_relays([*relays, rebooted], issued, beacons):
             if left := leases.frames_left(frame):
                 streaming.add(leases.epoch)
-                said.add((leases.epoch, frame, frame + left))
+                said |= {(leases.epoch, frame, frame + left), *across(leases.epoch, frame, frame + left)}
             if 0 < leases.epoch < floor:
                 raise BreachError("an epoch fell")
             floor = max(floor, leases.epoch)
@@ -107,6 +135,9 @@ def explore(restart, boot, frame=0, head_end=None, relays=(), stamps=frozenset()
         started = range(1, 1 + max(floor for _, floor in states.values()))
         if len(leased | resumed(started, issued, frame)) > 1:
             raise BreachError("two epochs streamed in one frame")
+        if any(one < other and start < end for one, _, end in said for other, start, _ in said):
+            raise BreachError("two epochs were said to run in one frame")
+        check_outlets(started, issued, frame)
         below = explore(restart, boot, frame + 1, (after, committed), list(states.values()), issued, said)
         checked, streamed = checked + len(states) + below[0], streamed | streaming | below[1]
     return checked, streamed
@@ -151,3 +182,15 @@ def test_the_model_catches_a_radio_that_resumes_at_a_stamp_of_any_epoch(monkeypa
 def test_the_model_catches_a_relay_that_trusts_stamps_from_before_its_boot():
     with pytest.raises(BreachError, match="fell"):
         explore(restart, lambda frame: Leases(-1))
+
+
+def test_the_model_catches_a_beacon_from_the_future_that_is_dated_by_its_arrival(monkeypatch):
+    monkeypatch.setitem(globals(), "across", lambda epoch, start, end: {(epoch, start - 1, end)})
+    with pytest.raises(BreachError, match="two epochs"):
+        explore(restart, Leases)
+
+
+def test_the_model_catches_an_outlet_that_needs_no_stamp_of_its_epoch(monkeypatch):
+    monkeypatch.setitem(globals(), "keeps_outlet_open", lambda *_: True)
+    with pytest.raises(BreachError, match="outlet"):
+        explore(restart, Leases)

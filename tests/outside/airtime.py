@@ -144,7 +144,7 @@ def _bad_epochs(record, world, sent):
     in_touch = world.reachable_for(SWITCH_SETTLE_S)[relay, frame]
     calm = world.calm_for((world.loss > 0) | world.throttled, running_epoch(record), SWITCH_SETTLE_S)
     yield "1 switch-together", rows(calm[relay, frame] & in_touch & lags)
-    yield "1 one-plan-on-the-air", rows((sent["layer"] > 0) & lags)
+    yield "1 one-plan-on-the-air", rows((sent["layer"] > 0) & lags & (sent["to"] < 0))
 
 
 def rows_by_epoch(epochs: np.ndarray) -> Iterator[tuple[int, np.ndarray]]:

@@ -5,12 +5,13 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from .airtime import blame, rows_by_epoch
+from .airtime import blame, rows_by_epoch, running_epoch
 from .losses import SIGMAS
 from .record import NEVER, Breach, Record, World
 from .schedule import QUIET_END_S, QUIET_START_S, Schedule
 
 BOOT_S = 3  # at most, by promise 4
+WORD_FRAMES = 16  # for which a stamp keeps a backhaul link's video going
 
 
 def arrivals(record: Record, world: World) -> np.ndarray:
@@ -34,6 +35,7 @@ def check_backhaul(record: Record, world: World) -> Iterator[Breach]:
             given = record.layers_by_way(record.plans[number])[way[mine], link[mine]]
             yield from blame(table, "1 backhaul-layer-is-given", mine[table["layer"][mine] > given])
 
+    yield from blame(table, "1 backhaul-plan-is-confirmed", _unconfirmed(record, world, table))
     lost, dead = table["lost"] > 0, world.cut[link, frame] | ~world.live[table["to"], frame]
     yield from blame(table, "model dead-backhaul-carries-nothing", np.flatnonzero(dead & ~lost))
     room = record.radio["slot_bytes"] + 1  # One packet more may pass, and a frame's worth may be rounded.
@@ -45,6 +47,26 @@ def check_backhaul(record: Record, world: World) -> Iterator[Breach]:
     rate = world.way_loss[way, link, frame]
     yield from blame(table, "1 nothing-lost-without-loss", np.flatnonzero(judged & lost & (rate == 0)))
     yield from _check_rates(record, world, *(each[judged & (rate > 0)] for each in (way, link, frame, lost)))
+
+
+def _unconfirmed(record, world, table):
+    """Video of an epoch that has ended, unless its sender was hearing that epoch then, and no newer one."""
+    lagging = (table["layer"] > 0) & (table["epoch"] < running_epoch(record)[table["frame"]])
+    heard, arrives, found = record.backhaul, arrivals(record, world), []
+    for row in np.flatnonzero(lagging):
+        relay, frame, epoch = (table[name][row] for name in ("relay", "frame", "epoch"))
+        came = (heard["to"] == relay) & (arrives <= frame)
+        has_word = (came & (heard["epoch"] <= epoch) & (arrives >= frame - WORD_FRAMES)).any()
+        has_word |= _has_lagging_neighbour_on_the_air(record, relay, frame, epoch)
+        if not has_word or (came & (heard["epoch"] > epoch) & (arrives < frame - WORD_FRAMES)).any():
+            found.append(row)
+    return np.array(found, int)
+
+
+def _has_lagging_neighbour_on_the_air(record, relay, frame, epoch):
+    sent = record.sent
+    lately = (frame - WORD_FRAMES - 2 <= sent["frame"]) & (sent["frame"] <= frame) & (sent["epoch"] <= epoch)
+    return (record.link_number[relay, sent["relay"][lately]] >= 0).any()
 
 
 def _excess(record, world, way, link, frame, sizes):

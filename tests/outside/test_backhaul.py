@@ -107,6 +107,13 @@ def test_so_is_a_false_plan(record, relay, row, clauses):
     assert clauses <= clauses_of(record)
 
 
+def test_video_of_an_old_epoch_is_caught_once_its_sender_has_heard_of_a_newer_one(record):
+    row = video_rows(record, sender=D, hearer=3, layer=1)[-1]
+    assert record.backhaul["epoch"][row] > 1
+    record.backhaul["epoch"][row] = 1
+    assert "1 backhaul-plan-is-confirmed" in clauses_of(record)
+
+
 def test_a_packet_is_heard_a_frame_and_the_delay_later_and_no_sooner(record):
     row = video_rows(record)[0]
     assert arrivals(record, World(record))[row] == record.backhaul["frame"][row] + 4

@@ -192,3 +192,28 @@ def test_1263_a_relay_whose_drain_has_ended_stays_silent_in_a_plan_that_still_ma
     drained = best_plan(mesh, structs.replace(Conditions.of(mesh), drained=frozenset({1})), steps=1)
     assert drained.drained == {1}
     assert not broken_rules(mesh, refitted(mesh, drained, Conditions.of(mesh), whole_layers=False))
+
+
+def test_f2046_a_slow_dead_end_does_not_keep_the_town_dark_after_a_head_ends_restart(tmp_path):
+    with running(wired("gabcde", "i", gi={"mbps": 20, "delay_ms": 1500}), tmp_path, clean=False) as city:
+        city.do("kill", head_end=True)
+        city.wait(4)
+        city.do("restart", head_end=True)
+        city.wait(2.8)
+        assert min(layers(city, "gabcde")) >= 1
+        city.wait(3)
+    assert [city.report.verdicts[promise] for promise in (1, 2, 3)] == ["kept"] * 3
+
+
+def test_a_relay_that_was_drained_while_it_was_cut_off_passes_nothing_on_as_it_returns(tmp_path):
+    lossy = {"mbps": 100, "loss": 0.2}
+    with running(wired(*"gabc", ga=lossy, ab=100, gc=100, cb=100), tmp_path) as city:
+        city.do("cut", backhaul=[["g", "a"], ["a", "b"]])
+        city.wait(1)
+        city.do("drain", relays=["a"])
+        city.wait(4)
+        since = city.frame
+        city.do("mend", backhaul=["all"])
+        city.wait(3)
+    sent = carried(tmp_path, 1, 2)
+    assert sent[sent.frame >= since].seq.isna().all() and (sent.frame >= since).any()

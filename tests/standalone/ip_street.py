@@ -32,8 +32,9 @@ FRAME_NS = MESH.radio.frame_ns
 class Roof:
     def __init__(self, street, number, offset_ns, drift):
         self.offset_ns, self.waiting, self.wake_ns = offset_ns, [], street.now_ns
-        far_ends = tuple(FarEnd(far, NOWHERE, link) for far, link in MESH.backhaul_at[number].items())
-        site = SiteFile("", NOWHERE, (), config_of(MESH, number, 1.5), 0, {0: KEY}, None, far_ends=far_ends)
+        far_ends = tuple(FarEnd(far, NOWHERE, link) for far, link in street.mesh.backhaul_at[number].items())
+        config = config_of(street.mesh, number, street.delay_s)
+        site = SiteFile("", NOWHERE, (), config, 0, {0: KEY}, None, far_ends=far_ends)
         self.mark, street.current = ReplayMark(street.folder / f"{number}.state", site), self
         udp = SimpleNamespace(send=lambda far, data: street.send(number, far, data), arrivals=self)
 
@@ -58,6 +59,8 @@ class Roof:
 
 class IpStreet:
     """Its links lose 5%, and take `delay_ms` and up to `jitter_ms` more, which the mesh file does not say."""
+
+    mesh, delay_s = MESH, 1.5
 
     def __init__(self, folder, monkeypatch, delay_ms=0.2, jitter_ms=0, start_s=100, in_format=SECOND):
         self._orders = StandingOrders(format=in_format)

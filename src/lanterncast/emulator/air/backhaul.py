@@ -2,7 +2,8 @@
 
 First the packets that are due are heard, and then each outlet sends. So what crosses backhaul can go on by
 backhaul in the frame of its arrival, and on the air in the next. Packets wait at their hearer's district, in
-the form in which they cross a border, and with the true time of their arrival as their start.
+the form in which they cross a border, and with the true time of their arrival as their start. A
+link takes just the whole frames that its file says, so a packet is an exact reading of the clock.
 
 Invariant: whether a link carries a packet is decided as it is sent, and the record says so. It carries no
 more than its real capacity, whatever the radio has been told.
@@ -20,8 +21,9 @@ from lanterncast.model.mesh import Mesh
 from lanterncast.protocol.mac.fields import Octets, copy, record_at, wide
 from lanterncast.protocol.mac.hearing import RECEPTION, hear
 from lanterncast.protocol.mac.inboxes import Inboxes
-from lanterncast.protocol.mac.outlets import date_by_arrival, fill_outlet
+from lanterncast.protocol.mac.outlets import fill_outlet
 from lanterncast.protocol.mac.state import PACKET, Radios
+from lanterncast.protocol.mac.transit import TICKS, note_arrival
 from lanterncast.system.native import native_borrowing
 
 CARRIED = np.dtype(
@@ -114,7 +116,9 @@ def _deliver(
             row = rows[channel.backhaul[place]["back"]]
             reception[0]["relay"], reception[0]["link"] = row, radios.first_link[row]
             reception[0]["arrival_ns"] = clock_reading(channel, radios.numbers[row], frame, wide(0))
-            hear(radios, inboxes, record_at(scratch, 0, PACKET), reception)
+            packet = record_at(scratch, 0, PACKET)
+            note_arrival(radios, row, packet, frame, wide(TICKS))
+            hear(radios, inboxes, packet, reception)
         at = end
     return left
 
@@ -159,6 +163,5 @@ def _send(
                 ways[place]["arrival_frame"], frame + 1 + radio["delay_frames"]
             )
             packet["backhaul"], packet["start_ns"] = place + 1, arrival * channel.frame_ns
-            date_by_arrival(packet, wide(arrival - frame - 1))
             sent, carried, nth = sent + 1, carried + (not logged["lost"]), nth + 1
     return sent, carried

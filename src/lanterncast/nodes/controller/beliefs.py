@@ -28,6 +28,7 @@ from lanterncast.protocol.messages.cable import (
 )
 from lanterncast.protocol.messages.lag import QUEUED_FRAMES, Lag
 from lanterncast.protocol.messages.leases import CABLE_FRAMES
+from lanterncast.protocol.net.own_time import TOLERANCE_S
 
 GATEWAY_SILENCE_FRAMES = 16
 """Three missed reports, and never less than with frames of 10 ms."""
@@ -56,6 +57,8 @@ class Beliefs:
         """When all gateways last stopped, if one has been heard since."""
         self.fed_since = self._fed_frame = 0
         """Since when some gateway has had video from the head-end without a break."""
+        self._skew_frames, self._fed_here_frame = mesh.radio.frames(TOLERANCE_S), 0
+        """How far two clocks may be apart, and when a gateway last had video by this controller's."""
         self._mesh = mesh
         self._break_frames = max(mesh.radio.frames(DARK_S / 2), 2 * REPORT_EVERY_FRAMES)
         self._silence_frames = max(GATEWAY_SILENCE_FRAMES, mesh.radio.frames(GATEWAY_SILENCE_FRAMES / 100))
@@ -105,9 +108,11 @@ class Beliefs:
         if not self.cabled(frame) and report.awake_since > (last := max(self._gateway_heard_at.values())):
             self.cut_off_at = last
         self._gateway_heard_at[report.gateway], self._fed_at[report.gateway] = frame, report.fed_frame
-        if not self.is_fed(report.fed_frame):
+        if report.fed_frame - self._fed_frame > self._break_frames:
             self.fed_since = report.fed_frame
         self._fed_frame = max(self._fed_frame, report.fed_frame)
+        behind_frames = min(max(0, frame - report.frame), self._skew_frames) * (report.fed_frame > 0)
+        self._fed_here_frame = max(self._fed_here_frame, report.fed_frame + behind_frames)
         if report.feed_lag is not None:
             self._hear_lag(report.gateway, max(report.feed_lag, report.claim_lag))
             self._hear_wander(report.gateway, report.feed_lag, report.feed_cap)
@@ -115,7 +120,7 @@ class Beliefs:
         self.delay_frames = report.delay_frames or self.delay_frames
         self._hear_feeding(report)
         for fact in report.facts:
-            if 0 <= fact.origin < len(self.word_at) and fact.frame <= report.frame:
+            if 0 <= fact.origin < len(self.word_at) and fact.frame <= report.frame + self._skew_frames:
                 self.links.sign_of_life(fact.origin, fact.frame)
                 if fact.origin in self._on_air_at and fact.origin != report.gateway:
                     self._on_air_at[fact.origin] = max(self._on_air_at[fact.origin], fact.frame)
@@ -169,7 +174,7 @@ class Beliefs:
 
     def is_fed(self, frame: int) -> bool:
         """Whether there is video to be had."""
-        return frame - self._fed_frame <= self._break_frames
+        return frame - self._fed_here_frame <= self._break_frames
 
     @property
     def cable_frames(self) -> int:
@@ -227,7 +232,8 @@ class Beliefs:
 
     def _hear_feeding(self, report: Report) -> None:
         """The wait lets a standby head-end forward the video first."""
-        another_is_fed = self.is_fed(report.frame) and self._last_fed != report.gateway
+        is_fed = report.frame - self._fed_frame <= self._break_frames
+        another_is_fed = is_fed and self._last_fed != report.gateway
         waited = report.frame - max(report.fed_frame, report.awake_since, self.fed_since)
         if self._is_doubted(report):
             self._unfed |= {report.gateway}

@@ -1,4 +1,4 @@
-"""What backhaul links really carry, by what their senders have found (`relay.outlets`).
+"""What backhaul links really carry, by what their senders have found (`relay.backoff`).
 
 No plan is made for a link that has no way round it, since its sender already does all that can be done.
 
@@ -11,6 +11,7 @@ from lanterncast.model.mesh import Link, Mesh, Way
 from lanterncast.model.plan import Capacities
 from lanterncast.nodes.relay.reports import REFRESH_S
 from lanterncast.protocol.messages.cable import CapacityFact
+from lanterncast.protocol.messages.facts import NO_LAYER
 
 STANDS_S = 3 * REFRESH_S
 
@@ -19,6 +20,11 @@ class FoundCapacities:
     def __init__(self, mesh: Mesh) -> None:
         self.found: Capacities = ()
         """As of the last `review`. A link counts as its thinner direction, as it does in the mesh file."""
+        self.too_thin: frozenset[Link] = frozenset()
+        """Those that cannot carry even the base layer, one way or both. They are no way round anything.
+
+        Plans still send it to them, as to a link of one layer, so that their senders can see them recover.
+        """
         self._stand_frames = mesh.radio.frames(STANDS_S)
         self._latest: dict[Way, CapacityFact] = {}
         self._review_at: int | None = None
@@ -26,7 +32,8 @@ class FoundCapacities:
 
     def hear(self, mesh: Mesh, fact: CapacityFact) -> None:
         way = fact.origin, fact.far
-        is_sound = fact.far in mesh.backhaul_at.get(fact.origin, ()) and 0 <= fact.layers < len(mesh.layers)
+        is_sound = 0 <= fact.layers < len(mesh.layers) or fact.layers == NO_LAYER
+        is_sound &= fact.far in mesh.backhaul_at.get(fact.origin, ())
         if is_sound and (way not in self._latest or fact.frame > self._latest[way].frame):
             self._latest[way], self._review_at = fact, 0
 
@@ -38,9 +45,12 @@ class FoundCapacities:
         since, layers = frame - self._stand_frames, dict[Link, int]()
         standing = [fact for fact in self._latest.values() if fact.layers and fact.frame > since]
         for fact in standing:
-            name = backhaul_link(fact.origin, fact.far)
-            layers[name] = min(fact.layers, layers.get(name, fact.layers))
+            name, fitting = backhaul_link(fact.origin, fact.far), fact.layers * (fact.layers != NO_LAYER)
+            layers[name] = min(fitting, layers.get(name, fitting))
+        self.too_thin = frozenset(name for name, fitting in layers.items() if not fitting)
         for name in layers.keys() - self._has_way_round.keys():
             self._has_way_round[name] = mesh.hops(mesh.retired_links | {name}).keys() >= set(name)
-        self.found = tuple(each for each in sorted(layers.items()) if self._has_way_round[each[0]])
+        self.found = tuple(
+            (name, max(1, n)) for name, n in sorted(layers.items()) if self._has_way_round[name]
+        )
         self._review_at = min((fact.frame + self._stand_frames for fact in standing), default=None)

@@ -4,7 +4,8 @@ Each sender's radio passes a stamp on in its next slot, and a sender whose stamp
 So the lease must outlast the slowest path, even when one failure has pushed the stamp round a detour. Every
 frame of it also delays every later change of plan, so it is no longer than that. A stamp that crosses a
 border between districts is heard only as the next frame begins. One that crosses backhaul leaves as a frame
-ends, whatever the plan, and is heard as another ends.
+ends, whatever the plan, and is heard as another ends. A relay that sends only on
+backhaul needs no lease for its video. It counts only so that it switches in the same frame as the others.
 """
 
 from collections.abc import Container
@@ -28,7 +29,8 @@ SILENT = -1
 Ints = NDArray[np.int64]
 
 
-def lease_frames(mesh: Mesh, plan: Plan, down_links: Container[Link] = ()) -> int:
+def lease_frames(mesh: Mesh, plan: Plan, down_links: Container[Link] = (), *, on_air: bool = False) -> int:
+    """With `on_air`, only for those who send in slots."""
     senders = [relay for relay, row in enumerate(plan.rows) if row.slots or relay in mesh.backhaul_at]
     node = {relay: number for number, relay in enumerate(senders, 1)}
     # Node 0 is the head-end, which is cabled to each gateway.
@@ -45,7 +47,8 @@ def lease_frames(mesh: Mesh, plan: Plan, down_links: Container[Link] = ()) -> in
     ends = np.array([[other for near in links for other in near], lags], dtype=np.int64)
     repeats = REPEATS_PER_HOP * mesh.radio.slots / np.maximum(1, waits.sum(axis=1))
     homes = np.append(0, districts_of(mesh)[senders])
-    return -(-_slowest_slots(starts, ends, homes, waits, repeats) // mesh.radio.slots) + SLACK_FRAMES
+    counts = np.array([True, *(bool(plan.rows[relay].slots) or not on_air for relay in senders)])
+    return -(-_slowest_slots(starts, ends, homes, waits, repeats, counts) // mesh.radio.slots) + SLACK_FRAMES
 
 
 def _lag_frames(mesh: Mesh, plan: Plan, sender: int, pair: Link) -> int:
@@ -55,8 +58,8 @@ def _lag_frames(mesh: Mesh, plan: Plan, sender: int, pair: Link) -> int:
 
 
 def rescue_lease_frames(mesh: Mesh, rescue: Plan) -> int:
-    """For paths twice as slow as any one failure makes them."""
-    return 2 * lease_frames(mesh, rescue) - SLACK_FRAMES
+    """For paths twice as slow as any one failure makes them. After a failure, relays may switch late."""
+    return 2 * lease_frames(mesh, rescue, on_air=True) - SLACK_FRAMES
 
 
 def sender_hops(mesh: Mesh, plan: Plan, down_links: Container[Link] = ()) -> int:
@@ -66,8 +69,15 @@ def sender_hops(mesh: Mesh, plan: Plan, down_links: Container[Link] = ()) -> int
 
 
 @native
-def _slowest_slots(starts: Ints, ends: Ints, homes: Ints, waits: Ints, repeats: NDArray[np.float64]) -> int:
-    """When the last node that is still joined to node 0 sends a stamp, with any one node or link gone.
+def _slowest_slots(
+    starts: Ints,
+    ends: Ints,
+    homes: Ints,
+    waits: Ints,
+    repeats: NDArray[np.float64],
+    counts: NDArray[np.bool_],
+) -> int:
+    """When the last node that `counts` and is joined to node 0 sends a stamp, with any one node or link gone.
 
     `ends` has each link's sender, and then the frames that it takes if it is backhaul.
     `waits` marks each node's slots, and is turned into how long it takes to pass on what it hears in each.
@@ -86,7 +96,7 @@ def _slowest_slots(starts: Ints, ends: Ints, homes: Ints, waits: Ints, repeats: 
     sent, parent, path = np.full(count, FAR), np.full(count, -1), np.zeros(count)
     sent[0] = 0
     _settle(starts, ends, homes, waits, repeats, sent, parent, path, np.arange(1, count), -1, -1)
-    worst = max([sent[node] + path[node] for node in range(count) if sent[node] < FAR])
+    worst = max([sent[node] + path[node] for node in range(count) if sent[node] < FAR and counts[node]])
     found_from = np.zeros(count, np.int64)
     for top in [node for node in range(count) if parent[node] >= 0]:
         branch = [top]  # Only those whose quickest path crosses the failure can be pushed further away.
@@ -102,7 +112,7 @@ def _slowest_slots(starts: Ints, ends: Ints, homes: Ints, waits: Ints, repeats: 
             sent[nodes] = FAR
             _settle(starts, ends, homes, waits, repeats, sent, parent, path, survivors, top, before[1][0])
             for node in survivors:
-                if sent[node] < FAR:
+                if sent[node] < FAR and counts[node]:
                     worst = max(worst, sent[node] + path[node])
         sent[nodes], parent[nodes], path[nodes] = before
     return int(worst)

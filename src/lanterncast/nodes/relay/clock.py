@@ -18,7 +18,7 @@ but takes seconds. Against a neighbour's bare oscillator (`clock_rate`) it takes
 import math
 
 from lanterncast.model.mesh import Radio
-from lanterncast.protocol.mac.radio import FASTEST_DRIFT
+from lanterncast.protocol.mac.radio import FASTEST_DRIFT, UNKNOWN_TRIP
 
 NOISE_BOUND_NS = 400
 WANDER_BOUND = 0.1e-6
@@ -26,6 +26,8 @@ WANDER_BOUND = 0.1e-6
 RATE_BASELINE_NS = 4_000_000_000
 BOUND_STEPS = 255
 """A packet carries the bound as one byte, in steps of the limit."""
+AHEAD_FOR_NS, EASING = 2_000_000_000, 0.1
+"""A `FrameClock` that has been ahead for so long runs slow by at most this share, as viewers can follow."""
 
 
 def in_quadrature(one: float, other: float) -> float:
@@ -122,14 +124,18 @@ class Clock:
 class FrameClock(Clock):
     """The clock of a relay that has only backhaul. It cannot collide, so it needs only the frame's number.
 
-    A reading can only be late, by however long its packets have queued. So the clock runs as slowly as any
-    oscillator could, and takes each reading that is ahead of it.
+    A reading is late by however long its packets have queued. So the clock runs as slowly as any oscillator
+    could, and takes each reading that is ahead of it. But none is later than its link's round trip. A clock
+    that has long been further ahead than that is eased back, so it cannot stay ahead of the way by which its
+    stamps come, whatever put it there. It never repeats a frame.
     """
 
     def __init__(self, radio: Radio) -> None:
         super().__init__(radio, exact=False)
         self.rate_bound = self.steps_per_frame = 0.0
         self._is_set = False
+        self._read_ns = self._agreed_ns = 0.0
+        """By the local clock: the last reading, and the last that it was not too far ahead of."""
 
     def let_go(self, true_ns: int) -> None:
         self._anchor_ns, self._is_set = true_ns, True
@@ -137,12 +143,25 @@ class FrameClock(Clock):
     def frame_at(self, local_ns: int) -> int:
         return round(self._earliest_ns(float(local_ns)) / self._frame_ns)
 
+    def timing(self, frame: int) -> tuple[int, int]:
+        true_ns = frame * self._frame_ns
+        slowed_ns = abs(true_ns - self._anchor_ns) * FASTEST_DRIFT
+        return true_ns + round(self._offset_ns + slowed_ns), self._frame_ns
+
     def steps_before(self, frame: int) -> float:
         return 0.0
 
     def hear(self, true_ns: int, local_ns: float, own_ns: float, bound_steps: int) -> None:
-        if not self._is_set or true_ns > self._earliest_ns(local_ns):
+        """`bound_steps` is the most frames by which the reading can be late."""
+        ahead_ns = self._earliest_ns(local_ns) - true_ns
+        if not self._is_set or ahead_ns < 0:
             self._anchor_ns, self._offset_ns, self._is_set = true_ns, local_ns - true_ns, True
+            self._agreed_ns = local_ns
+        elif bound_steps == UNKNOWN_TRIP or ahead_ns <= bound_steps * self._frame_ns:
+            self._agreed_ns = local_ns
+        elif local_ns > max(self._agreed_ns + AHEAD_FOR_NS, self._read_ns):
+            self._offset_ns += min(EASING * (local_ns - self._read_ns), self._frame_ns / 4)
+        self._read_ns = local_ns
 
     def _earliest_ns(self, local_ns: float) -> float:
         since_ns = local_ns - self._offset_ns - self._anchor_ns

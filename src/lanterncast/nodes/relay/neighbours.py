@@ -22,7 +22,7 @@ from collections.abc import Callable, Sequence
 from lanterncast.model.backhaul import ACROSS
 from lanterncast.model.mesh import WEAK_LOSS, Radio
 from lanterncast.nodes.relay.link_loss import SILENT_BEATS, LinkLoss, beats_at
-from lanterncast.protocol.mac.radio import HEARD, NOBODY, SHUNNED, STALE
+from lanterncast.protocol.mac.radio import HEARD, NOBODY, SHUNNED, STALE, nearest
 from lanterncast.protocol.messages.cable import LinkState
 
 JOIN_FRAMES = 24
@@ -171,7 +171,7 @@ class Neighbours:
                 if firsts > LOYALTY * self._upstream.firsts_by(now):
                     self.next_hop, self._upstream = near, _Link(self._radio)
                 continue
-            link, frame = links[place], now - (now - low_bits & 0xFFFF)
+            link, frame = links[place], min(now, nearest(low_bits, now))
             if link.shunned != (run_frames >= SHUNNED):
                 link.shunned, self.changes[place] = not link.shunned, True
             if not run_frames & STALE:

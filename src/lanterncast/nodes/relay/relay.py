@@ -198,7 +198,8 @@ class Relay:
         leases = self._leases or self._begin(local_ns, stamped=new_stamp)
         if leases is None or self.misconfigured:
             return self._silence(1 if self.is_gateway else self._naps.longest)
-        if frame > self._wake_frame or events & mac.DEAF:  # This process was stopped.
+        has_leapt, self._time.has_leapt = self._time.has_leapt, False
+        if frame > self._wake_frame or events & mac.DEAF or has_leapt:  # Or else this process was stopped.
             self._lose_touch()
             self._neighbours.deaf_until = frame
         self._neighbours.hear(self._outlets.hear(heard, frame) if self._time_event else heard, frame)
@@ -333,7 +334,7 @@ class Relay:
             elif route == VIDEO:
                 self.pictures.look_past_hole(seq, inbox[start:at])
             elif route == mac.OUTLET:
-                self._outlets.note_waiting(seq, inbox[start:at])
+                self._outlets.hear_state(seq, inbox[start:at], self.frame)
             elif kind in (PROBE, CARRIED):
                 self._outlets.hear_note(kind, inbox[start:at], self.frame)
             elif kind == CHUNK:
@@ -544,7 +545,7 @@ class Relay:
             )
             self._reports.note_neighbours()
             self._outlets.add(timetable.amendment.neighbours)
-        self._outlets.use(timetable.backhaul)
+        self._outlets.use(timetable.backhaul, self._table.format)
         self._streams.across = max(timetable.backhaul.values(), default=0)
         self._streams.use(timetable.slots, timetable.kept)
         self._feeders_frame = 0

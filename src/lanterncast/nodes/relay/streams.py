@@ -75,6 +75,8 @@ class Streams:
         self._outbox, self._asks, self._payload_bytes = outbox, asks, radio.payload_bytes
         self._dark_frames, self._keyframe_frames = radio.frames(DARK_S), radio.frames(KEYFRAME_WAIT_S)
         self._timely_frames = radio.frames(TIMELY_SHARE * config.delay_s)
+        self._late_frames, self._delay_frames = self._timely_frames, radio.frames(config.delay_s)
+        """An older base layer is held up. It is the whole delay on backhaul, where no rescue would help."""
         self._lacking_frames = radio.frames(LACKING_S)
         self._bad_feeders: list[tuple[int, int]] = []
         """The layers that are asked for or passed on and come over a bad link, each with its feeder."""
@@ -132,6 +134,7 @@ class Streams:
         if former != NOBODY and former not in senders:
             self.steadiness.note_break(self._flowing_frame)
         self.feeders = FEEDERS.pack(*feeders)
+        self._late_frames = self._delay_frames if ACROSS <= feeders[0] < NOBODY else self._timely_frames
         if (
             self._is_replanned
             and 0 < self.pictures.expected < offered
@@ -167,7 +170,7 @@ class Streams:
             if frame - self._flowing_frame > self._dark_frames:
                 self._served_frame = self._whole_frame = frame
             self._newest, self._flowing_frame, self._has_flowed = base.newest, frame, True
-        if base.whole != self._whole and base.whole_age < max(self._timely_frames, self._keyframe_frames):
+        if base.whole != self._whole and base.whole_age < max(self._late_frames, self._keyframe_frames):
             self._whole, self._whole_frame = base.whole, frame
         if not self.pictures.is_seeking:
             self._served_frame = frame

@@ -27,6 +27,8 @@ class Timekeeping:
         )
         self.dated = exact
         """Whether the clock's frame numbers mean anything yet."""
+        self.has_leapt = False
+        """Whether a reading has skipped frames, so that all it has heard seems old. The caller clears it."""
         self._frame_ns = radio.frame_ns
         self._young_until_ns = 0
         """Till then the clock measures its rate against its first copy, which was a poor one."""
@@ -62,7 +64,8 @@ class Timekeeping:
         true_ns = nearest(low_bits, near) * self._frame_ns + round(nominal_ns)
         if self._is_coarse:
             if packets:
-                clock.hear(true_ns, arrival_ns, 0.0, 0)
+                clock.hear(true_ns, arrival_ns, 0.0, bound)
+                self.has_leapt = clock.frame_at(local_ns) > near + 1
             return
         noise_ns = clock.noise_ns / math.sqrt(packets)
         if clock.rate_bound > GOOD_ENOUGH or local_ns < self._young_until_ns:

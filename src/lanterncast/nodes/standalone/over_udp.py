@@ -20,6 +20,8 @@ class OverUdp:
         self._roof, self._udp, site, config = roof, udp, roof.site, roof.site.config
         nonce = None if config.has_true_time else secrets.token_bytes(8)
         far_ends = {far.relay for far in site.far_ends}
+        self._waiting: list[tuple[bytes, int]] = []
+        """What came after the frame that is being made up, each with its arrival by the local clock."""
         self._handshake = Handshake(
             config.index, far_ends, config.radio, site.keys, roof.left, nonce, udp.send
         )
@@ -40,21 +42,29 @@ class OverUdp:
         """Its packets count as heard in the next."""
 
     def begin_frame(self, start_ns: int) -> None:
-        self._listen()
+        self._listen(start_ns + self._roof.site.config.radio.frame_ns)
         is_made_up = self._roof.now_ns() >= start_ns + self._roof.site.config.radio.frame_ns
         if not is_made_up:  # Or else it would pass its links' rates.
             self._send(start_ns)
 
     async def finish_frame(self, start_ns: int) -> None:
-        """It has sent all that it had."""
+        """It has sent all that it had. Frames are counted by the relay's clock, as soon as that is set."""
+        relay, config = self._roof.relay, self._roof.site.config
+        if relay.frame and not config.has_true_time:
+            frame = relay.clock.frame_at(start_ns)
+            self._roof.radio.keep_time(relay.clock.timing(frame)[0] - frame * config.radio.frame_ns)
 
-    def _listen(self) -> None:
+    def _listen(self, end_ns: int) -> None:
         roof, handshake = self._roof, self._handshake
         handshake.begin_frame()
         own, is_carrying = roof.radio.authenticator, roof.relay.epoch > 0
-        for packet, at_ns in self._udp.arrivals.take():
-            if not handshake.takes(packet, own, is_carrying=is_carrying):
-                roof.radio.hear_across(packet, roof.local(at_ns))
+        arrived, self._waiting = self._waiting, []
+        arrived += [(packet, roof.local(at_ns)) for packet, at_ns in self._udp.arrivals.take()]
+        for packet, at_ns in arrived:
+            if at_ns >= end_ns:
+                self._waiting.append((packet, at_ns))
+            elif not handshake.takes(packet, own, is_carrying=is_carrying):
+                roof.radio.hear_across(packet, at_ns)
         own.is_live = handshake.is_sure
 
     def _send(self, start_ns: int) -> None:

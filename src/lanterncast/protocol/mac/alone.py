@@ -3,37 +3,34 @@
 These are `linked` entries, so a relay on a roof runs them without loading a compiler.
 """
 
-from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from lanterncast.model.backhaul import ACROSS, Backhaul
+from lanterncast.model.backhaul import ACROSS
 from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
 from lanterncast.protocol.mac import codec, orders
 from lanterncast.protocol.mac.fields import ITEM, ITEM_BYTES, Octets, nearest, record_at, wide
 from lanterncast.protocol.mac.hearing import RECEPTION, hear
 from lanterncast.protocol.mac.inboxes import Inboxes, list_wakes, new_inboxes, note_naps, write_inboxes
-from lanterncast.protocol.mac.layout import SEQ_BITS
-from lanterncast.protocol.mac.outlets import date_by_arrival, fill_outlet
-from lanterncast.protocol.mac.radio import FASTEST_DRIFT
+from lanterncast.protocol.mac.layout import SEQ_BITS, TAG_BYTES
+from lanterncast.protocol.mac.outlets import fill_outlet
 from lanterncast.protocol.mac.sending import fill_packet
 from lanterncast.protocol.mac.state import PACKET, Radios, radios_for
+from lanterncast.protocol.mac.transit import TICKS, note_arrival, proven_delay_ticks
 from lanterncast.protocol.mac.xors import take_video
 from lanterncast.system.native import native_borrowing
 
-FRAME, AHEAD_NS, IS_TIMED, TIMED_NS, TAKES_TIME = range(5)
-"""The places in `Kit.time`: the present frame; how far the local clock is ahead of true time; whether it has
-the time, and when backhaul last gave it that; and whether backhaul is where it takes it from."""
+FRAME, AHEAD_NS, IS_TIMED = range(3)
+"""The places in `Kit.time`: the present frame; how far the local clock is ahead of true time; and whether it
+has the time."""
 
 
 class Kit(NamedTuple):
     radios: Radios
     inboxes: Inboxes
     time: NDArray[np.int64]
-    delays: NDArray[np.int64]
-    """By row: what the mesh file says of an outlet's link, in nanoseconds and in frames."""
     heading: NDArray[np.int64]
     """The `Heading` of the packet that was last written or read."""
     out: Octets
@@ -46,14 +43,11 @@ class Kit(NamedTuple):
     numbers: NDArray[np.int64]
 
 
-def new_kit(radios: Radios, radio: Radio, backhaul: Sequence[Backhaul]) -> Kit:
-    """`backhaul` is in the order of the outlets' rows."""
-    delays = [(0, 0), *((round(link.delay_ms * 1e6), link.delay_frames(radio.frame_ms)) for link in backhaul)]
+def new_kit(radios: Radios, radio: Radio) -> Kit:
     return Kit(
         radios,
         new_inboxes(radios, radio.frame_ns, np.array([0])),
-        np.zeros(TAKES_TIME + 1, np.int64),
-        np.array(delays, np.int64),
+        np.zeros(IS_TIMED + 1, np.int64),
         np.zeros(4, np.int64),
         np.zeros(radio.slot_bytes, np.uint8),
         np.zeros(2, PACKET),
@@ -65,7 +59,7 @@ def new_kit(radios: Radios, radio: Radio, backhaul: Sequence[Backhaul]) -> Kit:
 
 
 def example() -> Kit:
-    return new_kit(radios_for(Radio(), DEFAULT_LAYERS, 0, np.array([0]), [1], 1), Radio(), ())
+    return new_kit(radios_for(Radio(), DEFAULT_LAYERS, 0, np.array([0]), [1], 1), Radio())
 
 
 @native_borrowing
@@ -149,34 +143,20 @@ def hear_on_air(kit: Kit, data: Octets, link: int, arrival_ns: int) -> None:
 
 @native_borrowing
 def hear_across(kit: Kit, data: Octets, row: int, arrival_ns: int) -> None:
-    """The same for one from backhaul. It counts as heard as this frame began, if it is older."""
-    radios, packet, time = kit.radios, kit.packets[0], kit.time
-    own, sent_frame = radios.each[0], wide(packet["frame"])
-    sent_ns, stated = arrival_ns - kit.delays[row, 0], kit.delays[row, 1]
-    late_frames = max(0, time[FRAME] - sent_frame - 1) if time[IS_TIMED] else stated
-    date_by_arrival(packet, late_frames)
-    # The far end's clock lags by any delay that is not stated, so its packets are late by a round trip's.
-    radios.each[row]["delay_frames"] = max(stated, min(late_frames + stated + 1, radios.delay_frames) // 2)
-    is_news = (packet["stamp"], packet["stamp_rest"]) > (own["stamp"], own["stamp_rest"])
-    if time[TAKES_TIME] and packet["stamped"] and is_news:
-        _take_time(time, packet["frame"], sent_ns - sent_frame * kit.inboxes.frame_ns, sent_ns)
-    _hear(
-        kit,
-        data,
-        row,
-        radios.first_link[row],
-        sent_ns + (packet["frame"] - sent_frame) * kit.inboxes.frame_ns,
-    )
+    """The same for one from backhaul. It counts as heard as this frame began.
 
-
-@native_borrowing
-def _take_time(time: NDArray[np.int64], frame: int, ahead_ns: int, sent_ns: int) -> None:
-    """A packet can only be late, so the earliest counts, for as long as no drift could explain more."""
-    if time[IS_TIMED]:
-        ahead_ns = min(ahead_ns, time[AHEAD_NS] + wide(abs(sent_ns - time[TIMED_NS]) * FASTEST_DRIFT + 0.5))
-    else:
-        time[FRAME] = frame
-    time[AHEAD_NS], time[TIMED_NS], time[IS_TIMED] = ahead_ns, sent_ns, 1
+    As a reading of the clock it says that its frame began the link's proven delay before it came. That is
+    late if anything, so time gains nothing by going to and fro.
+    """
+    radios, packet, time, frame_ns = kit.radios, kit.packets[0], kit.time, kit.inboxes.frame_ns
+    sent_frame = wide(packet["frame"])
+    if not time[IS_TIMED]:
+        time[FRAME], time[AHEAD_NS], time[IS_TIMED] = sent_frame, arrival_ns - sent_frame * frame_ns, 1
+    early_ns = time[FRAME] * frame_ns + time[AHEAD_NS] - arrival_ns
+    packet["backhaul"], packet["size"] = 1, len(data) + TAG_BYTES
+    note_arrival(radios, row, packet, time[FRAME], (early_ns * TICKS + frame_ns // 2) // frame_ns)
+    sent_ns = arrival_ns - proven_delay_ticks(radios.each[row]) * frame_ns // TICKS
+    _hear(kit, data, row, radios.first_link[row], sent_ns + (time[FRAME] - sent_frame) * frame_ns)
 
 
 @native_borrowing

@@ -50,6 +50,7 @@ from lanterncast.protocol.mac.state import (
     push,
     store_item,
 )
+from lanterncast.protocol.mac.transit import trip_frames
 from lanterncast.system.native import native_borrowing
 
 ORDINARY, URGENT, FIRST = range(3)
@@ -142,7 +143,7 @@ def add_facts(radios: Radios, packet: np.void, route: int, room: int) -> int:
             packet["notes"][packet["note_count"]] = store_item(radios, fact["item"][: fact["size"]])
             fact["packet"], fact["place"] = radio["packets"] + 1, packet["note_count"]
             fact["hop"] = radio["order"]["next_hop"]
-            fact["due_frame"] = packet["frame"] + _wait_frames(fact) + 2 * radio["delay_frames"]
+            fact["due_frame"] = packet["frame"] + _wait_frames(fact) + trip_frames(radio)
             fact["tries"] = min(fact["tries"] + 1, MOST_DOUBLINGS)
             packet["note_count"] += 1
             if not used:

@@ -53,12 +53,13 @@ PREFIX = _record(packets.PREFIX, "born offset")
 HEARD = _record(radio.HEARD, "sender packets missed frame promised firsts runs run_frames")
 RUN = _record(radio.RUN, "route kind target size")
 COUNT = _record(radio.COUNT, "count")
+OUTLET_STATE = _record(radio.OUTLET_STATE, "waiting heard_bytes trip queue_in queue_out")
 ENVELOPE = _record(radio.ENVELOPE, "relay size")
 
 ITEM_BYTES, SLOT_BYTES, ORDER_BYTES, RUN_BYTES = ITEM.itemsize, SLOT.itemsize, ORDER.itemsize, RUN.itemsize
 INBOX_BYTES, READING_BYTES, HEARD_BYTES = INBOX.itemsize, READING.itemsize, HEARD.itemsize
 FACT_HEAD_BYTES, FLOW_BYTES, PREFIX_BYTES = FACT_HEAD.itemsize, FLOW.itemsize, PREFIX.itemsize
-COUNT_BYTES = COUNT.itemsize
+COUNT_BYTES, OUTLET_STATE_BYTES = COUNT.itemsize, OUTLET_STATE.itemsize
 BACKLOG_BYTES, ENVELOPE_BYTES, FLOOD_HEAD_BYTES = BACKLOG.itemsize, ENVELOPE.itemsize, FLOOD_HEAD.itemsize
 
 

@@ -3,7 +3,7 @@
 import numpy as np
 
 from lanterncast.protocol.mac.fields import FLOOD_HEAD, Octets, record_at
-from lanterncast.protocol.mac.radio import FLOOD_POSITIONS, FLOODS, LONGEST_SPAN, SPAN_SHIFT
+from lanterncast.protocol.mac.radio import FLOOD_POSITIONS, FLOODS, LONGEST_SPAN, MAX_ORDER_FRAMES, SPAN_SHIFT
 from lanterncast.system.native import native_borrowing
 
 
@@ -20,6 +20,12 @@ def take_stamp(radio: np.void, stamp: int, rest: int) -> bool:
 def renews(stamp: int, rest: int, lapsed: int) -> bool:
     """Whether a stamp is greater, has the same high bits, and covers any frame."""
     return stamp > lapsed and stamp >> 32 == lapsed >> 32 and rest >> SPAN_SHIFT & LONGEST_SPAN > 0
+
+
+@native_borrowing
+def keeps_outlet_open(stamp: int, age_frames: int, lapsed: int) -> bool:
+    """Whether a stamp that came so long ago has the same high bits, and is recent."""
+    return stamp >> 32 == lapsed >> 32 and age_frames <= MAX_ORDER_FRAMES
 
 
 @native_borrowing

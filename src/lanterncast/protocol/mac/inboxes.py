@@ -36,13 +36,16 @@ from lanterncast.protocol.mac.radio import (
 )
 from lanterncast.protocol.mac.shunning import is_shunned
 from lanterncast.protocol.mac.state import OLDEST, Radios, item_at, next_row
+from lanterncast.protocol.mac.transit import describe_transit
 from lanterncast.system.native import native_borrowing
 
 CLOCK_GRAIN_NS = 100_000
 """The reading that comes with a wake is too coarse to take true time from."""
 ONE_READING_STEPS = 25
 """About what the noise of a single reading adds to a clock's bound."""
-MOST_NOTES = 1024
+MOST_NOTES, MOST_OVERTAKEN = 1024, 256
+ALWAYS = 0xFF
+"""An outlet promises a packet in every frame, whatever its lease."""
 
 
 def _named(kind: type, names: str) -> list[tuple[str, type]]:
@@ -59,7 +62,7 @@ LINK = np.dtype(
         np.int64, "packets missed firsts frame first_frame first_arrival_ns first_apart_ns offset_ns pulse"
     )
     + _named(np.float64, "nominal arrival apart spread lean")
-    + _named(np.int16, "sender count boot promised bound rate rate_bound runs run_frames patchy")
+    + _named(np.int16, "sender count boot promised bound rate rate_bound runs run_frames patchy overtaken")
     + _named(np.bool_, "is_stale was_fresh"),
     align=True,
 )
@@ -143,8 +146,11 @@ def tally(
         link["rate"], link["rate_bound"] = 0, UNKNOWN_RATE
         link["nominal"] = link["arrival"] = link["apart"] = link["spread"] = link["lean"] = 0
         link["first_frame"], link["first_arrival_ns"], link["first_apart_ns"] = frame, arrival_ns, apart_ns
-    if same_boot:
-        run = (packet["count"] - link["count"] - 1) & 0xFF
+    count = link["count"] if packet["overtaken"] else packet["count"]
+    if packet["overtaken"]:  # It has been counted as missed, perhaps in an earlier inbox.
+        link["overtaken"] = min(link["overtaken"] + 1, MOST_OVERTAKEN)
+    elif same_boot:
+        run = (count - link["count"] - 1) & 0xFF
         link["missed"] += run
         if run:
             link["runs"] += 1
@@ -160,9 +166,9 @@ def tally(
     link["apart"] += apart
     link["spread"] += nominal * nominal
     link["lean"] += nominal * apart
-    link["frame"], link["count"], link["boot"] = frame, packet["count"], packet["boot"]
+    link["frame"], link["count"], link["boot"] = frame, count, packet["boot"]
     link["sender"] = packet["relay"]
-    link["promised"] = order["lease"] if order["flags"] & PROMISE else 0
+    link["promised"] = (ALWAYS if packet["backhaul"] else order["lease"]) if order["flags"] & PROMISE else 0
     link["bound"] = max(link["bound"], order["bound"])
     if packet["stamped"]:
         link["rate"], link["rate_bound"] = order["rate"], order["rate_bound"]
@@ -211,7 +217,7 @@ def list_wakes(
             size += (inboxes.first_link[relay + 1] - inboxes.first_link[relay]) * fields.HEARD_BYTES
             outlet = next_row(radios, relay)
             while outlet != relay:
-                size += fields.HEARD_BYTES + RUN_BYTES + fields.COUNT_BYTES
+                size += fields.HEARD_BYTES + RUN_BYTES + fields.OUTLET_STATE_BYTES
                 outlet = next_row(radios, outlet)
             size += (inbox["items"] + most_to_hand(radios, inbox)) * (RUN_BYTES + radios.slot_bytes)
     return count, size
@@ -291,7 +297,8 @@ def write_inboxes(
 def _write_heard(radio: np.void, links: NDArray[np.void], head: np.void, out: Octets, at: int) -> int:
     for link in links:
         if link["packets"]:
-            heard = record_at(out, at, fields.HEARD)
+            heard, found = record_at(out, at, fields.HEARD), min(link["missed"], link["overtaken"])
+            link["missed"], link["overtaken"] = link["missed"] - found, link["overtaken"] - found
             heard["sender"] = radio["far"] or link["sender"]
             heard["packets"], heard["missed"] = link["packets"], link["missed"]
             heard["frame"], heard["promised"], heard["firsts"] = (
@@ -299,7 +306,7 @@ def _write_heard(radio: np.void, links: NDArray[np.void], head: np.void, out: Oc
                 link["promised"],
                 link["firsts"],
             )
-            heard["runs"], heard["run_frames"] = link["runs"], link["run_frames"]
+            heard["runs"], heard["run_frames"] = min(link["runs"], link["missed"]), link["run_frames"]
             heard["run_frames"] += SHUNNED * is_shunned(radio, wide(link["sender"]))
             heard["run_frames"] += STALE * (link["is_stale"] and not link["was_fresh"])
             link["was_fresh"] = False
@@ -311,7 +318,7 @@ def _write_heard(radio: np.void, links: NDArray[np.void], head: np.void, out: Oc
 
 @native_borrowing
 def _write_outlets(radios: Radios, relay: int, backlog: np.void, out: Octets, at: int) -> int:
-    """Says what waits at each. The pieces that wait for a mere turn on the air are not to hold them up."""
+    """Says how each is doing. The pieces that wait for a mere turn on the air are not to hold them up."""
     backlog["first"] *= radios.each[relay]["order"]["slot_count"] > 0
     row = next_row(radios, relay)
     while row != relay:
@@ -319,17 +326,11 @@ def _write_outlets(radios: Radios, relay: int, backlog: np.void, out: Octets, at
         if radio["order"]["frames"]:
             backlog["first"] = max(backlog["first"], radio["queues"][FLOOD, 1] + radio["queues"][TABLE, 1])
             backlog["second"] = max(backlog["second"], radio["queues"][OFFER, 1])
-        waiting = waiting_packets(radios, row)
-        if waiting:
-            run = record_at(out, at, fields.RUN)
-            run["route"], run["kind"], run["target"], run["size"] = (
-                OUTLET,
-                0,
-                radio["far"],
-                fields.COUNT_BYTES,
-            )
-            record_at(out, at + RUN_BYTES, fields.COUNT)["count"] = waiting
-            at += RUN_BYTES + fields.COUNT_BYTES
+        run, state = record_at(out, at, fields.RUN), record_at(out, at + RUN_BYTES, fields.OUTLET_STATE)
+        run["route"], run["kind"], run["target"] = OUTLET, 0, radio["far"]
+        run["size"], state["waiting"] = fields.OUTLET_STATE_BYTES, waiting_packets(radios, row)
+        describe_transit(radio, state)
+        at += RUN_BYTES + fields.OUTLET_STATE_BYTES
         row = next_row(radios, row)
     return at
 

@@ -29,6 +29,7 @@ from lanterncast.protocol.mac.radio import (
     SPARE,
 )
 from lanterncast.protocol.mac.state import WORD, Radios, new_item, slot_number
+from lanterncast.protocol.mac.transit import trip_frames
 from lanterncast.system.native import native_borrowing
 
 SAY_EVERY_FRAMES = 2
@@ -55,7 +56,7 @@ def add_lacks(radios: Radios, packet: np.void, room: int) -> int:
                 radio["lacking_frame"] = frame
     pause = SAY_EVERY_FRAMES
     if radio["far"]:
-        pause += min(2 * wide(radio["delay_frames"]), int(LONGEST_PAUSE_SHARE * radios.delay_frames))
+        pause += min(trip_frames(radio), int(LONGEST_PAUSE_SHARE * radios.delay_frames))
     if frame > radio["lacking_frame"] + pause or radio["lacking_frame"] < 0:
         return 0
     is_turn = not (packet["layer"] or radio["far"])

@@ -19,7 +19,7 @@ import numpy as np
 from lanterncast.model.backhaul import ACROSS, Backhaul
 from lanterncast.model.mesh import Layer, Radio
 from lanterncast.protocol.mac import alone, state
-from lanterncast.protocol.mac.alone import AHEAD_NS, FRAME, IS_TIMED, TAKES_TIME
+from lanterncast.protocol.mac.alone import AHEAD_NS, FRAME, IS_TIMED
 from lanterncast.protocol.mac.authentication import Authenticator, BadPacketError, Heading, Timely, Witness
 from lanterncast.protocol.mac.inboxes import start_listening
 from lanterncast.protocol.mac.keyring import FIRST_LAP, Lap
@@ -87,10 +87,9 @@ class OneRadio:
         self._outlets = {
             far - ACROSS: row for row, far in enumerate(self._radios.each["far"].tolist()) if far
         }
-        self._kit = kit = alone.new_kit(self._radios, radio, backhaul)
+        self._kit = kit = alone.new_kit(self._radios, radio)
         self._code, self._out, self._time = linked.Linked(alone, kit), kit.out.data, kit.time.data
         self._time[IS_TIMED] = bool(self._links or config.gateway)
-        self._time[TAKES_TIME] = not self._time[IS_TIMED]
         self._inbox_room = ctypes.create_string_buffer(0)
         self._addresses = np.zeros(radio.frames(state.KEPT_S), np.int64)
         state.power_on(self._radios, 0)
@@ -117,6 +116,10 @@ class OneRadio:
     def frame(self) -> int:
         """The one that it takes the present to be."""
         return self._time[FRAME]
+
+    def keep_time(self, ahead_ns: int) -> None:
+        """One with only backhaul goes by its first packet, until its relay's clock says this."""
+        self._time[AHEAD_NS], self._time[IS_TIMED] = ahead_ns, True
 
     def begin_frame(self, local_ns: int, order: bytes = b"") -> bytes | None:
         """Puts in force the relay's answer to the last inbox. Returns the next, if the relay is to wake."""
@@ -185,10 +188,7 @@ class OneRadio:
                     yield far, data
 
     def hear_across(self, data: bytes, arrival_ns: int) -> None:
-        """Takes a packet from any backhaul link. It counts as heard as this frame began, if it is older.
-
-        So a link may be slower than the mesh file says, or uneven, and yet not seem silent.
-        """
+        """Takes a packet from any backhaul link. It counts as heard as this frame began."""
         data, tag = data[:-TAG_BYTES], data[-TAG_BYTES:]
         try:
             row, packet = self._read(data, is_across=True)

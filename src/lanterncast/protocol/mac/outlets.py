@@ -5,6 +5,9 @@ have their own MAC. A relay's rows share what any of them hears, and each derive
 
 An outlet has no slots. In each frame it sends what it has, from a bucket of bytes, and at least a header.
 
+It cannot collide, so all that a lease must guard there is that a relay which has been away obeys no old plan,
+as by sending though it is drained. So video goes on while new stamps of its epoch keep coming, however late.
+
 Invariant: all the rows of a relay hold the same video and the same stamp.
 """
 
@@ -20,12 +23,16 @@ from lanterncast.protocol.mac.buffer import (
     waiting_packets,
 )
 from lanterncast.protocol.mac.fields import ITEM_BYTES, nearest, wide
-from lanterncast.protocol.mac.filters import is_new_flood, renews, take_stamp
+from lanterncast.protocol.mac.filters import is_new_flood, keeps_outlet_open, renews, take_stamp
 from lanterncast.protocol.mac.floods import push_flood
 from lanterncast.protocol.mac.radio import EVERYONE, FILL, NO_TURN, NOBODY, PROMISE
 from lanterncast.protocol.mac.sending import fill_packet
 from lanterncast.protocol.mac.state import Radios, has_links, item_at, next_row, push
+from lanterncast.protocol.mac.transit import renew_echo
 from lanterncast.system.native import native_borrowing
+
+COPIED_FRAMES = 8
+"""Padding repeats so much of the base layer."""
 
 
 @native_borrowing
@@ -101,13 +108,14 @@ def fill_outlet(radios: Radios, row: int, frame: int, nth: int, packet: np.void)
     order = radio["order"]
     if not nth:
         radio["credit_bytes"] = min(radio["credit_bytes"], 0) + radio["frame_bytes"]
+        renew_echo(radios, radio)
     if not order["frames"] or radio["credit_bytes"] <= 0 or nth == radios.slots.shape[1]:
         return 0
     packet["relay"], packet["frame"], packet["slot"] = row, nearest(wide(order["frame"]), frame), nth
-    packet["layer"] = not order["lapsed"] or renews(radio["stamp"], radio["stamp_rest"], order["lapsed"])
-    if radio["is_padded"] and radio["layers"] and nth and not waiting_packets(radios, row):
+    packet["layer"], packet["clock_ns"] = _may_stream(radio, frame), radio["echo"]
+    if radio["is_padded"] and radio["layers"] and nth and _is_idle(radios, row):
         _queue_again(radios, row)
-    size = fill_packet(radios, packet)
+    packet["size"] = size = fill_packet(radios, packet)
     packet["layer"] *= packet["cover_count"] > 0
     packet["relay"] = radios.numbers[row]
     radio["credit_bytes"] -= size
@@ -115,22 +123,33 @@ def fill_outlet(radios: Radios, row: int, frame: int, nth: int, packet: np.void)
 
 
 @native_borrowing
-def date_by_arrival(packet: np.void, delay_frames: int) -> None:
-    """Makes a packet from backhaul read as if it had been sent as the frame of its arrival began.
+def _may_stream(radio: np.void, frame: int) -> bool:
+    stamp, lapsed = radio["stamp"], radio["order"]["lapsed"]
+    is_leased = not lapsed or renews(stamp, radio["stamp_rest"], lapsed)
+    return is_leased or keeps_outlet_open(stamp, frame - radio["stamp_frame"], lapsed)
 
-    Its lease still ends in the same frame, so a delay that is wrong misleads nobody about an epoch.
-    """
-    packet["frame"] += 1 + delay_frames
-    packet["order"]["lease"] = max(0, wide(packet["order"]["lease"]) - 1 - delay_frames)
-    packet["slot"] = packet["nominal_ns"] = packet["clock_ns"] = 0
+
+@native_borrowing
+def _is_idle(radios: Radios, row: int) -> bool:
+    """Whether it has no video to pass on or to mend in this frame."""
+    for repair in radios.repairs[row, : radios.each[row]["repair_count"]]:
+        if repair["lacked_by"]:
+            return False
+    return not waiting_packets(radios, row)
 
 
 @native_borrowing
 def _queue_again(radios: Radios, row: int) -> None:
-    """The newest packet of the base layer."""
-    newest = wide(radios.tracks[row, 1]["top"]) - 1
-    if newest >= 0 and holds(radios, row, 1, newest):
-        mark_unsent(radios, row, place_of(radios, 1, newest))
+    """The latest packets of the base layer take turns, so that a burst of loss leaves a copy of each."""
+    radio, top = radios.each[row], wide(radios.tracks[row, 1]["top"])
+    first = max(0, top - COPIED_FRAMES * radios.base_slots)
+    for _ in range(top - first):
+        seq = radio["copied_seq"] = (
+            radio["copied_seq"] + 1 if first <= radio["copied_seq"] + 1 < top else first
+        )
+        if holds(radios, row, 1, seq):
+            mark_unsent(radios, row, place_of(radios, 1, seq))
+            return
 
 
 @native_borrowing

@@ -49,10 +49,13 @@ VIDEO in an order is a packet from a gateway's cable.
 OUTLET = VIDEO + 1
 """An item about the backhaul link to its addressee. An order sends only on the links that it names so. The
 kind is then the layers to send, and the body is a `COUNT` of the most bytes in a frame. In an inbox the body
-counts the packets that wait for that link, if any do."""
+is an `OUTLET_STATE`."""
 COUNT = Struct("<I")
+OUTLET_STATE = Struct("<IIHHH")
+"""The packets that wait for the link, and the low bits of a count of the bytes that have come by it. Then, in
+frames: its round trip, and the queues on the way in and on the way out (`transit`)."""
 PADDED = 0x80
-"""Added to those layers, it has the outlet fill all those bytes, with copies of a base packet."""
+"""Added to those layers, it has the outlet fill all those bytes, with copies of the latest base packets."""
 FLOOD_HEAD = Struct("<IHq")
 """A serial number that only rises, a position within it, and a bit for each ward that is to pass it on."""
 WARD_BITS, EVERY_WARD, ANY_WARD = 63, -1, 0xFF
@@ -165,7 +168,9 @@ RECABLED = 128
 """Among them for as long as it has a cable though it was installed with none, or the other way round."""
 TIMED, UNTIMED = 256, 512
 """One of these is always among them if it has backhaul. The first says that it is on the air too, and so has
-true time, as by GPS. The second says that it has only backhaul, so its `READING` gives only a frame."""
+true time, as by GPS. The second says that it has only backhaul, so its `READING` gives only a frame. The
+bound in that is the most frames by which it can be late, or else the next."""
+UNKNOWN_TRIP = 0xFF
 
 INBOX = Struct("<qHqqIHBBHqq")
 """A coarse reading of the clock, and the number of `HEARD` records. The greatest stamp. The epoch, frame (low

@@ -64,7 +64,7 @@ def fill_packet(radios: Radios, packet: np.void) -> int:
     relay, layer = wide(packet["relay"]), wide(packet["layer"])
     radio = radios.each[relay]
     lapsed = radio["order"]["lapsed"]
-    if layer and lapsed and not renews(radio["stamp"], radio["stamp_rest"], lapsed):
+    if layer and lapsed and not radio["far"] and not renews(radio["stamp"], radio["stamp_rest"], lapsed):
         return 0
     room = radios.slot_bytes - HEADER_BYTES
     packet["cover_count"] = packet["note_count"] = packet["stamp"] = packet["stamp_rest"] = 0

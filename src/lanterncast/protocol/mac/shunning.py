@@ -12,6 +12,7 @@ import numpy as np
 from lanterncast.protocol.mac.fields import wide
 from lanterncast.protocol.mac.filters import take_stamp
 from lanterncast.protocol.mac.state import MOST_SHUNNED
+from lanterncast.protocol.mac.transit import trip_frames
 from lanterncast.system.native import native_borrowing
 
 DEAF_PACKETS, DEAF_FRAMES = 6, 64
@@ -27,7 +28,7 @@ def note_asked(radio: np.void, frame: int) -> None:
     if hop != radio["asked_hop"] or not radio["asked_packets"]:
         radio["asked_hop"], radio["asked_packets"], radio["asked_frame"] = hop, 0, frame
     radio["asked_packets"] += 1
-    waited_frames = frame - radio["asked_frame"] - 2 * radio["delay_frames"]
+    waited_frames = frame - radio["asked_frame"] - trip_frames(radio)
     if radio["asked_packets"] > DEAF_PACKETS and waited_frames >= DEAF_FRAMES:
         radio["shunned"][radio["shunned_count"] % MOST_SHUNNED] = hop
         radio["shunned_count"] += 1

@@ -92,11 +92,25 @@ RADIO = np.dtype(
         ("shunned_count", np.int64),
         ("stamp_frame", np.int64),  # of the last new stamp, or the last shunning
         ("far", np.int32),  # an outlet's neighbour, plus `ACROSS`, or 0 on the air
-        ("delay_frames", np.int32),
+        ("delay_frames", np.int32),  # that its link is said to take
         ("link_bytes", np.int64),  # that its link is said to carry in a frame
         ("frame_bytes", np.int64),  # that its order allows of those
         ("credit_bytes", np.int64),
         ("is_padded", np.bool_),
+        ("copied_seq", np.int64),  # of the base layer, as padding
+        ("has_trip", np.bool_),  # What follows is an outlet's measure of its link (`transit`).
+        ("far_boot", np.uint8),  # of the newest packet that it has heard
+        ("far_slot", np.int64),
+        ("arrival_ticks", np.int64),
+        ("late_ticks", np.int64),  # by the two ends' clocks
+        ("unqueued_ticks", np.int64),  # the same, had there been no queue
+        ("hold_ticks", np.int32),  # since that packet's frame began to arrive
+        ("echo", np.int32),
+        ("trip_ticks", np.int32),
+        ("least_trip_ticks", np.int32),
+        ("unqueued_trip_ticks", np.int32),
+        ("echo_ticks", np.int64),  # when it last heard one
+        ("heard_bytes", np.uint32),
     ],
     align=True,
 )
@@ -121,6 +135,7 @@ SPLICE = np.dtype(
         ("first", np.int64),  # the true seq after the latest jump
         ("shift", np.int64),  # by which true seqs are greater from there on
         ("shift_before", np.int64),
+        ("born", np.int64),  # the newest date that a lone radio has read, though that be in its future
     ]
 )
 
@@ -178,12 +193,14 @@ PACKET = np.dtype(
         ("collided", np.bool_),
         ("contested", np.bool_),  # from another district
         ("deferred", np.bool_),  # even for its own district's hearers
+        ("overtaken", np.bool_),  # on backhaul, by a later one
+        ("size", np.int32),  # on backhaul
         ("relay", np.int32),
         ("slot", np.int32),
         ("layer", np.int32),
         ("backhaul", np.int32),  # 0 on the air; the emulator numbers the other ways from 1
         ("nominal_ns", np.int64),
-        ("clock_ns", np.int64),  # the sender's bare oscillator
+        ("clock_ns", np.int64),  # the sender's bare oscillator, or on backhaul its echo
         ("order", ORDER),  # as it stood; the header's fields come from here
         ("count", np.uint8),
         ("boot", np.uint8),

@@ -66,13 +66,15 @@ def take_video(
         return
     layer, seq = lacked >> SEQ_BITS, _whole_seq(radios, lacked)
     born = nearest(wide(record_at(room, ITEM_BYTES, PREFIX)["born"]), frame, _BORN_BITS)
-    top, top_born = radios.splices[layer]["top"], radios.tracks[0, layer]["top_born"]
+    splice = radios.splices[layer]
+    top, top_born = splice["top"], max(radios.tracks[0, layer]["top_born"], splice["born"])
     if seq < top and born > top_born:
         seq = top + (seq - top) % _WRAP
     if not top or seq < top + reach(radios, layer) or born >= top_born:
         item = record_at(room, 0, ITEM)
         item["route"], item["kind"], item["target"], item["size"] = VIDEO, layer, seq, lengths
         inject(radios, row, room, frame)
+        splice["born"] = max(splice["born"], born * (born <= frame + radios.patient_frames))
 
 
 @native_borrowing

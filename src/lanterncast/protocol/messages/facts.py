@@ -42,6 +42,8 @@ SITE_DIGESTS, _LONG_UP = 1 << _RELEASE.widths["site_digest"], (1 << _RELEASE.wid
 CAPACITY_PAGES = range(0x101, 0x1C0)
 """Subjects of findings, one for each thin link. They and those of `accounts` lie below the wards' wants."""
 CAPACITY_BODY = Struct("<HB")
+NO_LAYER = 0xFF
+"""As a `CapacityFact`'s layers: not even the base layer fits. It is said from the second format on."""
 KEY_PAGE, KEY_BODY = 0x1D2, Struct("<I")
 
 

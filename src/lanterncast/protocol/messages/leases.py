@@ -11,6 +11,8 @@ in two frames is known in all between, since the function rises.
 So a sender whose lease has lapsed can leave its slots with its radio, for when a stamp of the same epoch
 comes (`Order.lapsed`). A whole path then resumes as fast as it forwards, without thinking at each hop.
 
+Backhaul has no slots, so its video may lag a switch by as long as the stamps take (`mac.outlets`).
+
 Control turns are the same in every epoch, so they need no lease, only an epoch that does not fall. A relay
 that has just booted may have sent any epoch up to the one running at its boot, so it is silent until it
 knows the epoch of some frame since.

@@ -27,6 +27,8 @@ SLACK_FRAMES = 3
 """A relay may wake so much later than it meant to."""
 CUT_SPREAD_S = 1.0
 """When a plan stops a layer, its last picture to arrive is at most so old."""
+EARLY_S = 0.4
+"""A clock may be behind the head-end's, so a picture that seems so early is kept until its time."""
 
 _NEVER = -(1 << 40)
 
@@ -69,7 +71,7 @@ class Reassembler:
         """Those above these have stopped coming, so they fall with the first that ends."""
         self._cuts: list[tuple[int, int]] = []
         """When a plan lately took layers away, and how many it left."""
-        self._cut_frames = radio.frames(CUT_SPREAD_S)
+        self._cut_frames, self._early_frames = radio.frames(CUT_SPREAD_S), radio.frames(EARLY_S)
         self.is_hurried = False
         """Its viewers have waited so long that the base layer is not to wait for the others."""
         self.is_seeking = True
@@ -164,6 +166,8 @@ class Reassembler:
                 number == self._number + 1 and 0 <= encoded_frame - self._encoded_frame <= self._gap_frames
             )
             if self.is_seeking:
+                if frame < encoded_frame <= frame + self._early_frames:
+                    return
                 in_time = frame <= encoded_frame + playout.delay_frames > self._changed_frame
                 if not ((follows or flags & KEYFRAME) and in_time and encoded_frame <= frame):
                     base.pop(0)

@@ -1,0 +1,138 @@
+"""The promises on IP links as they really are: with queues, reordering, wrong delays and wrong clocks."""
+
+from itertools import pairwise
+
+import pytest
+
+from tests.standalone import ip_weather
+from tests.standalone.ip_town import ALL, IpTown, ip_mesh
+from tests.standalone.wires import Download
+
+
+@pytest.fixture
+def town_of(tmp_path, monkeypatch):
+    return lambda mesh, **options: IpTown(mesh, tmp_path, monkeypatch, **options)
+
+
+def starved_s(town, since_s):
+    return max(town.starved_s(name, since_s) for name in town.layers)
+
+
+def fewest_layers(town, seconds):
+    since_s = town.wait(seconds)
+    return min(layers for name, layers in town.fewest_layers(since_s).items() if name in town.layers)
+
+
+def test_w2031_a_link_that_is_quicker_than_its_file_is_not_called_cut_and_moves_no_clock(town_of):
+    town = town_of(ip_mesh("gabc", ga=30, ab=200, bc=60))
+    town.wire("bc", ms=60)
+    town.wait(10)
+    assert fewest_layers(town, 3) == ALL and not town.beliefs.links.reported
+    assert all(-0.03 < town.ahead_s(name) <= 0 for name in "abc")
+
+
+def test_w2031_gateways_whose_clocks_are_apart_both_play_and_either_can_take_over(town_of):
+    town = town_of(ip_mesh("gabk", gateways="gk"), ahead_s={"k": -0.19})
+    town.wait(8)
+    assert fewest_layers(town, 4) == ALL and not town.beliefs.links.reported
+    town.kill("g")
+    since_s = town.wait(8)
+    assert fewest_layers(town, 3) == ALL and starved_s(town, since_s) < 1
+    assert town.named(town.beliefs.links.reported) <= {"ag", "gg"} and town.ahead_s("b") < -0.1
+
+
+def test_w2031_a_lone_gateway_whose_clock_is_behind_is_known_to_be_fed(town_of):
+    town = town_of(ip_mesh("ga"), ahead_s={"g": -0.19})
+    town.wait(5)
+    for _ in range(40):
+        town.wait(0.025)
+        assert town.beliefs.is_fed(town.frame - 1) and all(town.layers.values())
+
+
+@pytest.mark.parametrize("queue_ms", [1200, 2000])
+def test_f2042_a_download_behind_a_deep_queue_darkens_nobody(queue_ms, town_of):
+    town = town_of(ip_mesh("gab"))
+    town.wire("ga", ms=5, mbps=10, queue_ms=queue_ms)
+    town.wait(6)
+    town.wire("ga", one_way=True, download=Download(town.now_s))
+    assert starved_s(town, town.wait(40)) < 3
+
+
+@pytest.mark.parametrize(("mbps", "fitting"), [(0.9, 1), (2, 2)])
+def test_f2042_a_thin_link_with_a_deep_queue_carries_what_fits_and_its_probes_cost_nothing(
+    mbps, fitting, town_of
+):
+    town = town_of(ip_mesh("gab"))
+    town.wait(6)
+    town.wire("ga", ms=5, mbps=mbps, queue_ms=2000)
+    assert starved_s(town, town.wait(20)) < 3
+    assert fewest_layers(town, 18) == fitting and not town.rescues
+    town.wire("ga", mbps=100)
+    town.wait(16)
+    assert fewest_layers(town, 1) == ALL
+
+
+def test_f2042_a_way_round_that_is_far_slower_than_its_file_carries_every_layer(town_of):
+    town = town_of(ip_mesh("gab", way := "g123a"))
+    for ends in pairwise(way):
+        town.wire("".join(ends), ms=300)
+    town.wait(10)
+    town.wire("ga", loss=1)
+    assert starved_s(town, town.wait(12)) < 3 and fewest_layers(town, 3) == ALL
+
+
+@pytest.mark.parametrize("true_ms", [(5, 5), (1, 120)], ids=["overstated", "uneven"])
+def test_f2043_time_gains_nothing_by_going_round_a_ring(true_ms, town_of):
+    town = town_of(ip_mesh("gab", "gbc", "gca", ab=60, bc=60, ca=60))
+    for ends in ("ab", "bc", "ca"):
+        town.wire(ends, one_way=True, ms=true_ms[0])
+        town.wire(ends[::-1], one_way=True, ms=true_ms[1])
+    town.wait(5)
+    for name in "abc":
+        town.wire(f"g{name}", loss=0.15, burst_ms=100)
+    since_s = town.now_s
+    for _ in range(12):
+        town.wait(2)
+        assert max(map(town.ahead_s, "abc")) < 0.4
+    assert starved_s(town, since_s) < 1
+
+
+@pytest.mark.parametrize("jitter_ms", [2, 60])
+def test_f2044_reordering_costs_no_layer_and_is_no_loss(jitter_ms, town_of):
+    town = town_of(ip_mesh("gab", ga=20))
+    town.wire("ga", ms=20, jitter_ms=jitter_ms, reorders=True)
+    town.wait(10)
+    assert fewest_layers(town, 4) == ALL and not town.beliefs.links.down
+    assert max(town.roofs[1].relay._neighbours._links[place].loss for place in (0, 1)) < 0.01
+
+
+@pytest.mark.parametrize("queue_ms", [0, 100, 2000])
+def test_w2020_a_spare_link_that_cannot_carry_the_base_layer_is_known_until_it_is_wide(queue_ms, town_of):
+    town = town_of(ip_mesh("gmq", "gpq"))
+    town.wait(6)
+    spare = (
+        "mq" if town.room.newest.plan.rows[town.names.index("q")].parent == town.names.index("p") else "pq"
+    )
+    town.wire(spare, one_way=True, mbps=0.24, queue_ms=queue_ms)
+    town.wait(8)
+    for _ in range(12):
+        assert town.named(town.beliefs.capacities.too_thin) == {spare}
+        town.wait(1)
+    town.wire(spare, mbps=100)
+    town.wait(12)
+    assert not town.beliefs.capacities.too_thin
+
+
+def test_a_usable_spare_link_that_is_thin_and_lossy_is_not_called_too_thin(town_of):
+    town = town_of(ip_mesh("gmq", "gpq"))
+    for ends in ("mq", "pq"):
+        town.wire(ends, mbps=0.9, loss=0.2)
+    for _ in range(30):
+        town.wait(1)
+        assert not town.beliefs.capacities.too_thin
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("seed", [1, 10])
+def test_a_town_that_is_drawn_from_a_seed_keeps_the_promises(seed, tmp_path, monkeypatch):
+    assert ip_weather.play(seed, tmp_path, monkeypatch)[0] == []

@@ -1,5 +1,6 @@
 """What a successor needs of the head-end before it, and of the controllers."""
 
+import pytest
 from msgspec.structs import replace
 
 from lanterncast.model.plan import Plan
@@ -72,3 +73,26 @@ def test_t33_head_ends_that_cannot_reach_each_other_find_a_controller_that_reach
     word = Word(103, False, False, frozenset(), (), 0, False, None, None)
     station.hear(Detour(0, replace(word, controllers=frozenset({"controller 1", "controller 2"}))))
     assert go_betweens(104) == {"controller 1"}
+
+
+@pytest.mark.parametrize("standby", ["is off", "stalls", "runs"])
+def test_d2242_one_head_end_records_while_no_gateway_lives(tmp_path, standby):
+    def encoding():
+        return [bool(each and (each.ladder or each.unaired_ladder)) for each in stations]
+
+    with running(sketch("gab"), tmp_path, head_ends=2, clean=False) as city:
+        stations = [city.head_ends[0], city.head_ends[1]]
+        for station in stations:
+            station.has_recording = True
+        city.do("kill", relays=["g"])
+        if standby != "runs":
+            city.do("pause", head_ends=["standby"])
+        for tenth in range(50):
+            if tenth == 15 and standby == "stalls":
+                city.do("resume", head_end=True)
+            city.wait(0.1)
+            assert encoding()[0]
+        assert encoding() == [True, False]
+        city.do("restart", relays=["g"])
+        city.wait(4)
+        assert [each.unaired_ladder for each in stations] == [None, None] and not dark(city)

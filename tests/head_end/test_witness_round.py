@@ -28,7 +28,9 @@ def test_t37_a_controller_with_no_line_to_the_witness_is_answered_once_it_has_ri
     monkeypatch.setattr(process, "PacedStudio", lambda *_, **__: None)
     monkeypatch.setattr(process, "Cables", lambda *_: wiring.nodes[HEAD])
     hub = HubTime(cluster := Cluster(here, here, here, here, (), ()), HEAD_END, 0)
-    head_end = process._Shell(cluster, sketch("ga"), 0, watermark, None, hub, hub.filter)
+    head_end = process._Shell(
+        cluster, sketch("ga"), 0, watermark, None, hub, hub.filter, process.FrozenSources()
+    )
 
     async def story():
         witnesses, asked = Witnesses(None, 1), asyncio.Queue()

@@ -1,5 +1,6 @@
 """Sources fail and return by script, one tick at a time."""
 
+import copy
 from contextlib import closing
 from itertools import count
 from pathlib import Path
@@ -8,10 +9,8 @@ import av
 import numpy as np
 import pytest
 
-from lanterncast.emulator.cluster.source_watch import SourceWatch
 from lanterncast.model.errors import UserError
-from lanterncast.model.mesh import Radio
-from lanterncast.protocol.net.reporting import Sourced
+from lanterncast.nodes.head_end.frozen_sources import FrozenSources
 from lanterncast.record.shows import Shows
 from lanterncast.video.sources.media import Moment
 from lanterncast.video.sources.pattern import Pattern
@@ -174,17 +173,21 @@ def test_w21_a_frozen_camera_that_twitches_stays_off_the_air(feeds, switcher):
     assert set(play(switcher, 2 * STEADY_TICKS)) == {1}
 
 
-def test_w20_a_head_end_that_starts_later_is_told_which_camera_froze(feeds, switcher):
+@pytest.mark.parametrize("is_lone", [True, False])
+def test_w20_w2241_a_head_end_that_starts_later_knows_which_camera_froze(feeds, switcher, is_lone):
     play(switcher, 90)
     feeds[0].moves = False
     play(switcher, 60)
-    conductor, restarted = SourceWatch(Radio()), Switcher(feeds, "abc")
-    assert conductor.hear_lineup(0, Sourced(switcher.lineup, standing_by=False))
-    restarted.suspect(conductor.chosen.frozen)
+    active, restarted = FrozenSources(), Switcher(feeds, "abc")
+    later = copy.copy(active) if is_lone else FrozenSources()
+    assert active.follow(1000, switcher.lineup, None)
+    later.load()
+    assert later.follow(1002, None, None if is_lone else active.positions)
+    restarted.suspect(later.positions)
     assert set(play(restarted, 2 * STEADY_TICKS)) == {1}
     feeds[0].moves = True
     assert play(restarted, STEADY_TICKS + 10)[-1] == 0
-    restarted.suspect(conductor.chosen.frozen)  # The news is stale by now.
+    restarted.suspect(later.positions)  # The news is stale by now.
     assert set(play(restarted, 10)) == {0}
 
 

@@ -9,6 +9,7 @@ import pytest
 from playwright.sync_api import expect
 
 from lanterncast.cli.main import main
+from lanterncast.cli.remote import Remote
 from lanterncast.tools.web.operator.notices import NoticeWatch
 from lanterncast.tools.web.operator.run import Boards
 from tests.web.staged_run import serving
@@ -43,9 +44,12 @@ def test_w2025_an_access_point_counts_only_on_its_relays_word(run):  # noqa: F81
 def test_w2025_the_command_fails_for_a_notice_that_ended_unseen_or_a_withdrawal_that_leaves_one(run, capsys):  # noqa: F811
     with serving(run, SECRET) as url:
         assert main(["notice", "en=Stand back", "--seconds=1", "--url", url]) == 1
-        run.do("notice", text={"en": "Leave"}, seconds=9000)
+        cluster = Remote(SimpleNamespace(url=url, pin=None, credential=None))
+        cluster.act({"do": "notice", "text": {"en": "Leave"}, "seconds": 9000})
         assert main(["notice", "--withdraw", "--at=at-a", "--url", url]) == 1
         assert "still shown there" in capsys.readouterr().err
+        cluster.act({"do": "notice", "text": {"en": "Soon"}, "seconds": 9000, "aps": ["at-a"]})
+        assert main(["notice", "--withdraw", "--at=at-a", "--url", url]) == 0
 
 
 def test_the_commands_refuse_bad_words_and_a_captioner_goes_on_after_a_bad_line(run, capsys, monkeypatch):  # noqa: F811

@@ -39,6 +39,7 @@ def run(args: argparse.Namespace) -> int:
     cluster, text = Remote(args), _by_language(args.texts)
     if text and args.withdraw:
         raise UserError("--withdraw takes no text")
+    named = {name for each in cluster.get("/status")["notices"] for name in each["aps"] or ()}
     if text or args.withdraw:
         cluster.act(
             {"do": "notice", "text": text, "seconds": args.seconds} | ({"aps": args.at} if args.at else {})
@@ -57,9 +58,11 @@ def run(args: argparse.Namespace) -> int:
     notices += [each | {"seconds": 0} for each in counts if each not in notices]
     print(json.dumps(notices) if args.json else "\n".join(map(_in_words, notices)) or "no notice is in force")
     if args.withdraw and any(each["aps"] is None for each in notices if places):
-        return _fail("the notice for everywhere is still shown there; only --withdraw without --at ends it")
+        _warn("the notice for everywhere is still shown there; only --withdraw without --at ends it")
+        return int(named.isdisjoint(args.at))
     if text and not counts:
-        return _fail("the notice ended or was replaced before any access point was known to have it")
+        _warn("the notice ended or was replaced before any access point was known to have it")
+        return 1
     return int(any(map(_lacking, counts)))
 
 
@@ -67,9 +70,8 @@ def _lacking(notice: dict[str, Any]) -> int:
     return int(notice["access_points"] - notice["have_it"] - notice.get("unknown", 0))
 
 
-def _fail(why: str) -> int:
-    print(f"lanterncast: {why}", file=sys.stderr)
-    return 1
+def _warn(words: str) -> None:
+    print(f"lanterncast: {words}", file=sys.stderr)
 
 
 def _by_language(given: Sequence[str]) -> dict[str, str]:

@@ -268,7 +268,7 @@ class LiveRun:
         return self.source.at(self.frame)
 
     def choose_source(self, source: int | None) -> None:
-        self.source.chosen = Chosen(source, self.source.chosen.frozen)
+        self.source.chosen = Chosen(source)
         if self.attendance.has_begun and not self.ending:
             self.record.source_chosen(self.frame, None if source is None else source + 1)
         self._tell_head_ends_of_sources()
@@ -412,8 +412,7 @@ class LiveRun:
                 self._ailments.hear(role, message)
                 self.record.line(role.number, change)
             case Sourced(lineup, standing_by) if role.kind == "head-end":
-                if self.source.hear_lineup(self.frame, message):
-                    self._tell_head_ends_of_sources()
+                self.source.hear_lineup(self.frame, message)
                 if not standing_by and not self.ending:
                     self.record.source_on_air(self.frame, lineup.on_air + 1)
             case Failed(reason, is_local=True) if not self.ending:

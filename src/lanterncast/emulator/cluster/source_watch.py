@@ -24,15 +24,8 @@ class SourceWatch:
         """By whether it is a standby's: the last, after the frame in which it came."""
         self.chosen = Chosen(None)
 
-    def hear_lineup(self, frame: int, news: Sourced) -> bool:
-        """Says whether `chosen` has changed. A frozen source that drops out may well return frozen."""
+    def hear_lineup(self, frame: int, news: Sourced) -> None:
         self._lineups[news.standing_by] = frame, news.lineup
-        before = self.chosen.frozen
-        if not news.standing_by:
-            standings = enumerate(news.lineup.standings)
-            frozen = (at for at, now in standings if now == "frozen" or (now == "down" and at in before))
-            self.chosen = Chosen(self.chosen.source, tuple(frozen))
-        return self.chosen.frozen != before
 
     def hear(self, rows: Iterable[Sequence[int]]) -> None:
         for row in map(PictureRow._make, rows):

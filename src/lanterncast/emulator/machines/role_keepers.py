@@ -23,6 +23,7 @@ from lanterncast.model.lineage import revised
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.scenario import Disk
 from lanterncast.model.standing_orders import StandingOrders
+from lanterncast.nodes.head_end.frozen_sources import FrozenSources
 from lanterncast.nodes.hosting.roles import Role, with_encoding
 from lanterncast.nodes.relay.compiled import shell_class
 from lanterncast.nodes.relay.config import RelayConfig
@@ -160,6 +161,7 @@ class _HeadEndKeeper(Keeper):
         super().__init__(cluster, mesh, str(role), role.nodes(cluster, mesh))
         self._run_head_end = head_end.run_head_end
         self._watermark, self._last_tick = watermark, LastTick()
+        self._frozen = FrozenSources(state_dir / f"frozen-{role.number}")
         self._head_end_index, self._address = role.number, cluster.head_ends[role.number]
         self._claim = claim(self._address, cluster.secret, str(role))
         self.retiring_s = head_end.RETIRING_S * (len(cluster.head_ends) > 1)
@@ -180,7 +182,15 @@ class _HeadEndKeeper(Keeper):
         hub = HubTime(self.cluster, HEAD_END, node, self._last_tick)
         run_loop(
             self._run_head_end(
-                self.cluster, self.mesh, node, self._watermark, self._clip, hub, hub.filter, hub.pictures
+                self.cluster,
+                self.mesh,
+                node,
+                self._watermark,
+                self._clip,
+                hub,
+                hub.filter,
+                self._frozen,
+                hub.pictures,
             )
         )
 

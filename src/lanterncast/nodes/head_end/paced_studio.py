@@ -12,7 +12,7 @@ from lanterncast.nodes.head_end.typed_lines import TypedLines
 from lanterncast.protocol.messages.cable import Typed
 from lanterncast.protocol.net.reporting import Sourced, new_choices, tell_conductor
 from lanterncast.protocol.net.request_line import Fate
-from lanterncast.record.shows import MAX_SOURCES, SOURCE_DOWN_S, Places
+from lanterncast.record.shows import MAX_SOURCES, SOURCE_DOWN_S, Lineup, Places
 from lanterncast.video.encoding.clip import Clip
 from lanterncast.video.encoding.studio import Shot, Video, open_studio
 from lanterncast.video.stream.keyframes import KeyframeRequest
@@ -68,6 +68,20 @@ class PacedStudio:
 
         self._thread.submit(choose)
 
+    @property
+    def lineup(self) -> Lineup | None:
+        switcher = self._studio.result().switcher if self._studio.done() else None
+        return switcher.lineup if switcher else None
+
+    def suspect(self, frozen: tuple[int, ...]) -> None:
+        """As `Switcher.suspect`."""
+
+        def suspect() -> None:
+            if switcher := self._studio.result().switcher:
+                switcher.suspect(frozen)
+
+        self._thread.submit(suspect)
+
     def caption(self, line: Typed, answer: Callable[[Fate], None], now_s: float) -> None:
         self._typed.hear(line, answer, now_s, self._tick * 1000 // PICTURES_PER_S)
 
@@ -122,7 +136,6 @@ class PacedStudio:
         if switcher := self._studio.result().switcher:
             for chosen in new_choices():
                 self._thread.submit(switcher.choose, chosen.source)
-                self._thread.submit(switcher.suspect, chosen.frozen)
             news = Sourced(switcher.lineup, standing_by), self._tick // PICTURES_PER_S
             if news != self._told and news[0].lineup.standings:
                 self._told = news

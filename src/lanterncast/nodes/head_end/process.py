@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.standing_orders import Request
 from lanterncast.nodes.head_end.airing import Airing
+from lanterncast.nodes.head_end.frozen_sources import FrozenSources
 from lanterncast.nodes.head_end.kept_orders import KeptOrders
 from lanterncast.nodes.head_end.lateness import OwnLateness
 from lanterncast.nodes.head_end.launch import videos_of
@@ -60,13 +61,16 @@ async def run_head_end(
     clip: Clip | None,
     clock: Clock,
     cable_filter: CableFilter,
+    frozen: FrozenSources,
     record: PictureLine | None = None,
     airing: Airing | None = None,
     kept: KeptOrders | None = None,
 ) -> None:
     """Only the emulator has a `record`, and only real roofs an `airing` and `kept` orders."""
     collect_in_short_pauses()
-    shell = _Shell(cluster, mesh, head_end_index, watermark, clip, clock, cable_filter, record, airing, kept)
+    shell = _Shell(
+        cluster, mesh, head_end_index, watermark, clip, clock, cable_filter, frozen, record, airing, kept
+    )
     await shell.run()
 
 
@@ -80,11 +84,12 @@ class _Shell:
         clip: Clip | None,
         clock: Clock,
         cable_filter: CableFilter,
+        frozen: FrozenSources,
         record: PictureLine | None = None,
         airing: Airing | None = None,
         kept: KeptOrders | None = None,
     ) -> None:
-        self._kept = kept
+        self._kept, self._frozen, self._now_s = kept, frozen, 0.0
         self._airing, self._lateness, self._played_frame = airing, OwnLateness(), 0
         self._clock, self._filter, self._record, self._off_air = clock, cable_filter, record, set[int]()
         self._cluster, self._mesh, self._head_end_index, self._watermark = (
@@ -112,6 +117,7 @@ class _Shell:
         self._told_wait: HeadEndWaits | None = None
 
     async def run(self) -> None:
+        self._frozen.load()
         if self._kept and (choice := self._kept.load().choice):
             self._choose(*choice)
         async with self._tasks as tasks:
@@ -133,8 +139,7 @@ class _Shell:
 
     def _hear_captioner(self, line: Typed, answer: Callable[[Fate], None]) -> None:
         if (station := self._station) and station.ladder and is_signed(line, self._signing_key):
-            now_s = station.frame_0_s + self._played_frame * self._mesh.radio.frame_ms / 1000
-            self._studio.caption(line, answer, now_s)
+            self._studio.caption(line, answer, self._now_s)
 
     def _choose(self, source: int | None, at_ns: int) -> None:
         if at_ns > self._chosen_at_ns:
@@ -181,6 +186,7 @@ class _Shell:
         )
         key = station.announcer.key = video_key(self._signing_key, cluster.secret)
         station.signer = Signer(lambda words: signature_of(words, key))
+        station.has_recording = self._recording is not None
         return station
 
     async def _play(self, frame: int) -> None:
@@ -194,13 +200,19 @@ class _Shell:
         if station.choice:
             self._choose(*station.choice)
         self._hand_overs, station.source_rank, pictures = hand_overs, studio.source_rank, []
-        if ladder := station.ladder:
+        station.frame_0_s, other = self._clock.frame_0_s(self._mesh.radio), station.active_other(frame)
+        self._now_s = station.frame_0_s + frame * self._mesh.radio.frame_ms / 1000
+        ladder, is_unaired = station.ladder or station.unaired_ladder, not station.ladder
+        if self._frozen.follow(
+            self._now_s, studio.lineup if ladder else None, other.frozen if other else None
+        ):
+            studio.suspect(self._frozen.positions)
+        if ladder:
             pictures = await studio.pictures(frame, ladder)
         else:
-            studio.idle(frame, station.others_places(frame))
-        station.places = studio.places
-        station.frame_0_s = self._clock.frame_0_s(self._mesh.radio)
-        mail, self._played_frame = station.tick(frame, pictures), frame
+            studio.idle(frame, other.places if other else None)
+        station.places, station.frozen = studio.places, self._frozen.positions
+        mail, self._played_frame = station.tick(frame, () if is_unaired else pictures), frame
         self._lateness.note_feed(frame, self._clock.frame)
         if not self._record or self._record.is_open:  # Under the emulator no packet is sent unrecorded.
             if (rows := station.take_rows()) and self._record:

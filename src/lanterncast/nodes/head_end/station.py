@@ -80,6 +80,9 @@ class Station:
         """Which source it could show, counted from the one that the operator prefers."""
         self.places: Places | None = None
         """In its films."""
+        self.frozen: tuple[int, ...] = ()
+        """As `Word.frozen`."""
+        self.has_recording = False
         self.signer: Signer | None = None
         """A simulation has none, since it has no viewers, and its pictures' sizes include the signatures."""
         self.choice: tuple[int | None, int] | None = None
@@ -100,6 +103,11 @@ class Station:
     def ladder(self) -> Ladder | None:
         """What to encode for, or None while no pictures are wanted."""
         return self.head_end.ladder if self.head_end else None
+
+    @property
+    def unaired_ladder(self) -> Ladder | None:
+        """What to encode for the recording alone, while no head-end may air anything."""
+        return None
 
     def hear(self, message: Message) -> list[Mail]:
         if isinstance(message, Committed) and not self._can_use(message):
@@ -123,8 +131,8 @@ class Station:
         self._darkness_alarm.tick(frame)
         return list(self._lines.fit(self._act(frame, pictures)))
 
-    def others_places(self, frame: int) -> Places | None:
-        """Those of the other head-end, if that is active."""
+    def active_other(self, frame: int) -> Word | None:
+        """The other head-end's word, if that is active or makes the recording."""
         return None
 
     def hand_over(self, *, for_good: bool = False) -> None:
@@ -220,7 +228,12 @@ class PairedStation(Station):
         self._held: list[EncodedPicture] = []
         """Made while the other was leaving."""
         self._number = self._picture_frame = self._resend_frame = 0
-        self._has_keyframe = False
+        self._has_keyframe = self._records = False
+        self._last_ladder, self._records_from = mesh.whole_ladder, first_frame + mesh.radio.frames(PATIENCE_S)
+
+    @property
+    def unaired_ladder(self) -> Ladder | None:
+        return self._last_ladder if self._records else None
 
     @property
     def ladder(self) -> Ladder | None:
@@ -262,6 +275,7 @@ class PairedStation(Station):
         self._darkness_alarm.tick(frame)
         was_leaving = self._leaving
         self._change_over(frame)
+        self._keep_recording(frame)
         mail: list[Mail] = []
         if head_end := self.head_end:
             head_end.approved_epoch = self._tenure.approved_epoch
@@ -298,6 +312,17 @@ class PairedStation(Station):
             yield HEAD_END, message
             for go_between in go_betweens:
                 yield go_between, Detour(1 - self._head_end_index, message)
+
+    def _keep_recording(self, frame: int) -> None:
+        """One whose tenure has lapsed goes on at once. Any other leaves time for a takeover, and of two that
+        both record, the second gives way."""
+        other, patience_frames = self.active_other(frame), self._mesh.radio.frames(PATIENCE_S)
+        if self.head_end:
+            self._last_ladder = self.head_end.ladder
+            self._records_from = frame + patience_frames * self._leaving
+        elif other and (other.active or self._head_end_index or not self._records):
+            self._records_from = frame + patience_frames
+        self._records = self.has_recording and not self.head_end and frame >= self._records_from
 
     def _end_tenure(self, frame: int) -> None:
         self.head_end, self._idle_since = None, frame
@@ -383,8 +408,8 @@ class PairedStation(Station):
         ready = word is not None and word.can_take_over(head_end.epoch)
         return ready and (quiet or waited_frames >= radio.frames(PATIENCE_S))
 
-    def others_places(self, frame: int) -> Places | None:
-        return word.places if (word := self._peer.word(frame)) else None
+    def active_other(self, frame: int) -> Word | None:
+        return word if (word := self._peer.word(frame)) and (word.active or word.records) else None
 
     def _words(self, frame: int) -> Iterator[Word | Committed]:
         head_end, word = self.head_end, self._peer.word(frame)
@@ -402,7 +427,9 @@ class PairedStation(Station):
             baton=baton,
             controllers=self._peer.controllers(frame),
             answered=self._peer.answered(),
-            places=self.places if head_end else None,
+            places=self.places if head_end or self._records else None,
+            frozen=self.frozen,
+            records=self._records,
         )
         # One that was away needs the running commit, and no controller may be there to send it.
         if word and word.epoch < max(self._commits, default=0) and frame >= self._resend_frame:

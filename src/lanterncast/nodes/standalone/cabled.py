@@ -7,6 +7,7 @@ from pathlib import Path
 from lanterncast.model.mesh import Mesh
 from lanterncast.nodes.controller.turnover import Turnover
 from lanterncast.nodes.head_end.airing import Airing
+from lanterncast.nodes.head_end.frozen_sources import FrozenSources
 from lanterncast.nodes.head_end.kept_orders import KeptOrders
 from lanterncast.nodes.hosting.controller_folder import ControllerFolder
 from lanterncast.nodes.hosting.roles import Role, with_encoding
@@ -53,6 +54,7 @@ class CabledNodes:
         held.enter_context(handed_on(watermark, cluster, str(role), leave=True))
         self._retiring_s = RETIRING_S * bool(cluster.standby)
         aired, set_up = state_dir / f"aired-{head_end_index}", f"{cluster.run_id} {self._network.turnovers}"
+        frozen = FrozenSources(state_dir / f"frozen-{head_end_index}")
         kept = KeptOrders(state_dir / f"orders-{head_end_index}", self._keys.began_s)
         return lambda: run_watched(
             run_head_end(
@@ -63,6 +65,7 @@ class CabledNodes:
                 clip,
                 self._time(),
                 CableFilter(),
+                frozen,
                 airing=Airing(aired, set_up),
                 kept=kept,
             )

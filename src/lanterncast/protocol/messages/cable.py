@@ -452,6 +452,10 @@ class Word(Struct, frozen=True, tag=True):
     answered: dict[str, int] = {}
     """By gateway, the frame of its newest claim that has been answered."""
     places: Places | None = None
+    frozen: tuple[int, ...] = ()
+    """The sources that it has seen freeze. This and the next are sent in any format."""
+    records: bool = False
+    """It makes pictures for the recording alone, since no head-end is active."""
 
     def can_take_over(self, epoch: int) -> bool:
         return self.remembers and self.epoch >= epoch and bool(self.gateways) and not self.retiring

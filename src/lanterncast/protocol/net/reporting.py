@@ -113,8 +113,6 @@ class Chosen(Struct, frozen=True, tag=True, array_like=True):
     """The source that the operator wants on the air, if any. The keeper passes it on to the head-end."""
 
     source: int | None
-    frozen: tuple[int, ...] = ()
-    """Those that the active head-end has seen freeze. One that starts later would take them for stills."""
 
 
 class Ordered(Struct, frozen=True, tag=True, array_like=True):

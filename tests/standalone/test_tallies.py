@@ -16,7 +16,8 @@ from lanterncast.nodes.relay.viewers.news import Service
 from lanterncast.protocol.messages.accounts import HoldingFact, points_digest
 from lanterncast.protocol.messages.cable import Commit, Report
 from lanterncast.protocol.messages.formats import FIRST, SECOND
-from lanterncast.protocol.net.bulletins import Survey, Verdicts
+from lanterncast.protocol.net.bulletins import Stated, Survey, Verdicts
+from lanterncast.protocol.net.releases import Release
 from lanterncast.protocol.net.reporting import Cabled
 from lanterncast.tools.web.operator.ailments import Node
 from lanterncast.tools.web.operator.believed import Believed
@@ -261,6 +262,14 @@ def test_w1784_a_drained_roofs_restart_is_maintenance_though_its_account_comes_a
     city.after(0.5)
     roof.layers, roof.is_heard = 2, True
     assert costs(city.after(8)) == [("Maintenance", 2.5)]
+
+
+def test_w2028_the_links_of_a_roof_that_is_coming_back_are_not_cut_unless_they_stay_down(city):
+    back = Stated(f"relay {HILL}", Release("0.6.0", FIRST, SECOND), joined_frame=city.survey.frame)
+    city.survey = replace(city.survey, releases=(back,))
+    city.verdicts = replace(city.verdicts, cut=frozenset([(HILL, FAR)]))
+    assert city.after(1.5)["failures"] == []
+    assert [each["text"] for each in city.after(1)["down"]] == ["Link hill to far cut"]
 
 
 def test_w2029_a_page_that_starts_dates_nothing_that_came_before_it():

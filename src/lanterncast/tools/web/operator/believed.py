@@ -14,6 +14,8 @@ from lanterncast.protocol.net.bulletins import LOSS_STEPS, Stated, Survey, backh
 from lanterncast.protocol.net.releases import Release
 from lanterncast.tools.web.operator.accounts import Accounts
 
+JOINING_S = 2
+
 
 class Belief(NamedTuple):
     dead: frozenset[int] = frozenset()
@@ -34,6 +36,8 @@ class Belief(NamedTuple):
     """No controller answers, so all of this is only the last that was believed."""
     unstarted: frozenset[int] = frozenset()
     """Real roofs that have been added, and have never been heard. They are among the `dead`."""
+    joining: frozenset[int] = frozenset()
+    """Real roofs that have come on the air so lately that their links may not be reported up yet."""
 
 
 class Believed:
@@ -44,6 +48,7 @@ class Believed:
         self.way_losses: Mapping[Way, float] = {}
         """By `ways_of` each link."""
         self._ways: list[Way] = []
+        self._joining_frames = mesh.radio.frames(JOINING_S)
         self._relays = len(mesh.relays)
         self.take_mesh(mesh)
 
@@ -70,7 +75,11 @@ class Believed:
         steps = verdicts.losses + verdicts.backhaul_losses if verdicts else []
         if (verdicts and len(steps) != len(self._ways)) or max(survey.dark, default=0) >= self._relays:
             return  # An `apply` has reached only one of us so far.
-        self.belief = self.belief._replace(dark=survey.dark)
+        since = survey.frame - self._joining_frames
+        joining = (word.relay for word in survey.releases if (word.joined_frame or since) > since)
+        self.belief = self.belief._replace(
+            dark=survey.dark, joining=frozenset(r for r in joining if r is not None)
+        )
         if verdicts:
             stated = _by_relay(survey.releases)
             unstarted = self.belief.unstarted.difference(stated, (fact.origin for fact in survey.served))

@@ -70,7 +70,8 @@ def faults_of(monitor: Monitor) -> Iterator[Fault]:
         if state is not State.LIVE or controller in world.isolated:
             yield Fault("controller", str(controller), _WORDS.get(state, "isolated"))
     thin = set(world.thin_backhaul())
-    restarting = set() if run.is_emulated else _in_maintenance(monitor)  # Nodes see only that its links fail.
+    # Of a roof that restarts, nodes see only that its links fail.
+    restarting = set() if run.is_emulated else _in_maintenance(monitor) | monitor.belief.joining
     for ends in sorted(world.unusable_links() - world.removed_links() - monitor.mesh.links_at(restarting)):
         yield _link_fault(
             sites, ends, "cut" if ends in world.cut else "too thin" if ends in thin else "too lossy"

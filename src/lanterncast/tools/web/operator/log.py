@@ -115,7 +115,10 @@ class Log:
     def sample(self) -> None:
         """After the monitor's."""
         run = self._run
-        reachable, away = run.world.reachable(), {*run.out_of_reach.items(), *run.misconfigured}
+        reachable, away = (
+            run.world.reachable(),
+            ({*run.out_of_reach.items(), *run.misconfigured}, run.belief.joining),
+        )
         if reachable is not self._seen[0] or away != self._seen[1]:  # Every event makes a new `reachable`.
             self._seen = reachable, away
             self._follow_faults()

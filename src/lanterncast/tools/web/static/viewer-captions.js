@@ -1,7 +1,9 @@
 // Captions, by the time of the picture that is on the screen. In one language, each replaces the one before.
 
 import { element, fill, inAddress, remembered, write } from "./viewer-dom.js";
+import { refitter, shrink } from "./viewer-fitting.js";
 import { bestLanguage, languageName, onLanguage, say } from "./viewer-language.js";
+import { showCue } from "./viewer-track.js";
 
 const CAPTIONS_LOOK_MS = 50;
 const KEPT_CAPTIONS = 30;
@@ -36,12 +38,16 @@ function listCaptions() {
 
 // `shownMs` gives the stream's time at the screen, or NaN while nothing plays.
 export function offerCaptions(shownMs) {
+  const [caption, picture] = [element("caption"), element("picture")];
+  const refit = refitter(caption, picture, () => shrink(caption, () => caption.offsetTop >= 0));
   onLanguage(listCaptions);
   element("captions").onchange = ({ target }) => remembered("captions", (chosenCaptions = target.value));
   setInterval(() => {
     const atMs = shownMs();
     const last = (captionsByLanguage.get(captionsLanguage()) || []).filter((each) => each.from_ms <= atMs).pop();
-    if (last) element("caption").lang = last.language;
+    if (last) caption.lang = last.language;
     write("caption", last && atMs < last.until_ms ? last.text : "");
+    refit();
+    showCue("caption", caption.textContent);
   }, CAPTIONS_LOOK_MS);
 }

@@ -14,6 +14,8 @@ after the order (W1153). Testers then found three more ways round that exist on 
 **Keeping the picture.** Proof after the fact does not keep anybody's picture, so there are two guards.
 
 1. The leader's trial refuses an order by what is known: links that are down either way, too lossy or too thin, and ways that are slower than the delay (`controller/lateness.py`).
+   In the simulator a link throttled to between 0.1 and 0.35 Mbps was first doubted after 1.8 to 4.2 s. So on real roofs, which have no deadline, an `apply` keeps its old paths
+   until the new have looked sound for 10 s on end. At 0.3 Mbps the link looked sound again from 8.5 to 10.5 s after the throttle, between reading as lossy and reading as thin. A drain given then passes this guard.
 2. If those behind it get no video for a third of the delay, the command takes its order back, so that the old path returns while viewers still play what they hold.
    The wait begins after the delays that the file gives for the new path, and does not count while the gateways have no video either.
 

@@ -6,6 +6,7 @@ from lanterncast import api
 from lanterncast.model.standing_orders import StandingOrders
 from lanterncast.nodes.controller import trials
 from lanterncast.nodes.controller.beliefs import Beliefs
+from lanterncast.nodes.controller.deciding import MEASURED_S
 from lanterncast.nodes.controller.jobs import PlannerOptions, run_job
 from lanterncast.protocol.messages.cable import Commit, Report
 from tests.controller.facts import page
@@ -75,3 +76,21 @@ def test_w2020_a_way_round_that_is_slower_than_the_delay_is_none(tmp_path, verb,
         city.wait(10)
         assert city.layers(mesh.relay_index["c"]) and bool(refusal) == (delay_ms > 1250)
     assert not refusal or refusal[1].endswith("at-c")
+
+
+SQUARE = wired(*"gmqp", gm=20, mq=20, gp=20, pq=20)
+
+
+def without_m():
+    file = document(SQUARE, without="m")
+    return file | {"backhaul": [each for each in file["backhaul"] if "m" not in each["ends"]]}
+
+
+@pytest.mark.parametrize("verb", ["drain", "apply"])
+def test_w2020_a_way_round_that_cannot_carry_the_base_layer_is_none(tmp_path, verb):
+    with running(SQUARE, tmp_path, clean=False) as city:
+        city.do("throttle", backhaul=[["p", "q"]], mbps=0.35)
+        city.wait(MEASURED_S)
+        order = {"relays": ["m"]} if verb == "drain" else {"mesh": without_m()}
+        refusal = city.do(verb, **order, may_strand=[]).refusal
+    assert refusal and "at-q" in refusal[1]

@@ -223,3 +223,15 @@ async def test_a_new_address_is_due_at_the_far_end_too(tmp_path):
     assert await roofs.apply("e 10.1.0.10") == {"d"}
     roofs.stated["d"] = old
     assert "d" in await roofs.due_at(roofs.issuing)
+
+
+@story
+async def test_w2020_an_old_path_stands_until_new_backhaul_could_have_been_found_too_thin(tmp_path):
+    (roofs := Roofs(tmp_path)).remove("a")
+    for each in roofs.file["backhaul"]:
+        each["mbps"] = 200
+    await roofs.apply()
+    roofs.room.wait(500)
+    assert roofs.room.newest.orders.phase is Phase.PROVING
+    roofs.room.wait(600)
+    assert roofs.room.newest.orders.phase is Phase.DONE

@@ -19,10 +19,13 @@ from lanterncast.nodes.controller.effects import PlanDone, PlanFailed, PlanJob
 from lanterncast.nodes.controller.inbox import Inbox
 from lanterncast.nodes.controller.line_proofs import PROOF_S
 from lanterncast.nodes.controller.releases import Releases
+from lanterncast.nodes.relay.reports import REFRESH_S
 from lanterncast.protocol.messages.cable import PROMISE_S, REPORT_EVERY_FRAMES, Commit
 
 ABANDONED_S = PROMISE_S + 1
 """A sender confirms an `apply` or takes it back within the promised time, so after this it is gone."""
+MEASURED_S = REFRESH_S
+"""By then the leader has heard what a backhaul link's ends make of its first video, even if news was lost."""
 
 
 class Decider:
@@ -35,7 +38,7 @@ class Decider:
         self._bridge: Mesh | None = None
         self._bridge_epoch = 0
         self._watched = inbox.stored
-        self._since = self._led_at = self._look_at = 0
+        self._since = self._led_at = self._look_at = self._doubted_at = 0
         self._earlier: tuple[int, Mesh] | None = None
         """The mesh that was in force before paths were last added, and when that was."""
 
@@ -125,9 +128,16 @@ class Decider:
             trial = trials.of_request(frame, request.orders, commit, beliefs, conditions())
         elif stored.phase is Phase.PROVING and self._is_time_to_look(frame):
             trial = trials.of_rollout(frame, commit, beliefs, conditions())
+            self._doubted_at = self._doubted_at if trial else frame
+            trial = None if self._is_measuring(frame, stored) else trial
         if trial:
             self._trial, self._verdict = (request or stored, trial), None
         return trial.job if trial else None
+
+    def _is_measuring(self, frame: int, stored: StandingOrders) -> bool:
+        """Whether new backhaul may yet be found too thin. An `apply` with a deadline cannot wait for that."""
+        is_early = frame < self._doubted_at + self._frames(MEASURED_S)
+        return is_early and not stored.fallback and bool(stored.goal_in(self._mesh).backhaul)
 
     def _watch(self, frame: int, stored: StandingOrders) -> None:
         """Its patience begins again with each commit of new orders, and with each spell as the leader."""
@@ -139,7 +149,7 @@ class Decider:
             if self._watched.phase is Phase.PROVING and stored.phase is not Phase.PROVING:
                 self._earlier = None
             if before is not after or not self._since:
-                self._look_at = frame + self._frames(PROOF_S)
+                self._look_at, self._doubted_at = frame + self._frames(PROOF_S), frame
         if was_away or stored is not self._watched or not self._since:
             self._watched, self._since = stored, max(frame, 1)
 

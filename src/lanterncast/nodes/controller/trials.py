@@ -51,8 +51,9 @@ def of_request(
     hoped = {*new_links(before, goal), *map(cable, plugged)}
     loses_a_cable = not _feeding(before, commit.plan.drained) <= _feeding(goal, drained)
     weak = set(map(cable, beliefs.lines.starved(frame))) if loses_a_cable else set()
-    down = (believed.down_links - beliefs.links.flapping | weak) - hoped
-    owed = _joined(before, believed.down_links, commit.plan.drained) | _joined(goal, down, drained)
+    thin = beliefs.capacities.too_thin
+    down = (believed.down_links - beliefs.links.flapping | weak | thin) - hoped
+    owed = _joined(before, believed.down_links | thin, commit.plan.drained) | _joined(goal, down, drained)
     untried = beliefs.links.unreported | before.links_at(_never_heard(beliefs))
     owed |= _joined(before, untried, commit.plan.drained) - _joined(goal, untried - hoped, drained)
     return _trial(orders, commit, beliefs, believed, down, owed)
@@ -80,19 +81,21 @@ def of_rollout(frame: int, commit: Commit, beliefs: Beliefs, believed: Condition
     dead = {g for g in bridge.gateways if (own := bridge.links_at({g})) and own <= links.reported}
     others_dead = bridge.links_at((dead - leaving).union(links.presumed_dead))
     of_the_old = (bridge.links_at(dead & leaving) - others_dead).union(map(cable, leaving))
-    owed = set[int]()
+    owed, thin = set[int](), beliefs.capacities.too_thin
     for lossy in (links.losses.unusable | links.poor_backhaul.links, frozenset[Link]()):
-        had = _joined(bridge, (links.reported - of_the_old) | lossy | unproven, orders.drained_in(bridge))
+        had = _joined(
+            bridge, (links.reported - of_the_old) | thin | lossy | unproven, orders.drained_in(bridge)
+        )
         had -= dead
         due = {relay for relay in had & _joined(goal, lossy, drained) if goal.access_points_at[relay]}
         owed |= due
-        sure = _joined(goal, links.reported | untried | lossy | unproven, drained)
+        sure = _joined(goal, links.reported | untried | thin | lossy | unproven, drained)
         if not due <= sure:
             return None
     can_wait = beliefs.is_fed(frame) or not orders.fallback  # With no video nothing is proven by a deadline.
     if can_wait and _may_need_the_old(orders, beliefs, untried | links.reported | unproven):
         return None
-    return _trial(orders, commit, beliefs, believed, believed.down_links | unproven, owed)
+    return _trial(orders, commit, beliefs, believed, believed.down_links | thin | unproven, owed)
 
 
 def _may_need_the_old(orders: StandingOrders, beliefs: Beliefs, doubtful: Set[Link]) -> bool:

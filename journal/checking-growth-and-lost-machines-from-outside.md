@@ -1,7 +1,7 @@
 # Checking growth and lost machines from outside
 
 A model that wrote none of the product tested `apply`, the deputy hubs and the standalone relay as a user would: by commands, HTTP and signals.
-This tells how things stood at the commits named. [Known issues](../docs/known-issues.md) has what is open now.
+This tells how things stood at the commits named. [Known issues](../README.md#known-issues) has what is open now.
 
 ## The promises
 

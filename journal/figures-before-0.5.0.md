@@ -166,7 +166,7 @@ The next figures are from 0.3.0.
 
 ### Known breaches
 
-These break promise 4. [Known issues](../docs/known-issues.md) has the rest. `plan` and `run` warn of the first and third kinds, and of most cases of the second.
+These break promise 4. [Known issues](../README.md#known-issues) has the rest. `plan` and `run` warn of the first and third kinds, and of most cases of the second.
 
 | Case | Breach | Cause |
 |---|---|---|

@@ -9,7 +9,7 @@ from lanterncast.model.mesh import MAX_LAYERS
 from lanterncast.model.scenario import MAX_CONTROLLERS
 
 ROOT = Path(__file__).parents[1]
-KNOWN_ISSUES = (ROOT / "docs/known-issues.md").read_text()
+KNOWN_ISSUES = (ROOT / "README.md").read_text().partition("## Known issues")[2]
 PAGES = [ROOT / "README.md", ROOT / "CHANGELOG.md", *sorted(ROOT.glob("docs/*.md"))]
 
 

@@ -135,6 +135,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Finding the bad link](lossy-links-on-the-page.md)
 - [The morning report](morning-report.md)
 - [Real roofs measure their own darkness](measured-darkness.md)
+- [Real roofs report running totals](running-totals.md)
 - [The operator's page: what it may claim, and how it stays smooth](operator-page.md)
 - [A researcher's own scheduler](own-scheduler.md)
 - [The page's credential](page-credential.md)

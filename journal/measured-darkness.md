@@ -1,5 +1,7 @@
 # Real roofs measure their own darkness
 
+[Running totals](running-totals.md) replaced this in 0.6.0.
+
 **Problem.** Without the emulator, the page guessed who was dark from what the controllers believed. That was wrong both ways (bugs/bug-W1587-a-guess-at-darkness.md), and each case had been getting its own rule.
 
 Five relays ran over IP on real processes, with a viewer at four of them. Each figure is one restart, in seconds. The two halves are separate runs.

@@ -6,6 +6,6 @@
 
 **Fix.** A controller gives no survey until it has heard a gateway or listened for 3 s. A sign must outlast the delay, or [a relay must bear it out](../measured-darkness.md). A launch counts from the first epoch on the air.
 
-**Test.** Those named K1720 in `tests/standalone/test_spells.py`.
+**Test.** Those named K1720 in `tests/standalone/test_tallies.py`.
 
 **Left.** While no controller answers, the page says so, and its count of the dark is the last that it knew.

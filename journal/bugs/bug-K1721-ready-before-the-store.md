@@ -6,4 +6,4 @@
 
 **Fix.** It also needs a commit.
 
-**Test.** The one named K1721 in `tests/standalone/test_spells.py`.
+**Test.** The one named K1721 in `tests/standalone/test_tallies.py`.

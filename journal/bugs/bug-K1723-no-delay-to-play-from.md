@@ -6,6 +6,6 @@
 
 **Fix.** After a spell the wait starts at 0.5 s, and grows as the relay eases back.
 
-**Test.** The one named K1723 in `tests/standalone/test_spells.py`.
+**Test.** The one named K1723 in `tests/standalone/test_tallies.py`.
 
 **Left.** A gateway that is off is still listed as dark only after that wait, since it may only have lost its cable.

@@ -1,4 +1,4 @@
-# K1724: the page undercounts a power cut of every node (open)
+# K1724: the page undercounts a power cut of every node
 
 The outside checker, a model, cut the power of every node but the page (`python -m tests.outside.roofs DIR --stories notices`). Ten roofs were dark for about 11 s. The page listed none as dark while no controller answered, and counted 9.6 dark access-point seconds of about 110.
 
@@ -6,4 +6,6 @@ It came with [measured darkness](../measured-darkness.md), before which the page
 
 Counting from the controllers' silence would be wrong the other way, as K1720 was: a roof that reboots late in a long silence was lit for most of it. A cure needs each relay to keep on disk when it last served a picture.
 
-The test is `test_k1724_a_power_cut_of_every_node_counts_from_when_it_began`.
+**Fix.** It now does, with [running totals](../running-totals.md).
+
+**Tests.** Those named K1724 in `tests/standalone/test_tallies.py` and `test_accounts.py`.

@@ -6,4 +6,4 @@
 
 **Fix.** Relays [measure and report](../measured-darkness.md) their spells. A refusal takes over its relay's darkness.
 
-**Test.** `tests/standalone/test_spells.py`.
+**Test.** `tests/standalone/test_tallies.py`.

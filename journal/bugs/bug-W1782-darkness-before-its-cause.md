@@ -6,4 +6,4 @@
 
 **Fix.** A head-end or a gateway that is missed takes over the darkness of the last 3 s that had no cause.
 
-**Test.** The one named W1782 in `tests/standalone/test_spells.py`.
+**Test.** The one named W1782 in `tests/standalone/test_tallies.py`.

@@ -7,7 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from lanterncast.model.alteration import Alteration
-from lanterncast.model.mesh import AccessPoint
+from lanterncast.model.mesh import AccessPoint, Revision, Site
+from lanterncast.model.plan import padded
 from lanterncast.model.standing_orders import StandingOrders
 from lanterncast.nodes.controller.beliefs import Beliefs
 from lanterncast.nodes.controller.releases import Releases
@@ -335,3 +336,13 @@ def test_w1782_darkness_is_charged_to_a_head_end_that_is_missed_only_afterwards(
     del city.notes["head-end", 0]
     measured(city, 1)
     assert costs(city.after(12)) == [("Head-end 0 down", 1)]
+
+
+def test_w1784_a_roof_that_was_added_before_the_page_heard_anybody_is_starting():
+    city, roof = City(has_hub=False), Revision((Site("barn", 1, 1),), ((2, 4),))
+    added = Alteration(MESH.digest, NOTHING, NOTHING, NOTHING, (AccessPoint("tent", 4, 1),), (roof,))
+    grown = StandingOrders(alteration=added).mesh_in(MESH)
+    order(city, padded(BY_HILL, grown), alteration=added)
+    city.verdicts = replace(city.verdicts, cut=frozenset([(2, 4)]), losses=[0] * 2 * len(grown.links))
+    seen = city.after(15)
+    assert (seen["health"]["text"], seen["down"], seen["failures"]) == ("1 starting on a new roof", [], [])

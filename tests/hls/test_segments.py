@@ -2,7 +2,7 @@
 
 import asyncio
 import io
-from itertools import pairwise
+from itertools import groupby, pairwise
 
 import av
 import numpy as np
@@ -15,10 +15,11 @@ from lanterncast.nodes.relay.hls.ceiling import Ceiling
 from lanterncast.nodes.relay.hls.playlists import qualities
 from lanterncast.nodes.relay.hls.reel import LATE_S, Reel, SharedShift, Shot
 from lanterncast.nodes.relay.hls.transcoding import transcode
+from lanterncast.nodes.relay.viewers.picture_cache import Picture
 from lanterncast.video.sources.pattern import read_tick
 from lanterncast.video.stream import slices
 from tests.encoding.clips import SMALL_LAYERS
-from tests.viewers.rooftop import shoot_in_a_loop
+from tests.viewers.rooftop import lone_server, shoot_in_a_loop
 
 QUALITIES = qualities(SMALL_LAYERS)
 FIRST = 1_800_000_000
@@ -194,3 +195,31 @@ def test_a_segment_is_made_once_for_all_relays_that_received_the_same(seconds, m
     monkeypatch.setattr(transcoder.Transcoders, "_try", make)
     asyncio.run(story())
     assert made == [("live", 3), ("low", 1), ("live", 2), ("live", 1)]
+
+
+@pytest.mark.parametrize("delay_s", [2, 6, 10])
+def test_f2244_e2245_a_relay_that_eases_back_to_a_long_delay_never_holds_a_picture_for_long(delay_s):
+    """After a second of darkness it plays the whole delay early, and a tenth slower."""
+
+    async def story():
+        hls, closed = lone_server().hls, []
+        hls._reel = reel = Reel(SharedShift(), 0, FIRST)
+        for tick in (*range(150), *range(180 + 30 * delay_s, 400 * delay_s + 600)):
+            early_s = max(0, delay_s - (tick - 180 - 30 * delay_s) / 300) * (tick >= 150)
+            while (now_s := len(closed) / 30) < tick / 30 - early_s:
+                closed.append(list(reel.close(now_s)))
+            keyframe, layers = shoot_in_a_loop(tick)
+            hls.show([Picture(tick, keyframe, (1,), layers, round(1000 * early_s))], now_s)
+        return [own_ticks(second) for some in closed for second in some]
+
+    seconds = asyncio.run(story())
+    shown = [tick for ticks in seconds for tick in ticks]
+    assert max(len(list(run)) for is_held, run in groupby(not ticks for ticks in seconds) if is_held) <= 2
+    assert shown == sorted(set(shown)), "a picture is shown again"
+    assert len(shown) > 0.98 * (shown[-1] - 30 * delay_s - 30)
+
+
+def test_f2243_a_stream_that_begins_within_a_second_begins_with_its_first_picture(seconds):
+    late = seconds[1]._replace(first_tick=20, shots=[s for s in seconds[1].shots if 30 <= s.tick < 45])
+    first, *_, at_its_time = decoded(transcode(late.within(1), QUALITIES["live"]), "video")[:11]
+    assert abs(first.to_ndarray().astype(int) - at_its_time.to_ndarray()).mean() < 3

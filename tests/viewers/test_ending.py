@@ -88,3 +88,17 @@ def test_e1033_an_hls_playlist_gets_its_end_and_keeps_its_segments(roof, monkeyp
     eventually(lambda: ask(live).body.endswith(b"#EXT-X-ENDLIST\n"))
     assert ask(roof.url("/hls/ap0/index.m3u8"), "HEAD").status == 410
     player.second()
+
+
+@needs_chromium
+def test_e2065_a_page_that_missed_the_end_does_not_say_for_ever_that_it_reconnects(roof, page):  # noqa: F811
+    page.clock.install()
+    page.goto(roof.url("/view/ap0"))
+    until_it_plays(page)
+    roof.stop()
+    until_it_says(page, "Reconnecting…")
+    page.clock.fast_forward(31_000)
+    said = page.inner_text("#status")
+    roof.start()
+    assert "may have ended" in said
+    until_it_plays(page)

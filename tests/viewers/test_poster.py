@@ -11,6 +11,7 @@ from lanterncast.nodes.relay.viewers.links import ENGLISH
 from lanterncast.nodes.relay.viewers.poster import MOST_LISTED, Poster
 from lanterncast.system.proxies import visitor
 from lanterncast.tools.maps.generate import generate_city
+from lanterncast.tools.web import link_sheet
 from lanterncast.tools.web.front.entrance import Entrance, Ways
 
 PLACES = {
@@ -88,7 +89,7 @@ def test_w1582_accents_matter_neither_to_the_search_nor_to_the_order_and_no_id_m
     places = {"a": Place("Zoo"), "b": Place("Ágora"), "c": Place("campo Añil")}
     poster = Poster(Signage(places=places))
     for typed, found in (("", ["b", "c", "a"]), ("anil", ["c"])):
-        assert re.findall(r'"/view/(.)"', poster.chooser(places, ENGLISH, typed).text) == found
+        assert re.findall(r'"/view/(.)"', poster.chooser(places, ENGLISH, {"q": typed}).text) == found
     (path := tmp_path / "places.json").write_text('{"a": {"name": "x"}, "a": {}}')
     with pytest.raises(UserError, match="twice"):
         load_places(path, places)
@@ -97,3 +98,41 @@ def test_w1582_accents_matter_neither_to_the_search_nor_to_the_order_and_no_id_m
 def test_spanish_has_every_phrase_with_the_same_blanks(tmp_path):
     (path := tmp_path / "es-MX.json").write_text(json.dumps(built_in_words("es")))
     assert load_languages([path])["es-mx"].keys() == built_in_words("en").keys()
+
+
+@pytest.mark.parametrize(
+    "typed", ["St Marys", "st. mary\u2019s", "stmarys", "church mary", "St-Marys", "Bjorns", "mary s"]
+)
+def test_e2065_a_search_minds_neither_punctuation_nor_the_order_of_words(typed):
+    places = {"a": Place("St. Mary's Church (Bjørn's)"), "b": Place("St. Mark's Church")}
+    page = Poster(Signage(places=places)).chooser(places, ENGLISH, {"q": typed}).text
+    assert re.findall(r'"/view/(.)"', page) == ["a"]
+
+
+def test_e2065_the_printed_codes_have_the_places_names_and_are_found_by_them():
+    roofs = dict.fromkeys(["ap0", "ap1", "ap2"])
+    for only, names in (("", ["Quay", "&lt;Hall&gt;", "ap2"]), ("quay", ["Quay"]), ("ap1", ["&lt;Hall&gt;"])):
+        sheet = "".join(link_sheet.to_roofs("10.0.0.1", roofs, Signage(places=PLACES), only))
+        assert re.findall("<h2>(.*?)</h2>", sheet) == names
+
+
+def test_e2061_the_chooser_speaks_the_links_language_and_hands_its_choices_on():
+    poster, query = Poster(Signage()), {"lang": "ES-mx", "embed": "1", "captions": '"<', "fbclid": "x"}
+    page = poster.chooser(["a", "b"], poster.language({"accept-language": "en"}, query), query).text
+    assert '<html lang="es"' in page and 'href="/view/a?lang=ES-mx&amp;captions=%22%3C&amp;embed=1"' in page
+    fields = re.findall('type="hidden" name="(.*?)" value="(.*?)"', page)
+    assert fields == [("lang", "ES-mx"), ("captions", "&quot;&lt;"), ("embed", "1")]
+
+
+@pytest.mark.parametrize(
+    ("name", "tag"),
+    [
+        ("pt_BR", "pt-br"), ("words-fr", "fr"), ("words_zh_Hant", "zh-hant"), ("words-en.de", "de"),
+        ("messages.es_419", "es-419"), ("sr_RS@latin", "sr-latn-rs"), ("FRE", "fr"), ("words-en", "en"),
+    ],
+)  # fmt: skip
+def test_j2063_a_translation_is_taken_as_tools_name_it_and_leave_it(tmp_path, name, tag):
+    (path := tmp_path / f"{name}.json").write_text('{"tap": "x", "saver": "", "asking": " ", "best": null}')
+    assert load_languages([path]) == {tag: {"tap": "x"}}
+    with pytest.raises(UserError, match="both in the language"):
+        load_languages([path, tmp_path / f"{tag}.json"])

@@ -74,3 +74,10 @@ def test_each_stall_that_the_relay_sees_costs_only_a_few_seconds():
 def test_a_link_that_the_relay_sees_slow_down_is_not_tried_with_more():
     layers, _ = watch({0: 20, 30: 1.6}, seconds=120, relay_backs_off=True)
     assert set(layers[50:]) == {2}
+
+
+@pytest.mark.parametrize("bad_mbps", [0.05, 0.1, 0.2])
+def test_e2065_a_second_of_bad_line_does_not_cost_the_picture_and_a_line_that_stays_bad_does(bad_mbps):
+    hiccups = {at + lasts: mbps for at in (20, 30, 40) for lasts, mbps in ((0, bad_mbps), (1.5, 0.6))}
+    seconds = by_second({0: 0.6} | hiccups | {60: bad_mbps}, seconds=67)
+    assert not any(second["isBelow"] for second in seconds[:60]) and seconds[-1]["isBelow"]

@@ -47,6 +47,7 @@ for (; nowMs < seconds * 1000; nowMs++) {
     }
     if (trusted() !== asked) toRelay.push({ atMs: nowMs + roundTripMs, layers: (asked = trusted()) });
   }
+  second.isBelow ||= link.isBelow(nowMs, RATES[0]);
   if (!queue.length) credit = Math.min(credit, burstBytes);
 }
 console.log(JSON.stringify({ bySecond, paddingBytes }));

@@ -7,7 +7,8 @@ from urllib.parse import urlsplit
 import segno
 
 from lanterncast.model.errors import UserError
-from lanterncast.nodes.relay.viewers.links import path_to
+from lanterncast.model.signage import Signage
+from lanterncast.nodes.relay.viewers.links import is_found, path_to, searchable
 from lanterncast.protocol.net.config import Address
 
 POLICY = "default-src 'none'; img-src data:; style-src 'unsafe-inline'; form-action 'self'"
@@ -24,7 +25,9 @@ h2{margin:0;font-size:14pt}p{margin:0}figure p{font-size:9pt}
 """
 
 
-def to_front(address: str, served: Sequence[str], names: Sequence[str], only: str = "") -> Iterator[str]:
+def to_front(
+    address: str, served: Sequence[str], names: Sequence[str], signage: Signage, only: str = ""
+) -> Iterator[str]:
     """The page, a code at a time. `address` is the front port as viewers reach it.
 
     Paper cannot be corrected, so there are codes only if its host and port are among those `served`.
@@ -32,11 +35,13 @@ def to_front(address: str, served: Sequence[str], names: Sequence[str], only: st
     parts = urlsplit(address := _as_url(address))
     works = _plain(parts.netloc) in map(_plain, served) and not parts.path
     field = _address_field("The address that viewers use", address) + ("" if works else _refusal(served))
-    poster = _card("Anywhere, for a poster", f"{address}/view") if works and not only else ""
-    return _sheet(dict.fromkeys(names, address if works else ""), field, only, poster)
+    poster = _card(signage.title or "Anywhere, for a poster", f"{address}/view") if works and not only else ""
+    return _sheet(dict.fromkeys(names, address if works else ""), signage, field, only, poster)
 
 
-def to_roofs(address: str, roofs: Mapping[str, Address | None], only: str = "") -> Iterator[str]:
+def to_roofs(
+    address: str, roofs: Mapping[str, Address | None], signage: Signage, only: str = ""
+) -> Iterator[str]:
     """The same without the emulator, where each code leads straight to its access point's roof.
 
     `address` stands in for each roof whose own is not known, as when all have the same on their own networks.
@@ -50,7 +55,9 @@ def to_roofs(address: str, roofs: Mapping[str, Address | None], only: str = "") 
             f"<p><strong>network.json names no address that a phone could reach for {unnamed:,} of the "
             f"access points.</strong> {advice}</p>"
         )
-    return _sheet({name: f"http://{at}" if at else address for name, at in roofs.items()}, field, only)
+    return _sheet(
+        {name: f"http://{at}" if at else address for name, at in roofs.items()}, signage, field, only
+    )
 
 
 def _as_url(address: str) -> str:
@@ -69,9 +76,16 @@ def _address_field(label: str, address: str) -> str:
     return f'<label>{label} <input name="address" value="{escape(address)}"></label>'
 
 
-def _sheet(addresses: Mapping[str, str], field: str, only: str, first_card: str = "") -> Iterator[str]:
+def _sheet(
+    addresses: Mapping[str, str], signage: Signage, field: str, only: str, first_card: str = ""
+) -> Iterator[str]:
     """An access point with an empty address gets no code."""
-    chosen = [name for name, address in addresses.items() if address and only.casefold() in name.casefold()]
+    words = searchable(only).split()
+    chosen = [
+        name
+        for name, address in addresses.items()
+        if address and is_found(words, searchable(f"{signage.name_of(name)} {name}"))
+    ]
     yield (
         '<!doctype html><html lang="en"><meta charset="utf-8"><link rel="icon" href="data:,">'
         '<meta name="viewport" content="width=device-width, initial-scale=1">'
@@ -82,7 +96,7 @@ def _sheet(addresses: Mapping[str, str], field: str, only: str, first_card: str 
         f"<button>Make the codes</button></form>{first_card}"
     )
     for name in chosen:
-        yield _card(name, addresses[name] + path_to("view", name))
+        yield _card(signage.name_of(name), addresses[name] + path_to("view", name))
 
 
 def _plain(place: str) -> str:

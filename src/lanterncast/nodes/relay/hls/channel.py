@@ -7,7 +7,7 @@ layers at its access point until it has stopped asking. A server's successor goe
 import asyncio
 import secrets
 import time
-from collections import OrderedDict
+from collections import Counter, OrderedDict
 from collections.abc import Container, Sequence
 from contextlib import suppress
 
@@ -19,7 +19,7 @@ from lanterncast.nodes.relay.hls.ceiling import Ceiling
 from lanterncast.nodes.relay.hls.playlists import File, Quality
 from lanterncast.nodes.relay.hls.reel import Reel, Second, Shot
 from lanterncast.nodes.relay.hls.transcoder import Transcoders
-from lanterncast.nodes.relay.hls.window import Player, Segment, Window
+from lanterncast.nodes.relay.hls.window import COPIES, Player, Segment, Window
 from lanterncast.nodes.relay.viewers import pages
 from lanterncast.nodes.relay.viewers.audience import Audience
 from lanterncast.nodes.relay.viewers.door import MAX_CONNECTIONS, REQUEST_S, Connection
@@ -57,12 +57,17 @@ class HlsChannel:
         self._players: OrderedDict[Player, tuple[float, int]] = OrderedDict()
         """When each last asked, the longest ago first, and for how many layers."""
         self._ceilings: dict[Player, Ceiling] = {}
+        self._offered: dict[Player, list[str]] = {}
+        """The languages in the index, for each player that had it from this server."""
+        self._takers = Counter[tuple[int, str, int]]()
+        """By access point, quality and number, how many players with no token have taken each segment."""
+        self._began_s = self._loop.time()
         self._taken_s: dict[Quality, float] = {}
         self._window = Window(memory, GONE_S)
         self._reel: Reel | None = None
         self._next_number, self._most_layers = 0, len(layers)
         self._has_enough, self._has_pictures, self._is_wanted = (asyncio.Event() for _ in range(3))
-        self._has_ended = False
+        self._has_any, self._has_ended = asyncio.Event(), False
 
     async def keep_tending(self) -> None:
         self._resume()
@@ -71,17 +76,17 @@ class HlsChannel:
             self._tend()
 
     def show(self, pictures: Sequence[Picture], now_s: float) -> None:
-        """A relay that plays sooner than the delay eases back, and a player cannot slow down for that."""
         for picture in pictures if self._reel else ():
             assert self._reel
             shot = Shot(slices.tick_of(picture.layers[0]), picture.keyframe, picture.layers)
-            self._reel.add(picture.number, shot, now_s + picture.early_ms / 1000, self._next_number)
+            self._reel.add(picture.number, shot, now_s, self._next_number)
             if not picture.keyframe:
                 self._has_pictures.set()
 
     def end(self) -> None:
         """The show is over, so the playlist is given its end."""
         self._reel, self._has_ended = None, True
+        self._has_any.set()
         self._has_enough.set()
 
     def forget(self, access_points: Container[int]) -> None:
@@ -90,7 +95,10 @@ class HlsChannel:
             self._drop(player)
 
     def is_new(self, request: web.BaseRequest, access_point: int, file: str) -> bool:
-        return file.endswith(".m3u8") and _player(request, access_point) not in self._players
+        return (
+            file.endswith(".m3u8")
+            and _player(request, access_point, file.removesuffix(".m3u8")) not in self._players
+        )
 
     async def answer(
         self, request: web.BaseRequest, connection: Connection, access_point: tuple[int, str], file: str
@@ -122,18 +130,22 @@ class HlsChannel:
             return _no_such_file()
         if file.number is None:
             return await self._playlist(
-                None if is_head else _player(request, access_point[0]), file.rendition
+                None if is_head else _player(request, access_point[0], file.rendition), file.rendition
             )
         if not (second := next((s.second for s in self._window.kept if s.number == file.number), None)):
             return _no_such_file()
         if playlists.is_subtitles(file.rendition):
-            return self._subtitles(second, file, access_point[1])
+            return self._subtitles(
+                second, file, access_point[1], self._offered.get((access_point[0], token), ())
+            )
         if is_head:
             return pages.response(200, b"", "video/mp2t")
         quality, behind = file.rendition, self._next_number - 1 - second.number
         if (player := (access_point[0], token)) in self._players and token:
             ceiling = self._ceilings.setdefault(player, Ceiling())
             quality = ceiling.quality_for(quality, behind, self._loop.time())
+        elif not token:
+            self._count_taker(access_point[0], quality, second.number)
         return await self._segment(connection, second, self._qualities[quality])
 
     async def _index(self, access_point: int, *, is_head: bool) -> web.Response:
@@ -142,7 +154,10 @@ class HlsChannel:
             self._see((access_point, token), self._most_layers)
             with suppress(TimeoutError):
                 await asyncio.wait_for(self._has_pictures.wait(), LANGUAGES_S)
-        text = playlists.index(self._qualities.values(), self._texts.languages, token)
+        languages = self._texts.languages
+        if (access_point, token) in self._players:
+            self._offered[access_point, token] = languages
+        text = playlists.index(self._qualities.values(), languages, token)
         return pages.response(200, text.encode(), playlists.PLAYLIST_TYPE)
 
     async def _playlist(self, player: Player | None, rendition: str) -> web.Response:
@@ -150,21 +165,36 @@ class HlsChannel:
             return pages.response(200, b"", playlists.PLAYLIST_TYPE)
         if player and not self._has_ended:
             quality = self._qualities.get(rendition)
-            self._see(player, quality.layers if quality else self._players.get(player, (0, 1))[1])
+            if quality or playlists.is_token(player[1]) or self._players.keys() <= {player}:
+                self._see(player, quality.layers if quality else self._players.get(player, (0, 1))[1])
+            awaited = self._has_any if self._is_returning(player) else self._has_enough
             with suppress(TimeoutError):
-                await asyncio.wait_for(self._has_enough.wait(), STARTING_S)
+                await asyncio.wait_for(awaited.wait(), STARTING_S)
         if not (numbers := [segment.number for segment in self._window.listed]):
             return pages.ended() if self._has_ended else _too_busy()
         text = playlists.live(rendition, numbers, player[1] if player else "", has_ended=self._has_ended)
         return pages.response(200, text.encode(), playlists.PLAYLIST_TYPE)
 
-    def _subtitles(self, second: Second, file: File, access_point: str) -> web.Response:
+    def _is_returning(self, player: Player) -> bool:
+        """It was playing before this roof restarted, so it is running dry, and needs only one segment."""
+        return player not in self._offered and self._loop.time() < self._began_s + GONE_S
+
+    def _count_taker(self, access_point: int, quality: str, number: int) -> None:
+        """Players that skipped the index have the same addresses, but each takes a segment once."""
+        if _unnamed(access_point, quality, 1) in self._players:
+            self._takers[key := (access_point, quality, number)] += 1
+            self._see(_unnamed(access_point, quality, self._takers[key]), self._qualities[quality].layers)
+
+    def _subtitles(
+        self, second: Second, file: File, access_point: str, offered: Sequence[str]
+    ) -> web.Response:
         """The notices are those in force now, since players are some seconds behind."""
         language = (
             None if file.rendition == playlists.NOTICES else file.rendition.removeprefix(playlists.TEXT)
         )
         from_ms = second.first_tick * 1000 // PICTURES_PER_S
-        captions = self._texts.captions_within(language or "", from_ms, from_ms + 1000)
+        spoken = self._texts.captions_for(language or "", offered)
+        captions = self._texts.captions_within(spoken, from_ms, from_ms + 1000)
         text = playlists.subtitles(second.number, self._texts.notice_lines(access_point, language), captions)
         return pages.response(200, text.encode(), "text/vtt")
 
@@ -190,6 +220,8 @@ class HlsChannel:
 
     def _note(self, newest: Segment) -> None:
         self._next_number = newest.number + 1
+        self._has_any.set()
+        self._takers = Counter({key: n for key, n in self._takers.items() if key[2] > newest.number - COPIES})
         if len(self._window.segments) >= FIRST_SEGMENTS:
             self._has_enough.set()
 
@@ -210,6 +242,7 @@ class HlsChannel:
 
     def _drop(self, player: Player) -> None:
         self._ceilings.pop(player, None)
+        self._offered.pop(player, None)
         self._audience.count(player[0], self._players.pop(player)[1], -1)
 
     def _tend(self) -> None:
@@ -220,8 +253,10 @@ class HlsChannel:
         if not (self._players or self._has_ended):
             self._reel = None
             self._window.retire()
-            for event in (self._has_enough, self._has_pictures, *[self._is_wanted] * (not self._window.kept)):
+            for event in (self._has_any, self._has_enough, self._has_pictures):
                 event.clear()
+            if not self._window.kept:
+                self._is_wanted.clear()
         for second in self._reel.close(now_s) if self._reel else ():
             self._window.add(segment := Segment(second, now_s, next(reversed(self._players))))
             self._note(segment)
@@ -230,8 +265,14 @@ class HlsChannel:
                     self._transcoders.segment(second, quality)
 
 
-def _player(request: web.BaseRequest, access_point: int) -> Player:
-    return access_point, request.query.get("viewer", "")[: 2 * TOKEN_BYTES]
+def _player(request: web.BaseRequest, access_point: int, rendition: str) -> Player:
+    token = request.query.get("viewer", "")
+    return (access_point, token) if playlists.is_token(token) else _unnamed(access_point, rendition, 1)
+
+
+def _unnamed(access_point: int, rendition: str, count: int) -> Player:
+    """Stands for one of the players that have no token."""
+    return access_point, f"{rendition} {count}"
 
 
 def _no_such_file() -> web.Response:

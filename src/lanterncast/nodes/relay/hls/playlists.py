@@ -74,6 +74,10 @@ def parse_file(name: str) -> File | None:
     return file if file.number is None or segment_name(file.rendition, file.number) == name else None
 
 
+def is_token(viewer: str) -> bool:
+    return bool(_TOKEN.fullmatch(viewer))
+
+
 def is_subtitles(rendition: str) -> bool:
     return rendition == NOTICES or rendition.startswith(TEXT)
 
@@ -99,7 +103,7 @@ def index(offered: Iterable[Quality], languages: Iterable[str], viewer: str) -> 
 
 def live(rendition: str, numbers: Sequence[int], viewer: str = "", *, has_ended: bool = False) -> str:
     """A player's segments lie in a folder of its own, by which its pace is followed."""
-    folder = f"{viewer}/" if _TOKEN.fullmatch(viewer) else ""
+    folder = f"{viewer}/" if is_token(viewer) else ""
     text = f"#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:1\n#EXT-X-MEDIA-SEQUENCE:{numbers[0]}\n"
     text += "".join(f"#EXTINF:1.000,\n{folder}{segment_name(rendition, number)}\n" for number in numbers)
     return text + "#EXT-X-ENDLIST\n" * has_ended

@@ -6,6 +6,9 @@ pictures have stopped, a little later. Nothing here reads a clock.
 Invariant: numbers follow one another, and each second holds all that it takes to decode it. A second's
 number is its air time plus a *shift*, which relays share unless air time has slipped against the clock. So
 relays that received the same make the same seconds, and those are transcoded once.
+
+A relay that has been dark plays sooner than the delay, and slowly until it is back there. A player cannot
+slow down, so each time that the pictures have slipped by a second, one second holds the last of them.
 """
 
 from collections.abc import Iterator
@@ -74,7 +77,8 @@ class Reel:
         """When the open second's last picture is."""
         self._clock_s, self._has_begun = self._due_s, last is not None
         """When it would be if pictures had not slipped since the first second."""
-        self._follows = -1
+        self._follows, self._given_tick = -1, 0
+        """The second is the end of the last second that had most of its pictures."""
 
     def add(self, number: int, shot: Shot, due_s: float, least_number: int = 0) -> None:
         """Takes the picture of that number. If it is the first, its second is numbered at least so."""
@@ -92,6 +96,7 @@ class Reel:
             self._take_shift(self._shared.value if is_near else round(shift))
         if self._shots and shot.tick <= self._shots[-1].tick:
             self._shots, self._follows = [], self._follows if shot.keyframe else -1
+            self._given_tick = 0
         self._shots = [*self._shots[-MOST_SHOTS:], shot]
         self._due_s = due_s + self._number + 1 - self._shift - air_s
         self._clock_s = self._clock_s if self._has_begun else self._due_s
@@ -105,6 +110,10 @@ class Reel:
             behind_s = self._due_s + LATE_S * (not is_whole) - self._clock_s
             if now_s < self._clock_s + min(max(behind_s, -MOST_AHEAD_S), MOST_BEHIND_S):
                 return
+            if first_tick < self._given_tick:
+                first_tick = end_tick = self._given_tick
+            elif sum(first_tick <= shot.tick < end_tick for shot in self._shots) > PICTURES_PER_S // 2:
+                self._given_tick = end_tick
             keyframes = (s.tick for s in self._shots if s.keyframe and s.tick <= first_tick)
             from_tick = min(max(keyframes, default=first_tick), first_tick - SOUND_LEAD_TICKS)
             self._shots = [shot for shot in self._shots if shot.tick >= from_tick]

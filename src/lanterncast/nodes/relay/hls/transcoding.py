@@ -62,12 +62,13 @@ def transcode(second: Second, quality: Quality) -> bytes:
 
 
 def _images(second: Second, size: Size) -> Iterator[av.VideoFrame]:
-    """Gives one for each tick. Where there is none, the last is held."""
+    """Gives one for each tick. Where there is none, the last is held, or before any the first."""
     decoder = av.VideoCodecContext.create("vp9", "r")
     decoder.thread_count = 1
     image, shots = _black(size), second.shots[second.keyframe_at :]
+    first_tick = shots[0].tick if shots else 0
     for tick in range(second.first_tick, second.first_tick + PICTURES_PER_S):
-        while shots and shots[0].tick <= tick:
+        while shots and shots[0].tick <= max(tick, first_tick):
             with suppress(av.FFmpegError, ValueError):  # The next keyframe mends it.
                 *_, image = decoder.decode(av.Packet(slices.playable(shots.pop(0).layers).video))
         yield (image := image.reformat(*size, "yuv420p", interpolation="AREA", threads=1))

@@ -4,13 +4,14 @@ import base64
 import difflib
 import hashlib
 import unicodedata
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from html import escape
 from typing import NamedTuple
-from urllib.parse import quote
+from urllib.parse import quote, urlencode
 
 from aiohttp import web
 
+from lanterncast.model.languages import is_right_to_left
 from lanterncast.model.signage import BUILT_IN, Words, built_in_words, filled
 from lanterncast.protocol.net.config import Address
 from lanterncast.system.hosts import EVERY_HOST, is_loopback
@@ -19,9 +20,13 @@ LONGEST_GUESS = 64
 """No more of a wrong name than this is compared or shown."""
 TRAILING = "/.,;:!) "
 """What a link picks up from the sentence around it."""
+CHOICES = ("lang", "captions", "layers", "embed")
+"""What a link to the viewer's page may choose. Each page on the way there hands them on."""
 ANY_SITE = {"Access-Control-Allow-Origin": "*"}
 """Lets other sites' pages read an answer. A refusal or a redirect needs it as much as the stream does."""
 
+_UNTYPED = str.maketrans("\xf8\u0142\u0111\u0131", "oldi", "'`\xb4\u2018\u2019\u02bb\u02bc")
+"""Four letters whose marks Unicode does not part from them, and the apostrophes."""
 _STYLE = (
     "body{margin:0 auto;padding:4vmin 20px;max-width:30em;background:#0d1220;color:#eef1f8;"
     "font:clamp(11px,5vw,18px)/1.4 system-ui,sans-serif;overflow-wrap:break-word}"
@@ -38,9 +43,6 @@ _RETRY = (
 """It asks before it reloads, since a reload that fails leaves the browser's error page there for good."""
 _RETRY_HASH = base64.b64encode(hashlib.sha256(_RETRY.encode()).digest()).decode()
 _POLICY = f"default-src 'self'; img-src data:; style-src 'unsafe-inline'; script-src 'sha256-{_RETRY_HASH}'"
-
-
-_RIGHT_TO_LEFT = ("ar", "ckb", "dv", "fa", "he", "ps", "sd", "ug", "ur", "yi")
 
 
 class Language(NamedTuple):
@@ -76,16 +78,44 @@ def loosely(name: str) -> str:
     return unicodedata.normalize("NFKC", name).casefold().rstrip(TRAILING).strip()
 
 
+def searchable(name: str) -> str:
+    """Few type accents or apostrophes in a search. Any other punctuation parts words."""
+    letters = unicodedata.normalize("NFKD", loosely(name).translate(_UNTYPED))
+    return "".join(
+        " " if unicodedata.category(each)[0] == "P" else each
+        for each in letters
+        if not unicodedata.combining(each)
+    )
+
+
+def is_found(words: Iterable[str], name: str) -> bool:
+    """Both are `searchable`. The words may come in any order, and may run the name's together."""
+    joined = name.replace(" ", "")
+    return all(word in joined for word in words)
+
+
 def path_to(door: str, name: str) -> str:
     """Browsers take a last word of one or two dots for a folder, however it is escaped."""
     return f"/{door}/{quote(name, safe='')}{'!' * (name in ('.', '..'))}"
 
 
-def wrong_link(typed: str, nearest: Iterable[str], language: Language = ENGLISH) -> web.Response:
+def choices_in(query: Mapping[str, str]) -> dict[str, str]:
+    return {key: query[key][:LONGEST_GUESS] for key in CHOICES if key in query}
+
+
+def link_to_page(name: str, query: Mapping[str, str]) -> str:
+    """It is HTML."""
+    choices = urlencode(choices_in(query), errors="replace")
+    return escape(f"{path_to('view', name)}{choices and '?'}{choices}")
+
+
+def wrong_link(
+    typed: str, nearest: Iterable[str], language: Language, query: Mapping[str, str]
+) -> web.Response:
     say = language.html
     missing = f"{say('no_such_place', name=typed[:LONGEST_GUESS])} " if typed else ""
     offers = "".join(
-        f'<a href="{path_to("view", name)}">{say("watch_at", name=name)}</a>' for name in nearest
+        f'<a href="{link_to_page(name, query)}">{say("watch_at", name=name)}</a>' for name in nearest
     )
     advice = say("did_you_mean" if offers else "check_link")
     return small_page(404, say("wrong_link"), f"<p>{missing}{advice}</p>{offers}", language)
@@ -134,7 +164,7 @@ def no_address() -> web.Response:
 
 def small_page(status: int, title: str, body: str, language: Language = ENGLISH) -> web.Response:
     """Both texts are HTML. Any site may frame it, as it may the viewer's page."""
-    direction = "rtl" if language.tag.partition("-")[0] in _RIGHT_TO_LEFT else "ltr"
+    direction = "rtl" if language.tag not in BUILT_IN and is_right_to_left(language.tag) else "ltr"
     text = (
         f'<!doctype html><html lang="{escape(language.tag)}" dir="{direction}">'
         '<meta name="viewport" content="width=device-width, initial-scale=1">'

@@ -1,33 +1,27 @@
 """`/view`, the one link on a poster: which access point a visitor is at, and in which language to speak."""
 
 import ipaddress
-import unicodedata
 from collections.abc import Collection, Mapping
 from html import escape
 
 from aiohttp import web
 
-from lanterncast.model.signage import Signage, best_language
+from lanterncast.model.languages import accepted_language, best_language
+from lanterncast.model.signage import Signage
 from lanterncast.nodes.relay.viewers.links import (
     ENGLISH,
     LONGEST_GUESS,
     TRAILING,
     Language,
-    loosely,
-    path_to,
+    choices_in,
+    is_found,
+    link_to_page,
+    searchable,
     small_page,
 )
 from lanterncast.system.proxies import visitor
 
 MOST_LISTED = 100
-MOST_ACCEPTED_LANGUAGES = 12
-
-
-def _searchable(name: str) -> str:
-    """Few type accents in a search."""
-    return "".join(
-        each for each in unicodedata.normalize("NFKD", loosely(name)) if not unicodedata.combining(each)
-    )
 
 
 def is_posters_link(door: str, typed: str) -> bool:
@@ -49,11 +43,11 @@ class Poster:
         """The access points that were last offered, and each one's names as a search compares them."""
         self._ranges = dict(sorted(self._ranges.items()))
 
-    def language(self, headers: Mapping[str, str]) -> Language:
-        """`headers` must answer to names in lower case. Browsers list their languages best first."""
-        accepted = headers.get("accept-language", "").split(",")[:MOST_ACCEPTED_LANGUAGES]
-        wanted = (each.partition(";")[0].strip() for each in accepted)
-        return self.languages[best_language(wanted, self.languages) or ENGLISH.tag]
+    def language(self, headers: Mapping[str, str], query: Mapping[str, str]) -> Language:
+        """The link's, or else the browser's. `headers` must answer to names in lower case."""
+        tag = best_language([query.get("lang", "")], self.languages)
+        tag = tag or accepted_language(headers.get("accept-language", ""), self.languages)
+        return self.languages[tag or ENGLISH.tag]
 
     def access_point_of(self, visitor: str, served: Collection[str]) -> str | None:
         """Returns the one with the narrowest range that holds this address, or the only one."""
@@ -76,22 +70,26 @@ class Poster:
         address = visitor(request.headers, request.remote or "")
         return None if "q" in request.query else self.access_point_of(address, served)
 
-    def chooser(self, served: Collection[str], language: Language, typed: str = "") -> web.Response:
+    def chooser(self, served: Collection[str], language: Language, query: Mapping[str, str]) -> web.Response:
         """It needs no script."""
-        say, typed, name_of = language.html, typed[:LONGEST_GUESS], self.signage.name_of
-        part = _searchable(typed)
+        say, typed, name_of = language.html, query.get("q", "")[:LONGEST_GUESS], self.signage.name_of
+        words = searchable(typed).split()
         if self._listed[0] is not served:
-            ordered = sorted(served, key=lambda at: (at not in self.signage.places, _searchable(name_of(at))))
-            self._listed = served, {at: _searchable(f"{name_of(at)}\n{at}") for at in ordered}
-        found = [at for at, names in self._listed[1].items() if part in names]
+            ordered = sorted(served, key=lambda at: (at not in self.signage.places, searchable(name_of(at))))
+            self._listed = served, {at: searchable(f"{name_of(at)} {at}") for at in ordered}
+        found = [at for at, names in self._listed[1].items() if is_found(words, names)]
         links = "".join(
-            f'<li><a dir="auto" href="{path_to("view", at)}">{escape(name_of(at))}</a>'
+            f'<li><a dir="auto" href="{link_to_page(at, query)}">{escape(name_of(at))}</a>'
             for at in found[:MOST_LISTED]
         )
         more = len(found) - MOST_LISTED
         rest = say("more_found", count=more) if more > 0 else "" if found else say("none_found")
+        kept = "".join(
+            f'<input type="hidden" name="{key}" value="{escape(value)}">'
+            for key, value in choices_in(query).items()
+        )
         search = (
-            f'<form action="/view" role="search"><label for="q">{say("search")}</label>'
+            f'<form action="/view" role="search">{kept}<label for="q">{say("search")}</label>'
             f'<input id="q" name="q" type="search" value="{escape(typed)}">'
             f"<button>{say('search_button')}</button></form>"
         )

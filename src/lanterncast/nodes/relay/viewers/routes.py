@@ -80,7 +80,7 @@ class Routes:
         if door == "hls":
             return await self._hls(request, name, file.removeprefix("/").lower())
         if self._server.is_abandoned() and not await self._server.comes_back(name):
-            return relay_down(self._poster.language(request.headers))
+            return relay_down(self._poster.language(request.headers, request.query))
         if door == "view":
             front = front_url(self._front, host_name(asked_host(request.headers)))
             return pages.view(front, self._poster.signage, name)
@@ -101,15 +101,16 @@ class Routes:
         """Answers a request that names none of its access points. A front port knows them all."""
         onward, language = (
             self._front if door in _PUBLIC_DOORS else None,
-            self._poster.language(request.headers),
+            self._poster.language(request.headers, request.query),
         )
         away = elsewhere(onward, host_name(asked_host(request.headers)), request.rel_url.raw_path_qs)
         if away is not None:
             return away
         if not (is_posters_link(door, typed) or request.rel_url.raw_path == "/"):
-            return wrong_link("", self._server.names.nearest(typed) or self._server.positions, language)
+            nearest = self._server.names.nearest(typed) or self._server.positions
+            return wrong_link("", nearest, language, request.query)
         if (name := self._poster.lead(request, self._server.positions)) is None:
-            return self._poster.chooser(self._server.positions, language, request.query.get("q", ""))
+            return self._poster.chooser(self._server.positions, language, request.query)
         query = request.rel_url.raw_query_string
         return web.Response(
             status=307, headers={hdrs.LOCATION: f"{path_to('view', name)}{query and '?'}{query}"}

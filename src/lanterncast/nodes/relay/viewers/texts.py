@@ -12,7 +12,7 @@ from itertools import zip_longest
 
 from msgspec import Struct
 
-from lanterncast.model.signage import best_language
+from lanterncast.model.languages import best_language
 from lanterncast.nodes.relay.viewers.picture_cache import Picture
 from lanterncast.protocol.messages.board import Board, read_board
 from lanterncast.video.stream.captions import MAX_LANGUAGES, Caption, captions_in, is_news
@@ -94,6 +94,14 @@ class Texts:
 
     def last_captions(self) -> list[Caption]:
         return [captions[-1] for captions in self._captions.values()]
+
+    def captions_for(self, language: str, offered: Collection[str]) -> str:
+        """Returns the language whose captions a track has. Only those `offered` to its player have tracks.
+
+        A player cannot learn of more, so a track with no captions of its own has those that it lacks.
+        """
+        lacking = (tag for tag in self._captions if offered and not best_language([tag], offered))
+        return best_language([language], self._captions) or next(lacking, "")
 
     def captions_within(self, language: str, from_ms: int, until_ms: int) -> Iterator[tuple[int, int, str]]:
         """Gives the part of each that lies in that span, in ms from its start."""

@@ -5,7 +5,7 @@ import re
 import socket
 import time
 from collections.abc import Callable, Iterator, Mapping
-from urllib.parse import parse_qs, unquote
+from urllib.parse import parse_qsl, unquote
 
 import psutil
 from aiohttp import web
@@ -17,7 +17,14 @@ from lanterncast.model.mesh import Mesh
 from lanterncast.model.signage import Signage
 from lanterncast.model.world import State
 from lanterncast.nodes.relay.hls.playlists import split_file
-from lanterncast.nodes.relay.viewers.links import Names, no_address, path_to, relay_down, wrong_link
+from lanterncast.nodes.relay.viewers.links import (
+    Names,
+    choices_in,
+    no_address,
+    path_to,
+    relay_down,
+    wrong_link,
+)
 from lanterncast.nodes.relay.viewers.poster import Poster, is_posters_link
 from lanterncast.protocol.net.config import Address, Cluster
 from lanterncast.system.hosts import EVERY_HOST, host_name, is_loopback
@@ -137,41 +144,41 @@ class Entrance:
             return None
         typed, file = split_file(link[1], link[2])
         if (name := self._names.find(unquote(typed))) is None:
-            if not is_posters_link(link[1], unquote(typed)) or "q" in parse_qs(query, keep_blank_values=True):
+            if not is_posters_link(link[1], unquote(typed)) or "q" in _fields(query):
                 return None
             if (name := self._poster.access_point_of(visitor(headers, peer()), self._homes)) is None:
-                return self._chooser(headers)
+                return None if choices_in(_fields(query)) else self._chooser(headers)
         if self._has_no_address(name):
             return _NO_ADDRESS
         location = self._location(link[1], name, file, query, host)
         return (
             _REDIRECT % location.encode()
             if location
-            else self._relay_down[self._poster.language(headers).tag]
+            else self._relay_down[self._poster.language(headers, _fields(query)).tag]
         )
 
     def _chooser(self, headers: Mapping[str, str]) -> bytes:
         if self._choosers[0] is not self._homes:
             self._choosers = self._homes, {}
-        language, pages = self._poster.language(headers), self._choosers[1]
+        language, pages = self._poster.language(headers, {}), self._choosers[1]
         if language.tag not in pages:
-            pages[language.tag] = as_bytes(self._poster.chooser(self._homes, language))
+            pages[language.tag] = as_bytes(self._poster.chooser(self._homes, language, {}))
         return pages[language.tag]
 
     async def lost(self, request: web.Request) -> web.Response:
         """For a path that nothing serves. Its last word may still be a name, as in /veiw/ap17."""
         nearest = self._guess(request.path.rstrip("/").rpartition("/")[2])
-        return wrong_link("", nearest, self._poster.language(request.headers))
+        return wrong_link("", nearest, self._poster.language(request.headers, request.query), request.query)
 
     async def _to_relay(self, request: web.Request) -> web.Response:
         door = request.match_info["door"]
         typed, file = split_file(door, request.rel_url.raw_path[1:].partition("/")[2])
-        language = self._poster.language(request.headers)
+        language = self._poster.language(request.headers, request.query)
         if (name := self._names.find(typed := unquote(typed))) is None:
             if not is_posters_link(door, typed):
-                return wrong_link(typed, self._guess(typed), language)
+                return wrong_link(typed, self._guess(typed), language, request.query)
             if (name := self._poster.lead(request, self._homes)) is None:
-                return self._poster.chooser(self._homes, language, request.query.get("q", ""))
+                return self._poster.chooser(self._homes, language, request.query)
         if self._has_no_address(name):
             return no_address()
         host = host_name(_reached_as(request))
@@ -217,10 +224,12 @@ class Entrance:
         typed, only = request.query.get("address", ""), request.query.get("only", "")
         if self._has_real_roofs:
             named = {r: Address(*at) for r, at in self._ways().addresses.items() if not is_loopback(at[0])}
-            return link_sheet.to_roofs(typed, {name: named.get(r) for name, r in self._homes.items()}, only)
+            roofs = {name: named.get(relay) for name, relay in self._homes.items()}
+            return link_sheet.to_roofs(typed, roofs, self._poster.signage, only)
         reached_as = _reached_as(request)
         address = typed or f"{asked_scheme(request.headers)}://{reached_as}"
-        return link_sheet.to_front(address, self._served(request, reached_as), list(self._homes), only)
+        served = self._served(request, reached_as)
+        return link_sheet.to_front(address, served, list(self._homes), self._poster.signage, only)
 
     async def _sheet(self, request: web.Request) -> web.Response:
         if self._sheets >= MAX_SHEETS:
@@ -242,6 +251,10 @@ class Entrance:
 
 def _homes(mesh: Mesh) -> dict[str, int]:
     return {point.id: point.relay for point in mesh.access_points}
+
+
+def _fields(query: str) -> dict[str, str]:
+    return dict(parse_qsl(query, keep_blank_values=True))
 
 
 def _reached_as(request: web.Request) -> str:

@@ -3,7 +3,7 @@
 import { element, fill, inAddress, remembered, write } from "./viewer-dom.js";
 import { refitter, shrink } from "./viewer-fitting.js";
 import { bestLanguage, languageName, onLanguage, say } from "./viewer-language.js";
-import { showCue } from "./viewer-track.js";
+import { showCue, streamTracks } from "./viewer-track.js";
 
 const CAPTIONS_LOOK_MS = 50;
 const KEPT_CAPTIONS = 30;
@@ -25,9 +25,18 @@ export function forgetCaptions() {
   captionsByLanguage.forEach((captions) => captions.splice(0));
 }
 
-function captionsLanguage() {
-  if (chosenCaptions === OFF || captionsByLanguage.has(chosenCaptions)) return chosenCaptions;
-  return bestLanguage([...captionsByLanguage.keys()]);
+const captionsLanguage = (tags = [...captionsByLanguage.keys()]) =>
+  chosenCaptions.toLowerCase() === OFF ? OFF : bestLanguage(tags, chosenCaptions);
+
+// A browser's own HLS player has the captions as tracks. Between these choices the viewer may make others in its menu.
+export function offerStreamCaptions() {
+  const choose = () => {
+    const tracks = streamTracks();
+    const tag = captionsLanguage(tracks.map(({ language }) => language).filter(Boolean));
+    tracks.forEach((track) => (track.mode = track.language === tag ? "showing" : "disabled"));
+  };
+  element("video").textTracks.addEventListener("addtrack", choose);
+  onLanguage(choose);
 }
 
 function listCaptions() {

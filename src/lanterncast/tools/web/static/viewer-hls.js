@@ -1,10 +1,12 @@
 // For a browser that does not play VP9: the access point's HLS, in the browser's own player.
 
+import { offerStreamCaptions } from "./viewer-captions.js";
 import { offerFullScreen, offerSound, showStatus } from "./viewer-controls.js";
 import { accessPointInPath, element, write } from "./viewer-dom.js";
 import { onLanguage, say } from "./viewer-language.js";
 import { followMove } from "./viewer-moves.js";
 import { hearNotices } from "./viewer-notices.js";
+import { whileAway } from "./viewer-words.js";
 
 const HLS_RETRY_MS = 2000;
 const GONE = 410;
@@ -31,9 +33,10 @@ export function playHls() {
   let darkLooks = 0;
   let silenced = null;
   let hasEnded = false;
+  let answeredAt = 0;
   const tell = (key) => {
     trouble = key;
-    showStatus(trouble && hasEnded ? "ended" : trouble);
+    showStatus(trouble && hasEnded ? "ended" : trouble && whileAway(trouble, answeredAt));
     write("quality", say(trouble ? "no_picture" : "hls"));
   };
   const retryIn = (ms) => {
@@ -59,6 +62,7 @@ export function playHls() {
   async function keepLooking() {
     const answer = await fetch(address, { method: "HEAD", redirect: "manual" }).catch(() => null);
     const layers = answer && answer.headers.get("Lanterncast-Layers");
+    if (answer) answeredAt = performance.now();
     if (!layers) followMove();
     if (answer && (answer.ok || answer.status === GONE)) hasEnded = !answer.ok;
     if (hasEnded) tell(trouble);
@@ -83,6 +87,7 @@ export function playHls() {
   };
   silenced = offerSound(player);
   offerFullScreen();
+  offerStreamCaptions();
   start();
   keepLooking();
 }

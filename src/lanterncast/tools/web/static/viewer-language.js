@@ -1,22 +1,15 @@
 // The page's language: the viewer's choice, or else the browser's. The relay puts every language's phrases in the page.
 
 import { element, fill, inAddress, keepInAddress, remembered, write } from "./viewer-dom.js";
-
-const RIGHT_TO_LEFT = /^(ar|ckb|dv|fa|he|ps|sd|ug|ur|yi)(-|$)/;
+import { isRightToLeft, matchLanguage } from "./viewer-matching.js";
 
 const signage = JSON.parse(document.body.dataset.signage);
 const languageListeners = [];
 let chosenLanguage = inAddress("lang") || remembered("lang");
 
-// The first of these tags that the viewer reads. One who reads es-MX reads es, and the other way round.
-export function bestLanguage(tags) {
-  const main = (tag) => tag.toLowerCase().split("-")[0];
-  for (const wanted of [chosenLanguage, ...(navigator.languages || []), navigator.language].filter(Boolean)) {
-    const found = tags.find((tag) => tag.toLowerCase() === wanted.toLowerCase()) || tags.find((tag) => main(tag) === main(wanted));
-    if (found) return found;
-  }
-  return tags[0];
-}
+// The one of these tags that the viewer reads best, or else the first. `asked` goes before the page's language.
+export const bestLanguage = (tags, asked) =>
+  matchLanguage([asked, chosenLanguage, ...(navigator.languages || []), navigator.language], tags) || tags[0];
 
 const pageLanguage = () => bestLanguage(Object.keys(signage.words));
 
@@ -41,7 +34,7 @@ export function onLanguage(listener) {
 
 function showLanguage() {
   const tag = pageLanguage();
-  Object.assign(document.documentElement, { lang: tag, dir: RIGHT_TO_LEFT.test(tag) ? "rtl" : "ltr" });
+  Object.assign(document.documentElement, { lang: tag, dir: isRightToLeft(tag) ? "rtl" : "ltr" });
   document.querySelectorAll("[data-text]").forEach((each) => write(each.id, say(each.dataset.text)));
   document.querySelectorAll("[data-label]").forEach((each) => each.setAttribute("aria-label", say(each.dataset.label)));
   write("access-point", say("access_point", { name: signage.place }));

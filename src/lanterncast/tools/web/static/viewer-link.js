@@ -20,6 +20,7 @@ const LATE_MS = 150;
 const LATER_MS = 100;
 const WEIGH_MS = 250;
 const BELOW_MS = 10000;
+const HICCUP_MS = 2500; // pictures may queue for so long before the link is given up as too thin for any
 const CLOCK_CREEP = 0.005;
 // The relay cuts off a peer that sends over 16 KiB and 100 bytes a second, and a request takes up to 12 bytes.
 const MOST_REQUESTS = 1200;
@@ -33,7 +34,7 @@ export class Link {
     this.askForPadding = askForPadding;
     this.mbps = 0;
     this.full = false; // whether `mbps` is all that it carries, and not just all that has been tried
-    this.bytes = this.padding = 0;
+    this.bytes = this.padding = this.queuedMs = 0;
     this.waitMs = FIRST_WAIT_MS;
     this.testAtMs = 0;
     this.fellAtMs = this.queuedAtMs = -Infinity;
@@ -72,7 +73,7 @@ export class Link {
 
   // Whether pictures have lately queued although these are the fewest Mbps that there are.
   isBelow(nowMs, leastMbps) {
-    return this.full && this.mbps < leastMbps && nowMs - this.queuedAtMs < BELOW_MS;
+    return this.full && this.mbps < leastMbps && this.queuedMs > HICCUP_MS && nowMs - this.queuedAtMs < BELOW_MS;
   }
 
   // The relay has seen the link back up, as it does after a mere stall too. A test tells which it was.
@@ -106,11 +107,17 @@ export class Link {
       this.late = { lagMs, atMs: nowMs, bytes: this.bytes };
     } else if (lagMs - late.lagMs > LATER_MS && nowMs - late.atMs > WEIGH_MS) {
       const carried = mbpsOf(this.bytes - late.bytes, nowMs - late.atMs) / HEADROOM;
-      if (carried < sendingMbps) this.queuedAtMs = nowMs;
+      if (carried < sendingMbps) this.noteQueue(late.atMs, nowMs);
       if (carried < sendingMbps && (sendingMbps <= this.mbps || !this.full)) this.fall(nowMs, carried);
       this.late = { lagMs, atMs: nowMs, bytes: this.bytes };
     }
     return lagMs - leastMs;
+  }
+
+  // The time in which pictures did not queue counts half against that in which they did.
+  noteQueue(fromMs, nowMs) {
+    const leftMs = Math.max(0, Math.min(this.queuedMs, 2 * HICCUP_MS) - (fromMs - this.queuedAtMs) / 2);
+    Object.assign(this, { queuedMs: leftMs + nowMs - fromMs, queuedAtMs: nowMs });
   }
 
   // Some links let a burst through faster than they can keep up, so a test ends early only on one that has not been slow.

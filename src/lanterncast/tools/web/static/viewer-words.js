@@ -1,10 +1,15 @@
 // What the page asks for, and what it says about it. Both come from one list of limits, so the reason is the true one.
 //
-// `view` has the relay's `ladder` and last `status`, whether the show `hasEnded`, the `layers` being shown, and
-// `limits`: the most layers that each of `chosen`, `saver`, `screen`, `device` and `link` allows. It `isSoundOnly` while
-// the page takes no picture.
+// `view` has the relay's `ladder` and last `status`, when it last `answeredAt`, whether the show `hasEnded`, the `layers`
+// being shown, and `limits`: the most layers that each of `chosen`, `saver`, `screen`, `device` and `link` allows. It
+// `isSoundOnly` while the page takes no picture.
 
 import { say } from "./viewer-language.js";
+
+const AWAY_MS = 30000;
+
+// Only a relay can say that the show has ended, and it goes with the show. A page that missed that cannot be sure.
+export const whileAway = (key, answeredAt) => (performance.now() - answeredAt > AWAY_MS ? "no_answer" : key);
 
 export const mbpsAt = ({ ladder, status }, layers) => (status ? status.mbps[layers - 1] : ladder[layers - 1].mbps);
 
@@ -44,7 +49,7 @@ export function reason(view) {
 export function whyNoPicture(view) {
   if (view.hasEnded) return "ended";
   if (!view.limits.device) return "undecoded";
-  if (!view.status) return view.ladder.length ? "reconnecting" : "connecting";
+  if (!view.status) return whileAway(view.ladder.length ? "reconnecting" : "connecting", view.answeredAt);
   if (view.blocked) return "tap";
   if (!view.status.available) return "not_reaching";
   if (view.isSoundOnly) return view.choseSoundOnly ? "sound_only" : "too_slow";

@@ -22,7 +22,7 @@ const PADDING = 255;
 const SOUND_ONLY = "sound"; // in place of a number of layers
 const SOUND_MBPS = 0.06;
 
-const view = { ladder: [], status: null, layers: 0, limits: { device: Infinity } }; // no status without a connection
+const view = { ladder: [], status: null, answeredAt: 0, layers: 0, limits: { device: Infinity } }; // no status without a connection
 const readChoice = (text) => (text === SOUND_ONLY ? text : Math.max(0, parseInt(text, 10) || 0));
 const state = {
   asked: 1, chosen: readChoice(inAddress("layers")) || readChoice(remembered("layers")),
@@ -67,7 +67,7 @@ function ask() {
 
 function hear({ data }) {
   const before = link.mbps;
-  state.heardAt = performance.now();
+  state.heardAt = view.answeredAt = performance.now();
   if (typeof data === "string") hearWords(JSON.parse(data));
   else hearBytes(new Uint8Array(data)[0], new Uint8Array(data, 1));
   if (link.mbps !== before) update();

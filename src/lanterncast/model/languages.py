@@ -84,7 +84,7 @@ def _form(tag: str) -> _Form:
     try:
         given = Language.get(standardize_tag(tag, macro=True))
     except (ValueError, KeyError):
-        given = Language.make()
+        return _Form("und", tag, "", "", False)
     language, full = given.language or "und", given.maximize()
     home = Language.make(given.language, script=full.script).maximize().territory
     return _Form(

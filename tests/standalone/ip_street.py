@@ -48,7 +48,9 @@ class Roof:
         self._street, self.top = street, (top := asyncio.run(boot()))
         self.relay, top._roof.until, top._shell.tend = top._relay, until, lambda: None
         if top._uplink:
-            top._uplink = SimpleNamespace(report=street.report, check_time=lambda: None)
+            top._uplink = SimpleNamespace(
+                report=street.report, check_time=lambda: None, must_follow_wall=False
+            )
         self.loop = top._play()
 
     def take(self):

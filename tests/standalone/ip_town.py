@@ -1,6 +1,7 @@
 """A whole network of real roofs over IP on a virtual clock, with its head-end and controllers, on `wires`."""
 
 import random
+from collections import Counter
 from dataclasses import replace
 from itertools import pairwise
 
@@ -68,6 +69,7 @@ class IpTown:
         self.head_end = HeadEnd(mesh, 1, self.frame)
         self._source = SyntheticSource(mesh.radio, mesh.layers, self.frame, seed=seed)
         self.room, self.roofs, self.rescues = _Room(mesh, self.head_end), {}, set()
+        self.uncabled, self.boots = set(), Counter()
         self.pictures = {name: [] for name in self.names}
         """By roof: when each was due there, when it left the encoder, and its layers."""
         for name in self.names:
@@ -98,6 +100,7 @@ class IpTown:
         if number in self.mesh.gateways:
             offset_ns = round(self._ahead_s.get(name, 0) * 1e9)
         roof = self.roofs[number] = Roof(self, number, offset_ns, drift)
+        self.boots[name] += 1
 
         def note(picture):
             born_s = picture.frame * frame_s
@@ -138,7 +141,7 @@ class IpTown:
             self.roofs[far].waiting.append((round(at_s * 1e9), self._sent, data))
 
     def report(self):
-        if report := self.current.relay.take_report():
+        if (report := self.current.relay.take_report()) and report.gateway not in self.uncabled:
             self.head_end.hear_report(report)
             self.room.controllers.broadcast(report)
 
@@ -158,7 +161,7 @@ class IpTown:
         for picture in self._source.pictures(self.frame, head_end.ladder):
             head_end.add_picture(picture)
         if feed := head_end.tick(self.frame):
-            for gateway in self.roofs.keys() & self.mesh.gateways:
+            for gateway in (self.roofs.keys() & self.mesh.gateways) - self.uncabled:
                 self.roofs[gateway].relay.feed(feed)
             if is_rescue(head_end.running_epoch) and head_end.running_epoch > 2:  # It starts in one.
                 self.rescues.add(head_end.running_epoch)

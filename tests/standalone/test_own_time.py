@@ -82,3 +82,24 @@ def test_frame_numbers_never_wrap(machine):
     with pytest.raises(UserError, match="used up its frame numbers"):
         go_on(machine, OwnTime(RADIO, 0), 20)
     assert machine.frame <= 1 << 31 and own_time.lifetime_s(Radio(frame_ms=1)) * 1000 <= 1 << 31
+
+
+@pytest.mark.parametrize("step", [-DAY, -25, 25])
+@pytest.mark.parametrize("is_its_own_stepped", [True, False])
+def test_t2206_a_node_that_starts_after_a_step_of_all_clocks_takes_the_time_that_the_others_keep(
+    machine, step, is_its_own_stepped
+):
+    machine.wrong = step * is_its_own_stepped
+    time = OwnTime(RADIO, 0)
+    for _ in range(100):
+        machine.frame += 1
+        time.admits(Report(0, machine.frame, [], wall_ahead=step))
+        time.check()
+    assert time.is_sure and time.frame == machine.frame
+
+
+def test_a_wrong_clock_still_waits_if_the_gateways_has_been_stepped_by_something_else(machine):
+    machine.wrong = 500
+    (time := OwnTime(RADIO, 0)).admits(Report(0, machine.frame, [], wall_ahead=-25))
+    machine.frame += 100
+    assert not time.is_sure

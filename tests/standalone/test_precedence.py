@@ -102,3 +102,20 @@ def test_t482_a_rebooted_gateway_is_back_within_3_s_though_a_dead_roof_parts_it_
 )
 def test_t482_it_still_waits_while_the_others_air_may_be_spreading(reports):
     assert leads_after_ns(gateway(5), BOTH, reports=reports) == leads_after_ns(gateway(5), BOTH)
+
+
+def roof_joins(*, air_ns=None, stamp_frames=0):
+    """Whether one with radio and backhaul ever does, if the air and the stamps are so far ahead of it."""
+    precedence, joins = Precedence(replace(CONFIG, gateway=False), {}, BOOT_NS, 0), False
+    for frame in range(BOOT_NS // FRAME_NS, BOOT_NS // FRAME_NS + 1000):
+        if air_ns is not None and frame % CYCLE == 0:
+            precedence.hear(frame * FRAME_NS + air_ns, frame * FRAME_NS)
+        precedence.hear_stamp(frame, frame + stamp_frames, frame + stamp_frames + 30)
+        joins |= precedence.may_join(frame * FRAME_NS)
+    return joins
+
+
+@pytest.mark.parametrize("sign", [-1, 1])
+def test_f2202_a_roof_whose_clock_is_wrong_stays_off_the_air_whether_or_not_it_hears_any(sign):
+    assert not roof_joins(air_ns=sign * 10**9) and not roof_joins(stamp_frames=sign * 100)
+    assert roof_joins() and roof_joins(air_ns=0, stamp_frames=-100)

@@ -4,6 +4,7 @@ from itertools import pairwise
 
 import pytest
 
+from lanterncast.nodes.controller.capacities import FOUND_WITHIN_S
 from tests.standalone import ip_weather
 from tests.standalone.ip_town import ALL, IpTown, ip_mesh
 from tests.standalone.wires import Download
@@ -114,7 +115,7 @@ def test_w2020_a_spare_link_that_cannot_carry_the_base_layer_is_known_until_it_i
         "mq" if town.room.newest.plan.rows[town.names.index("q")].parent == town.names.index("p") else "pq"
     )
     town.wire(spare, one_way=True, mbps=0.24, queue_ms=queue_ms)
-    town.wait(8)
+    town.wait(FOUND_WITHIN_S)
     for _ in range(12):
         assert town.named(town.beliefs.capacities.too_thin) == {spare}
         town.wait(1)
@@ -130,6 +131,31 @@ def test_a_usable_spare_link_that_is_thin_and_lossy_is_not_called_too_thin(town_
     for _ in range(30):
         town.wait(1)
         assert not town.beliefs.capacities.too_thin
+
+
+def test_f2205_a_roof_that_returns_beside_a_gateway_with_no_video_stays_up(town_of):
+    town = town_of(ip_mesh("gak", gateways="gk", ga=60))
+    town.wire("ga", ms=60)
+    town.wait(4)
+    town.uncabled.add(town.names.index("k"))
+    town.wait(2)
+    town.kill("a")
+    town.wait(8)
+    town.boot("a")
+    town.wait(3)
+    assert town.boots["a"] == 2 and all(town.layers.values())
+
+
+def test_the_leader_knows_how_slow_a_link_really_is_and_forgets_it_once_it_is_quick(town_of):
+    town = town_of(ip_mesh("gab", ab=100))
+    town.wire("ga", ms=400)
+    town.wire("ab", ms=100)
+    town.wait(FOUND_WITHIN_S)
+    assert town.beliefs.capacities.delay_ms((1, 0)) == pytest.approx(400, abs=50)
+    assert town.beliefs.capacities.slower.keys() == {(0, 1)} and not town.beliefs.cable_frames
+    town.wire("ga", ms=1)
+    town.wait(24)
+    assert not town.beliefs.capacities.slower
 
 
 @pytest.mark.long

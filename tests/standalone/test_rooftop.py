@@ -2,11 +2,13 @@
 
 import asyncio
 import os
+from contextlib import nullcontext
 from dataclasses import replace
 from types import SimpleNamespace
 from unittest.mock import MagicMock
 
 import pytest
+from msgspec import structs
 
 from lanterncast.nodes.standalone import roof_radio, rooftop
 from lanterncast.nodes.standalone.challenge import ANSWER, CHALLENGE
@@ -215,6 +217,28 @@ def test_s3_it_takes_its_wall_clock_if_unconfirmed_or_beside_another(street, mon
         uplink.check_time()
     top = restart_gateway(street)
     assert top._roof.time.at(0) == 3_000_000 and not top._roof.precedence.is_in_step
+
+
+@pytest.mark.parametrize(
+    ("step_ns", "head_ends_frames", "follows"),
+    [(3_000_000, 0, True), (-(10**9), -100, True), (-(10**9), 0, False), (3_000_000, None, False)],
+    ids=["D2200", "F2201", "only its own clock", "no roof goes by its wall clock"],
+)
+def test_a_gateway_follows_a_step_that_roofs_with_backhaul_follow_once_the_old_air_has_died(
+    street, monkeypatch, step_ns, head_ends_frames, follows
+):
+    async def until(local_ns, _):
+        waits_ns.append(local_ns - top._roof.now_ns())
+
+    street.wait(150)
+    top, waits_ns = street.roofs[0].top, []
+    monkeypatch.setattr(own_time, "wall_lead_ns", lambda: step_ns)
+    monkeypatch.setattr(top._roof, "until", until)
+    top._uplink.hear(structs.replace(street._head_end.tick(street.frame), wall_ahead=head_ends_frames))
+    with pytest.raises(own_time.StartAfresh) if follows else nullcontext():
+        asyncio.run(top._check(None))
+    assert waits_ns == [3 * 10**9] * follows
+    assert restart_gateway(street)._roof.time.at(0) == step_ns * follows
 
 
 def under_the_installed_key(recording):

@@ -12,6 +12,7 @@ from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Conditions
 from lanterncast.nodes.controller.accounts import Accounts
 from lanterncast.nodes.controller.capacities import FoundCapacities
+from lanterncast.nodes.controller.late_stamps import LateStamps
 from lanterncast.nodes.controller.line_proofs import LineProofs
 from lanterncast.nodes.controller.links import Links
 from lanterncast.protocol.messages.accounts import AccountFact
@@ -41,6 +42,7 @@ class Beliefs:
     def __init__(self, mesh: Mesh) -> None:
         self.links, self.lines = Links(mesh), LineProofs(mesh.radio)
         self.capacities, self.accounts = FoundCapacities(mesh), Accounts()
+        self._late_stamps = LateStamps()
         self._new_cables: dict[int, bool] = {}
         """The gateways whose cables have yet to be proven, and whether each has been late meanwhile."""
         self._asks = [point.asks for point in mesh.access_points]
@@ -180,13 +182,14 @@ class Beliefs:
     def cable_frames(self) -> int:
         """What leases need for the slowest gateway's line, if that would use up most of their slack.
 
-        Every repair waits out a lease, so only a line of under `LONGEST_LINE_S` counts.
+        Every repair waits out a lease, so only a line of under `LONGEST_LINE_S` counts. Slow backhaul
+        adds its own (`late_stamps`).
         """
         lags = (
             max(lag, self._feed_lags[g].wander) for g, lag in self._lengths.items() if g not in self._useless
         )
         lag = max((lag for lag in lags if lag < self._mesh.radio.frames(LONGEST_LINE_S)), default=0)
-        return lag - lag % CABLE_FRAMES if lag > 2 * CABLE_FRAMES else 0
+        return (lag - lag % CABLE_FRAMES if lag > 2 * CABLE_FRAMES else 0) + self._late_stamps.frames
 
     def silent_gateways(self, frame: int) -> set[int]:
         """Returns those whose cables bring no reports."""
@@ -205,6 +208,7 @@ class Beliefs:
         silent, unfed = (some - self._mesh.uncabled for some in (silent, set(self._useless) - silent))
         self.links.judge(frame, silent, unfed, starving=starving, dark=self.lights.keys())
         self.capacities.review(self._mesh, frame)
+        self._late_stamps.review(self._mesh, self.capacities.slower, self.links.reported)
         self.links.losses.forget_the_absent(frame, self.links.absent)
 
     def conditions(self, unheard: Set[int] = frozenset()) -> Conditions:

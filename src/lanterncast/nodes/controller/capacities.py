@@ -1,4 +1,4 @@
-"""What backhaul links really carry, by what their senders have found (`relay.backoff`).
+"""What backhaul links really carry and how long they take, as their senders find it (`relay.outlets`).
 
 No plan is made for a link that has no way round it, since its sender already does all that can be done.
 
@@ -14,6 +14,8 @@ from lanterncast.protocol.messages.cable import CapacityFact
 from lanterncast.protocol.messages.facts import NO_LAYER
 
 STANDS_S = 3 * REFRESH_S
+FOUND_WITHIN_S = 8
+"""By so long after a link first carries the base layer, it is known if it is too thin for that, or slow."""
 
 
 class FoundCapacities:
@@ -25,10 +27,17 @@ class FoundCapacities:
 
         Plans still send it to them, as to a link of one layer, so that their senders can see them recover.
         """
+        self.slower: dict[Way, int] = {}
+        """The `delay_ms` of the ways that are slower than the mesh file says. A new object at each change."""
         self._stand_frames = mesh.radio.frames(STANDS_S)
         self._latest: dict[Way, CapacityFact] = {}
         self._review_at: int | None = None
         self._mesh, self._has_way_round = mesh, dict[Link, bool]()
+
+    def delay_ms(self, name: Link) -> float:
+        """Returns the mesh file's, or that of a slower direction."""
+        filed_ms = self._mesh.backhaul_at[name[0]][name[1]].delay_ms
+        return max(filed_ms, self.slower.get(name, 0), self.slower.get((name[1], name[0]), 0))
 
     def hear(self, mesh: Mesh, fact: CapacityFact) -> None:
         way = fact.origin, fact.far
@@ -38,13 +47,15 @@ class FoundCapacities:
             self._latest[way], self._review_at = fact, 0
 
     def review(self, mesh: Mesh, frame: int) -> None:
+        if mesh is not self._mesh:
+            self._mesh, self._has_way_round, self._review_at = mesh, {}, 0
         if self._review_at is None or frame < self._review_at:
             return
-        if mesh is not self._mesh:
-            self._mesh, self._has_way_round = mesh, {}
         since, layers = frame - self._stand_frames, dict[Link, int]()
-        standing = [fact for fact in self._latest.values() if fact.layers and fact.frame > since]
-        for fact in standing:
+        standing = [fact for fact in self._latest.values() if fact.frame > since]
+        slower = {(fact.origin, fact.far): fact.delay_ms for fact in standing if _is_slower(mesh, fact)}
+        self.slower = self.slower if slower == self.slower else slower
+        for fact in (fact for fact in standing if fact.layers):
             name, fitting = backhaul_link(fact.origin, fact.far), fact.layers * (fact.layers != NO_LAYER)
             layers[name] = min(fitting, layers.get(name, fitting))
         self.too_thin = frozenset(name for name, fitting in layers.items() if not fitting)
@@ -54,3 +65,8 @@ class FoundCapacities:
             (name, max(1, n)) for name, n in sorted(layers.items()) if self._has_way_round[name]
         )
         self._review_at = min((fact.frame + self._stand_frames for fact in standing), default=None)
+
+
+def _is_slower(mesh: Mesh, fact: CapacityFact) -> bool:
+    link, frame_ms = mesh.backhaul_at.get(fact.origin, {}).get(fact.far), mesh.radio.frame_ms
+    return link is not None and fact.delay_ms > (link.delay_frames(frame_ms) + 1) * frame_ms

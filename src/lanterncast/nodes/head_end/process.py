@@ -28,6 +28,7 @@ from lanterncast.protocol.messages.cable import (
     GATEWAY,
     HEAD_END,
     Choice,
+    Feed,
     HeadEndStatus,
     Heartbeat,
     Message,
@@ -35,6 +36,7 @@ from lanterncast.protocol.messages.cable import (
     Rise,
     Typed,
 )
+from lanterncast.protocol.messages.formats import SECOND
 from lanterncast.protocol.messages.signing import is_signed, signature_of, signed, signing_key, video_key
 from lanterncast.protocol.net.cables import Cables
 from lanterncast.protocol.net.clocks import CableFilter, Clock
@@ -241,7 +243,16 @@ class _Shell:
                 message = self._kept.noted_in(message)
             if isinstance(message, HeadEndStatus) and message.serial:
                 message = signed(message, self._signing_key)
+            if self._airing and isinstance(message, Feed) and self._has_roofs_on_wall_time():
+                message = replace(message, wall_ahead=self._clock.wall_ahead_frames)
             self._cables.send(to, message)
+
+    def _has_roofs_on_wall_time(self) -> bool:
+        """Those with both radio and backhaul are, unless they are gateways."""
+        if not (self._station and (commit := self._station.newest_commit) and commit.orders.format >= SECOND):
+            return False
+        mesh = commit.orders.mesh_in(self._mesh)
+        return any(mesh.neighbours[relay] and not mesh.relays[relay].gateway for relay in mesh.backhaul_at)
 
     def _cut(self, names: frozenset[str]) -> None:
         """A head-end that the scenario has isolated is no witness either."""

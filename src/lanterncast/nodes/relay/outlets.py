@@ -8,6 +8,7 @@ from lanterncast.model.backhaul import ACROSS
 from lanterncast.nodes.relay.backoff import Backoff
 from lanterncast.nodes.relay.config import RelayConfig
 from lanterncast.nodes.relay.inflow import CARRIED_BODY, DOUBT_BODY, Inflow
+from lanterncast.nodes.relay.link_delay import LinkDelay
 from lanterncast.protocol.mac.radio import CALL, COUNT, HEARD, OUTLET, OUTLET_STATE, PADDED, STALE, item
 from lanterncast.protocol.messages.facts import NO_LAYER
 from lanterncast.protocol.messages.formats import SECOND
@@ -19,16 +20,17 @@ PROBE_BODY, TEST_BODY = Struct("<H"), Struct("<Hx")
 
 class _Outlet:
     def __init__(self, config: RelayConfig) -> None:
-        self.inflow, self.backoff, self.reported = Inflow(config), Backoff(config), 0
+        self.inflow, self.backoff, self.delay = Inflow(config), Backoff(config), LinkDelay(config)
+        self.reported = 0, 0
 
 
 class Outlets:
     def __init__(self, config: RelayConfig, outbox: list[bytes]) -> None:
         self.is_empty = True
-        self._config, self._outbox, self._may_test = config, outbox, False
+        self._config, self._outbox, self._speaks_second = config, outbox, False
         self._outlets: dict[int, _Outlet] = {}
-        self.findings: dict[int, int] = {}
-        """By far end, the `layers` of a `CapacityFact` that is news. The caller drains it."""
+        self.findings: dict[int, tuple[int, int]] = {}
+        """By far end, the `layers` and `delay_ms` of a `CapacityFact` that is news. The caller drains it."""
         self.add(config.neighbours)
 
     def add(self, neighbours: Sequence[int]) -> None:
@@ -39,7 +41,7 @@ class Outlets:
 
     def use(self, layers: dict[int, int], in_format: int) -> None:
         """Takes what the running epoch has it send to each neighbour."""
-        self._may_test = in_format >= SECOND
+        self._speaks_second = in_format >= SECOND
         for far, outlet in self._outlets.items():
             outlet.backoff.use(layers.get(far, 0))
 
@@ -72,10 +74,12 @@ class Outlets:
         waiting, heard_bytes, trip_frames, queue_in, queue_out = OUTLET_STATE.unpack(body)
         inflow, backoff = outlet.inflow, outlet.backoff
         inflow.measure(heard_bytes, queue_in)
-        if note := inflow.judge(frame, may_doubt=self._may_test):
+        if note := inflow.judge(frame, may_doubt=self._speaks_second):
             self._outbox.append(item(CALL, CARRIED, far, note))
         backoff.measure(waiting, trip_frames, queue_out)
         backoff.tend(frame)
+        if backoff.layers or outlet.delay.ms:
+            outlet.delay.measure(frame, trip_frames, queue_in, queue_out)
         if backoff.is_probing:
             probe = TEST_BODY if backoff.is_testing else PROBE_BODY
             self._outbox.append(item(CALL, PROBE, far, probe.pack(self._config.index)))
@@ -89,7 +93,7 @@ class Outlets:
             return
         if kind == PROBE and len(body) <= TEST_BODY.size:
             outlet.inflow.hear_probe(frame, is_test=len(body) == TEST_BODY.size)
-        elif kind == CARRIED and len(body) == DOUBT_BODY.size and self._may_test:
+        elif kind == CARRIED and len(body) == DOUBT_BODY.size and self._speaks_second:
             outlet.backoff.hear_doubt(frame)
         elif kind == CARRIED and len(body) == CARRIED_BODY.size:
             _, is_answer, packets, missed, frames = CARRIED_BODY.unpack(body)
@@ -100,7 +104,8 @@ class Outlets:
         self._report(far, outlet)
 
     def _report(self, far: int, outlet: _Outlet) -> None:
-        found = NO_LAYER if outlet.backoff.is_too_thin and self._may_test else outlet.backoff.found
+        layers = NO_LAYER if outlet.backoff.is_too_thin and self._speaks_second else outlet.backoff.found
+        found = layers, outlet.delay.ms * self._speaks_second
         if found != outlet.reported:
             self.findings[far - ACROSS] = outlet.reported = found
 

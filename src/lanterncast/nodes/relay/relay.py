@@ -96,6 +96,8 @@ class Relay:
         self.config, self._site, self.is_gateway = config, config.site, config.gateway
         self.frame = 0
         """All before this has been heard."""
+        self.wall_ahead_frames = 0
+        """For a real gateway's reports."""
         self.misconfigured = False
         """Its site configuration is not the running city's, so it will never send."""
         self._sealed_with = config.site.fingerprint ^ config.salt
@@ -258,6 +260,8 @@ class Relay:
         if self._collector is None or self.misconfigured:
             return None
         report = self._collector.report(self.frame, self._fed_frame, self.epoch, self._table.format)
+        if report and self.wall_ahead_frames and self._table.format >= SECOND:
+            report = replace(report, wall_ahead=self.wall_ahead_frames)
         if report and self._sync.wants:
             fed = self.frame - self._fed_frame < FEEDERS_EVERY_FRAMES
             wants = self._sync.take_wants(mac.NOBODY if fed else self._neighbours.next_hop)
@@ -500,7 +504,8 @@ class Relay:
         blank = held < timetable.epoch - 1 if timetable.rescuing else self._rebooted and not held
         self._reports.note_refusal(frame, self._table.unread_format > 0)
         while self._outlets.findings:
-            self._reports.note_capacity(frame, *self._outlets.findings.popitem())
+            far, (layers, delay_ms) = self._outlets.findings.popitem()
+            self._reports.note_capacity(frame, far, layers, delay_ms)
         self._reports.note_strain(frame, self._streams.is_strained, self._streams.failing_feeder)
         self._reports.look(
             frame, dark=self._streams.is_dark(frame), serving=not self.pictures.is_seeking, blank=blank

@@ -21,6 +21,7 @@ from lanterncast.protocol.messages.cable import (
 from lanterncast.protocol.messages.facts import (
     CAPACITY_BODY,
     CAPACITY_PAGES,
+    DELAYED_BODY,
     KEY_BODY,
     KEY_PAGE,
     PAGE_LINKS,
@@ -80,7 +81,7 @@ class Reports:
         self._findings: dict[int, _Subject] = {}
         """By page."""
         self._thin_ends: list[int] = []
-        """The far end of each backhaul link that has ever been found thin."""
+        """The far end of each backhaul link that has ever been found thin or slow."""
 
     @property
     def is_overdue(self) -> bool:
@@ -131,11 +132,12 @@ class Reports:
             place = self._neighbours.relays.index(feeder) if feeder in self._neighbours.relays else 0
             self._mark(place // PAGE_LINKS, frame, alerts=words < STRAIN_ALERTS)
 
-    def note_capacity(self, frame: int, far: int, layers: int) -> None:
+    def note_capacity(self, frame: int, far: int, layers: int, delay_ms: int = 0) -> None:
         """Takes the fields of a `CapacityFact`."""
         self._thin_ends += [far] * (far not in self._thin_ends)
         page = CAPACITY_PAGES[self._thin_ends.index(far) % len(CAPACITY_PAGES)]
-        self._find(page, frame, CAPACITY_BODY.pack(far, layers), alerts=1)
+        body = DELAYED_BODY.pack(far, layers, delay_ms) if delay_ms else CAPACITY_BODY.pack(far, layers)
+        self._find(page, frame, body, alerts=1)
 
     def note_key(self, frame: int, serial: int) -> None:
         """It states that `KeyFact.serial` from now on, or with 0, none."""

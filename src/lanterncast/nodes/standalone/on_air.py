@@ -52,6 +52,8 @@ class OnAir:
             interface.check()
             if self._offered and not self.is_sure:
                 log.warning("no neighbour answers this relay, so what it hears may be a recording")
+            if not self._may_send():
+                log.warning("this roof stays off the air until the air or the gateways agree with its clock")
             late = max(0, self._offered - (interface.sent - before))
             level = logging.WARNING if 10 * late > self._offered + 100 else logging.DEBUG
             log.log(level, "in %d s, %d of %d packets were too late to send", TALLY_S, late, self._offered)
@@ -82,7 +84,7 @@ class OnAir:
     def _may_send(self) -> bool:
         """Backhaul can give an epoch to a relay whose clock is wrong. A gateway's uplink sees to its own."""
         roof = self._roof
-        return not roof.time or self._config.gateway or roof.precedence.is_unopposed(roof.now_ns())
+        return not roof.time or self._config.gateway or roof.precedence.may_join(roof.now_ns())
 
     def _fill(self, slot: Slot) -> bytes:
         roof, radio = self._roof, self._roof.radio

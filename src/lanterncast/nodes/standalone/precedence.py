@@ -5,6 +5,9 @@ and otherwise waits for silence. Silence proves little while another gateway's a
 it also waits for that to cross, and of those that start together the first in the mesh file goes first.
 That wait ends early if the others' reports show that their air has stopped spreading, as at a dead roof.
 
+A roof with both radio and backhaul has the true time too, and joins in the same way. But no head-end checks
+its clock, so it waits out any other time at all, and goes first only once a stamp has borne its clock out.
+
 Invariant: nobody without the key can hold a gateway back for longer than relays outlast their gateway,
 except with a recording made since it left the air, and while another gateway is on the cables.
 """
@@ -72,7 +75,7 @@ class Precedence:
         """The air keeps its time, or it has put that there."""
         self.is_overtaken = False
         """It has since heard air that is ahead of its own, which no delay or recording can be."""
-        self._config, self._peers = config, peers
+        self._config, self._peers, self._is_borne_out = config, peers, False
         self._newest = lap, mark_frame * config.radio.frame_ns - 1
         self._clear_ns = boot_ns + listening_ns(config)
         self._faded_ns = boot_ns + round(lost_s(config) * 1e9)
@@ -96,8 +99,17 @@ class Precedence:
         elif (lap, nominal_ns) > self._newest:
             self._newest, self._silent_ns = (lap, nominal_ns), arrival_ns + listening_ns(self._config)
             self.is_overtaken |= self.is_in_step and -late_ns > guard_ns
-            if late_ns <= 2e9 * TOLERANCE_S or arrival_ns < self._faded_ns:  # No head-end feeds a later one.
+            may_be_live = late_ns <= 2e9 * TOLERANCE_S or arrival_ns < self._faded_ns
+            if may_be_live or not self._config.gateway:  # No head-end feeds a gateway that is later.
                 self._clear_ns = self._silent_ns
+
+    def hear_stamp(self, frame: int, pulse: int, horizon: int) -> None:
+        """A roof's newest, in that frame. A gateway that has only backhaul may be a little ahead."""
+        self._is_borne_out |= pulse - self._config.radio.frames(2 * TOLERANCE_S) <= frame < horizon
+
+    def may_join(self, now_ns: int) -> bool:
+        """For a roof that is no gateway."""
+        return self.is_in_step or (self._is_borne_out and now_ns >= self._clear_ns)
 
     def is_unopposed(self, now_ns: int, reached: Set[str] = frozenset()) -> bool:
         """Call with each message from a head-end, and the nodes on the cables."""

@@ -41,7 +41,7 @@ from lanterncast.protocol.messages.cable import (
     Report,
     kind_of,
 )
-from lanterncast.protocol.messages.stamps import pulse_of
+from lanterncast.protocol.messages.stamps import pulse_of, unpack_stamp
 from lanterncast.protocol.net.config import Cluster, new_secret
 from lanterncast.protocol.net.connections import connect_near
 from lanterncast.protocol.net.own_time import DOUBT_S, OwnTime, StartAfresh, steady_ns
@@ -129,6 +129,8 @@ class _WaryUplink(Uplink):
         super().__init__(cluster, relay)
         self._time, self._precedence = own, precedence
         self._warn_frame: float = own.frame + relay.config.radio.frames(TALLY_S)
+        self.must_follow_wall = False
+        """Its clock has been stepped with the head-end's, and so with those of roofs that go by theirs."""
         self._settled_frame = own.frame + relay.config.radio.frames(DOUBT_S)
 
     def check_time(self) -> None:
@@ -136,11 +138,15 @@ class _WaryUplink(Uplink):
         is_starting = self._time.frame <= self._settled_frame
         gateways = is_starting and sum(kind_of(name) == GATEWAY for name in self.cables.reached)
         self._time.check(needs_wall=gateways > 1)
+        self._relay.wall_ahead_frames = self._time.wall_ahead_frames
 
     def hear(self, message: Message) -> None:
         if isinstance(message, Report):
             self._precedence.hear_report(message)
             return
+        if isinstance(message, Feed) and message.wall_ahead is not None:
+            matters = self._relay.config.has_radio or not self._time.is_stepped_by(0)
+            self.must_follow_wall |= matters and self._time.is_stepped_by(message.wall_ahead)
         now_ns, reached = self._time.at(steady_ns()), self.cables.reached
         is_unopposed = self._precedence.is_unopposed(now_ns, reached)
         if not is_unopposed and self._time.frame > self._warn_frame:
@@ -183,6 +189,8 @@ class _Rooftop:
         if roof.time and config.gateway:
             self._uplink = _WaryUplink(cluster, self._relay, roof.time, roof.precedence)
         self._lost_frames = config.radio.frames(lost_s(config))
+        self._pulse = self._pulse_frame = 0
+        """That of its newest stamp, and when it came."""
 
     async def run(self) -> None:
         chores = [medium.run() for medium in self._media]
@@ -220,12 +228,24 @@ class _Rooftop:
             raise StartAfresh("its site file is not for the mesh that is on the air, so it is silent")
         if roof.radio.is_spent or roof.precedence.is_overtaken:
             raise StartAfresh("the air has changed to another time or a new key")
+        if roof.time and (self._uplink.must_follow_wall if self._uplink else roof.time.is_off):
+            roof.time.is_given_up = True
+            # Radios that it cannot hear may keep the old time for so long, and would collide with the new.
+            await roof.until(roof.now_ns() + round(lost_s(self._config) * 1e9) * bool(self._relay.epoch), 0)
+            raise StartAfresh("this machine's clock has been set")
         if self._uplink:
             self._uplink.check_time()
-        elif roof.time:
-            if roof.time.is_off:
-                raise StartAfresh("this machine's clock has been set")
-        elif inbox and self._relay.frame - pulse_of(INBOX.unpack_from(inbox)[3]) > self._lost_frames:
+        elif inbox:
+            self._check_stamp(*INBOX.unpack_from(inbox)[2:4])
+
+    def _check_stamp(self, first: int, rest: int) -> None:
+        """An old one may be a neighbour's that has long been cut off, or have waited in a queue."""
+        frame, pulse = self._relay.frame, pulse_of(rest)
+        if self._roof.time:
+            self._roof.precedence.hear_stamp(frame, pulse, unpack_stamp(first, rest).horizon)
+        elif pulse != self._pulse or not self._pulse_frame:
+            self._pulse, self._pulse_frame = pulse, frame
+        elif frame - max(pulse, self._pulse_frame) > self._lost_frames:
             raise StartAfresh("it has no word from any gateway")
 
     async def _tally(self) -> None:

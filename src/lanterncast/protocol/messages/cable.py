@@ -6,7 +6,7 @@ Any of them may be lost, repeated or late: each carries state, and is sent again
 from collections.abc import Container
 from enum import IntEnum
 
-from msgspec import Struct, field, structs
+from msgspec import UNSET, Struct, UnsetType, field, structs
 
 from lanterncast.model.mesh import Link, Mesh
 from lanterncast.model.plan import Ladder, Plan, padded
@@ -162,14 +162,16 @@ class KeyFact(Struct, frozen=True, tag=True, array_like=True, gc=False):
     serial: int
 
 
-class CapacityFact(Struct, frozen=True, tag=True, array_like=True, gc=False):
+class CapacityFact(Struct, frozen=True, tag=True, array_like=True, gc=False, omit_defaults=True):
     """What the backhaul link from `origin` to the relay `far` has been found to carry."""
 
     origin: int
     frame: int
     far: int
     layers: int
-    """The whole layers that fit, or 0 once it again carries all that it was asked to."""
+    """The whole layers that fit, or 0 once it again carries all that it was asked to, or `facts.NO_LAYER`."""
+    delay_ms: int = 0
+    """How long it takes that way, with its queue, or 0 if that is only a frame or two."""
 
 
 class SpellFact(Struct, frozen=True, tag=True, array_like=True, gc=False):
@@ -218,6 +220,9 @@ class Feed(Struct, frozen=True, tag=True, omit_defaults=True):
     """How many there are, for the next head-end, which may know only of the founders."""
     removed: frozenset[str] = field(default=frozenset(), name="r")
     """Those of them that have left the mesh. They do not take this feed, so they need not vouch for it."""
+    wall_ahead: int | None = field(default=None, name="w")
+    """Only where roofs with both radio and backhaul go by their wall clocks: the frames by which the
+    head-end's has been stepped since it read it (`net.own_time`)."""
 
 
 class Inquiry(Struct, frozen=True, tag=True):
@@ -285,6 +290,8 @@ class Report(Struct, frozen=True, tag=True):
     """Beside those, the epoch for which the gateway holds its own page."""
     delay_frames: int = 0
     """The run's delay."""
+    wall_ahead: int | UnsetType = UNSET
+    """The frames by which its wall clock has been stepped since it read it, if any."""
 
 
 class Heartbeat(Struct, frozen=True, tag=True):

@@ -42,6 +42,8 @@ SITE_DIGESTS, _LONG_UP = 1 << _RELEASE.widths["site_digest"], (1 << _RELEASE.wid
 CAPACITY_PAGES = range(0x101, 0x1C0)
 """Subjects of findings, one for each thin link. They and those of `accounts` lie below the wards' wants."""
 CAPACITY_BODY = Struct("<HB")
+DELAYED_BODY = Struct("<HBH")
+"""The same with a `delay_ms`, from the second format on."""
 NO_LAYER = 0xFF
 """As a `CapacityFact`'s layers: not even the base layer fits. It is said from the second format on."""
 KEY_PAGE, KEY_BODY = 0x1D2, Struct("<I")
@@ -99,6 +101,9 @@ def read_fact(kind: int, body: bytes, now: int, layer_count: int) -> Fact | None
     if kind == FINDING and tag >> SUBJECT_SHIFT in CAPACITY_PAGES and len(rest) == CAPACITY_BODY.size:
         far, layers = CAPACITY_BODY.unpack(rest)
         return CapacityFact(origin, frame, far, layers)
+    if kind == FINDING and tag >> SUBJECT_SHIFT in CAPACITY_PAGES and len(rest) == DELAYED_BODY.size:
+        far, layers, delay_ms = DELAYED_BODY.unpack(rest)
+        return CapacityFact(origin, frame, far, layers, delay_ms)
     if kind == FINDING and tag >> SUBJECT_SHIFT == KEY_PAGE and len(rest) == KEY_BODY.size:
         return KeyFact(origin, frame, KEY_BODY.unpack(rest)[0])
     if kind == FINDING:

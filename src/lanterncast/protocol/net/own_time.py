@@ -3,6 +3,9 @@
 A node reads the wall clock once, as it starts, and counts on by a clock that no one can step. That reading
 may be wrong, so the node does nothing with it until the other end of a cable has named the same time.
 
+After a step of all clocks, the others keep the old time. A head-end or controller that starts then takes that
+too, from a gateway whose wall clock agrees with its own.
+
 Invariant: a process's frames only rise, and its first is past any that a gateway took from its predecessor.
 Leases and tenures need no more than that, so a wrong clock costs only time.
 """
@@ -78,11 +81,22 @@ class OwnTime:
     def frame_0_s(self, radio: Radio) -> float:
         return self._began_s
 
+    @property
+    def wall_ahead_frames(self) -> int:
+        """By how much."""
+        return round((wall_lead_ns() - self._lead_ns) / self._radio.frame_ns)
+
+    def is_stepped_by(self, frames: int) -> bool:
+        """Whether its wall clock has been stepped as far as another's, as nearly as clocks need agree."""
+        return self.is_off and abs(self.wall_ahead_frames - frames) <= self._tolerance_frames
+
     def admits(self, message: Message, *, vouches: bool = False) -> bool:
         """Not if it is from the future. A gateway's report can confirm this clock, as can what `vouches`."""
         vouches |= isinstance(message, Report)
         if not isinstance(message, Report | Feed | Inquiry | Claim):
             return True
+        if isinstance(message, Report) and message.wall_ahead and self._first_frame == math.inf:
+            self._take_old_time(message.frame, message.wall_ahead)
         ahead_frames = message.frame - self.frame
         if vouches and abs(ahead_frames) <= self._tolerance_frames:
             self._agreed_frame = self.frame
@@ -115,6 +129,12 @@ class OwnTime:
             yield frame
             frame += 1
             await asyncio.sleep(0)
+
+    def _take_old_time(self, frame: int, wall_ahead_frames: int) -> None:
+        ahead_frames = frame - self.frame
+        if abs(ahead_frames + wall_ahead_frames) <= self._tolerance_frames < abs(ahead_frames):
+            log.warning("the clocks have been stepped, so this node takes the time that the others keep")
+            self._lead_ns -= wall_ahead_frames * self._radio.frame_ns
 
     @property
     def _is_doubted(self) -> bool:

@@ -1,0 +1,36 @@
+"""F2042 on the air: leases outlast the real delay of the backhaul before a radio, and of no other."""
+
+import pytest
+
+from lanterncast.nodes.controller.beliefs import Beliefs
+from lanterncast.protocol.messages.cable import CapacityFact, Report
+from tests.simulation.test_backhaul import wired
+
+MESH = wired("g", "a", "bc", "d", ga={"mbps": 100, "delay_ms": 50}, ab=100, gd=100)
+
+
+def lease_needs_frames(mesh, **delays_ms):
+    ways = {tuple(map(mesh.relay_index.get, ends)): ms for ends, ms in delays_ms.items()}
+    beliefs = Beliefs(mesh)
+    beliefs.hear(10, Report(0, 10, [CapacityFact(a, 9, b, 0, ms) for (a, b), ms in ways.items()], 10))
+    beliefs.update(10)
+    return beliefs.cable_frames
+
+
+@pytest.mark.parametrize(
+    ("delays_ms", "frames"),
+    [
+        ({"ga": 50}, 0),
+        ({"ga": 450, "ab": 300}, 70),
+        ({"gd": 1200}, 0),
+        ({"ba": 1200}, 0),
+        ({"ga": 3000}, 0),
+    ],
+    ids=["as filed", "before a radio", "a dead end", "the way back", "too slow for any lease"],
+)
+def test_f2042_only_delay_on_the_way_to_a_radio_lengthens_the_lease(delays_ms, frames):
+    assert lease_needs_frames(MESH, **delays_ms) == frames
+
+
+def test_a_slow_link_with_a_quick_way_round_lengthens_nothing():
+    assert lease_needs_frames(wired("gab", gb=100), gb=1000) == 0

@@ -18,7 +18,6 @@ from lanterncast import api
 from lanterncast.cli.main import main
 from lanterncast.emulator.comparison import provenance, workers
 from lanterncast.emulator.simulation.recorded import recorded
-from lanterncast.planner.own_scheduler import load_scheduler
 from lanterncast.system.scratch import held
 
 EXAMPLE = (Path(__file__).parents[2] / "examples" / "own_scheduler.py").read_text()
@@ -42,7 +41,6 @@ def compare(capsys):
 
     def run(*arguments):
         provenance.file_digest.cache_clear()
-        load_scheduler.cache_clear()
         sys.modules.pop("compared_helper", None)
         code, said = main(["compare", *arguments, "--json"]), capsys.readouterr()
         return code, json.loads(said.out), said.err.count(", seed ")
@@ -235,3 +233,32 @@ def test_a_folder_serves_one_comparison_at_a_time(compare):
     Path("out").mkdir()
     with held(Path("out")):
         assert "is in use" in compare(*USUAL)[1]["error"]
+
+
+def versions(folders, first_lines):
+    """Two schedulers, of which each fails unless `settings.VERSION` is its own number."""
+    for number, folder in enumerate(folders):
+        Path(folder).mkdir(exist_ok=True)
+        Path(folder, "w2034_settings.py").write_text(f"VERSION = {number}\n")
+        check = f"import w2034_settings\n    assert w2034_settings.VERSION == {number}"
+        body = f"def schedule(*given):\n    {check}\n    return first_fit(*given)\n"
+        Path(folder, f"mine{number}.py").write_text(f"{EXAMPLE}\n{first_lines.format(number)}\n{body}")
+        yield f"{folder}/mine{number}.py:schedule"
+
+
+@pytest.mark.parametrize(
+    ("folders", "first_lines"),
+    [(("v1", "v2"), "import w2034_settings"), ("vv", "import w2034_settings; w2034_settings.VERSION = {}")],
+    ids=["helpers of one name", "one helper that both set"],
+)
+def test_w2034_no_scheduler_runs_with_anothers_modules(compare, folders, first_lines):
+    code, _, _ = compare(
+        *USUAL, "--seeds=1", *(f"--method={each}" for each in versions(folders, first_lines))
+    )
+    assert code == 0 and [row["verdict"] for row in rows()] == ["kept"] * 2
+
+
+def test_w2034_nor_in_a_program_that_plans_with_each_by_turns():
+    methods = [str(Path(each).absolute()) for each in versions(("v1", "v2"), "")]
+    plans = [api.plan(CITY, method=method) for method in methods * 2]
+    assert plans == plans[:1] * 4

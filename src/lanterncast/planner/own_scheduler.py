@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, redirect_stdout
 from functools import cache
 from pathlib import Path
+from types import ModuleType
 
 import msgspec
 from msgspec import structs
@@ -82,12 +83,44 @@ def name_of(method: str | Scheduler) -> str:
     return method if isinstance(method, str) else getattr(method, "__name__", repr(method))
 
 
-@cache
+class _Helpers:
+    """The modules beside schedulers' files. Only one folder's can be imported at a time."""
+
+    def __init__(self) -> None:
+        self._folder, self._before, self._is_added = "", set[str](), False
+        self._set_aside: dict[str, dict[str, ModuleType]] = {}
+
+    def use(self, folder: str) -> None:
+        if folder != self._folder:
+            own = list(filter(self._is_beside, sys.modules.keys() - self._before if self._folder else ()))
+            self._set_aside[self._folder] = {name: sys.modules.pop(name) for name in own}
+            if self._is_added and self._folder in sys.path:
+                sys.path.remove(self._folder)
+            self._folder, self._before, self._is_added = folder, set(sys.modules), folder not in sys.path
+            sys.modules.update(self._set_aside.pop(folder, {}))
+        if folder not in sys.path:
+            sys.path.append(folder)
+
+    def _is_beside(self, name: str) -> bool:
+        module, place = sys.modules[name], Path(self._folder, *name.split("."))
+        found = getattr(module, "__dict__", {})
+        return found.get("__file__") == f"{place}.py" or str(place) in (found.get("__path__") or ())
+
+
+_HELPERS = _Helpers()
+
+
 def load_scheduler(method: str) -> Scheduler:
+    if (source := method.rpartition(":")[0]).endswith(".py"):
+        _HELPERS.use(str(Path(source).absolute().parent))
+    return _loaded(method)
+
+
+@cache
+def _loaded(method: str) -> Scheduler:
     source, _, function = method.rpartition(":")
     with _users_code(method):
         if source.endswith(".py"):
-            sys.path.append(str(Path(source).parent))
             # Under a name of its own, the file cannot hide a library's module, or be hidden by one.
             spec = importlib.util.spec_from_file_location(f"scheduler_{Path(source).stem}", source)
             assert spec and spec.loader

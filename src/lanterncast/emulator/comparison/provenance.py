@@ -2,7 +2,7 @@
 
 Invariant: a result is stored only under the digests of the code that really ran. Each run is forked from one
 process, so it has that process's modules, whatever has become of their files. Only a module that it loads
-later can differ, and then its file has changed since the comparison began.
+later, as it does a user's scheduler, can differ, and then its file has changed since the comparison began.
 """
 
 import hashlib

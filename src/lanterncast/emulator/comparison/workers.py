@@ -1,7 +1,8 @@
 """Plays runs side by side, each in a process of its own, within the machine's cores and memory.
 
 Invariant: every run that begins ends in a result, however its process ends, unless the comparison is stopped.
-No process outlives the comparison.
+No process outlives the comparison. A user's scheduler is loaded only in the processes of its own runs, so
+nothing that it imports or sets can reach another method's.
 """
 
 import multiprocessing
@@ -13,6 +14,7 @@ import time
 import traceback
 from collections import deque
 from collections.abc import Callable, Generator, Sequence
+from contextlib import suppress
 from multiprocessing.connection import wait
 from pathlib import Path
 
@@ -67,6 +69,8 @@ class _Worker:
                 os.dup2(log.fileno(), descriptor)
             loaded = provenance.loaded_files()
             try:
+                if self.run.method.planner not in METHODS:
+                    load_scheduler(self.run.method.planner)
                 result = play(
                     self.run, self.folder / "record", lambda share: setattr(self.done, "value", share)
                 )
@@ -90,14 +94,11 @@ class _Worker:
 
 class Workers:
     def __init__(self, cores: int, memory_bytes: float, schedulers: Sequence[str]) -> None:
-        """Loads the user's schedulers, so that a wrong one is refused before anything runs."""
+        """Tries the user's schedulers, so that a wrong one is refused before anything runs."""
         self._cores, self._memory_bytes, self._began_ns = cores, memory_bytes, time.time_ns()
         self._busy: list[_Worker] = []
-        loaded = provenance.loaded_files()
         for scheduler in schedulers:
-            load_scheduler(scheduler)
-        files = {name.rpartition(":")[0] for name in schedulers if ".py:" in name}
-        self._sources = provenance.users_sources(provenance.loaded_files() - loaded | files)
+            _check_loads(scheduler)
 
     def at_once(self, runs: Sequence[Run]) -> int:
         """How many of the largest of these run together."""
@@ -155,9 +156,34 @@ class Workers:
             raise UserError(f"{file} was changed while the runs went on; give the same command again")
         if worker.run.method.planner in METHODS:
             return answer.result
-        return structs.replace(
-            answer.result, sources=self._sources | provenance.users_sources(answer.late_files)
-        )
+        return structs.replace(answer.result, sources=provenance.users_sources(answer.late_files))
+
+
+def _check_loads(scheduler: str) -> None:
+    """Loads it in a process of its own, and raises what went wrong there."""
+    ours, theirs = _FORK.Pipe(duplex=False)
+
+    def load() -> None:
+        die_with_parent()
+        try:
+            load_scheduler(scheduler)
+            theirs.send("")
+        except UserError as error:
+            theirs.send(str(error))
+        os._exit(0)
+
+    process, problem = _FORK.Process(target=load), f"scheduler {scheduler} ended its process as it loaded"
+    with ours:
+        with theirs:
+            process.start()
+        try:
+            with suppress(EOFError):
+                problem = ours.recv()
+        finally:
+            process.kill()
+            process.join()
+    if problem:
+        raise UserError(problem)
 
 
 def _cause(error: Exception) -> str:

@@ -185,3 +185,78 @@ def test_j1152_no_path_leads_over_backhaul_that_is_not_usable(tmp_path, capsys, 
     assert main(["import", *files, "--out", str(tmp_path / "mesh.json"), "--json"]) == 0
     said = json.loads(capsys.readouterr().out)
     assert said["relays_joined"] == 2
+
+
+def mbps_of(imported, headings, *rows):
+    """Each row is a fibre of a chain from oak."""
+    pairs = ("oak,elm", "elm,ash", "ash,fir")
+    lines = "".join(f"{pair},fiber,{row}\n" for pair, row in zip(pairs, rows, strict=False))
+    mesh, _ = imported(SITES, f"from,to,type,{headings}\n{lines}oak,fir,wifi\n")
+    return [each.mbps for each in mesh.backhaul]
+
+
+@pytest.mark.parametrize(
+    ("headings", "rows", "mbps"),
+    [
+        ("capacity", ['"37,5 Mbit/s"', '"2,416 Mbit/s"', "1.250 Mbit/s"], [37.5, 2.416, 1250]),
+        ("mbps", ['"2,500"', '"0,75"'], [2.5, 0.75]),
+        ("mbps", ["37.5", '"2,416"', "1.000"], [37.5, 2416, 1]),
+        ("mbps,loss", ['"2,416","0,5%"'], [2.416]),
+        ("capacity", ['"16,5/2,416 Mbit/s"'], [2.416]),
+        ("kbps", ["2.048", '"1,544"'], [2.048, 1.544]),
+    ],
+)
+def test_j2037_a_tables_other_figures_tell_decimals_from_thousands(imported, headings, rows, mbps):
+    assert mbps_of(imported, headings, *rows) == mbps
+
+
+def test_j2037_a_comma_that_nothing_explains_is_asked_about(imported):
+    with pytest.raises(UserError, match=r"'2,416 Mbit/s' could mean decimals or thousands"):
+        mbps_of(imported, "capacity", '"2,416 Mbit/s"', "100 Mbit/s")
+
+
+@pytest.mark.parametrize(
+    "headings",
+    [
+        "Port speed (Mbps),Upstream speed (Mbps)",
+        "Downstream,Upstream",
+        "Down (Mbps),Up (Mbps)",
+        "Speed (down),Speed (up)",
+        "downlink_mbps,uplink_mbps",
+        "Download,Upload",
+        "DL rate,UL rate",
+        "bandwidth_down,bandwidth_up",
+        "capacity_ab,capacity_ba",
+        "tx_mbps,rx_mbps",
+        "Egress bandwidth,Ingress bandwidth",
+    ],
+)
+def test_j2037_the_slower_direction_counts_under_any_usual_heading(imported, headings):
+    assert mbps_of(imported, headings, "16,2", "3,50") == [2, 3]
+
+
+def test_counts_of_traffic_and_flags_are_no_capacity(imported):
+    assert mbps_of(imported, "mbps,rx_bytes,up", "16,2,1") == [16]
+
+
+@pytest.mark.parametrize(
+    ("kinds", "is_backhaul"),
+    [
+        ('11GHz|18 GHz|"10,5 GHz"|PtP 23-GHz|11200 MHz|E-band|802.11ay', True),
+        ("Cat6|CAT 5e|cat-6a|10GbE|2.5GbE|GigE|1000BASE-T|10GBase-LR|RJ45|smf-os2|UTP", True),
+        ('5GHz|"5,18 GHz"|2.4 GHz|5180 MHz|wifi 80 MHz|802.11ac|wireless bridge', False),
+    ],
+)
+def test_j2037_bands_from_10_ghz_and_ethernets_names_are_backhaul(imported, kinds, is_backhaul):
+    for kind in kinds.split("|"):
+        mesh, _ = imported(SITES, f"from,to,type\noak,elm,wifi\nelm,ash,{kind}\n")
+        assert bool(mesh.backhaul) == is_backhaul, kind
+
+
+@pytest.mark.parametrize("over_ip", [False, True])
+@pytest.mark.parametrize("sites", [SITES, "id,gateway\noak,yes\nelm,\nash,\nfir,\n"])
+def test_j2063_a_map_may_be_all_backhaul(imported, sites, over_ip):
+    links = "from,to,type,status\noak,elm,fibre,\nelm,ash,WireGuard,\nash,fir,dish,\noak,fir,wifi,planned\n"
+    mesh, _ = imported(sites, links, over_ip=over_ip)
+    assert not mesh.links and [each.ends for each in mesh.backhaul] == [(0, 1), (1, 2), (2, 3)]
+    assert mesh.gateways == (0,) and len({(site.x, site.y) for site in mesh.relays}) == 4

@@ -123,3 +123,25 @@ def has_ipv6_loopback():
     with suppress(OSError), socket.create_server(("::1", 0), family=socket.AF_INET6):
         return True
     return False
+
+
+def test_j2063_a_table_may_have_a_column_of_ports(tmp_path):
+    assert set_up("Relay;Host;Port\nhub;10.0.0.1;\nold mill;mill.example;9000\nfarm;2001:db8::1;9001\n") == 0
+    site = load_site(next(tmp_path.glob("net/sites/old_mill*.json")))
+    assert [far.address for far in site.far_ends] == [Address("10.0.0.1", 8800), Address("2001:db8::1", 9001)]
+    assert site.backhaul_port == 9000
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "relay,host,vlan\nhub,10.0.0.1,20\n",
+        "relay,host,note\nhub,studio,on the roof\n",
+        "# as in /etc/hosts\n10.0.0.1 hub\n",
+        "farm 10.0.0.3\nhub = 10.0.0.1\n",
+        "relay,host,port\nhub,10.0.0.1,90000\n",
+    ],
+)
+def test_j2063_a_line_in_another_layout_is_named(text, capsys):
+    assert set_up(text) == 2
+    assert "line 2: " in (said := capsys.readouterr().err) and "names no relay" not in said

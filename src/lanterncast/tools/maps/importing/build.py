@@ -20,6 +20,7 @@ from lanterncast.tools.maps.importing.placing import place, sketch
 from lanterncast.tools.maps.importing.reading import read_files
 from lanterncast.tools.maps.importing.routers import IpVersion
 from lanterncast.tools.maps.importing.survey import MAX_LINKS, Note, Position, Roof, Survey
+from lanterncast.tools.maps.importing.words import is_radio_type
 
 INTERFERENCE_RANGES = 3
 LINKS_ONLY_M = 1
@@ -91,7 +92,7 @@ def import_mesh(paths: Sequence[Path], options: ImportOptions | None = None) -> 
     by_range = options.range_m or not survey.spans
     radio = _within_range(survey, places, options.range_m, paths[0]) - found.weak if by_range else found.radio
     found.note_dropped(radio)
-    if not radio and not by_range:
+    if not (radio or by_range or (wired and (options.over_ip or _is_all_backhaul(survey)))):
         raise _no_radio_link(survey, paths[0])
     neighbours = _neighbours(len(roofs), radio)
     parts = _parts(working, neighbours)
@@ -156,6 +157,15 @@ def _working(survey: Survey, linked: set[int], options: ImportOptions) -> dict[i
                 roof.gateway = True
                 survey.note("assumed", f"{roof.gateway_because} (--no-inferred-gateways)", roof.id)
     return working
+
+
+def _is_all_backhaul(survey: Survey) -> bool:
+    """Whether each link in service says so. A format's word for the rest, such as `other`, may hide radio."""
+    return all(
+        span.wired and (not span.kind or span.kind in survey.wired_types or is_radio_type(span.kind) is False)
+        for span in survey.spans
+        if span.online
+    )
 
 
 def _no_radio_link(survey: Survey, path: Path) -> UserError:

@@ -21,6 +21,7 @@ from lanterncast.tools.maps.importing.headings import (
     SHARES,
     TOLD,
     Meaning,
+    capacity_by_direction,
     is_olsr_quality,
     is_own_address,
     is_personal,
@@ -35,7 +36,7 @@ from lanterncast.tools.maps.importing.headings import (
 )
 from lanterncast.tools.maps.importing.names import is_address
 from lanterncast.tools.maps.importing.survey import Fields, Holds, Listing, Row, Survey
-from lanterncast.tools.maps.importing.units import amount, unit_named
+from lanterncast.tools.maps.importing.units import amount, decimal_marks, settled, unit_named
 from lanterncast.tools.maps.importing.words import (
     ABSENT,
     DOWN,
@@ -93,6 +94,7 @@ def read_listing(
     elif any(map(is_olsr_quality, meanings)) and Meaning("quality", TOLD) not in meanings.values():
         _turn_qualities(survey, listing)
     _settle_blank_flags(survey, listing, meanings)
+    _settle_marks(listing.fields)
     if Meaning("status", TOLD) not in meanings.values():
         for heading in possible:
             if heading not in meanings and possible[heading].field == "status":
@@ -183,6 +185,22 @@ def _settle_blank_flags(survey: Survey, listing: Listing, meanings: dict[str, Me
                 means = "out of service" if said <= _TICKS else "nothing"
                 text = f"A blank under {heading[:40]!r} means {means} (--column ignore=HEADING)"
                 survey.note("assumed", text, listing.wheres[number])
+
+
+def _settle_marks(records: list[Fields]) -> None:
+    """The other figures of a column show its decimal mark. Failing that, a decimal comma elsewhere does.
+
+    A point elsewhere shows nothing, since programs write one into tables that people fill in with commas.
+    """
+
+    def marks(names: tuple[str, ...]) -> set[str]:
+        return decimal_marks(fields[name] for fields in records for name in names if name in fields)
+
+    for names in (("capacity", "capacity_back"), ("delay", "rtt")):
+        if found := [(fields, name) for fields in records for name in names if name in fields]:
+            decimal = marks(names) or ({","} if marks((*AMOUNTS, *SHARES, "etx")) == {","} else set())
+            for fields, name in found:
+                fields[name] = settled(fields[name], decimal)
 
 
 def _heed_second_status(survey: Survey, listing: Listing, heading: str) -> None:
@@ -293,7 +311,15 @@ def _is_region(listing: Listing, heading: str) -> bool:
 
 
 def _by_values(listing: Listing, heading: str, holds: Holds) -> Meaning | None:
-    """Under any heading, some words can only be a site's role, a link's type or a status."""
+    """Under any heading, some words can only be a site's role, a link's type or a status.
+
+    Figures under a heading such as `Upstream` are a capacity. Under `up` they need a unit.
+    """
+    if holds == "links" and (name := capacity_by_direction(heading)):
+        texts = set(texts_under(listing, heading))
+        found, needs_unit = [amount(text, name) for text in texts], len(plain(heading)) <= len("down")
+        if not texts <= YES | NO and all(each and (each.unit or not needs_unit) for each in found):
+            return Meaning(name, GUESSED)
     words = set[str]()
     for value in listing.values(heading):
         words.update(
@@ -306,9 +332,10 @@ def _by_values(listing: Listing, heading: str, holds: Holds) -> Meaning | None:
     is_prose = is_remark(heading, titles=False) and any(":" in word or is_absent(word) for word in words)
     if holds == "sites" and are_roles and not (is_prose or is_personal(heading)):
         return Meaning("role", BY_VALUES)
-    if holds == "links" and words & WIRED and words & RADIO:
-        is_text = is_remark(heading, titles=True) and not words <= WIRED | RADIO
-        if not is_text and 2 * len(words & (WIRED | RADIO)) >= len(words):
+    wired = {word for word in words if word in WIRED or words_of(word) == {cable_in(word)}}
+    if holds == "links" and wired and words & RADIO:
+        is_text = is_remark(heading, titles=True) and not words <= wired | RADIO
+        if not is_text and 2 * len(words & (wired | RADIO)) >= len(words):
             return Meaning("type", BY_VALUES)
     if words & _OUT_OF_SERVICE and words & UP and words <= UP | DOWN:
         return Meaning("status", BY_VALUES)

@@ -11,6 +11,7 @@ from lanterncast.tools.maps.importing.units import gigahertz
 from lanterncast.tools.maps.importing.words import (
     DOWN,
     GATEWAY,
+    LEAST_DISH_GHZ,
     NO,
     UP,
     YES,
@@ -23,7 +24,6 @@ from lanterncast.tools.maps.importing.words import (
 )
 
 _LARGEST = 1e9
-_LEAST_DISH_GHZ = 10
 """No Wi-Fi channel is so high."""
 _DECIMAL = re.compile(r"-?[0-9]{1,8}(\.[0-9]+)?")
 _NUMBER, _MARK = r"(\d+(?:\.\d+)?)", "[ °o:'\"\N{PRIME}\N{RIGHT SINGLE QUOTATION MARK}”]"
@@ -130,7 +130,7 @@ def span_of(
     if cable_in(status) and not cable_in(kind):
         kind = status.lower()
     ghz = gigahertz(fields["frequency"]) if "frequency" in fields else 0
-    if ghz >= _LEAST_DISH_GHZ and not is_absent(kind) and is_radio_type(kind) is not False:
+    if ghz >= LEAST_DISH_GHZ and not is_absent(kind) and is_radio_type(kind) is not False:
         band = f"{ghz:.0f}ghz"
         if {kind, band}.isdisjoint(survey.radio_types):
             survey.note(

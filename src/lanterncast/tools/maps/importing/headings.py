@@ -100,13 +100,18 @@ _HINTS = {
 """Words that mean a field only if its values agree."""
 _AMOUNTS = {
     "capacity": "capacity bandwidth bw speed bitrate datarate rate throughput bandbreite downlinkcapacity"
-    " downlink download downloadspeed downspeed txcapacity txrate txbitrate",
+    " downlink download downloadspeed downspeed txcapacity txrate txbitrate linerate syncrate syncspeed",
     "capacity_back": "capacityback uplinkcapacity upload uploadspeed upspeed rxcapacity rxrate rxbitrate",
     "delay": "delay latency latenz",
     "rtt": "rtt roundtrip roundtriptime ping",
     "frequency": "frequency freq band frequenz",
 }
 """Those that have a unit, and that the values must likewise bear out."""
+_DOWNWARD = vocabulary("down downstream download downlink dl ds")
+_UPWARD = vocabulary("up upstream upload uplink ul us")
+_ONWARD = _DOWNWARD | vocabulary(f"{_THERE} transmit send egress out outbound outgoing")
+_BACKWARD = _UPWARD | vocabulary(f"{_BACK} receive ingress inbound incoming")
+"""The two directions of a capacity. Which is which does not matter, since the lower counts."""
 AMOUNTS = tuple(_AMOUNTS)
 FIELDS = tuple(SPELLINGS | _HINTS | _AMOUNTS)
 NAMES = ("id", "name", "source", "target")
@@ -265,11 +270,29 @@ def _measured(heading: str) -> Meaning | None:
     for name in AMOUNTS:
         unit = unit_named(heading, name)
         words = words_in("".join(heading.rsplit(unit, 1)) if unit else heading)
-        spelling = "".join(word for word in words if word not in _BAGS | _QUALIFIERS)
-        found = _MEASURED.get(spelling or ("rate" if len(unit) > 3 else ""))
+        words = [word for word in words if word not in _BAGS | _QUALIFIERS]
+        if name == "capacity" and (found := _one_direction(heading, words, unit)):
+            return found
+        found = _MEASURED.get("".join(words) or ("rate" if len(unit) > 3 else ""))
         if found and found.field == name:
             return found
     return None
+
+
+def _one_direction(heading: str, words: list[str], unit: str) -> Meaning | None:
+    """A capacity's name or unit with a direction, as in `Upstream speed`, `Speed (up)` or `rx_mbps`."""
+    said = {*words, *words_in(re.sub(r"[][()]", " ", heading[:200]))}
+    rest = "".join(word for word in words if word not in _ONWARD | _BACKWARD)
+    is_rate = re.fullmatch(r"(?i)[kmg](bit|.*[p/]s)", unit)  # `rx_bytes` counts traffic.
+    found = _MEASURED.get(rest or ("rate" if is_rate else ""))
+    if not (found and found.field == "capacity" and said & (_ONWARD | _BACKWARD)):
+        return None
+    return Meaning("capacity" if said & _ONWARD else "capacity_back", len(_MEASURED) + found.rank)
+
+
+def capacity_by_direction(heading: str) -> str:
+    """The field, if the heading is only a line's direction."""
+    return "capacity" if plain(heading) in _DOWNWARD else "capacity_back" * (plain(heading) in _UPWARD)
 
 
 def _guess(words: list[str], fillers: frozenset[str]) -> Meaning | None:

@@ -2,6 +2,7 @@
 
 import re
 import unicodedata
+from collections.abc import Iterable
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -25,6 +26,10 @@ _GHZ_IN = {"ghz": 1, "mhz": 1e-3}
 _FIGURE = r"(\d{1,3}(?:[ ,.']\d{3})+(?:[.,]\d{1,2})?|\d{1,13}(?:[.,]\d+)?(?:[eE][+-]?\d{1,2})?|[.,]\d+)"
 _UNIT = r"([^\W\d]+(?:/s(?:ec)?)?|)"
 _AMOUNT = re.compile(rf"['~<>≈]? ?{_FIGURE} ?{_UNIT}(?: ?/ ?{_FIGURE} ?{_UNIT})?")
+_MARKED = re.compile(r"[\d.,]*\d")
+_UNCLEAR = re.compile(r"[1-9]\d{0,2}([.,])\d{3}")
+"""Its mark may begin decimals, or group thousands."""
+_OTHER_MARK = {".": ",", ",": "."}
 
 
 class Amount(NamedTuple):
@@ -74,17 +79,41 @@ def amount(text: str, field: str) -> Amount | None:
 
 
 def _amount(figure: str, unit: float | None, field: str) -> Amount:
-    """One mark before three digits may group them. It does in `1,000 Mbps`, and does not in `0.250`."""
-    marks = re.findall(r"[ ,.']", figure)
-    is_unclear = bool(re.fullmatch(r"[1-9]\d{0,2}[.,]\d{3}", figure))
-    is_grouped = is_unclear and field.startswith("capacity") and marks == [","] and (unit or 1) <= 1
+    """One mark before three digits groups them in `1,000 Mbps` and `2.048 kbps`, and not in `0.250`.
+
+    `1.000 Mbps` and `2,416 Mbps` are doubtful.
+    """
+    marks, is_grouped, is_doubtful = re.findall(r"[ ,.']", figure), False, False
+    if _UNCLEAR.fullmatch(figure) and field.startswith("capacity") and (unit or 1) <= 1:
+        is_round, is_comma = figure.endswith("00"), marks == [","]
+        is_grouped = (unit or 1) < 1 or (is_comma and is_round)
+        is_doubtful = not is_grouped and (is_comma or is_round)
     if is_grouped or marks[1:] or marks in ([" "], ["'"]):
         figure = figure.replace(marks[0], "")
-    is_doubtful = is_unclear and not is_grouped and field.startswith("capacity") and figure.endswith("00")
     try:
-        return Amount(float(figure.replace(",", ".")), unit, is_doubtful and (unit or 1) <= 1)
+        return Amount(float(figure.replace(",", ".")), unit, is_doubtful)
     except ValueError:
         return Amount(0, unit, is_doubtful=True)
+
+
+def decimal_marks(texts: Iterable[str]) -> set[str]:
+    """Those that these figures show beyond doubt. `37,5` and `1.000.000` each show a comma."""
+    shown = set()
+    for figure in (figure for text in set(texts) for figure in _MARKED.findall(text[:60])):
+        if (marks := re.findall("[.,]", figure)) and not _UNCLEAR.fullmatch(figure):
+            shown.add(_OTHER_MARK[marks[-1]] if marks[-1] in marks[:-1] else marks[-1])
+    return shown
+
+
+def settled(text: str, decimal: set[str]) -> str:
+    """With each figure that could be read in two ways written so that it cannot, by these decimal marks."""
+
+    def plainly(found: re.Match[str]) -> str:
+        if not (decimal and (unclear := _UNCLEAR.fullmatch(found[0]))):
+            return found[0]
+        return f"{found[0]}0" if unclear[1] in decimal else found[0].replace(unclear[1], "")
+
+    return _MARKED.sub(plainly, text[:60])
 
 
 def gigahertz(text: str) -> float:

@@ -35,6 +35,8 @@ DOWN = (ABSENT | NEGATIONS) | vocabulary(
     " survey closed deleted archived failed unreachable unsubscribe duplicate dupe invalid awaiting"
     " waiting soon"
 )
+LEAST_DISH_GHZ = 10
+"""From this band up, a link is off the channel."""
 RADIO = vocabulary(
     "radio radios wifi wi wlan wireless mesh rf ptp ptmp wds funk richtfunk 2.4ghz 5ghz 5.8ghz 6ghz"
 )
@@ -42,10 +44,14 @@ WIRED = vocabulary(
     "cable cables cabled wire wires wired ethernet eth lan fiber fibers fibre fibres vpn vpns tunnel"
     " tunnels tun wireguard fastd l2tp gre vxlan dtd xlink laser openvpn ipsec tinc zerotier copper dsl"
     " pon gpon epon xgspon ftth coax coaxial docsis moca adsl vdsl sfp airfiber mmwave"
-    " powerline kabel glasfaser lwl fibra câble 24ghz 60ghz 70ghz 80ghz"
-)
+    " powerline kabel glasfaser lwl fibra câble"
+    " xdsl sdsl shdsl hdsl hfc fttb fttc fttp qsfp mpls wigig tailscale pptp sstp eoip"
+) | {f"{ghz}ghz" for ghz in range(LEAST_DISH_GHZ, 301)}
 GATEWAY = vocabulary("gateway gateways gw supernode supernodes uplink pop")
-_BACKHAUL_TYPES = vocabulary("backhaul dish dishes microwave lte cellular satellite starlink")
+_BACKHAUL_TYPES = vocabulary(
+    "backhaul dish dishes microwave lte cellular satellite starlink"
+    " utp stp ftp sftp smf mmf singlemode multimode dac aoc fso dwdm cwdm leased"
+)
 """As a link's type these are off the channel. In a remark they may only tell of its aerial or its purpose."""
 _STATES = (YES | NO | UP | DOWN) | vocabulary("unauthorized unauthorised unknown")
 _ANY_NETWORK = vocabulary("lan ethernet")
@@ -61,6 +67,13 @@ _JOINED = re.compile(
     r"\b(w(?=[-_ ]lan\b)|wire(?=[-_ ]less)|o(?:ff|n)(?=[-_ ]line\b)|(?:de|un|dis)(?=[-_ ]"
     r"(?:inst|conn|act|deploy|commis|built))|in(?=[-_](?:a[ckt]t|operat)|\sa[ckt]t\w+$))[-_ ]"
 )
+_CABLE = re.compile(
+    r"\b(cat(egory)?[-. ]?[3-8][ae]?|[\d.]*g(b|ig)?e|gigabit ?ethernet|fast ?ethernet"
+    r"|[\d.]+g?[- ]?base-?[a-z]{1,3}\d?|rj-?45|o[ms][1-5])\b(?<!\bge)"
+)
+"""The names of Ethernet's kinds and cables, such as `Cat6`, `10GbE` and `1000BASE-T`."""
+_BAND = re.compile(r"(?<![\d.,])(\d{1,6}(?:[.,]\d{1,3})?)[-_ ]?([gm])hz")
+_HIGH_BAND = re.compile(r"\b((e|v|w|k|ka|ku)[- ]band|802\.11 ?a[dy])\b")
 _DENIED = re.compile(r"\b\w+ ?[:=?] ?(no|false|0|none|nein|non)\b")
 _MARKUP = re.compile(r"<[^<>]*>|\w+://\S+")
 _CLAUSE_END = re.compile(r"[;,.\n|]")
@@ -87,10 +100,19 @@ _WORD = re.compile(r"[^\W_]+")
 _FED_FROM = re.compile(r"\b(gateway|gw|uplink|connected|connection) ?[:=](?! ?(yes|true|fib))")
 
 
+def _band(found: re.Match[str]) -> str:
+    """One spelling for `11 GHz`, `11,2GHz` and `11200 MHz`."""
+    ghz = float(found[1].replace(",", ".")) / (1000 if found[2] == "m" else 1)
+    if ghz >= LEAST_DISH_GHZ:
+        return f"{ghz:.0f}ghz"
+    return found[0] if found[2] == "m" else f"{ghz:g}ghz"
+
+
 @lru_cache(maxsize=4096)
 def _in_order(text: str) -> tuple[str, ...]:
     text = re.sub(r"(?<=[a-z]{2})(?=[A-Z][a-z]{2})", " ", unicodedata.normalize("NFKC", text[:2000]))
-    text = _JOINED.sub(r"\1", _NO_TROUBLE.sub("", text.lower().replace(" ghz", "ghz")))
+    text = _JOINED.sub(r"\1", _NO_TROUBLE.sub("", _BAND.sub(_band, text.lower())))
+    text = _HIGH_BAND.sub("mmwave", _CABLE.sub("cable", text))
     text = (
         text.replace("meshvpn", "mesh vpn")
         .replace("wire guard", "wireguard")

@@ -86,6 +86,7 @@ def test_a_radio_forwards_only_what_it_heard_a_whole_slot_earlier(spaced, slot, 
 
 @pytest.mark.parametrize(("frame", "counts"), [(713, {"sent-too-soon": 1}), (714, {})])
 def test_a_decoded_packet_may_be_sent_two_frames_later(spaced, frame, counts):
+    spaced.event(700, "loss", rate=0.01, links=[["r1", "r2"]])
     spaced.lost.append((710, 2, 2, 1))
     spaced.play().also_send(spaced.packet(712, relay=1), slot=3, seq_from=705)
     spaced.also_send(spaced.packet(frame, relay=2), slot=5, seq=710)

@@ -16,7 +16,7 @@ SIGMAS = 6
 PLAIN_BURST_FRAMES = 3  # in a burst this long, a loss is mostly followed by another in the same frame
 ENOUGH_PAIRS = 300
 MISSED_SHARE = 0.01
-LATE_FRAMES = 2
+UNLISTED_FRAMES = 2  # of the end of a run on real processes, which may stop in any frame
 
 
 class LossTally:
@@ -63,14 +63,11 @@ class LossTally:
         self._lost_again_by_chance += rate[1:][pairs].sum()
 
     def _may_be_unsettled(self, relay, way, link, frame):
-        """A packet may be handed over late. If the record or its hearer ends first, no loss is listed."""
+        """A packet may be handed over as the next frame begins, and then meets what holds in that one."""
         world, last = self._world, self._record.frames - 1
-        unsure = frame + LATE_FRAMES > last
-        for late in range(1, LATE_FRAMES + 1):
-            then = (frame + late).clip(0, last)
-            unsure |= world.struck[relay, then] | world.cut[link, then]
-            unsure |= world.way_loss[way, link, then] != world.way_loss[way, link, frame]
-        return unsure
+        then = (frame + 1).clip(0, last)
+        unsure = (frame + UNLISTED_FRAMES > last) | world.struck[relay, then] | world.cut[link, then]
+        return unsure | (world.way_loss[way, link, then] != world.way_loss[way, link, frame])
 
     def _count_short_bursts(self, setting, time, lost, unsure, burst_frames):
         """Two packets that were heard with a loss between them are at least a burst apart."""

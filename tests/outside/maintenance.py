@@ -75,6 +75,20 @@ def check_applied(record: Record, world: World) -> Iterator[Breach]:
             yield Breach("apply starts-its-roofs", f"that of frame {start} left one off")
 
 
+def check_switched_off(record: Record) -> Iterator[Breach]:
+    """A kill of a roof that the stored mesh lacks is the `apply`'s, and so must not precede its refusal."""
+    for refusal in (line for line in record.refused if "taken_back" in line):
+        given, refused = refusal["taken_back"], refusal["frame"]
+        housed = {stay["relay"] for stay in record.stays if stay["start"] < given <= stay["end"]}
+        for kill in (e for e in record.events if e["do"] == "kill" and given <= e["frame"] <= refused):
+            epoch = max(
+                (each["epoch"] for each in record.commits if each["frame"] <= kill["frame"]), default=0
+            )
+            [(standing, *_)] = _meshes_in(record, epoch, epoch)
+            if off := housed.intersection(kill.get("relays", ())) - standing.keys():
+                yield Breach("apply refused-stops-no-roof", f"{sorted(off)} in frame {kill['frame']}")
+
+
 def _owed_meshes(record):
     """Every `apply` in turn. Where some are taken back, the mesh from before them is owed from then on."""
     owed = []

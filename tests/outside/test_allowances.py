@@ -7,6 +7,7 @@ import pytest
 
 from tests.outside.figures import check_figures, recompute
 from tests.outside.hearing import Hearing
+from tests.outside.plants import bursts_spare_a_packet_in_their_midst
 from tests.outside.record import NEVER, World
 from tests.outside.repairs import check_repairs
 from tests.outside.ring import GATE, B, befall, clauses_of, keep_rows, say_served, silence_video
@@ -170,3 +171,19 @@ def test_the_checker_works_out_the_base_only_and_frozen_shares_for_itself(sound)
     assert figures["frozen_share_p99"] == pytest.approx(100 / 800)
     clauses = {breach.clause for breach in check_figures(record, world, service, figures)}
     assert {"report base_only_share", "report frozen_share_p99"} <= clauses
+
+
+@pytest.mark.parametrize("frames_later", [1, 2])
+@pytest.mark.parametrize("fault", [{"do": "kill", "relays": ["a"]}, {"do": "cut", "links": [["gate", "a"]]}])
+def test_w2036_a_burst_may_seem_to_spare_only_a_packet_of_the_frame_before_a_fault(
+    sound, fault, frames_later
+):
+    """A burst of 20 frames takes the gateway's packets of frames 100 to 104, and the next are heard."""
+    record = copy.deepcopy(sound)
+    bursts_spare_a_packet_in_their_midst(record)
+    keep_rows(record.lost, record.lost["frame"] < 105)
+    befall(record, {"frame": 105 + frames_later, **fault})
+    found = [
+        each.detail for each in Hearing(record, World(record)).breaches() if each.clause == "model bursts"
+    ]
+    assert any("shorter" in detail for detail in found) == (frames_later > 1)

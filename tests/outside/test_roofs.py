@@ -102,3 +102,35 @@ def test_an_order_that_waits_may_take_effect_until_a_later_one_is_confirmed():
     )
     allowed = [orders.allowed(("drain", "mill"), at, at) for at in (0, 15, 22)]
     assert allowed == [{None}, {None, True}, {None}]
+
+
+def wait(seen, since, until):
+    pictures = seen["viewers"][0]["connections"][0]["pictures"]
+    pictures[:] = [picture for picture in pictures if not since < picture[0] < until - 0.001]
+
+
+@pytest.mark.parametrize(
+    ("events", "until", "is_late"),
+    [
+        ([], 24.9, False),
+        ([], 25.2, True),
+        ([(27, "kill", "leaf", False)], 30, True),
+        ([(14.5, "stop", "leaf", True)], 30, False),
+    ],
+    ids=["in time", "late", "late and then lost", "off by the launch"],
+)
+def test_w2036_a_roof_is_owed_video_10_s_after_a_launch_whatever_befalls_it_later(
+    seen, events, until, is_late
+):
+    seen["events"][1:1] = sorted([(15, "launch", "all", False), *events])
+    wait(seen, 14, until)
+    assert ("P23" in broken(seen)) == is_late
+
+
+@pytest.mark.parametrize(
+    ("since", "wait_s", "is_true"), [(19, 0.2, False), (19, 0.4, True), (15, 0.4, False)]
+)
+def test_w2036_only_a_recent_wait_lets_the_page_list_a_roof_as_dark(seen, since, wait_s, is_true):
+    wait(seen, since, since + wait_s)
+    seen["readings"][20][2].update(dark=[{"count": 1, "access_points": ["at-leaf"]}])
+    assert broken(seen) == (set() if is_true else {"P112"})

@@ -356,8 +356,16 @@ class World:
             but_for_drains = mesh.hops(
                 self.unusable_links(), down - idle, self.unfed_gateways(), (), gateways
             )
-            reasons |= dict.fromkeys(but_for_drains, Why.MAINTENANCE) | switched_off
+            reasons |= dict.fromkeys(but_for_drains, Why.MAINTENANCE)
+            reasons |= dict.fromkeys(but_for_drains.keys() & self.with_a_way_round(), Why.CUT_OFF)
+            reasons |= switched_off
         return {relay: why for relay, why in reasons.items() if relay not in reachable}
+
+    def with_a_way_round(self) -> Collection[int]:
+        """Those whom the drains would leave a path if nothing had failed. No drain is to blame for them."""
+        mesh, off = self.mesh, self.down_relays() & (self.drained | self.unstarted)
+        never_usable = World(mesh).unusable_links().union(mesh.retired_links, self.unbuilt)
+        return mesh.hops(never_usable, off | mesh.retired, self.unplugged, self.drained, self.gateways)
 
     def working_controllers(self) -> set[int]:
         """Those that are live and can reach each other."""

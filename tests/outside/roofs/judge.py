@@ -100,7 +100,12 @@ class Judge:
             causes = [event[1:3] for event in events][:8]
             what = f"{roof} waited {end - start:.2f} s, {owed_s:.2f} of them reachable, after {causes}"
             if launches := [e[0] for e in truth.between(start - LAUNCH_S, end) if e[1] == "launch"]:
-                owed_s = (end - launches[-1]) * truth.reachable[roof][truth.tick(end)]
+                reachable, launch = truth.reachable[roof], launches[-1]
+                parts = truth.span(start, launch), truth.span(max(start, launch), end)
+                owed_s = max(
+                    (end - launch) * reachable[truth.tick(end)],
+                    *(longest(reachable[part])[0] * TICK_S for part in parts),
+                )
                 self._most("wait_after_a_power_cut_s", owed_s)
                 self._hold(
                     "P23 video within 10 s of a launch", owed_s <= LAUNCH_S, end - owed_s, what, owed_s

@@ -80,6 +80,16 @@ class BackhaulCheck:
         is_open = hearing.is_open(sent.relay[rows], sent.to[rows], sent.frame[rows])
         return np.stack([sent.frame[rows] + 1 + delays[ways], rows], axis=1)[is_open]
 
+    def may_be_full(self, sent: Sent, rows: Ints, evidence: Evidence) -> NDArray[np.bool_]:
+        """Whether each of these packets of one way was sent in a frame that left no room for one more."""
+        sender, to, radio = sent.relay[rows[:1]], sent.to[rows[:1]], self._mesh.radio
+        mbps = self._ratings(evidence, int(sent.frame[0]))[0][self.ways.of(sender, to)]
+        own = (sent.relay == sender) & (sent.to == to)
+        offered = np.bincount(sent.frame[own] - sent.frame[0], sent.bytes[own])
+        room = mbps * radio.frame_ms * BYTES_PER_MEGABIT_MS - offered[sent.frame[rows] - sent.frame[0]]
+        is_full: NDArray[np.bool_] = room <= radio.slot_bytes
+        return is_full
+
     def _ratings(self, evidence: Evidence, frame: int) -> tuple[NDArray[np.float64], Ints]:
         """Returns each way's Mbps and its delay in frames. Where events are lost, no throttle counts."""
         events, frame_ms = evidence.events, self._mesh.radio.frame_ms

@@ -34,6 +34,7 @@ class Clause(Enum):
     """Each way to break a promise: the promise's number, and a name for reports."""
 
     IMPOSSIBLE_ROW = 1, "impossible-row"
+    CAUSELESS_LOSS = 1, "loss-without-cause"
     INVALID_PLAN = 1, "invalid-plan"
     TWO_EPOCHS = 1, "two-epochs-in-a-frame"
     UNCOMMITTED = 1, "uncommitted-epoch"

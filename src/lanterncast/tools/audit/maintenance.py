@@ -141,6 +141,24 @@ class Maintenance:
                         self._findings.add(Clause.NOT_APPLIED, due, relay, what)
                     break
 
+    def check_switched_off(self) -> None:
+        """No roof is switched off for an `apply` that is then refused, since it is owed video throughout.
+
+        A roof is switched off by the `apply`, and not by a fault, if the store has a mesh without it by then.
+        """
+        history, files = self._history, self._history.growth.files
+        for back in history.events.take_backs:
+            ordered = history.applied[back.refused[0]][0]
+            for frame, action in history.besides_loss.values():
+                if action.do != "kill" or not ordered <= frame <= back.frame:
+                    continue
+                stored = max((epoch for epoch in files if self._commits.frame(epoch) <= frame), default=0)
+                standing = (load_mesh(files[stored], recorded=True) if stored else self._mesh).relay_index
+                for relay in (each for each in action.relays if self._mesh.relays[each].id not in standing):
+                    if history.housing.points_at(relay, ordered - 1):
+                        what = "was switched off for an apply that was then refused"
+                        self._findings.add(Clause.ORDER_HARMS, frame, relay, what)
+
     def _with_restorations(self, at_launch: Mesh) -> tuple[list[tuple[int, Mesh]], list[int]]:
         """Each mesh that was ordered or is owed again, with its frame; and when each was refused."""
         given = self._history.applied
@@ -180,7 +198,10 @@ class Maintenance:
         off = now.down - now.unstarted.intersection(range(ordered.relays))
         joined = mesh.hops(history.unusable_in(frame) - coming, off, now.unfed, now.drained)
         dark = (
-            r for r in history.reasons if history.why_dark(r, frame) is Why.MAINTENANCE and r not in joined
+            r
+            for r in history.reasons.keys() - joined
+            if (why := history.why_dark(r, frame)) is Why.MAINTENANCE
+            or (why is Why.CUT_OFF and history.is_reachable(r, frame - 1))  # Its way round had failed.
         )
         return sum(len(history.housing.points_at(relay, frame)) for relay in dark)
 

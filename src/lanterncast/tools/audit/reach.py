@@ -32,6 +32,7 @@ class Reach:
         self._gateways: frozenset[int] = frozenset()
         self._usable_paths = self._weak_paths = self._undrained_paths = self._grow((), (), ())
         self._causes: dict[int, Why] | None = None
+        self._ways_round: Collection[int] | None = None
         self._now: dict[int, tuple[Why, bool]] = {}
         self.reasons: dict[int, list[tuple[int, Why]]] = defaultdict(lambda: [(0, Why.OUTAGE)])
         """For each relay that was ever unreachable, why it would be dark from each frame on."""
@@ -88,7 +89,7 @@ class Reach:
 
     def _search(self) -> None:
         world = self._world
-        self._hopeless, self._causes = self.unusable - world.weak_links(), None
+        self._hopeless, self._causes, self._ways_round = self.unusable - world.weak_links(), None, None
         self._down, self._idle = down, idle = world.down_relays(), world.drained | world.unstarted
         self._gateways = world.gateways.union(world.mesh.gateways)
         self._usable_paths = self._grow(self.unusable, down, world.drained)
@@ -112,8 +113,12 @@ class Reach:
         world = self._world
         if not world.working_head_ends():
             return Why.HEAD_END_DOWN
-        if relay in self._undrained_paths or (relay in self._down and relay in self._idle):
+        if relay in self._down and relay in self._idle:
             return Why.MAINTENANCE
+        if relay in self._undrained_paths:
+            if self._ways_round is None:
+                self._ways_round = world.with_a_way_round()
+            return Why.CUT_OFF if relay in self._ways_round else Why.MAINTENANCE
         gateways = self._gateways - world.unplugged
         if relay in self._down and relay not in gateways:
             return Why.RELAY_DOWN

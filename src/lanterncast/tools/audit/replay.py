@@ -14,9 +14,11 @@ from typing import NamedTuple
 
 import numpy as np
 from msgspec import msgpack
+from numpy.typing import NDArray
 
 from lanterncast.tools.audit.backhaul import BackhaulCheck
 from lanterncast.tools.audit.bursts import BurstCheck
+from lanterncast.tools.audit.causes import check_causes
 from lanterncast.tools.audit.chapters import Chapter, Outline, Watched, packed
 from lanterncast.tools.audit.collisions import CollisionCheck
 from lanterncast.tools.audit.decoding import Chains, Decoding
@@ -221,7 +223,8 @@ class Replay:
                     carried = self._backhaul.check(sent, hearing, evidence, self._findings)
                     hearing.check(sent, window.losses, carried)
                     decoding.advance(end)
-                    colliding.result()
+                    is_clear = colliding.result()
+                    check_causes(sent, window.losses, is_clear, self._backhaul, evidence, self._findings)
                 yield end
 
     def _read(self, start: int, end: int, lost: Future[Rows]) -> _Window:
@@ -232,11 +235,12 @@ class Replay:
             sent, losses = with_backhaul(on_air, losses, self._backhaul.ways.possible(across, findings), mesh)
         return _Window(on_air, sent, losses, len(rows["frame"]) + len(across["frame"]), findings)
 
-    def _check_receptions(self, window: _Window, hearing: Hearing) -> None:
-        """A loss says nothing of bursts if it had another cause."""
+    def _check_receptions(self, window: _Window, hearing: Hearing) -> NDArray[np.bool_]:
+        """A loss says nothing of bursts if it had another cause. Returns which packets had none."""
         sent, is_clear = window.sent, np.ones(len(window.sent.frame), np.bool_)
         if len(window.on_air.frame):
             is_clear[sent.to == ON_AIR] = ~self._collisions.check(window.on_air)
         across = np.flatnonzero(sent.to != ON_AIR)
         is_clear[across] = hearing.is_open(sent.relay[across], sent.to[across], sent.frame[across])
         self._bursts.check(sent, window.losses, is_clear, self._evidence.events.weather)
+        return is_clear

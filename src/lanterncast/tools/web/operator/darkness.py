@@ -6,8 +6,6 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from lanterncast.model.plan import Conditions
-from lanterncast.model.score import all_unusable
 from lanterncast.model.world import Why, World
 from lanterncast.tools.web.operator.moves import Moves
 
@@ -75,7 +73,7 @@ class Darkness:
         """Returns why each is dark, or would be."""
         world = self._world
         if world.reachable() is not self._explained:  # Every event makes a new one.
-            self._explained, reasons = world.reachable(), _reasons(world)
+            self._explained, reasons = world.reachable(), world.why_unreachable()
             whys = [WHYS.index(reasons.get(relay, Why.OUTAGE).value) for relay in range(len(world.relays))]
             self._mesh_why = np.array(whys, dtype=np.intp)[self._homes]
         past_the_relay = np.isin(self._homes, list(unserved & world.reachable()))
@@ -145,14 +143,3 @@ class Darkness:
                 names = [points[point].id for point in dark[:most_named].tolist()]
                 groups.append(DarkGroup(why, len(dark), round(float(self.spell_s[dark[0]]), 1), names))
         return groups
-
-
-def _reasons(world: World) -> dict[int, Why]:
-    """A drain is to blame only if it leaves no way round. If that way has failed since, the failure is."""
-    reasons, mesh = world.why_unreachable(), world.mesh
-    behind = {relay for relay, why in reasons.items() if why is Why.MAINTENANCE}
-    if behind := behind - (off := world.down_relays() & (world.drained | world.unstarted)):
-        never_usable = mesh.retired_links | all_unusable(mesh, Conditions.of(mesh))
-        with_a_way_round = mesh.hops(never_usable, off | mesh.retired, drained=world.drained)
-        reasons |= dict.fromkeys(behind.intersection(with_a_way_round), Why.CUT_OFF)
-    return reasons

@@ -199,7 +199,7 @@ These are the rules of 0.5.0. Where "The definitions in full" differs, it descri
 - An outage just after an order is its fault, unless a failure has just struck that access point's own path or stopped the video.
 - A guarantee may be unmet for 6 s and the delay, and an access point behind weak links mostly dark for 15 s. Longer is a breach if the audit finds slots that would have served it.
 
-- If a roof is switched off for an `apply` that is then refused, it counts as unreachable, so its darkness is no breach.
+- A roof with access points must not be switched off for an `apply` that is then refused, and every loss needs a cause in the record (W2036).
 
 These are *not judged*, and are printed with the reason and the access-point seconds:
 

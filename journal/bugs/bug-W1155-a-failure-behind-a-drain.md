@@ -8,4 +8,4 @@
 
 **Test.** The one named W1155 in `tests/web/test_plain_words.py`.
 
-**Left.** The audit's `dark_ap_s_by_reason` still says `maintenance` for such time. No verdict depends on it.
+**The audit** went on saying `maintenance` for such time until W2036.

@@ -29,3 +29,15 @@ An order gives way only once its giver has been answered. Until then it is concu
 **Wrong guesses.** Exempting all of a page's own orders would let a stale file run an order again over its successor, so only earlier ones are exempt. The entry for everything older first took the leapt serial, and so refused every order behind the first. A test caught that. Two new fields made 16, for which msgspec writes a longer header, and so 0.5.0's signatures failed although both were left out. What is signed is now packed anew.
 
 tests/model/test_outbox.py tries every interleaving of one order with four others, missed commits and restarts.
+
+## Under random faults
+
+A tester's random load ran on eight roofs with two head-ends, three controllers and two pages. A copy of it set the pages' clocks ten minutes slow and fast, and added restores: every controller came back with an old or empty disk, half of the time with both head-ends rebooted. Its checker was unchanged.
+
+| Seed | Format | Seconds | Faults | Confirmed | Refused | Left open | Found about orders |
+|---|---|---|---|---|---|---|---|
+| 11 | 2 | 240 | 42 | 444 | 15 | 68 | Nothing |
+| 12 | 1 | 240 | 41 | 358 | 11 | 73 | Nothing |
+| 13, harsh | 2 | 200 | 57 | 346 | 11 | 72 | Nothing |
+
+The checker exited 1 each time, for 54 flags that an epoch had gone back on the wire. It sees only 8 bits, in which a leap of 1,000 looks like 24 back. At each flag the pages' running epoch had risen by 1,000 or more. The logs of seed 11 showed a waiting `apply` refused in error, which [is mended](bugs/bug-D2001-waiting-orders-lost.md).

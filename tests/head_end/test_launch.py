@@ -1,6 +1,7 @@
 """What a head-end needs in order to start, at a cluster's first start and at later ones."""
 
 import shutil
+import time
 from contextlib import closing, nullcontext
 from pathlib import Path
 from types import SimpleNamespace
@@ -127,3 +128,15 @@ def test_e75_nor_once_the_source_has_worked_and_the_cluster_has_changed(tmp_path
     prepare(cluster, MESH, 0, tmp_path)
     with pytest.raises(UserError, match="the cluster itself uses port"):
         prepare(replace(cluster, front=Address(LOOPBACK, 7000)), MESH, 0, tmp_path)
+
+
+def test_f2230_a_first_start_is_remembered_though_its_folder_cannot_be_written(film, tmp_path):
+    (state := tmp_path / "state").touch()
+    prepare(cluster := cluster_of(film, "live"), MESH, 0, state)
+    while not any(tmp_path.glob("cache/lanterncast/sources-*")):
+        time.sleep(0.01)
+    film.unlink()
+    assert prepare(cluster, MESH, 0, state) is None
+    state.unlink()
+    while not (state / "head-end-0.sources").exists():
+        time.sleep(0.01)

@@ -65,7 +65,7 @@ def test_a_new_store_begins_in_its_first_format_and_only_the_emulator_raises_an_
 
 
 def test_a_machine_of_an_emulated_cluster_refuses_0_5_0_by_name(monkeypatch):
-    monkeypatch.setattr(releases, "_keeps_to_newest", False)
+    monkeypatch.setattr(releases, "_only_format", 0)
     monkeypatch.setattr(releases, "own_release", cache(releases.own_release.__wrapped__))
     releases.check_release("shard 1", old := releases.Release("0.5.0", 1, 1))
     releases.keep_to_newest_format()

@@ -1,21 +1,17 @@
 """What a page lists and writes follows from the store and from what roofs state, whichever page it is."""
 
-import json
 import shutil
 from dataclasses import replace
 
-import msgspec
 import pytest
 from msgspec import structs
 
-from lanterncast.cli.main import main
 from lanterncast.model.mesh_file import mesh_json
 from lanterncast.model.scenario import Event
 from lanterncast.model.standing_orders import StandingOrders
 from lanterncast.nodes.controller.births import with_births
 from lanterncast.nodes.controller.survey import Surveyor
 from lanterncast.nodes.standalone import rooftop
-from lanterncast.nodes.standalone.network import load_site
 from lanterncast.nodes.standalone.site_folder import SiteFolder
 from lanterncast.protocol.messages.cable import Committed, KeyFact, ReleaseFact, Report
 from lanterncast.tools.web.operator.issuing import Issuing
@@ -205,11 +201,3 @@ async def test_t2047_the_old_file_of_a_removed_gateway_is_no_change_of_mesh(tmp_
     roofs.set_up("--head-end", "studio", "standby")
     roofs.set_up("--head-end", "studio", "standby", key_at(1))
     assert len(roofs.site("c").keys) == 2
-
-
-def test_g2013_a_relay_does_not_run_with_a_site_file_that_checks_no_signature(tmp_path, capsys):
-    Roofs(tmp_path)
-    site = load_site(path := tmp_path / "network/sites/a.json")
-    old = structs.replace(site, access_points=(), config=replace(site.config, plan_key=None)).summed()
-    path.write_text(json.dumps(msgspec.to_builtins(old)))
-    assert main(["relay", str(path)]) == 2 and "before 0.4.0" in capsys.readouterr().err

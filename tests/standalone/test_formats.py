@@ -12,7 +12,6 @@ from lanterncast.model.standing_orders import StandingOrders
 from lanterncast.nodes.controller.controller import Controller
 from lanterncast.nodes.controller.releases import Releases
 from lanterncast.nodes.head_end.station import PairedStation, Station
-from lanterncast.protocol.messages import tables
 from lanterncast.protocol.messages.cable import Committed, Light, LinksFact, ReleaseFact
 from lanterncast.protocol.messages.facts import RELEASE_PAGE, head, read_fact, release_summary
 from lanterncast.protocol.messages.notes import RELEASE
@@ -41,10 +40,6 @@ def test_a_release_fits_one_fact(version, up_s, heard):
 def test_a_relay_that_cannot_read_the_format_says_so_and_sends_no_video_until_that_is_lowered(
     tmp_path, monkeypatch
 ):
-    class SpokenByTheCurrentRoof:
-        def __contains__(self, number):
-            return number == 1 or street.current is not street.roofs[2]
-
     def use_format(number):
         last = street._head_end.commit
         plan = replace(last.plan, epoch=last.plan.epoch + 2)
@@ -59,7 +54,7 @@ def test_a_relay_that_cannot_read_the_format_says_so_and_sends_no_video_until_th
         return [bool(s and s.loss == 1) for s in links]
 
     street = ip_street.IpStreet(tmp_path, monkeypatch)
-    monkeypatch.setattr(tables, "SPOKEN", SpokenByTheCurrentRoof())
+    street.roofs[2].relay._table.spoken = range(1, 2)
     street.wait(4)
     stated = {f.origin: f.version for r in street.reports for f in r.facts if isinstance(f, ReleaseFact)}
     assert stated == dict.fromkeys(range(4), own_release().version)

@@ -2,6 +2,7 @@
 
 import errno
 import importlib
+import os
 import sys
 
 import pytest
@@ -78,3 +79,10 @@ def test_a_full_disk_only_costs_the_saving(package, monkeypatch):
 
     monkeypatch.setattr(IndexDataCacheFile, "_open_for_write", refuse)
     assert in_a_new_process() == (1, False)
+
+
+def test_w2224_what_was_compiled_is_used_once_its_folder_is_read_only(package, tmp_path, monkeypatch):
+    assert in_a_new_process() == (1, False)
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    monkeypatch.setattr(os, "access", lambda path, _: not str(path).startswith(str(package)))
+    assert in_a_new_process() == (1, True)

@@ -45,7 +45,7 @@ def outcomes(page):
 
 
 def restarted(network, folder, *, reads=True):
-    network.pages[0].ordering.line._disk.shutdown()
+    network.pages[0].ordering.line._disk.submit(lambda: None).result()
     page = network.pages[0] = network.new_page()
     for commit in network.room.commits * reads:
         page.hear_commit(commit)

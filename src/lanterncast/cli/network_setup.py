@@ -23,8 +23,10 @@ from lanterncast.nodes.hosting.roles import cabled_roles
 from lanterncast.nodes.standalone.addresses import read_addresses
 from lanterncast.nodes.standalone.key_serials import LACKS_A_KEY, newest_serial, noted_serial
 from lanterncast.nodes.standalone.network import KEYS_FILE, Network, applied_in
+from lanterncast.nodes.standalone.seals import sealed, seals_in
 from lanterncast.nodes.standalone.setup import (
     SITES_FOLDER,
+    gateways_sites,
     issued_sites,
     keys_for,
     site_name,
@@ -68,7 +70,15 @@ def set_up(args: argparse.Namespace, mesh: Mesh, settings: Settings, earlier: Ne
                 "mesh and options, so that its roofs can restart one by one"
             )
     network, keys = _placed(args, mesh, settings, earlier), keys_for(folder, mesh.radio, args.new_key_at)
-    salt = earlier.salt if earlier and keeps_mesh else int(mesh.digest[:12], 16)
+    seals = seals_in(folder, [*issued, *gateways_sites(folder, before)])
+    known = [each.cables(mesh, keys).run_id for each in (network, earlier or network)]
+    if earlier and (seal := next((seals[run_id] for run_id in known if run_id in seals), None)):
+        kept = sealed(earlier, mesh, seal)
+    elif earlier and keeps_mesh:
+        kept = earlier
+    else:
+        in_force = altered(mesh, applied_in(folder).alteration)
+        kept = replace(network, salt=int(mesh.digest[:12], 16), spares_masts=spares_masts_for(in_force))
     former, turnovers = set((earlier or network).former_gateways), (earlier or network).turnovers
     if earlier and run_ids != {network.cables(mesh, keys).run_id}:
         turnovers += 1
@@ -78,12 +88,11 @@ def set_up(args: argparse.Namespace, mesh: Mesh, settings: Settings, earlier: Ne
     hosts = {place.host for place in network.controllers}
     stayed = [place.host in hosts for place in (earlier or network).controllers]
     has_moved = (earlier or network).has_moved or 2 * sum(stayed) <= len(stayed)
-    in_force = altered(mesh, applied_in(folder).alteration)
     network = replace(
         network,
-        spares_masts=earlier.spares_masts if earlier and keeps_mesh else spares_masts_for(in_force),
+        spares_masts=kept.spares_masts,
         first_format=earlier.first_format if earlier else SPOKEN[-1],
-        salt=salt,
+        salt=kept.salt,
         has_moved=has_moved,
         turnovers=turnovers,
         former_gateways=tuple(sorted(former)),
@@ -103,7 +112,8 @@ def set_up(args: argparse.Namespace, mesh: Mesh, settings: Settings, earlier: Ne
         ]
         name = unit_name(f"relay-{site_name(site.id)}")
         units[name] = unit_text(site.id, program + words, RADIO_RIGHTS if is_on_air else "")
-    write_folder(folder, network, mesh, keys, {folder / UNITS_FOLDER / n: text for n, text in units.items()})
+    unit_files = {folder / UNITS_FOLDER / name: text for name, text in units.items()}
+    write_folder(folder, network, mesh, keys, unit_files, {} if seals.keys() == {cables.run_id} else seals)
 
     lines = {host: shlex.join(["lanterncast", *words]) for host, words in commands.items()}
     until = datetime.fromtimestamp(keys.began_s + lifetime_s(mesh.radio), UTC).date().isoformat()

@@ -11,9 +11,10 @@ from msgspec.structs import replace
 from lanterncast.cli import cluster_options as options
 from lanterncast.emulator.cluster.folders import numbered_mark
 from lanterncast.emulator.cluster.launcher import Ending, conduct, take_part
-from lanterncast.emulator.machines.closer import closing_files_if_killed
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh_file import load_mesh
+from lanterncast.nodes.hosting.closer import closing_files_if_killed
+from lanterncast.nodes.hosting.log_pipe import LAST_LINES_S, log_never_waits
 from lanterncast.nodes.hosting.roles import cabled_roles, roles_of
 from lanterncast.nodes.standalone.cabled import CabledNodes
 from lanterncast.nodes.standalone.network import is_network
@@ -56,10 +57,11 @@ def run(args: argparse.Namespace) -> int:
     if AIR not in args.roles:
         if args.out or args.scenario or args.cap_mb:
             raise UserError("--out, --scenario and --cap-mb belong to the air's role")
-        if cabled:
-            cabled.run(roles, state_dir)
-        else:
-            with closing_files_if_killed():
+        with closing_files_if_killed():
+            if cabled:
+                with log_never_waits(LAST_LINES_S):
+                    cabled.run(roles, state_dir)
+            else:
                 take_part(cluster, mesh, roles, state_dir)
         if args.json:
             print(json.dumps({"ended": args.roles}))

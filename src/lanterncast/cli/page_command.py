@@ -10,6 +10,8 @@ from msgspec.structs import replace
 
 from lanterncast.cli.arguments import between
 from lanterncast.model.mesh_file import load_mesh
+from lanterncast.nodes.hosting.closer import closing_files_if_killed
+from lanterncast.nodes.hosting.log_pipe import LAST_LINES_S, log_never_waits
 from lanterncast.nodes.standalone.cabled import CabledNodes
 from lanterncast.nodes.standalone.network import is_network
 from lanterncast.protocol.net import names
@@ -44,8 +46,12 @@ def run(args: argparse.Namespace) -> int:
         load_cluster(args.folder).placed(mesh) if is_emulated else CabledNodes(args.folder, mesh).cluster
     )
     cluster = replace(cluster, page_credential=page_credential_in(args.folder))
-    names.learn(cluster.hosts)
-    with listen(Address(args.host, args.port)) as listener:
+    with (
+        closing_files_if_killed(),
+        log_never_waits(LAST_LINES_S),
+        listen(Address(args.host, args.port)) as listener,
+    ):
+        names.learn(cluster.hosts)
         url = f"http://{Address(args.host, listener.getsockname()[1])}/"
         log.info("the operator's page is at %s, once a controller answers", url)
         if not is_loopback(args.host):

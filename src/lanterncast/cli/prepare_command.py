@@ -7,6 +7,7 @@ from pathlib import Path
 
 import lanterncast
 from lanterncast.protocol.mac.one_radio import load_code
+from lanterncast.system.cache import insisting
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -22,12 +23,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> int:
-    if args.folder:
-        _encode_the_replay(args.folder)
-    compileall.compile_dir(Path(lanterncast.__file__).parent, quiet=2)
-    load_code()
-    if not args.relay:
-        _prepare_the_rest()
+    with insisting():
+        if args.folder:
+            _encode_the_replay(args.folder)
+        compileall.compile_dir(Path(lanterncast.__file__).parent, quiet=2)
+        load_code()
+        if not args.relay:
+            _prepare_the_rest()
     print(json.dumps({"prepared": True}) if args.json else "This installation is prepared.")
     return 0
 

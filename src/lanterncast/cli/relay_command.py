@@ -7,6 +7,7 @@ from contextlib import closing
 from pathlib import Path
 
 from lanterncast.cli.arguments import between
+from lanterncast.nodes.hosting.log_pipe import LAST_LINES_S, log_never_waits
 from lanterncast.system.native import forgo_compiler
 
 
@@ -37,7 +38,7 @@ def run(args: argparse.Namespace) -> int:
     from lanterncast.nodes.standalone.network import load_site
 
     site, socket_store = load_site(args.site), SocketStore()
-    with closing(socket_store):
+    with log_never_waits(LAST_LINES_S), closing(socket_store):
         if site.access_points:  # Viewers who come back after a restart then wait for the rest to load.
             socket_store.open(site.viewers)
         from lanterncast.nodes.standalone.rooftop import run_rooftop

@@ -19,11 +19,11 @@ from lanterncast.emulator.cluster.launcher import conduct
 from lanterncast.emulator.cluster.layout import on_this_machine
 from lanterncast.emulator.cluster.stored_slots import stored_spares_masts
 from lanterncast.emulator.cluster.viewer_ports import ports_for_added_roofs
-from lanterncast.emulator.machines.closer import closing_files_if_killed
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.mesh_file import load_mesh
 from lanterncast.model.scenario import MAX_CONTROLLERS, MAX_HEAD_ENDS
+from lanterncast.nodes.hosting.closer import closing_files_if_killed
 from lanterncast.nodes.hosting.roles import roles_of
 from lanterncast.protocol.net.config import MAX_GROUPS
 from lanterncast.system.durable import in_time

@@ -10,15 +10,18 @@ import os
 import stat
 import tempfile
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from lanterncast.model.errors import UserError
+from lanterncast.system.disk_threads import leave_open_files
 from lanterncast.system.durable import in_time
 
 PATIENCE_S = 2.0
 
 _overdue: list[threading.Thread] = []
+_unkept: list[list[OSError]] = []
+"""One list for each `insisting` that is open."""
 
 
 def users_folder() -> Path | None:
@@ -42,6 +45,14 @@ def cache_folder() -> Path:
     raise UserError("there is no folder for a cache; set XDG_CACHE_HOME to one that can be written")
 
 
+def cached(name: str) -> Path:
+    """Returns where that is, even on a disk that has turned read-only, or else where it is to go."""
+    with contextlib.suppress(OSError):
+        if (own := users_folder()) and (own / name).exists():
+            return own / name
+    return cache_folder() / name
+
+
 def writable(folder: Path, mode: int = 0o700) -> Path:
     """Makes it if need be, and raises OSError unless it may be written. A full one is still of use."""
     if not folder.is_dir():
@@ -53,5 +64,42 @@ def writable(folder: Path, mode: int = 0o700) -> Path:
 
 def keep(write: Callable[[], object]) -> None:
     """Changes the cache if its disk allows. While one change is overdue, the others are dropped."""
-    with contextlib.suppress(OSError):
-        in_time(write, PATIENCE_S, _overdue)
+
+    def write_apart() -> None:
+        leave_open_files()
+        write()
+
+    with noting_failure():
+        write() if _unkept else in_time(write_apart, PATIENCE_S, _overdue)
+
+
+def tidy(change: Callable[[], object]) -> None:
+    """As `keep`, for a change that nobody needs."""
+
+    def change_if_possible() -> None:
+        with contextlib.suppress(OSError):
+            change()
+
+    keep(change_if_possible)
+
+
+@contextlib.contextmanager
+def noting_failure() -> Iterator[None]:
+    """For a write to a cache, which matters only to `insisting`."""
+    try:
+        yield
+    except OSError as error:
+        for errors in _unkept:
+            errors.append(error)
+
+
+@contextlib.contextmanager
+def insisting() -> Iterator[None]:
+    """For work that is meant to fill the caches. It waits for each write, and raises if any failed."""
+    _unkept.append(errors := list[OSError]())
+    try:
+        yield
+    finally:
+        _unkept.pop()
+    if errors:
+        raise UserError(f"what was made cannot be kept, so each start would make it again: {errors[0]}")

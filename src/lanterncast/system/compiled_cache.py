@@ -8,6 +8,7 @@ that the module imports from its package. Anything else is compiled again.
 import contextlib
 import hashlib
 import inspect
+import os
 import pickle
 import secrets
 from collections.abc import Callable, Iterator
@@ -16,7 +17,7 @@ from typing import Any
 
 from numba.core.caching import FunctionCache, IndexDataCacheFile, _CacheLocator
 
-from lanterncast.system.cache import writable
+from lanterncast.system.cache import noting_failure, users_folder, writable
 from lanterncast.system.interrupts import heed
 from lanterncast.system.source_digest import source_digest
 
@@ -43,6 +44,7 @@ class CheckedCache(FunctionCache):
         source = Path(inspect.getfile(function))
         root = source.parents[function.__module__.count(".")]
         self._cache_file = _Files(self._cache_path, self._impl.filename_base, source_digest([source], root))
+        self._cache_file.source = source
 
     def load_overload(self, sig: Any, target_context: Any) -> Any:
         """Numba calls this before it compiles each function and the next after, ready for any error."""
@@ -52,13 +54,15 @@ class CheckedCache(FunctionCache):
         return found
 
     def save_overload(self, sig: Any, data: Any) -> None:
-        with contextlib.suppress(OSError):  # The disk may be full.
+        with noting_failure():  # The disk may be full.
             super().save_overload(sig, data)
         heed()
 
 
 class _Files(IndexDataCacheFile):
     """Each file ends with a checksum, since a power cut can leave any part of it blank."""
+
+    source: Path
 
     def _load_index(self) -> Any:
         return self._read(self._index_path) or {}
@@ -78,11 +82,19 @@ class _Files(IndexDataCacheFile):
         return super()._data_name(secrets.randbits(48))
 
     def _read(self, path: str) -> Any:
-        with contextlib.suppress(OSError):
-            content = Path(path).read_bytes()
-            if content[-_SUM_BYTES:] == self._sum(content[:-_SUM_BYTES]):
-                return pickle.loads(content[:-_SUM_BYTES])
+        for folder in (Path(path).parent, *self._passed_over()):
+            with contextlib.suppress(OSError):
+                content = (folder / Path(path).name).read_bytes()
+                if content[-_SUM_BYTES:] == self._sum(content[:-_SUM_BYTES]):
+                    return pickle.loads(content[:-_SUM_BYTES])
         return None
+
+    def _passed_over(self) -> list[Path]:
+        """Numba takes no folder that cannot be written, though it may have been filled while it could."""
+        folders, own = [self.source.with_name("__pycache__")], users_folder()
+        within = _CacheLocator.get_suitable_cache_subpath(str(self.source))
+        folders += [root / "numba" / within for root in (own.parent, own)] if own else []
+        return [folder for folder in folders if not os.access(folder, os.W_OK)]
 
     def _write(self, path: str, value: Any) -> None:
         with self._open_for_write(path) as file:

@@ -12,9 +12,10 @@ import os
 import re
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
+from itertools import groupby
 from pathlib import Path
 from typing import Literal, Protocol
 
@@ -58,14 +59,26 @@ def make_folder(path: Path) -> None:
 
 def write_durably(path: Path, content: bytes | memoryview) -> None:
     """Whatever happens, `path` holds either all of `content` or what it held before."""
-    unfinished = path.with_name(f".{path.stem}")
+    write_together({path: content})
+
+
+def write_together(files: Mapping[Path, bytes | memoryview]) -> None:
+    """None is replaced until all are on the disk, so a lack of room changes nothing.
+
+    They are then replaced in order. A power cut may stop that between two of them.
+    """
+    unfinished = {path: path.with_name(f".{path.stem}") for path in files}
     try:
-        unfinished.write_bytes(content)
-        sync(unfinished)
-        unfinished.replace(path)
+        for path, content in files.items():
+            unfinished[path].write_bytes(content)
+            sync(unfinished[path])
+        for folder, paths in groupby(files, lambda path: path.parent):
+            for path in paths:
+                unfinished[path].replace(path)
+            sync(folder)
     finally:
-        unfinished.unlink(missing_ok=True)
-    sync(path.parent)
+        for path in unfinished.values():
+            path.unlink(missing_ok=True)
 
 
 def whole_spans(directory: Path, share: Share) -> list[tuple[int, int]]:

@@ -27,7 +27,7 @@ from typing import Any
 import numpy as np
 
 from lanterncast.model.errors import UserError
-from lanterncast.system.cache import cache_folder, keep, writable
+from lanterncast.system.cache import cache_folder, keep, users_folder, writable
 from lanterncast.system.durable import write_durably
 from lanterncast.system.memory_file import memory_file
 from lanterncast.system.source_digest import source_digest
@@ -143,7 +143,7 @@ def _load_object(code: bytes) -> Callable[[str], int | None]:
 
 def _object_code(module: ModuleType, name: str) -> bytes:
     """Each file ends with a checksum, since a power cut can leave any part of it blank."""
-    for folder in _folders(module):
+    for folder in _folders(module, to_read=True):
         with suppress(OSError):
             content = (folder / name).read_bytes()
             if content[-_SUM_BYTES:] == hashlib.sha256(code := content[:-_SUM_BYTES]).digest():
@@ -156,17 +156,23 @@ def _object_code(module: ModuleType, name: str) -> bytes:
         )
 
     def store() -> None:
+        errors = []
         for folder in _folders(module):
-            with suppress(OSError):
+            try:
                 return write_durably(
                     writable(folder, 0o777) / name, made.stdout + hashlib.sha256(made.stdout).digest()
                 )
+            except OSError as error:
+                errors.append(OSError(error.errno, error.strerror, str(folder)))
+        raise errors[-1]
 
     keep(store)
     return made.stdout
 
 
-def _folders(module: ModuleType) -> Iterator[Path]:
+def _folders(module: ModuleType, *, to_read: bool = False) -> Iterator[Path]:
     yield Path(str(module.__file__)).with_name("__pycache__")
+    if to_read and (own := users_folder()):  # Its disk may have turned read-only.
+        yield own / "linked"
     with suppress(UserError):
         yield cache_folder() / "linked"

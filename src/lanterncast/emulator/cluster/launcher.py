@@ -20,13 +20,13 @@ from lanterncast.emulator.air.air_messages import COPY, RECORDER, Physics
 from lanterncast.emulator.cluster.job import Job
 from lanterncast.emulator.machines.briefing import Briefing
 from lanterncast.emulator.machines.compilation import Compilation, planners_parts
-from lanterncast.emulator.machines.log_pipe import log_never_waits
 from lanterncast.emulator.machines.posts import AddedServers, viewer_addresses, viewer_servers
 from lanterncast.emulator.machines.role_keepers import run_keeper, run_relays
 from lanterncast.emulator.machines.servers import Server
 from lanterncast.emulator.machines.supervisor import Main, Supervisor
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
+from lanterncast.nodes.hosting.log_pipe import log_never_waits
 from lanterncast.nodes.hosting.machine import check_memory, claim_file_descriptors
 from lanterncast.nodes.hosting.restarts import LONGEST_WAIT_S
 from lanterncast.nodes.hosting.roles import Role

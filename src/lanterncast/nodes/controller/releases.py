@@ -10,7 +10,7 @@ from lanterncast.model.mesh import Mesh
 from lanterncast.nodes.relay.reports import REFRESH_S
 from lanterncast.protocol.messages.cable import GATEWAY, KeyFact, ReleaseFact
 from lanterncast.protocol.net.bulletins import RELAY, Stated
-from lanterncast.protocol.net.releases import STATED_EVERY_S, Release
+from lanterncast.protocol.net.releases import OLD_SITE_FILE, STATED_EVERY_S, Release
 
 MISSED = 3
 """A node's word counts until it has failed to repeat it so many times."""
@@ -66,7 +66,10 @@ class Releases:
         nodes |= {f"{RELAY} {n}": site.id for n, site in enumerate(mesh.relays) if n not in mesh.retired}
         releases = {word.node: word.release for word in self.stated(frame)}
         silent = [nodes[name] for name in nodes.keys() - releases.keys()]
-        unable = [nodes[n] for n in nodes.keys() & releases.keys() if not releases[n].speaks(wanted_format)]
+        others = [n for n in nodes.keys() & releases.keys() if not releases[n].speaks(wanted_format)]
+        unable = [nodes[n] for n in others if not releases[n].has_old_site_file]
+        outdated = [nodes[n] for n in others if releases[n].has_old_site_file]
         reasons = [f"{named(unable)} cannot read it"] * bool(unable)
+        reasons += [f"{named(outdated)} cannot read it with {OLD_SITE_FILE}"] * bool(outdated)
         reasons += [f"{named(silent)} stated no release lately"] * bool(silent)
         return f"format {wanted_format} is not used, since {', and '.join(reasons)}" if reasons else ""

@@ -154,7 +154,8 @@ class Relay:
         return Totals() if is_first or self.account is None else self.account.totals(self.frame)
 
     def state_release(self, release: ReleaseFact, key_serial: int = 0) -> None:
-        """Has it say so among its facts from now on."""
+        """Has it say so among its facts from now on, and read no other formats."""
+        self._table.spoken = range(release.oldest_format, release.newest_format + 1)
         self._reports.release, self._key_serial = release, key_serial
 
     def take_served(self) -> list[tuple[int, int, int]]:

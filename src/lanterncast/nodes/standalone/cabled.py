@@ -26,7 +26,7 @@ class CabledNodes:
         self._mesh, self._keys = mesh, load(folder / KEYS_FILE, Keys)
         self._network = load(folder / NETWORK_FILE, Network)
         self.cluster = self._network.cluster(mesh, self._keys)
-        self._retiring_s = 0.0
+        self._retiring_s, self._checks = 0.0, dict[str, Callable[[], object]]()
 
     def run(self, roles: Sequence[Role], state_dir: Path) -> None:
         """Until SIGINT or SIGTERM."""
@@ -34,7 +34,7 @@ class CabledNodes:
         with ExitStack() as held:
             ready = {"head-end": self._head_end, "controller": self._controller}
             mains = {str(role): ready[role.kind](role, state_dir, held) for role in roles}
-            keep(mains, retiring_s=self._retiring_s)
+            keep(mains, retiring_s=self._retiring_s, checks=self._checks)
 
     def _time(self) -> OwnTime:
         return OwnTime(self._mesh.radio, self._keys.began_s)
@@ -76,7 +76,7 @@ class CabledNodes:
 
         cluster, mesh, head_end_index, watermark = self.cluster, self._mesh, role.number, Watermark()
         folder = held.enter_context(closing(ControllerFolder(state_dir / f"controller-{head_end_index}")))
-        folder.check("kept")
+        self._checks[str(role)] = lambda: folder.check("kept")
         preload(mesh)
         former, has_moved = self._network.former_gateways, self._network.has_moved
         turnover = Turnover(cluster.run_id, len(cluster.head_ends), mesh, former, has_moved)

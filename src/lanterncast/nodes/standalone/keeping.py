@@ -10,7 +10,7 @@ from typing import Any
 
 import msgspec
 
-from lanterncast.model.errors import UserError
+from lanterncast.model.errors import Unavailable, UserError
 from lanterncast.nodes.hosting.restarts import BackOff
 from lanterncast.nodes.hosting.watchdog import WATCHDOG, run_watchdog
 from lanterncast.protocol.net.processes import (
@@ -39,16 +39,24 @@ def keep(
     kept: Sequence[socket.socket] = (),
     retiring_s: float = 0,
     spare: Container[str] = (),
+    checks: Mapping[str, Callable[[], object]] | None = None,
 ) -> None:
     """Runs each under its name, until SIGINT or SIGTERM, or a failure that will not pass.
 
-    The others go on without one that is `spare`, however it fails.
+    The others go on without one that is `spare`, however it fails. One that has a check begins only once
+    that has passed.
     """
+
+    async def keep_once_checked(name: str) -> None:
+        if checks and name in checks:
+            await _until_passed(name, checks[name], is_alone=len(mains) == 1)
+        await _keep(name, mains[name], kept, retiring_s, name in spare)
+
     run_loop(
         first_of(
             until_stopped(),
             _keep(f"lc {WATCHDOG}", lambda: run_loop(run_watchdog()), (), 0, is_spare=True),
-            *(_keep(name, main, kept, retiring_s, name in spare) for name, main in mains.items()),
+            *map(keep_once_checked, mains),
         )
     )
 
@@ -62,6 +70,21 @@ def run_watched(main: Coroutine[Any, Any, object]) -> None:
             await asyncio.sleep(1)
 
     run_loop(first_of(main, show_life()))
+
+
+async def _until_passed(name: str, check: Callable[[], object], *, is_alone: bool) -> None:
+    """What is `Unavailable` may be a mistake of the operator's, but is not worth ending others for."""
+    told = ""
+    while True:
+        try:
+            await asyncio.to_thread(check)
+            return
+        except (OSError, Unavailable) as error:
+            if is_alone and isinstance(error, Unavailable):
+                raise
+            if told != (told := str(error)):
+                log.warning("%s waits: %s", name, told)
+        await asyncio.sleep(SPARE_WAIT_S)
 
 
 async def _keep(

@@ -41,12 +41,13 @@ from lanterncast.protocol.messages.cable import (
     Report,
     kind_of,
 )
+from lanterncast.protocol.messages.formats import FIRST
 from lanterncast.protocol.messages.stamps import pulse_of, unpack_stamp
 from lanterncast.protocol.net.config import Cluster, new_secret
 from lanterncast.protocol.net.connections import connect_near
 from lanterncast.protocol.net.own_time import DOUBT_S, OwnTime, StartAfresh, steady_ns
 from lanterncast.protocol.net.processes import first_of
-from lanterncast.protocol.net.releases import own_release
+from lanterncast.protocol.net.releases import keep_to_format, own_release
 
 VIEWERS = "lc viewers"
 
@@ -64,9 +65,10 @@ def run_rooftop(
     config = site.config
     interface, udp = None, None
     if not config.plan_key:
-        raise UserError(
-            "this site file is from before 0.4.0, and has no key to tell forged plans, video and notices by; "
-            "copy the new one that the operator's page has written, or that `setup` writes if it is repeated"
+        keep_to_format(FIRST)
+        log.warning(
+            "this site file is from before 0.4.0, so this roof would take forged plans, video and notices, "
+            "and speaks only format 1; copy the new one that the operator's page or a repeated `setup` writes"
         )
     if config.has_radio and not interface_name:
         raise UserError(f"relay {site.id!r} has links on the air, so give --interface")
@@ -259,7 +261,7 @@ class _Rooftop:
                 cure = "replace the key" if own.lap.number == LAST_LAP else "no replaced key returns"
                 log.warning("this gateway is silent until its clock is where it was before: %s", cure)
             if unread := self._relay.unread_format:
-                log.warning("this relay sends no video, since its release cannot read format %d", unread)
+                log.warning("this relay sends no video, since it cannot read format %d", unread)
             if forged := self._relay.refused_chunks - chunks:
                 log.warning("%d pieces of plans were forged: the network's key may be stolen", forged)
             level = (

@@ -1,7 +1,7 @@
 """Writing a network's folder, or bringing one up to date.
 
-Invariant: each file is replaced whole, and keys are saved before any site file has them. So if `setup` fails,
-it can be run again.
+Invariant: no file is replaced until all are on the disk, earlier `seals` are saved first, and keys are saved
+before any site file has them. So if `setup` fails it can be run again, with either mesh.
 """
 
 import fcntl
@@ -41,11 +41,12 @@ from lanterncast.nodes.standalone.network import (
     load,
     load_site,
 )
+from lanterncast.nodes.standalone.seals import SEALS_FILE, Seal
 from lanterncast.protocol.mac.keyring import key_frame
 from lanterncast.protocol.messages.signing import public_key, signing_key
 from lanterncast.protocol.net.config import MESH_FILE, new_secret
 from lanterncast.protocol.net.own_time import lifetime_s
-from lanterncast.system.durable import write_durably
+from lanterncast.system.durable import write_together
 
 SITES_FOLDER = "sites"
 LEAST_LATENESS_NS = 20_000
@@ -57,7 +58,8 @@ def network_in(folder: Path) -> Network | None:
     """None if the folder is yet to be written."""
     if is_network(folder):
         return load(folder / NETWORK_FILE, Network)
-    if folder.is_file() or any(folder.glob("[!.]*")):
+    found = folder.glob("[!.]*")  # A `setup` that found no room leaves folders with nothing finished.
+    if folder.is_file() or any(not path.is_dir() or any(path.glob("[!.]*")) for path in found):
         raise UserError(f"{folder} already exists, and is not the folder of a network with real radios")
     return None
 
@@ -67,7 +69,7 @@ def keys_for(folder: Path, radio: Radio, new_key_s: float | None) -> Keys:
 
     Any key that is due by then stays, since roofs may have it. One that is due later goes, since a thief may.
     """
-    if (folder / KEYS_FILE).exists() or (folder / SITES_FOLDER).exists():
+    if (folder / KEYS_FILE).exists() or any((folder / SITES_FOLDER).glob("[!.]*")):
         keys = load(folder / KEYS_FILE, Keys)
     else:
         keys = Keys(int(time.time()) - 1, new_secret(), {0: secrets.token_bytes(32)}, secrets.token_bytes(32))
@@ -129,6 +131,14 @@ def issued_sites(folder: Path, network: Network) -> Iterator[SiteFile]:
                 yield site
 
 
+def gateways_sites(folder: Path, mesh: Mesh) -> Iterator[SiteFile]:
+    """Yields the files that the folder has for the gateways of this mesh, as `apply` has left it."""
+    now = altered(mesh, applied_in(folder).alteration)
+    for relay in now.gateways:
+        with suppress(UserError):
+            yield load_site(site_path(folder, now.relays[relay].id))
+
+
 def site_files(network: Network, mesh: Mesh, keys: Keys, births: Sequence[int] = ()) -> Iterator[SiteFile]:
     """Yields that of each standing roof. A mesh that `apply` has altered needs its `Applied.births`."""
     if mesh.backhaul and mesh.radio.slot_bytes > MOST_PACKET_BYTES:
@@ -186,8 +196,12 @@ def _hops_to_peers(mesh: Mesh, gateway: int) -> dict[int, int]:
     return {peer: hops[peer] for peer in mesh.gateways if hops.get(peer)}
 
 
-def write_folder(folder: Path, network: Network, mesh: Mesh, keys: Keys, units: Mapping[Path, str]) -> None:
-    files = {folder / NETWORK_FILE: file_text(network), folder / KEYS_FILE: file_text(keys)}
+def write_folder(
+    folder: Path, network: Network, mesh: Mesh, keys: Keys, units: Mapping[Path, str], seals: dict[str, Seal]
+) -> None:
+    """`seals` are those of the folder's other set-ups."""
+    files = {folder / SEALS_FILE: file_text(seals)} if seals else {}
+    files |= {folder / NETWORK_FILE: file_text(network), folder / KEYS_FILE: file_text(keys)}
     files[folder / MESH_FILE] = mesh_json(mesh)
     applied = applied_in(folder)
     now = altered(mesh, applied.alteration)  # What was applied stands for as long as the mesh is the same.
@@ -211,12 +225,12 @@ def locked(folder: Path) -> Iterator[None]:
 
 
 def write_private(files: Mapping[Path, bytes]) -> None:
-    """Writes them in order, each whole, for only this user to read."""
+    """Writes them together, for only this user to read."""
     mask = os.umask(0o077)
     try:
-        for path, content in files.items():
-            path.parent.mkdir(parents=True, exist_ok=True)
-            write_durably(path, content)
+        for folder in {path.parent for path in files}:
+            folder.mkdir(parents=True, exist_ok=True)
+        write_together(files)
     finally:
         os.umask(mask)
 

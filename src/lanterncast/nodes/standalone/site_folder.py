@@ -30,7 +30,15 @@ from lanterncast.nodes.standalone.network import (
     load,
     load_site,
 )
-from lanterncast.nodes.standalone.setup import file_text, locked, site_files, site_path, write_private
+from lanterncast.nodes.standalone.seals import sealed, seals_in
+from lanterncast.nodes.standalone.setup import (
+    file_text,
+    gateways_sites,
+    locked,
+    site_files,
+    site_path,
+    write_private,
+)
 from lanterncast.protocol.net.config import MESH_FILE
 
 log = logging.getLogger(__name__)
@@ -110,6 +118,9 @@ class SiteFolder:
     def _sites(self, mesh: Mesh, addresses: Addresses, births: tuple[int, ...]) -> dict[str, SiteFile]:
         """The folder is read each time, since `setup` may have added a key."""
         network, keys = load(self._folder / NETWORK_FILE, Network), load(self._folder / KEYS_FILE, Keys)
+        seals = seals_in(self._folder, gateways_sites(self._folder, self._mesh))
+        if seal := seals.get(network.cables(self._mesh, keys).run_id):
+            network = sealed(network, self._mesh, seal)
         return {site.id: site for site in site_files(network.grown(mesh, addresses), mesh, keys, births)}
 
 

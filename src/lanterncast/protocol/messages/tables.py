@@ -127,6 +127,8 @@ class Table:
         self.refused = 0
         """How many chunks were not the head-end's."""
         self._plan_key = plan_key
+        self.spoken = SPOKEN
+        """The formats that it reads."""
         self.format, self._format_epoch = FIRST, 0
         """That of the newest epoch of which a chunk has come."""
         self.whole_epoch = 0
@@ -164,7 +166,7 @@ class Table:
 
     @property
     def unread_format(self) -> int:
-        return 0 if not self._format_epoch or self.format in SPOKEN else self.format
+        return 0 if not self._format_epoch or self.format in self.spoken else self.format
 
     @property
     def first_epoch(self) -> int:
@@ -215,7 +217,7 @@ class Table:
         in_format = body[0] if body and body[0] < 0x80 else FIRST
         if epoch >= self._format_epoch:
             self.format, self._format_epoch = in_format, epoch
-        if in_format not in SPOKEN:
+        if in_format not in self.spoken:
             return False
         try:
             steps, rows = _decode_body(body[in_format != FIRST :])

@@ -8,12 +8,13 @@ The greeting's layout must never change.
 """
 
 import functools
+import re
 import struct
 from typing import NamedTuple
 
 from msgspec import Struct
 
-from lanterncast.protocol.messages.formats import SPOKEN
+from lanterncast.protocol.messages.formats import FIRST, SPOKEN
 
 STATED_EVERY_S = 0.5
 
@@ -32,6 +33,11 @@ class Release(NamedTuple):
         return self.oldest_format <= format_number <= self.newest_format
 
     @property
+    def has_old_site_file(self) -> bool:
+        """From 0.6.0 on, only a relay that can check no signature keeps to the first format."""
+        return self.newest_format == FIRST and [*map(int, re.findall(r"\d+", self.version))] >= [0, 6]
+
+    @property
     def greeting(self) -> bytes:
         return _GREETING.pack(_MARK, self.oldest_format, self.newest_format, self.version.encode())
 
@@ -44,7 +50,8 @@ class Statement(Struct, frozen=True, tag=True):
 
 BEFORE_GREETINGS = Release("0.4.0 or earlier", 0, 0)
 REFUSED = "refused, because"
-_keeps_to_newest = False
+OLD_SITE_FILE = "a site file from before 0.4.0"
+_only_format = 0
 
 
 class WrongRelease(ConnectionError):
@@ -61,13 +68,18 @@ def own_release() -> Release:
     """Call it before forking, so that an upgrade on the disk does not rename the code that is running."""
     from importlib.metadata import version
 
-    return Release(version("lanterncast"), SPOKEN[-1 if _keeps_to_newest else 0], SPOKEN[-1])
+    return Release(version("lanterncast"), _only_format or SPOKEN[0], _only_format or SPOKEN[-1])
 
 
 def keep_to_newest_format() -> None:
     """For a machine of an emulated cluster, which uses no other. It then refuses an earlier release."""
-    global _keeps_to_newest
-    _keeps_to_newest = True
+    keep_to_format(SPOKEN[-1])
+
+
+def keep_to_format(number: int) -> None:
+    """From now on this process, and those that it forks, state that they speak no other."""
+    global _only_format
+    _only_format = number
     own_release.cache_clear()
     own_release()
 

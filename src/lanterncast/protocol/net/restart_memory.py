@@ -14,6 +14,7 @@ from typing import Any, Generic, TypeVar
 import msgspec
 
 from lanterncast.protocol.net.transport import LENGTH, MAX_UNSENT_BYTES, framed
+from lanterncast.system.disk_threads import start_disk_thread
 from lanterncast.system.durable import in_time, write_durably
 
 DISK_S = 1
@@ -63,5 +64,5 @@ class RestartMemory(Generic[T]):
                     log.warning("after a reboot this machine would wait for the air's command: %s", error)
 
         unwritten = threading.Event()
-        threading.Thread(target=keep_writing, name="disk", daemon=True).start()
+        start_disk_thread(keep_writing)
         return unwritten

@@ -24,7 +24,7 @@ import numpy as np
 from lanterncast.model.mesh import Layer, Radio
 from lanterncast.model.plan import Ladder
 from lanterncast.record.shows import Shows
-from lanterncast.system.cache import cache_folder, keep
+from lanterncast.system.cache import cached, keep, tidy
 from lanterncast.video.encoding.layer import Coded, Job, kept_draft
 from lanterncast.video.sources.film import FileSource
 from lanterncast.video.sources.media import Moment, Sound, Source
@@ -54,13 +54,13 @@ class Group(NamedTuple):
 
 class Clip:
     def __init__(self, radio: Radio, layers: Sequence[Layer], video: str | None) -> None:
-        self._folder = cache_folder() / "clips" / _name(radio, layers, video)
+        self._folder = cached(f"clips/{_name(radio, layers, video)}")
         self._master = _load(self._folder / "master")
         if not self._master:
             self._master = _make_master(video, picture_size(layers))
             _save(self._folder / "master", self._master)
         if _by_age(self._folder.parent)[-1:] != [self._folder]:
-            keep(lambda: os.utime(self._folder))
+            tidy(lambda: os.utime(self._folder))
         _keep_newest(self._folder.parent, MAX_CACHED_CLIPS)
         self._decoder = av.CodecContext.create("h264", "r")
         self._decoder.thread_count = 1
@@ -179,4 +179,4 @@ def _by_age(folder: Path) -> list[Path]:
 
 def _keep_newest(folder: Path, count: int) -> None:
     for old in _by_age(folder)[:-count]:
-        keep(functools.partial(shutil.rmtree, old) if old.is_dir() else old.unlink)
+        tidy(functools.partial(shutil.rmtree, old) if old.is_dir() else old.unlink)

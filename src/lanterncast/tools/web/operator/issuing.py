@@ -11,8 +11,9 @@ gets no file written, and lists none as due, since its own key may be the stolen
 
 import asyncio
 import logging
-from collections.abc import Iterable
-from typing import Any
+from collections.abc import Callable, Iterable
+from functools import partial
+from typing import Any, TypeVar
 
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
@@ -21,10 +22,12 @@ from lanterncast.nodes.standalone.setup import site_name
 from lanterncast.nodes.standalone.site_folder import SiteFolder
 from lanterncast.protocol.messages.cable import Commit
 from lanterncast.protocol.net.bulletins import EVERY_S, Survey
+from lanterncast.system.disk_threads import on_disk
 
 SURVEYS_S = 6 * EVERY_S
 """A controller's survey counts until another's is so much newer."""
 
+T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 
@@ -73,15 +76,13 @@ class Issuing:
             return
         orders, epoch, issued_epoch = commit.orders, self._first_epoch, self._issued_epoch
         try:
-            await asyncio.to_thread(self.folder.check_key, max(each.key_serial for each in surveys))
-            is_current = issued_epoch == epoch and await asyncio.to_thread(self.folder.is_as_issued)
+            await self._on_disk(partial(self.folder.check_key, max(each.key_serial for each in surveys)))
+            is_current = issued_epoch == epoch and await self._on_disk(self.folder.is_as_issued)
             if not is_current and self._may_write(commit, epoch):
-                await asyncio.to_thread(self.folder.issue, orders, epoch, commit.births)
+                await self._on_disk(partial(self.folder.issue, orders, epoch, commit.births))
                 issued_epoch = epoch
         except (OSError, UserError) as error:
-            if self._trouble != (trouble := f"the site files cannot be written: {error}"):
-                log.warning("%s", trouble)
-            self._trouble, self._due, self._issued_epoch = trouble, frozenset(), 0
+            self._note_trouble(error)
             return
         goal = orders.goal_in(self._mesh)
         stated, leaving = _last_digests(surveys, goal), {goal.relays[relay].id for relay in goal.retired}
@@ -91,6 +92,14 @@ class Issuing:
             if (stated[name] != own if name in stated else name in self.folder.changed)
         )
         self._trouble, self._due, self._issued_epoch = "", due - leaving, issued_epoch
+
+    async def _on_disk(self, work: Callable[[], T]) -> T:
+        return await on_disk(work, lambda: self._note_trouble("their disk does not answer"))
+
+    def _note_trouble(self, why: object) -> None:
+        if self._trouble != (trouble := f"the site files cannot be written: {why}"):
+            log.warning("%s", trouble)
+        self._trouble, self._due, self._issued_epoch = trouble, frozenset(), 0
 
     def _may_write(self, commit: Commit, first_epoch: int) -> bool:
         if commit.run_id != self._run_id:

@@ -8,8 +8,8 @@ import asyncio
 import logging
 import secrets
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -18,6 +18,7 @@ from lanterncast.model.outbox import Order, Pending, outcome
 from lanterncast.model.standing_orders import Request, StandingOrders
 from lanterncast.model.waiting_orders import NOT_STORED_YET, STORED_S, Outcome, WaitingOrders
 from lanterncast.protocol.messages.formats import SECOND
+from lanterncast.system.disk_threads import DiskQueue
 from lanterncast.tools.web.operator.order_files import OrderFile, OrderFiles
 
 MOST_WAITING = 256
@@ -47,7 +48,7 @@ class OrderLine:
         """The sender of the order that was last asked for, and the serial that the request follows."""
         self._number = 0
         self._files: OrderFiles | None = None
-        self._disk = ThreadPoolExecutor(1, "waiting orders")
+        self._disk = DiskQueue()
 
     @property
     def orders(self) -> list[Order]:
@@ -131,7 +132,7 @@ class OrderLine:
             self._write(sender, None).add_done_callback(complain)
         for old in before.keys() - self.waiting.listed.keys() if self._files else ():
             assert self._files
-            self._disk.submit(self._files.remove, old)
+            self._disk.submit(partial(self._files.remove, old))
 
     def _ask(self) -> None:
         while (stored := self.stored) and self._line and self._asked != (self._line[0].sender, stored.serial):

@@ -10,7 +10,6 @@ from pathlib import Path
 
 from msgspec import structs
 
-from lanterncast.model.errors import UserError
 from lanterncast.model.lineage import descends_from
 from lanterncast.model.mesh import Mesh
 from lanterncast.nodes.controller.installation import install
@@ -19,7 +18,7 @@ from lanterncast.nodes.standalone.network import KEYS_FILE, Keys, load
 from lanterncast.nodes.standalone.site_folder import SiteFolder
 from lanterncast.protocol.messages.cable import CONTROLLER, HEAD_END
 from lanterncast.protocol.net.bulletins import EVERY_S, Bulletin, subscribe
-from lanterncast.protocol.net.config import MESH_FILE, Cluster
+from lanterncast.protocol.net.config import Cluster
 from lanterncast.protocol.net.processes import first_of
 from lanterncast.tools.web.front.certificate import Certificate
 from lanterncast.tools.web.front.entrance import Ways
@@ -31,6 +30,7 @@ from lanterncast.tools.web.operator.network_clock import NetworkClock
 from lanterncast.tools.web.operator.order_files import OrderFiles
 from lanterncast.tools.web.operator.port import operator_server
 from lanterncast.tools.web.operator.reported_view import SILENT_S, ReportedView
+from lanterncast.tools.web.operator.run_choice import RunChoice
 from lanterncast.tools.web.operator.viewer_poll import ViewerPoll
 
 log = logging.getLogger(__name__)
@@ -45,7 +45,7 @@ class Page:
             mesh,
             install(mesh, spares_masts=cluster.spares_masts).rescue,
         )
-        self._ways = Ways.planned(cluster, mesh)
+        self._ways, self._runs = Ways.planned(cluster, mesh), RunChoice(cluster, mesh.digest)
         self._viewer_poll = ViewerPoll(self._ways.addresses)
         self._take: Callable[[socket.socket], Awaitable[object]] | None = None
 
@@ -79,7 +79,7 @@ class Page:
         return ours
 
     async def _follow_a_run(self) -> None:
-        """Until it has fallen silent and another is heard, since each counts its frames from 0.
+        """Until another is chosen, since each counts its frames from 0.
 
         It also begins again after a restore of the store, whose epochs, orders and roofs may be earlier ones.
         """
@@ -103,13 +103,14 @@ class Page:
             bulletins.put_nowait((node, bulletin))
 
         async def read_bulletins() -> None:
-            run_id, heard_s = None, 0.0
+            run_id = None
             while True:
                 node, bulletin = await bulletins.get()
-                if bulletin.survey and bulletin.survey.mesh_digest != self._mesh.digest:
-                    raise UserError(f"controller {node.number} runs another mesh; copy its {MESH_FILE} here")
-                if run_id in (None, bulletin.run_id):
-                    run_id, heard_s = bulletin.run_id, time.monotonic()
+                chosen = self._runs.hear(node, bulletin, heard_s := time.monotonic())
+                if run_id not in (None, chosen):
+                    return
+                if bulletin.run_id == chosen:
+                    run_id = chosen
                     reported_view.hear(node, bulletin, heard_s)
                     if issuing and bulletin.survey:
                         issuing.hear_survey(node.number, bulletin.survey)
@@ -117,8 +118,6 @@ class Page:
                         clock.hear(bulletin.survey)
                     if bulletin.survey:
                         surveyed.set()
-                elif time.monotonic() - heard_s > SILENT_S:
-                    return
 
         async def read_commits() -> None:
             async for commit, _ in committed(cluster, on_restore=restored.set):

@@ -6,7 +6,7 @@ from typing import Any
 
 from lanterncast.model.mesh import Mesh
 from lanterncast.protocol.net.bulletins import RELAY, Stated
-from lanterncast.protocol.net.releases import REFUSED, Release
+from lanterncast.protocol.net.releases import OLD_SITE_FILE, REFUSED, Release
 from lanterncast.tools.web.operator.believed import Belief
 
 
@@ -33,10 +33,14 @@ def described(belief: Belief, mesh: Mesh, frame: int, most_named: int | None) ->
 def refusals(belief: Belief, mesh: Mesh) -> dict[str, str]:
     """Returns why each node that cannot work with the others is refused."""
     return {
-        name: f"{REFUSED} it runs {word.release.version}, which cannot read format {belief.format}"
+        name: f"{REFUSED} it {_lack(word.release)}, which cannot read format {belief.format}"
         for name, word in _standing(belief, mesh)
         if not word.release.speaks(belief.format)
     }
+
+
+def _lack(release: Release) -> str:
+    return f"has {OLD_SITE_FILE}" if release.has_old_site_file else f"runs {release.version}"
 
 
 def _standing(belief: Belief, mesh: Mesh) -> Iterator[tuple[str, Stated]]:

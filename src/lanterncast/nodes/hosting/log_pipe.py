@@ -1,6 +1,6 @@
 """A log that holds nobody up.
 
-Every process of a run, and every library in it, writes to standard error. While the run lasts that is a pipe
+Every process of a command, and every library in it, writes to standard error. While it runs that is a pipe
 which refuses what it has no room for. Only the thread that empties it waits for the terminal or the disk.
 """
 
@@ -12,21 +12,24 @@ import threading
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 
+from lanterncast.system.disk_threads import start_disk_thread
+
 ROOM_BYTES = 1 << 20
+LAST_LINES_S = 1
+"""A node that is ending waits so long for them, since its successor is waiting for it."""
 _STDERR = 2
 _LOOK_S = 0.1
 _LOST = b"(the log was held up, so lines may be missing here)\n"
 
 
 @contextmanager
-def log_never_waits() -> Iterator[None]:
-    """It ends once all that the pipe holds has been passed on."""
+def log_never_waits(patience_s: float | None = None) -> Iterator[None]:
+    """It ends once all that the pipe holds has been passed on, or after `patience_s`."""
     real, (source, sink), over = os.dup(_STDERR), os.pipe(), threading.Event()
     with suppress(OSError):
         fcntl.fcntl(sink, fcntl.F_SETPIPE_SZ, ROOM_BYTES)
     os.set_blocking(sink, False)
-    copier = threading.Thread(target=_copy, args=(source, real, over), name="log", daemon=True)
-    copier.start()
+    copier = start_disk_thread(lambda: _copy(source, real, over), kept=(source, real))
     sys.stderr.flush()
     os.dup2(sink, _STDERR)
     os.close(sink)
@@ -35,7 +38,7 @@ def log_never_waits() -> Iterator[None]:
     finally:
         os.dup2(real, _STDERR)
         over.set()
-        copier.join()
+        copier.join(patience_s)
         os.close(source)
         os.close(real)
 

@@ -1,0 +1,43 @@
+"""W2224: what `prepare` has made is kept and used, or it says that it is not."""
+
+import errno
+import os
+from types import SimpleNamespace
+
+import pytest
+
+from lanterncast.cli import prepare_command
+from lanterncast.cli.main import main
+from lanterncast.system import linked
+
+
+@pytest.fixture
+def compiled(tmp_path, monkeypatch):
+    """Lists each compilation, for a package that cannot be written to."""
+
+    def compile_it(*_, **__):
+        made.append(b"code")
+        return SimpleNamespace(returncode=0, stdout=b"code")
+
+    made, module = [], SimpleNamespace(__file__=tmp_path / "toy.py", __name__="toy")
+    (tmp_path / "__pycache__").touch()
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    monkeypatch.setattr(linked, "subprocess", SimpleNamespace(run=compile_it))
+    monkeypatch.setattr(prepare_command.compileall, "compile_dir", lambda *_, **__: None)
+    monkeypatch.setattr(prepare_command, "load_code", lambda: linked._object_code(module, "toy.o"))
+    return made
+
+
+def test_it_fails_on_a_full_disk_where_a_relay_goes_on(compiled, monkeypatch, capsys):
+    def no_room(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    monkeypatch.setattr(linked, "write_durably", no_room)
+    assert main(["prepare", "--relay"]) == 2 and "No space left" in capsys.readouterr().err
+    assert prepare_command.load_code() == b"code"
+
+
+def test_it_is_used_after_the_disk_has_turned_read_only(compiled, tmp_path, monkeypatch):
+    assert main(["prepare", "--relay"]) == 0
+    monkeypatch.setattr(os, "access", lambda path, _: not str(path).startswith(str(tmp_path)))
+    assert prepare_command.load_code() == b"code" and len(compiled) == 1

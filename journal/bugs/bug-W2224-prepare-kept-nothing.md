@@ -1,0 +1,11 @@
+# W2224: `prepare` said that it had prepared, and had kept nothing
+
+**Found by** a tester, a model, on real processes, on a full disk and on one that later turned read-only. Each start of the relay then compiled.
+
+**Cause.** `prepare` wrote to the caches as nodes do, which hide every error and wait only 2 s. A cache that could not be written was not read either.
+
+**Fix.** `prepare` runs under `cache.insisting`, which waits for each write and exits 2 with the first error. Linked code, Numba's code and clips are now read from a cache that has turned read-only.
+
+**Cost.** `prepare` waits for a frozen disk. A machine with no folder at all that can be written still does not use Numba's cache.
+
+**Tests.** tests/system/test_prepare.py, and the one named W2224 in tests/system/test_compiled_cache.py.

@@ -11,7 +11,6 @@ from pathlib import Path
 import msgspec
 
 from lanterncast.model.mesh import Mesh
-from lanterncast.nodes.controller.installation import spares_masts_for
 from lanterncast.nodes.controller.store.files import Damage, read_salvage
 from lanterncast.nodes.controller.store.keys import EPOCHS, Contents, Entry, revision_of
 from lanterncast.system.durable import in_time
@@ -34,4 +33,9 @@ def stored_spares_masts(state_dir: Path, mesh: Mesh) -> bool:
     if not (epochs := [key for key in newest if key.startswith(EPOCHS)]):
         return True
     commit = msgspec.msgpack.decode(newest[max(epochs)], type=Entry).commit()
-    return spares_masts_for(commit.orders.mesh_in(mesh), commit.site_fingerprint)
+    if not (stored := commit.orders.mesh_in(mesh)).revisions:
+        return True
+    # It loads the compiler, which every relay that is forked afterwards would carry.
+    from lanterncast.nodes.controller.installation import spares_masts_for
+
+    return spares_masts_for(stored, commit.site_fingerprint)

@@ -29,6 +29,8 @@ A relay's own loop was timed on a virtual network, on one core of a busy machine
 Those four were not timed apart. What is left is spread evenly: each call into compiled code takes about 8 µs to check its arguments, and the codec's dictionaries take as much again.
 The compiled work itself is under 1 µs a packet. Getting near that took a codec in compiled code (relay-without-a-compiler.md).
 
+[ip-links-as-they-are.md](ip-links-as-they-are.md) has what changed in 0.6.0.
+
 ## The rules in 0.5.0
 
 | A relay that has | Needs |

@@ -43,4 +43,4 @@ In the outside checker's `chance` story, on three saturated cores, viewers had 5
 - A power cut loses up to 0.5 s of the totals, which then counts as dark.
 - Spells between two accounts that reach the page count as one in "longest".
 - A page that starts cannot date what it finds, since no commit holds its time. It says so.
-- In format 1 the page does not know layers, and takes an added access point to be served.
+- In format 1 the page does not know layers, nor whether a roof that is due a site file serves an added access point.

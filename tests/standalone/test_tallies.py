@@ -346,3 +346,15 @@ def test_w1784_a_roof_that_was_added_before_the_page_heard_anybody_is_starting()
     city.verdicts = replace(city.verdicts, cut=frozenset([(2, 4)]), losses=[0] * 2 * len(grown.links))
     seen = city.after(15)
     assert (seen["health"]["text"], seen["down"], seen["failures"]) == ("1 starting on a new roof", [], [])
+
+
+def test_w2026_in_the_first_format_an_added_access_point_is_not_known_while_its_roofs_file_is_due():
+    (city := City(FIRST, has_hub=False)).after(4)
+    due = {"far": "far.json"}
+    kiosk = Alteration(MESH.digest, NOTHING, NOTHING, NOTHING, (AccessPoint("kiosk", FAR, 2),))
+    orders = StandingOrders(1, alteration=kiosk)
+    city.reported_view.hear_commit(Commit(replace(BY_HILL, epoch=9), MESH.fingerprint, 0, 0, orders=orders))
+    city.reported_view.ordering.issuing = Mock(status=lambda: {"files_due": due})
+    assert city.after(1)["unknown"]["access_points"] == ["kiosk"]
+    due.clear()
+    assert city.after(1)["unknown"] is None

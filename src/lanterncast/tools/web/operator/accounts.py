@@ -56,9 +56,14 @@ class Holdings:
     def forget(self) -> None:
         self.boards, self._said, self._lacking = {}, {}, {}
 
-    def points(self) -> tuple[frozenset[str], frozenset[str]]:
-        """Returns the access points that are not served, and those that may not be."""
+    def points(self, due: Iterable[int]) -> tuple[frozenset[str], frozenset[str]]:
+        """Returns the access points that are not served, and those that may not be.
+
+        A roof that is `due` a new site file, and has not said what it serves, may lack any that were added.
+        """
         unserved, doubtful = set[str](), set[str]()
+        for relay in set(due) - self._said.keys():
+            doubtful |= self._names[relay] - frozenset.intersection(*self._seen[relay].values())
         for relay, names in self._lacking.items():
             (unserved if self._said[relay][1].points in self._seen[relay] else doubtful).update(names)
         return frozenset(unserved), frozenset(doubtful)

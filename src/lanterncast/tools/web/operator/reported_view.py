@@ -311,7 +311,10 @@ class ReportedView:
         self._unread.clear()
         found = tallies.look(self.frame, signs)
         facts = [tallies.fact_of(relay) for relay in range(len(found))]
-        self._accounts = Accounts(found, facts, dict(self._holdings.boards), *self._holdings.points())
+        issuing = self.ordering and self.ordering.issuing
+        names = issuing.status()["files_due"] if issuing else ()
+        due = (mesh.relay_index[name] for name in names if name in mesh.relay_index)
+        self._accounts = Accounts(found, facts, dict(self._holdings.boards), *self._holdings.points(due))
         for relay, tally in enumerate(found):
             if tally.layers != self.served[relay]:
                 self.served[relay], self.served_since[relay] = tally.layers, self.frame

@@ -107,3 +107,8 @@ def test_a_launch_with_58_hops_and_frames_of_20_ms():
 
 def test_y3_a_cut_after_heavy_loss_with_few_rescue_slots():
     assert play(("loss", 895020, True))["breaches"] == []
+
+
+@pytest.mark.long
+def test_f2370_a_sender_whose_layer_loses_its_only_slot_to_a_new_turn_gives_the_layer_up():
+    assert run_seed(7114, 14, lossy=True, backhaul=True, growth=True, maintenance=True).problems == ()

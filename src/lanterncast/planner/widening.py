@@ -42,7 +42,8 @@ def widened(mesh: Mesh, plan: Plan, conditions: Conditions, *, whole_layers: boo
     draft.cut(short := np.flatnonzero(draft.level > carried), carried[short])
     draft.grow_tree()
     rows = list((plan := draft.finish()).rows)
-    for relay in short.tolist():  # If a layer had lost all its slots, the draft saw no change in the row.
+    emptied = (relay for relay, row in enumerate(rows) if not all(row.slots))
+    for relay in {*short.tolist(), *emptied}:  # If a layer had lost all its slots, the draft saw no change.
         rows[relay] = replace(rows[relay], slots=rows[relay].slots[: draft.level[relay]])
     return replace(plan, rows=tuple(rows))
 

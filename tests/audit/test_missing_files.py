@@ -178,6 +178,7 @@ def test_a_backup_whose_cap_mark_is_older_than_its_tables_blames_nobody(record):
         path.unlink()
     report = run_audit(record)
     assert report.ok and report.air_checked_from_frame == 600
+    assert [verdict_on(promise, report) for promise in (1, 2, 3, 4, 0, -1)] == ["unchecked"] * 5 + ["kept"]
 
 
 def test_w60_a_cap_that_leaves_no_transmission_to_check_leaves_the_rest_to_judge(recording):

@@ -80,6 +80,12 @@ def test_a_link_is_down_while_its_other_end_has_yet_to_notice_and_until_it_is_ta
     assert down_after(beliefs, 210, hears(1, 4, 205)) == set()
 
 
+def test_but_not_for_ever_on_the_word_of_an_end_that_is_cut_off():
+    beliefs = surveyed()
+    assert down_after(beliefs, 30, lost(6, 5, 10), hears(5, 6, 25)) == {(5, 6)}
+    assert down_after(beliefs, 200, hears(5, 6, 195)) == set()
+
+
 @pytest.mark.parametrize(
     ("pairs", "back", "doubted"),
     [([(1, 4)], 600, True), ([(1, 4)], 900, False), ([(4, 5)], 600, False), ([(1, 4), (0, 2)], 600, False)],

@@ -50,14 +50,20 @@ def check_backhaul(record: Record, world: World) -> Iterator[Breach]:
 
 
 def _unconfirmed(record, world, table):
-    """Video of an epoch that has ended, unless its sender was hearing that epoch then, and no newer one."""
-    lagging = (table["layer"] > 0) & (table["epoch"] < running_epoch(record)[table["frame"]])
+    """Video of an epoch that has ended, unless its sender was hearing that epoch then, and no newer one.
+
+    Relays that lag cannot keep each other going for longer than a stamp could take to pass them all.
+    """
+    running = running_epoch(record)
+    lagging = (table["layer"] > 0) & (table["epoch"] < running[table["frame"]])
+    longest = WORD_FRAMES * len(record.names) + (world.delay_frames.max(1, initial=0) + 1).sum()
     heard, arrives, found = record.backhaul, arrivals(record, world), []
     for row in np.flatnonzero(lagging):
         relay, frame, epoch = (table[name][row] for name in ("relay", "frame", "epoch"))
         came = (heard["to"] == relay) & (arrives <= frame)
         has_word = (came & (heard["epoch"] <= epoch) & (arrives >= frame - WORD_FRAMES)).any()
         has_word |= _has_lagging_neighbour_on_the_air(record, relay, frame, epoch)
+        has_word &= frame - running.searchsorted(epoch, "right") <= longest
         if not has_word or (came & (heard["epoch"] > epoch) & (arrives < frame - WORD_FRAMES)).any():
             found.append(row)
     return np.array(found, int)

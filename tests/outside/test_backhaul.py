@@ -114,6 +114,13 @@ def test_video_of_an_old_epoch_is_caught_once_its_sender_has_heard_of_a_newer_on
     assert "1 backhaul-plan-is-confirmed" in clauses_of(record)
 
 
+def test_so_is_that_of_two_relays_that_hear_only_each_other_for_ever(record):
+    table = record.backhaul
+    keep_rows(table, ~np.isin(table["to"], (3, D)) | np.isin(table["relay"], (3, D)))
+    table["epoch"][np.isin(table["to"], (3, D))] = 1
+    assert "1 backhaul-plan-is-confirmed" in clauses_of(record)
+
+
 def test_a_packet_is_heard_a_frame_and_the_delay_later_and_no_sooner(record):
     row = video_rows(record)[0]
     assert arrivals(record, World(record))[row] == record.backhaul["frame"][row] + 4

@@ -134,3 +134,28 @@ def test_w2036_only_a_recent_wait_lets_the_page_list_a_roof_as_dark(seen, since,
     wait(seen, since, since + wait_s)
     seen["readings"][20][2].update(dark=[{"count": 1, "access_points": ["at-leaf"]}])
     assert broken(seen) == (set() if is_true else {"P112"})
+
+
+@pytest.mark.parametrize(
+    ("blind_until", "unknown", "is_kept"),
+    [(29, ["at-leaf"], True), (26, ["at-leaf"], True), (25, ["at-leaf"], False), (29, [], False)],
+)
+def test_a_dark_roof_may_be_called_not_known_only_within_3_s_of_a_page_that_no_controller_answers(
+    seen, blind_until, unknown, is_kept
+):
+    seen["events"].insert(1, (20, "kill", "leaf", False))
+    wait(seen, 20, 31)
+    for at, _, status in seen["readings"][21:]:
+        text = "No controller answers, so who is dark is not known" if at <= blind_until else "Live"
+        status.update(health={"text": text}, unknown={"access_points": unknown})
+    assert ("P112" not in broken(seen)) == is_kept
+
+
+@pytest.mark.parametrize(
+    ("said", "code", "afterwards"),
+    [("The drain has been taken back", 2, {None}), ("another order has undrained", 2, {True})],
+)
+def test_a_drain_that_ends_without_being_safe_is_held_to_what_it_said(said, code, afterwards):
+    orders = Orders([order(1, 8, code, said, words=["drain", "mill"])])
+    allowed = [orders.allowed(("drain", "mill"), at, at) for at in (0, 5, 9)]
+    assert allowed == [{None}, {None, True}, afterwards]

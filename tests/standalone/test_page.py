@@ -136,7 +136,11 @@ def test_w1585_the_part_of_a_break_that_the_delay_hides_is_no_darkness(cut_s, da
     whole, city.verdicts = city.verdicts, replace(city.verdicts, cut=frozenset(MESH.links_at({FAR})))
     city.after(cut_s)
     city.verdicts = whole
-    assert city.after(2)["dark_ap_s"] == dark_s
+    seen = city.after(2)
+    assert seen["dark_ap_s"] == dark_s
+    assert (
+        seen["dark_ap_s"] + seen["unknown_ap_s"] >= cut_s - 1
+    )  # What the delay cannot have hidden is owned.
 
 
 def test_w1586_the_label_is_not_live_until_a_restarted_controller_is_back_in_the_store():

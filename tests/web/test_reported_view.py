@@ -118,6 +118,10 @@ def city():
     return city
 
 
+def not_lit(seen):
+    return seen["dark_access_points"] + seen["unknown_access_points"]
+
+
 def test_a_page_that_joins_late_claims_nothing_that_only_an_emulator_or_a_viewer_server_knows(city):
     seen = city.after(1)
     assert (seen["health"]["text"], seen["leader"], seen["viewers"], seen["dark_ap_s"]) == ("Live", 1, 37, 0)
@@ -131,8 +135,9 @@ def test_a_page_that_joins_late_claims_nothing_that_only_an_emulator_or_a_viewer
 def test_a_relay_that_is_taken_for_dead_is_down_and_is_charged_with_the_dark(city):
     city.verdicts = replace(city.verdicts, dead=frozenset([HILL]), cut=frozenset(MESH.links_at({HILL})))
     city.survey = replace(city.survey, dark=frozenset([FAR]))
-    seen = city.after(2.5)
-    assert [group["text"] for group in seen["down"]] == ["Relay hill down"]
+    seen = city.after(2)
+    assert [group["text"] for group in seen["down"]] == ["Relay hill down"] and not_lit(seen) == 2
+    seen = city.after(0.5)
     assert seen["believed"] == {"dead": ["hill"], "dark": ["far"], "cut": []}
     assert [(cost["failure"], cost["dark_access_points"]) for cost in seen["failures"]] == [
         ("Relay hill down", 2)
@@ -155,7 +160,8 @@ def test_a_relay_that_reports_darkness_is_dark_unless_its_server_says_that_viewe
 def test_an_unwatched_servers_last_word_does_not_outlast_its_relays_links(city):
     city.words = {FAR: Service(2, {})}
     city.verdicts = replace(city.verdicts, cut=frozenset(MESH.links_at({FAR})))
-    assert [(group["why"], group["count"]) for group in city.after(2.5)["dark"]] == [("cut off", 1)]
+    assert not_lit(city.after(1.5)) == 1
+    assert [(group["why"], group["count"]) for group in city.after(1)["dark"]] == [("cut off", 1)]
 
 
 def test_believed_losses_come_and_go_in_each_direction(city):
@@ -191,7 +197,8 @@ def test_a_silent_head_end_is_down_only_once_the_gateways_lack_video(city):
     del city.notes["head-end", 0]
     assert city.after(3)["dark_access_points"] == 0
     city.survey = replace(city.survey, is_fed=False)
-    seen = city.after(2.5)
+    assert not_lit(city.after(1)) == 2
+    seen = city.after(1.5)
     assert (seen["health"]["text"], seen["dark_access_points"]) == ("Head-end down", 2)
 
 
@@ -245,7 +252,8 @@ def test_the_command_loads_no_part_of_the_emulator():
 @pytest.mark.parametrize("words", [{}, {FAR: Service(2, {})}], ids=["by the signs", "by an unwatched server"])
 def test_w741_a_gateway_without_its_cable_feeds_nobody(city, words):
     city.words, city.verdicts = words, replace(city.verdicts, unfed=frozenset([0]))
-    assert city.after(2.5)["dark_access_points"] == 2
+    assert not_lit(city.after(1)) == 2
+    assert city.after(1.5)["dark_access_points"] == 2
 
 
 @pytest.mark.parametrize("step", [-40_000, 360_000])

@@ -1,6 +1,7 @@
 """Which of a container's tracks are played, and what the operator is told of the others."""
 
 import logging
+import re
 from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple, TypeVar
 
@@ -11,17 +12,12 @@ from av.stream import Discard, Disposition, Stream
 from av.subtitles.stream import SubtitleStream
 from av.video.stream import VideoStream
 
+from lanterncast.model.languages import standard
 from lanterncast.model.notices import language_problems
 from lanterncast.video.stream.captions import MAX_LANGUAGES
 
 TEXT_CODECS = ("subrip", "srt", "ass", "ssa", "webvtt", "mov_text", "text")
-_TAG_PAIRS = (
-    "ara:ar ben:bn bul:bg cat:ca ces:cs cze:cs chi:zh zho:zh dan:da deu:de ger:de dut:nl nld:nl ell:el "
-    "gre:el eng:en fas:fa per:fa fin:fi fra:fr fre:fr heb:he hin:hi hun:hu ind:id ita:it jpn:ja kor:ko "
-    "nor:no pol:pl por:pt ron:ro rum:ro rus:ru spa:es swa:sw swe:sv tha:th tur:tr ukr:uk urd:ur vie:vi"
-)
-_SHORT_TAGS = dict(pair.split(":") for pair in _TAG_PAIRS.split())
-"""Containers name languages by three letters, and browsers by two."""
+_PARTIAL_TITLE = re.compile(r"\b(signs?|songs?|forced|commentary)\b", re.IGNORECASE)
 
 Track = TypeVar("Track", VideoStream, AudioStream)
 
@@ -62,17 +58,47 @@ def choose(container: InputContainer) -> Choice:
 
 
 def text_tracks(container: InputContainer) -> dict[str, SubtitleStream]:
-    """Returns one for each language. A forced track has only a few of the lines, so any other goes first.
+    """Returns one for each language, and first that which a player would show."""
+    return {_language(stream): stream for stream, why_not in _subtitles(container) if not why_not}
+
+
+def _subtitles(container: InputContainer) -> Iterator[tuple[SubtitleStream, str]]:
+    """Gives each track, and why it is left out, if it is.
 
     FFmpeg fetches HLS's subtitles apart from its pictures, and could wait for them.
     """
-    tracks: dict[str, SubtitleStream] = {}
-    streams = () if container.format.name == "hls" else container.streams.subtitles
-    for stream in sorted(streams, key=lambda each: bool(each.disposition & Disposition.forced)):
-        if stream.codec_context and stream.codec_context.name in TEXT_CODECS and len(tracks) < MAX_LANGUAGES:
-            tag = (stream.language or "").lower()
-            tracks.setdefault("und" if any(language_problems([tag])) else _SHORT_TAGS.get(tag, tag), stream)
-    return tracks
+    sent: set[str] = set()
+    for stream in sorted(container.streams.subtitles, key=_demerit):
+        codec = stream.codec_context
+        if container.format.name == "hls":
+            yield stream, "no subtitles of HLS are sent as captions"
+        elif not (codec.name in TEXT_CODECS if codec else "matroska" in container.format.name):
+            yield stream, "only subtitles in SubRip, ASS, WebVTT or MP4's text are sent as captions"
+        elif _language(stream) in sent:
+            yield stream, "only one text track in each language is sent as captions"
+        elif len(sent) == MAX_LANGUAGES:
+            yield stream, f"only {MAX_LANGUAGES} languages are sent as captions"
+        else:
+            sent.add(_language(stream))
+            yield stream, ""
+
+
+def _language(stream: Stream) -> str:
+    tag = standard(stream.language) if stream.language else "und"
+    return "und" if any(language_problems([tag])) else tag
+
+
+def _demerit(stream: Stream) -> tuple[bool, ...]:
+    """A forced track has only a few of the lines. Many files call every track the default."""
+    return (
+        bool(stream.disposition & Disposition.forced),
+        not stream.disposition & Disposition.default,
+        bool(
+            stream.disposition & Disposition.comment
+            or _PARTIAL_TITLE.search(stream.metadata.get("title", ""))
+        ),
+        stream.codec_context is None,
+    )
 
 
 def is_sound(packet: "av.Packet[Any]") -> bool:
@@ -92,15 +118,14 @@ def left_out(container: InputContainer, choice: Choice) -> Iterator[str]:
     pictures = tuple(each for each in pictures if not each.disposition & Disposition.attached_pic)
     for kind, streams, played in (("picture", pictures, choice.videos), ("sound", sounds, choice.audios)):
         if others := [each for each in streams if each not in played]:
-            instead = f"only {_named(played[:1])} is played" if played else "none can be played"
-            yield f"of its {kind} tracks {instead}; left out: {_named(others)}"
-    sent = text_tracks(container).values()
-    if unsent := [each for each in container.streams.subtitles if each not in sent]:
-        why = "only one text track in each language is sent as captions, and none of HLS"
-        yield f"{why}; left out: {_named(unsent)}"
+            instead = f"only {named(played[:1])} is played" if played else "none can be played"
+            yield f"of its {kind} tracks {instead}; left out: {named(others)}"
+    subtitles = list(_subtitles(container))
+    for why in dict.fromkeys(why for _, why in subtitles if why):
+        yield f"{why}; left out: {named([stream for stream, its in subtitles if its == why])}"
 
 
-def _named(streams: Sequence[Stream]) -> str:
+def named(streams: Sequence[Stream]) -> str:
     def name(stream: Stream) -> str:
         codec = stream.codec_context.name if stream.codec_context else "unknown codec"
         language = stream.language if (stream.language or "").isalpha() and stream.language != "und" else None

@@ -1,39 +1,41 @@
 """A source's text subtitles, by language and by the source's own timestamps."""
 
-import re
-from collections import deque
-from collections.abc import Sequence
-from contextlib import suppress
+import math
+from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
 import av
 from av.container import InputContainer
 from av.stream import Discard, Stream
-from av.subtitles.subtitle import AssSubtitle
 
-from lanterncast.video.sources.choosing import text_tracks
+from lanterncast.video.sources.choosing import named, text_tracks
 from lanterncast.video.sources.inlets import Packets, seconds
 from lanterncast.video.sources.seeking import Reader
+from lanterncast.video.sources.subtitle_text import Words, words_in
 from lanterncast.video.stream.captions import Lines
 
 UNSTATED_S = 5
-"""For so long a cue lasts that states no length."""
-KEPT_CUES = 400
-"""In each language. Packets are read ahead of the picture, and sometimes minutes ahead."""
+"""For so long a cue lasts in a container that need not state lengths."""
+KEPT_CUES, MOST_CUES = 400, 20_000
+"""In each language. The newest are all kept, since stamps may begin again, and of the rest those that have
+yet to end. Packets are read ahead of the picture, and sometimes minutes ahead."""
 
 
 class _Cue(NamedTuple):
     from_s: float
     until_s: float
-    text: str
+    words: Words
 
 
 class Subtitles:
     """One thread may read while another asks."""
 
-    def __init__(self, container: InputContainer) -> None:
-        self._tracks = text_tracks(container)
-        self._cues = {tag: deque[_Cue](maxlen=KEPT_CUES) for tag in self._tracks}
+    def __init__(self, container: InputContainer, note: Callable[[str], None]) -> None:
+        self._tracks, self._note = text_tracks(container), note
+        self._cues = {tag: list[_Cue]() for tag in self._tracks}
+        states_lengths = {"matroska", "mp4"} & set(container.format.name.split(","))
+        self._unstated_s = 0 if states_lengths else UNSTATED_S
+        self._asked_s = -math.inf
 
     def sifted(self, read: Reader, streams: Sequence[Stream]) -> Packets:
         """Gives those streams' packets, and keeps the subtitles that lie among them."""
@@ -43,25 +45,32 @@ class Subtitles:
         for packet in read([*streams, *languages] if streams else ()):
             if (tag := languages.get(packet.stream)) is None:
                 yield packet
-            elif packet.size and packet.pts is not None:
+            elif packet.size and packet.pts is not None and (words := self._words(packet)).text:
                 from_s, length_s = seconds(packet, packet.pts), seconds(packet, packet.duration or 0)
-                self._cues[tag].append(_Cue(from_s, from_s + (length_s or UNSTATED_S), _text_of(packet)))
+                self._keep(tag, _Cue(from_s, from_s + (length_s or self._unstated_s), words))
 
     def at(self, stamp_s: float) -> Lines:
-        def showing(cues: deque[_Cue]) -> str:
-            texts = (cue.text for cue in cues.copy() if cue.from_s <= stamp_s < cue.until_s and cue.text)
-            return "\n".join(dict.fromkeys(texts))
+        """Speech comes before signs, since a caption that is too long loses its end."""
 
+        def showing(cues: list[_Cue]) -> str:
+            now = (cue.words for cue in cues if cue.from_s <= stamp_s < cue.until_s)
+            return "\n".join(dict.fromkeys(each.text for each in sorted(now, key=lambda each: each.is_sign)))
+
+        self._asked_s = stamp_s
         return tuple((tag, showing(cues)) for tag, cues in self._cues.items())
 
+    def _words(self, packet: "av.Packet[Any]") -> Words:
+        try:
+            words, is_utf8 = words_in(packet)
+        except av.FFmpegError:
+            self._note(f"some subtitles of {named([packet.stream])} are damaged, and are left out")
+            return Words("")
+        if not is_utf8:
+            self._note(f"some subtitles of {named([packet.stream])} are not UTF-8, so letters are lost")
+        return words
 
-def _text_of(packet: "av.Packet[Any]") -> str:
-    """FFmpeg gives every kind as a line of ASS, whose styles are left out."""
-    with suppress(av.FFmpegError):
-        lines = (
-            each.dialogue.decode(errors="replace")
-            for each in packet.decode()
-            if isinstance(each, AssSubtitle)
-        )
-        return re.sub(r"[\0-\t\v-\x1f]", "", "\n".join(lines)).strip()
-    return ""
+    def _keep(self, tag: str, cue: _Cue) -> None:
+        (cues := self._cues[tag]).append(cue)
+        if len(cues) % KEPT_CUES == 0:
+            older = [each for each in cues[-MOST_CUES:-KEPT_CUES] if each.until_s > self._asked_s]
+            self._cues[tag] = older + cues[-KEPT_CUES:]

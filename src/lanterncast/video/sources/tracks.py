@@ -132,7 +132,7 @@ class Tracks:
             max_step_s=MAX_SKEW_S if self._is_live else SPLICE_S if spliced else LONGEST_PAUSE_S,
             picture_lag_s=PICTURE_LAG_S[0],
         )
-        self._subtitles = Subtitles(container)
+        self._subtitles = Subtitles(container, note)
         self.timeline = Timeline(self.traits, self._subtitles.at)
         self.has_had_picture = False
         self.damaged = 0

@@ -37,8 +37,9 @@ GONE_S = 10
 WATCHED_S = 2.5
 """For so long after a player has taken a segment, the next ones in that quality are made unasked."""
 STARTING_S = REQUEST_S - 1
-LANGUAGES_S = 1.5
-"""The longest that the index waits for pictures, from which it learns the captions' languages."""
+LANGUAGES_PICTURES, LANGUAGES_S = 2 * PICTURES_PER_S, 2.5
+"""The index waits for so many pictures, or so long, to learn the captions' languages. The first playlist
+would wait for them anyway."""
 TEND_EVERY_S = 0.1
 TOKEN_BYTES = 8
 
@@ -67,7 +68,7 @@ class HlsChannel:
         self._reel: Reel | None = None
         self._next_number, self._most_layers = 0, len(layers)
         self._has_enough, self._has_pictures, self._is_wanted = (asyncio.Event() for _ in range(3))
-        self._has_any, self._has_ended = asyncio.Event(), False
+        self._has_any, self._has_ended, self._pictures = asyncio.Event(), False, 0
 
     async def keep_tending(self) -> None:
         self._resume()
@@ -80,7 +81,8 @@ class HlsChannel:
             assert self._reel
             shot = Shot(slices.tick_of(picture.layers[0]), picture.keyframe, picture.layers)
             self._reel.add(picture.number, shot, now_s, self._next_number)
-            if not picture.keyframe:
+            self._pictures += 1
+            if self._pictures >= LANGUAGES_PICTURES:
                 self._has_pictures.set()
 
     def end(self) -> None:
@@ -251,7 +253,7 @@ class HlsChannel:
         while self._players and next(iter(self._players.values()))[0] < now_s - GONE_S:
             self._drop(next(iter(self._players)))
         if not (self._players or self._has_ended):
-            self._reel = None
+            self._reel, self._pictures = None, 0
             self._window.retire()
             for event in (self._has_any, self._has_enough, self._has_pictures):
                 event.clear()

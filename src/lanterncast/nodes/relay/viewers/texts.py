@@ -6,7 +6,7 @@ this machine's steady clock, so they also do while the relay is dark or dead.
 
 import math
 import time
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Collection, Iterable, Iterator
 from itertools import zip_longest
 
@@ -15,10 +15,15 @@ from msgspec import Struct
 from lanterncast.model.languages import best_language
 from lanterncast.nodes.relay.viewers.picture_cache import Picture
 from lanterncast.protocol.messages.board import Board, read_board
-from lanterncast.video.stream.captions import MAX_LANGUAGES, Caption, captions_in, is_news
+from lanterncast.video.stream import slices
+from lanterncast.video.stream.captions import MAX_LANGUAGES, MAX_SECONDS, Caption, captions_in, is_news
+from lanterncast.video.stream.picture_rate import PICTURES_PER_S
 
 KEPT_CAPTIONS = 400
 """In each language, for HLS's segments."""
+QUIET_PICTURES, MISSED_TURNS = 2 * PICTURES_PER_S, 3
+"""The head-end repeats its languages in turn, once a second if there is room. So it has dropped one that is
+absent while no caption comes for so long, or while another is repeated so often."""
 
 
 class Shown(Struct, frozen=True):
@@ -35,6 +40,9 @@ class Texts:
         self._key, self._page_languages = key, page_languages
         self._board, self._air_began_s = Board(0, 0, ()), -math.inf
         self._captions: dict[str, deque[Caption]] = {}
+        self._passed: dict[str, Counter[str]] = {}
+        """For each language whose caption has no end yet, how often each other has been repeated since."""
+        self._quiet_pictures = 0
 
     @property
     def languages(self) -> list[str]:
@@ -49,6 +57,7 @@ class Texts:
     def begin_again(self) -> None:
         """Air time has. The notices stand until they end, or until any others come."""
         self._board, self._captions = Board(0, self._board.end_ms, self._board.notices), {}
+        self._passed = {}
 
     def hear_board(self, data: bytes, air_ms: int) -> bool:
         """Returns whether it was taken. `air_ms` is the relay's time. No data means that none stand."""
@@ -82,15 +91,37 @@ class Texts:
 
     def hear_pictures(self, pictures: Iterable[Picture]) -> list[Caption]:
         """Returns the captions that are new."""
-        new = []
-        for caption in (each for picture in pictures for each in captions_in(picture.layers[0])):
-            if caption.language not in self._captions and len(self._captions) >= 2 * MAX_LANGUAGES:
-                del self._captions[min(self._captions, key=lambda tag: self._captions[tag][-1].until_ms)]
-            earlier = self._captions.setdefault(caption.language, deque(maxlen=KEPT_CAPTIONS))
-            if is_news(caption, earlier[-1] if earlier else None):
-                earlier.append(caption)
-                new.append(caption)
+        new: list[Caption] = []
+        for base in (picture.layers[0] for picture in pictures):
+            heard = list(captions_in(base))
+            self._quiet_pictures = 0 if heard else self._quiet_pictures + 1
+            new += filter(self._hear, heard)
+            new += filter(self._hear, self._ends(slices.time_ms(base))) if self._passed else ()
         return new
+
+    def _hear(self, caption: Caption) -> bool:
+        if caption.language not in self._captions and len(self._captions) >= 2 * MAX_LANGUAGES:
+            del self._captions[
+                oldest := min(self._captions, key=lambda tag: self._captions[tag][-1].until_ms)
+            ]
+            self._passed.pop(oldest, None)
+        earlier = self._captions.setdefault(caption.language, deque(maxlen=KEPT_CAPTIONS))
+        if is_new := is_news(caption, earlier[-1] if earlier else None):
+            earlier.append(caption)
+        self._passed.pop(caption.language, None)
+        for repeats in self._passed.values():
+            repeats[caption.language] += not is_new
+        if caption.until_ms - caption.from_ms >= 1000 * MAX_SECONDS:
+            self._passed[caption.language] = Counter()
+        return is_new
+
+    def _ends(self, now_ms: int) -> list[Caption]:
+        """A source's subtitle stands until the head-end clears it, and a successor knows nothing of it."""
+        return [
+            Caption(tag, "", now_ms, now_ms)
+            for tag, repeats in self._passed.items()
+            if self._quiet_pictures >= QUIET_PICTURES or max(repeats.values(), default=0) >= MISSED_TURNS
+        ]
 
     def last_captions(self) -> list[Caption]:
         return [captions[-1] for captions in self._captions.values()]

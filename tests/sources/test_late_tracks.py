@@ -105,5 +105,5 @@ def test_e92_what_is_left_out_is_logged_once(tmp_path, caplog):
         assert is_loud([source.moment(tick) for tick in range(75)][-1])
     assert [message.partition(": ")[2] for message in caplog.messages] == [
         "of its sound tracks only track 2 (spa, aac) is played; left out: track 1 (eng, aac)",
-        "only one text track in each language is sent as captions, and none of HLS; left out: track 4 (ssa)",
+        "only one text track in each language is sent as captions; left out: track 4 (ssa)",
     ]

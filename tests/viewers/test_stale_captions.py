@@ -22,7 +22,7 @@ def heard(texts, ticks, subtitles, mesh=MESH):
 
 @pytest.mark.parametrize("successors", [(), (("es", "hola"),), (("es", ""),)])
 def test_it_does_not_outstay_its_film(successors):
-    heard(texts := Texts(None, ()), range(60), (("en", "The end"),))
+    heard(texts := Texts(None, (), 0.4), range(60), (("en", "The end"),))
     (end,) = (each for each in heard(texts, range(60, 300), successors) if each.language == "en")
     assert not end.text and end.from_ms <= 5100
 
@@ -30,5 +30,5 @@ def test_it_does_not_outstay_its_film(successors):
 @pytest.mark.parametrize("mesh", [MESH, Mesh("", SLOW_RADIO, SMALL_LAYERS, (), (), ())])
 def test_those_that_wait_long_for_their_turn_to_be_repeated_stay(mesh):
     subtitles = tuple((tag, "ก" * 90) for tag in ("en", "fr", "ru", "uk", "ar", "hi", "bn", "th"))
-    new = heard(Texts(None, ()), range(870), subtitles, mesh)
+    new = heard(Texts(None, (), mesh.layers[0].mbps), range(870), subtitles, mesh)
     assert [(each.language, each.text) for each in new] == list(subtitles)

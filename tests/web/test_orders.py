@@ -159,3 +159,16 @@ def test_w1153_drain_is_not_called_safe_if_the_way_round_has_failed_meanwhile(ru
         "do not switch a off: no other path leads to 2 of the access points: at-c, at-d"
         in capsys.readouterr().err
     )
+
+
+@pytest.mark.skipif(not shutil.which("chromium"), reason="needs chromium on PATH")
+def test_e2066_a_drain_that_darkens_somebody_is_asked_about_first(page, run):  # noqa: F811
+    page.evaluate("() => { window.confirm = (question) => !(window.asked = question); }")
+    find(page, "c")
+    click(page, "Drain anyway")
+    assert "at-d" in page.evaluate("window.asked ?? ''")
+    expect(page.locator("#drain")).to_be_enabled()
+    assert not run.world.drained
+    page.evaluate("() => { window.confirm = () => true; }")
+    click(page, "Drain anyway")
+    expect(page.locator("#drain")).to_have_text("Undrain")

@@ -11,7 +11,7 @@ from lanterncast.protocol.net.bulletins import Stated
 from lanterncast.protocol.net.releases import Release
 from lanterncast.tools.web.operator.believed import Belief
 from tests.web.staged_run import StagedRun
-from tests.web.test_operator_page import MARKUP, MESH, browser, click, page, pytestmark  # noqa: F401
+from tests.web.test_operator_page import MARKUP, MESH, browser, click, find, page, pytestmark  # noqa: F401
 
 OVER_IP = replace(MESH, links=(), backhaul=tuple(Backhaul(ends, 100.0) for ends in MESH.links))
 
@@ -42,3 +42,20 @@ def test_a_new_roof_gets_backhaul_and_an_address(page):  # noqa: F811
     order = asked.value.post_data_json
     assert order["addresses"] == "old mill 10.1.0.99:9000" and not order["mesh"]["links"]
     assert {"ends": ["r5", "old mill"], "mbps": 20} in order["mesh"]["backhaul"]
+
+
+def test_e2066_a_relay_lists_its_backhaul_and_the_files_to_copy_are_in_sight(page, run):  # noqa: F811
+    def with_files_due(route):
+        state = route.fetch().json()
+        route.fulfill(json=state | {"applying": {"files_due": {"r4": "r4.json"}}})
+
+    page.set_viewport_size({"width": 1280, "height": 800})
+    find(page, "r4")
+    run.do("cut", backhaul=[("r4", "r5")])
+    expect(page.locator("#links .cut")).to_have_text("r5 (backhaul)")
+    click(page, "r5 (backhaul)")
+    expect(page.locator("#selected-name")).to_have_text("r5")
+    page.route("**/page/state*", with_files_due)
+    expect(page.locator("#files-due")).to_contain_text("r4.json")
+    expect(page.locator("#files-due")).to_be_in_viewport(ratio=1)
+    page.unroute_all(behavior="ignoreErrors")

@@ -2,9 +2,10 @@
 
 import html
 import re
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import av
+from av.stream import Stream
 from av.subtitles.subtitle import AssSubtitle
 
 _ASS_FIELDS = 8
@@ -21,9 +22,9 @@ class Words(NamedTuple):
     """It is put at a place in the picture, as a translated sign is, and speech is not."""
 
 
-def words_in(packet: "av.Packet[Any]") -> tuple[Words, bool]:
+def words_in(data: bytes, stream: Stream) -> tuple[Words, bool]:
     """Also says whether it was UTF-8, as it must be. Each byte that is not becomes a replacement mark."""
-    data, decoder = bytes(packet), packet.stream.codec_context
+    decoder = stream.codec_context
     codec = decoder.name if decoder else "webvtt"  # FFmpeg has no name for it as MKVToolNix stores it.
     if codec == "mov_text":
         data = data[2 : 2 + int.from_bytes(data[:2])]

@@ -45,7 +45,7 @@ class Subtitles:
         for packet in read([*streams, *languages] if streams else ()):
             if (tag := languages.get(packet.stream)) is None:
                 yield packet
-            elif packet.size and packet.pts is not None and (words := self._words(packet)).text:
+            elif packet.size and packet.pts is not None and (words := self._words(bytes(packet), tag)).text:
                 from_s, length_s = seconds(packet, packet.pts), seconds(packet, packet.duration or 0)
                 self._keep(tag, _Cue(from_s, from_s + (length_s or self._unstated_s), words))
 
@@ -59,14 +59,15 @@ class Subtitles:
         self._asked_s = stamp_s
         return tuple((tag, showing(cues)) for tag, cues in self._cues.items())
 
-    def _words(self, packet: "av.Packet[Any]") -> Words:
+    def _words(self, data: bytes, tag: str) -> Words:
+        stream = self._tracks[tag]
         try:
-            words, is_utf8 = words_in(packet)
+            words, is_utf8 = words_in(data, stream)
         except av.FFmpegError:
-            self._note(f"some subtitles of {named([packet.stream])} are damaged, and are left out")
+            self._note(f"some subtitles of {named([stream])} are damaged, and are left out")
             return Words("")
         if not is_utf8:
-            self._note(f"some subtitles of {named([packet.stream])} are not UTF-8, so letters are lost")
+            self._note(f"some subtitles of {named([stream])} are not UTF-8, so letters are lost")
         return words
 
     def _keep(self, tag: str, cue: _Cue) -> None:

@@ -75,7 +75,7 @@ class ViewerServer:
         self.positions: dict[str, int] = {}
         self._connections: dict[Viewer, Connection] = {}
         self._audience = Audience(muxer, self._count)
-        self.texts = Texts(video_key, poster.languages)
+        self.texts = Texts(video_key, poster.languages, layers[0].mbps)
         self.hls = HlsChannel(self._audience, self.texts, layers, transcoders, memory)
         self._set_point_ids(self._installed)
         self._ladder: Sequence[int] = ()

@@ -24,6 +24,8 @@ KEPT_CAPTIONS = 400
 QUIET_PICTURES, MISSED_TURNS = 2 * PICTURES_PER_S, 3
 """The head-end repeats its languages in turn, once a second if there is room. So it has dropped one that is
 absent while no caption comes for so long, or while another is repeated so often."""
+LEAST_SHARE = 0.005
+"""Of the base layer. Captions have at least that, so a long one may be followed by a longer quiet."""
 
 
 class Shown(Struct, frozen=True):
@@ -35,14 +37,15 @@ class Shown(Struct, frozen=True):
 
 
 class Texts:
-    def __init__(self, key: bytes | None, page_languages: Collection[str]) -> None:
+    def __init__(self, key: bytes | None, page_languages: Collection[str], base_mbps: float) -> None:
         """`key` is public."""
         self._key, self._page_languages = key, page_languages
         self._board, self._air_began_s = Board(0, 0, ()), -math.inf
         self._captions: dict[str, deque[Caption]] = {}
         self._passed: dict[str, Counter[str]] = {}
         """For each language whose caption has no end yet, how often each other has been repeated since."""
-        self._quiet_pictures = 0
+        self._quiet_pictures = 0.0
+        self._pictures_a_byte = PICTURES_PER_S / (LEAST_SHARE * base_mbps * 125_000)
 
     @property
     def languages(self) -> list[str]:
@@ -94,7 +97,9 @@ class Texts:
         new: list[Caption] = []
         for base in (picture.layers[0] for picture in pictures):
             heard = list(captions_in(base))
-            self._quiet_pictures = 0 if heard else self._quiet_pictures + 1
+            self._quiet_pictures += 1
+            if heard:
+                self._quiet_pictures = -max(len(each.text.encode()) for each in heard) * self._pictures_a_byte
             new += filter(self._hear, heard)
             new += filter(self._hear, self._ends(slices.time_ms(base))) if self._passed else ()
         return new

@@ -106,9 +106,13 @@ class Entrance:
         signage: Signage | None = None,
         *,
         has_real_roofs: bool = False,
+        by_backhaul: Callable[[], Mapping[int, tuple[str, int]]] = dict,
     ) -> None:
-        """Real roofs serve their viewers with no front port, at addresses that this one may not know."""
-        self._has_real_roofs = has_real_roofs
+        """Real roofs serve their viewers with no front port, at addresses that this one may not know.
+
+        The operator reaches such a roof `by_backhaul`. Phones may not, so those addresses are never printed.
+        """
+        self._has_real_roofs, self._by_backhaul = has_real_roofs, by_backhaul
         self._installed, self._ways, self._host = _homes(mesh), ways, host
         self._named = self._installed, Names(self._installed)
         self._poster = poster = Poster(signage or Signage())
@@ -187,16 +191,19 @@ class Entrance:
         return web.Response(status=307, headers=headers) if location else relay_down(language)
 
     def _has_no_address(self, name: str) -> bool:
-        return self._has_real_roofs and self._homes[name] not in self._ways().addresses
+        return self._has_real_roofs and not self._address_of(self._homes[name])
+
+    def _address_of(self, relay: int) -> tuple[str, int] | None:
+        return self._ways().addresses.get(relay) or self._by_backhaul().get(relay)
 
     def _location(self, door: str, name: str, file: str, query: str, asked: str) -> str | None:
         relay = self._homes[name]
         door, ways = door.lower(), self._ways()
-        if relay not in ways.addresses or (door == "view" and relay in ways.down):
+        if not (place := self._address_of(relay)) or (door == "view" and relay in ways.down):
             return None
         if ways.down.get(relay) is State.DEAD and self._refusals.take(time.monotonic()):
             return None
-        host, port = ways.addresses[relay]
+        host, port = place
         address = Address(asked if host in EVERY_HOST else host, port)
         return f"http://{address}{path_to(door, name)}{file}{query and '?'}{query}"
 

@@ -5,7 +5,7 @@ import hashlib
 import logging
 import signal
 import socket
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from contextlib import suppress
 from functools import partial
 
@@ -46,11 +46,12 @@ def door_to(
     *,
     is_published: bool = False,
     has_real_roofs: bool = False,
+    by_backhaul: Callable[[], Mapping[int, tuple[str, int]]] = dict,
     signage: Signage | None = None,
 ) -> Door:
     """Beyond loopback, actions need `credential`, and so does the map unless it `is_published`."""
     on_loopback = is_loopback(host)
-    entrance = Entrance(mesh, ways, host, signage, has_real_roofs=has_real_roofs)
+    entrance = Entrance(mesh, ways, host, signage, has_real_roofs=has_real_roofs, by_backhaul=by_backhaul)
     snapshots = dial_page and Snapshots(dial_page, HEADERS, len(mesh.access_points))
     check = guard(
         on_loopback=on_loopback, credential=credential, is_published=is_published, lost=entrance.lost

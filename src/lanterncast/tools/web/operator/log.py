@@ -11,6 +11,7 @@ from typing import Literal
 
 from lanterncast.model.alteration import differences
 from lanterncast.model.mesh import Link
+from lanterncast.model.notices import Notice, in_force
 from lanterncast.model.plan import Plan, ladder_of, padded
 from lanterncast.model.scenario import ORDERS, Cause
 from lanterncast.model.world import Action, World
@@ -102,6 +103,7 @@ class Log:
         self._ready = False
         self._on_air = 0
         self._ailing: list[Fault] = []
+        self._notices = self._run.notices
 
     def costs(self) -> list[Cost]:
         """The last failures that are over and the last that still cost something, oldest first."""
@@ -129,6 +131,7 @@ class Log:
             self._closed.append(cost := failure.cost())
             log.info("cost of a failure: %s: %s", cost.failure, cost.in_words())
         self._follow_ailments()
+        self._follow_notices()
         if (lineup := self._monitor.source.lineup) and lineup.on_air != self._on_air:
             self._on_air, by_hand = lineup.on_air, ", by hand" * (lineup.on_air == lineup.chosen)
             self._note("control", f"Source {lineup.on_air + 1} is on the air{by_hand}")
@@ -245,6 +248,19 @@ class Log:
             for failure in self._ledger.open:  # A cable is known to be broken only after the darkness began.
                 failure.text = failure.text.replace(NO_KNOWN_CAUSE, "The head-end cannot reach a gateway")
 
+    def _follow_notices(self) -> None:
+        """On real roofs no event tells of an order, which another page may have given."""
+        before, self._notices = self._notices, self._run.notices
+        if before == self._notices or self._run.is_emulated or self._is_history():
+            return
+        old, new = (in_force(each, self._run.world.clock()) for each in (before, self._notices))
+        given = [each for each in new if (each.text, each.ends_s) not in {(o.text, o.ends_s) for o in old}]
+        for gone in (each for each in old if each.aps not in {kept.aps for kept in new}):
+            left = {at for each in new if each.ends_s == gone.ends_s for at in each.aps or ()}
+            given.append(Notice((), gone.aps and tuple(at for at in gone.aps if at not in left)))
+        for notice in given:
+            self._note("control", f"Ordered: {Action('notice', notice=notice).in_words(self._monitor.mesh)}")
+
     def _follow_events(self) -> None:
         seen = self._before_their_events
         for action, cause in self._run.take_events():
@@ -274,6 +290,8 @@ class Log:
         self._plan = plan
         taken = next((each for each in self._monitor.plan_costs.latest if each.epoch == plan.epoch), None)
         purpose, cost = _purpose_and_cost(taken) if taken and not news else ("", "")
+        if not (news or purpose or self._routine) and plan.rows == before.rows:
+            return  # It only stores an order, which has a line of its own.
         is_stale = self._routine and self._monitor.now_s > self._routine[0].seconds + WINDOW_S
         if news or purpose or not self._routine or (is_stale and ladder != ladder_of(mesh, before)):
             self._routine = self._note("control", ""), before

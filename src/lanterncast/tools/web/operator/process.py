@@ -14,7 +14,7 @@ from lanterncast.model.lineage import descends_from
 from lanterncast.model.mesh import Mesh
 from lanterncast.nodes.controller.installation import install
 from lanterncast.nodes.controller.store.reader import committed
-from lanterncast.nodes.standalone.network import KEYS_FILE, Keys, load
+from lanterncast.nodes.standalone.network import KEYS_FILE, NETWORK_FILE, Keys, Network, load
 from lanterncast.nodes.standalone.site_folder import SiteFolder
 from lanterncast.protocol.messages.cable import CONTROLLER, HEAD_END
 from lanterncast.protocol.net.bulletins import EVERY_S, Bulletin, subscribe
@@ -46,6 +46,8 @@ class Page:
             install(mesh, spares_masts=cluster.spares_masts).rescue,
         )
         self._ways, self._runs = Ways.planned(cluster, mesh), RunChoice(cluster, mesh.digest)
+        self._roofs = network and load(network / NETWORK_FILE, Network)
+        self._by_backhaul = _by_backhaul(self._roofs, mesh) if self._roofs else {}
         self._viewer_poll = ViewerPoll(self._ways.addresses)
         self._take: Callable[[socket.socket], Awaitable[object]] | None = None
 
@@ -67,6 +69,7 @@ class Page:
             is_published=cluster.settings.publish_map,
             signage=cluster.settings.signage,
             has_real_roofs=not self._has_hub,
+            by_backhaul=lambda: self._by_backhaul,
         )
         say_how_to_unlock(listener, host, certificate)
         await first_of(door.serve(listener), self._viewer_poll.run(), follow_runs())
@@ -130,6 +133,8 @@ class Page:
                     issuing.hear_commit(commit)
                 self._ways = structs.replace(Ways.of(reported_view), down={})
                 self._viewer_poll.ask_at(self._ways.addresses)
+                if self._roofs and mesh:
+                    self._by_backhaul = _by_backhaul(self._roofs.grown(mesh, commit.orders.addresses), mesh)
 
         def look() -> None:
             reported_view.look(time.monotonic(), self._viewer_poll.fresh())
@@ -173,3 +178,12 @@ class Page:
         )
         if restored.is_set():
             log.warning("the store has gone back, as after a restore, so this page begins again")
+
+
+def _by_backhaul(network: Network, mesh: Mesh) -> dict[int, tuple[str, int]]:
+    """A roof serves viewers on all its addresses, and so on its backhaul's."""
+    return {
+        relay: (network.addresses[site.id].host, network.viewers[site.id].port)
+        for relay, site in enumerate(mesh.relays)
+        if site.id in network.addresses and site.id in network.viewers
+    }

@@ -53,22 +53,27 @@ export function showOrders({ state, mayAct }, commands) {
   const removal = state.removal && `Switch off nothing that the last change removed. ${detourWords(state.removal)}`;
   write("stranded", [stranded.length && strandedWords(stranded), leftOut.length && leftOutWords(leftOut), removal].filter(Boolean).join(" "));
   showReleases(state);
+  showApplying(state);
 }
 
-/** What the nodes run, and which roofs still lack the site files that an `apply` has written. */
-function showReleases({ releases, format, applying }) {
+function showReleases({ releases, format }) {
   byId("releases").hidden = !releases.length;
   list("releases-list", releases.map((each) => [each, format]), ([{ release, formats: [oldest, newest], refused, count, nodes }]) =>
     make("p", { className: refused ? "bad" : "" }, make("b", {}, release),
       ` on ${counted(count, "node")}, with ${oldest < newest ? `formats ${oldest} to ${newest}` : `format ${newest}`}.`,
       ` Format ${format} is in use${refused ? ", so it is refused" : ""}`,
       releases.length > 1 || refused ? `: ${nodes.join(", ")}${count > nodes.length ? " and more" : ""}.` : "."));
+}
+
+/** Which roofs still lack the site files that an `apply` has written. */
+function showApplying({ applying }) {
   const due = Object.values(applying?.files_due ?? {});
   write("files-due", [
     applying?.trouble && `The last change is stored, but ${applying.trouble}.`,
     due.length && `Copy these from the page’s sites folder, and start or restart their roofs: ${named(due)}.`,
     applying?.proving && "What the last change removes stays in use until the new paths are seen to work.",
   ].filter(Boolean).join(" "));
+  byId("applying").hidden = !byId("files-due").textContent;
 }
 
 export function showDrain({ mesh, state, mayAct, selection: { relay } }, commands) {
@@ -81,6 +86,7 @@ export function showDrain({ mesh, state, mayAct, selection: { relay } }, command
   byId("drain").className = !drained && stranded?.length ? "danger" : "";
   byId("drain").disabled = !mayAct || !stranded;
   byId("drain").onclick = async () => {
+    if (!drained && stranded.length && !confirm(`${strandedWords(stranded)} They will go dark. Drain ${name} anyway?`)) return;
     const refusal = await commands.act(drained ? { do: "undrain", relays: [name], by_id: true } : { do: "drain", relays: [name], may_strand: stranded });
     if (refusal === "" && !drained && !stranded.length) unproven.set(name, false);
   };

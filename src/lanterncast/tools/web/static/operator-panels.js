@@ -145,10 +145,12 @@ function showRelay({ mesh, plan, state, selection: { relay }, watched }, command
   const points = mesh.pointsAt[relay].map((point) => [point, point === watched]);
   list("points", points, ([point, chosen]) =>
     make("button", { ariaPressed: chosen, onclick: () => commands.watch(point) }, `Watch ${mesh.access_points[point].id}`));
-  const links = mesh.standingLinks.filter((link) => link.includes(relay)).map((link) => [link, relay, isCut(state, link), lossOf(state, link)]);
+  const backhaul = mesh.backhaul.filter((ends) => ends.includes(relay)).map((ends) => [...ends].sort((a, b) => b - a));
+  const links = [...mesh.standingLinks, ...backhaul].filter((link) => link.includes(relay)).map((link) => [link, relay, isCut(state, link), lossOf(state, link)]);
   list("links", links, ([link, , cut, loss]) => {
-    const other = mesh.relays[link[0] + link[1] - relay];
-    const chip = make("button", { className: cut ? "cut" : "", onclick: () => commands.inspect({ link }) }, other.id);
+    const [other, isBackhaul] = [link[0] + link[1] - relay, link[0] > link[1]];
+    const onclick = () => commands.inspect(isBackhaul ? { relay: other } : { link });
+    const chip = make("button", { className: cut ? "cut" : "", onclick }, mesh.relays[other].id, isBackhaul ? " (backhaul)" : "");
     if (loss && !cut) chip.append(make("b", { style: `color: ${lossBand(loss).colour}` }, ` ${percent(loss)}`));
     return chip;
   });

@@ -10,7 +10,7 @@ from lanterncast.model.mesh import DEFAULT_LAYERS, Radio
 from lanterncast.model.plan import Conditions
 from lanterncast.nodes.controller.effects import PlanJob
 from lanterncast.nodes.controller.jobs import PlannerOptions, run_job
-from tests.simulation.stories import running, sketch
+from tests.simulation.stories import parent_of, running, sketch
 from tests.simulation.test_backhaul import wired
 
 
@@ -32,6 +32,18 @@ def test_w2022_a_guarantee_comes_before_the_layers_of_those_who_are_spared(has_b
     assert api.unmet_guarantees(mesh, plan, now)
     done = run_job(mesh, PlanJob("repair", plan, now, 0, spared=frozenset(range(len(mesh.relays)))), options)
     assert done.losers and not api.unmet_guarantees(mesh, done.plan, now)
+
+
+def test_f2320_the_tree_leaves_a_way_that_is_slower_than_the_delay_once_another_is_back(tmp_path):
+    slow = {"mbps": 100, "delay_ms": 1400}
+    mesh = wired(*"gacxy", ga=100, ac=100, gx=slow, xy=100, yc=slow)
+    with running(mesh, tmp_path, clean=False) as city:
+        city.wait(12)
+        city.do("drain", relays=["a"])
+        city.wait(6)
+        city.do("undrain", relays=["a"])
+        city.wait(20)
+        assert (parent_of(city, "c"), city.layers(mesh.relay_index["c"])) == ("a", 4)
 
 
 THIN_LINK = wired(*"gabcde", ga=100, ab=100, gc=100, cd=3, de=100)

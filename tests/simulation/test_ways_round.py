@@ -78,6 +78,17 @@ def test_w2020_a_way_round_that_is_slower_than_the_delay_is_none(tmp_path, verb,
     assert not refusal or refusal[1].endswith("at-c")
 
 
+@pytest.mark.parametrize("delay_ms", [2000, 2800])
+def test_w2020_a_measured_delay_counts_where_the_file_gives_none(delay_ms):
+    mesh = wired(*"gmqp", gm=20, mq=20, gp=20, pq=20)
+    beliefs, commit = Beliefs(mesh), Commit(api.plan(mesh, steps=1), mesh.fingerprint, 10, 10)
+    beliefs.hear(1, Report(0, 1, [page(mesh, relay, 1) for relay in range(4)], fed_frame=1, delay_frames=250))
+    beliefs.update(1)
+    beliefs.capacities.slower = {(mesh.relay_index["p"], mesh.relay_index["q"]): delay_ms}
+    trial = trials.of_request(1, StandingOrders(drained=("m",)), commit, beliefs, beliefs.conditions())
+    assert trial.darkened(run_job(mesh, trial.job, PlannerOptions())) == ["at-q"] * (delay_ms > 2500)
+
+
 SQUARE = wired(*"gmqp", gm=20, mq=20, gp=20, pq=20)
 
 

@@ -67,6 +67,10 @@ class Conditions(Struct, frozen=True):
     """Each access point that has a guarantee, with it."""
     patience: Patience = Patience()
     capacities: Capacities = ()
+    delay_frames: int = 0
+    """After which a picture is due at viewers, if that is known. A slower way is a last resort."""
+    slower_ms: tuple[tuple[Way, int], ...] = ()
+    """The delay of each way across backhaul that is slower than the mesh file says."""
 
     @staticmethod
     def of(mesh: Mesh) -> "Conditions":

@@ -227,6 +227,8 @@ class Beliefs:
             losses.rates,
             lesser_losses=losses.lesser_rates,
             capacities=self.capacities.found,
+            delay_frames=self.delay_frames,
+            slower_ms=tuple(self.capacities.slower.items()),
         )
 
     def _heard_at(self, frame: int) -> dict[int, int]:

@@ -26,12 +26,13 @@ class Trial(NamedTuple):
     mesh: Mesh
     owed: frozenset[int]
     """The relays with access points that the plan must serve."""
-    delay_frames: int
+    were_late: frozenset[int]
+    """Those that the running plan reaches only after the delay, which is not the order's doing."""
 
     def darkened(self, done: PlanDone) -> list[str]:
         mesh, now = self.mesh, self.job.conditions
         joined = _joined(mesh, now.down_links, now.drained)
-        joined -= late_relays(mesh, done.plan, now.down_links, self.delay_frames)
+        joined -= late_relays(mesh, done.plan, now) - self.were_late
         dark = {relay for relay in self.owed if not (done.received[relay] and relay in joined)}
         return [point.id for point in mesh.access_points if point.relay in dark]
 
@@ -127,7 +128,7 @@ def _trial(
     before, goal = commit.orders.mesh_in(beliefs.mesh), orders.goal_in(beliefs.mesh)
     planned = received_layers(before, commit.plan)
     left_out = {r for r in _joined(before, commit.down_links, commit.plan.drained) if not planned[r]}
-    left_out |= late_relays(before, commit.plan, believed.down_links, beliefs.delay_frames)
+    were_late = late_relays(before, commit.plan, believed)
     if goal.access_points != beliefs.mesh.access_points:
         filed = Conditions.of(goal)
         believed = structs.replace(believed, asks=filed.asks, viewers=filed.viewers, least_mbps=())
@@ -149,7 +150,7 @@ def _trial(
         outgrown=commit.mesh_fingerprint != goal.fingerprint,
         is_trial=True,
     )
-    return Trial(job, goal, frozenset(owed - left_out), beliefs.delay_frames)
+    return Trial(job, goal, frozenset(owed - left_out), were_late)
 
 
 def _feeding(mesh: Mesh, drained: Set[int]) -> set[int]:

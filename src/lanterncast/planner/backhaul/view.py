@@ -34,8 +34,9 @@ BARELY_UNUSABLE = USABLE_LOSS + 0.01
 AMPLE = 2
 """Of two ways with the same layers the wider is better, up to so many times the stream's rate. One with no
 room to spare cannot catch up after a failure, and loses a layer."""
-CLEAR, WEAK, UNPAID, DOWN = range(4)
-"""The worst link on a way from a gateway. An unpaid one is lossy, and has no slots for repairs."""
+CLEAR, WEAK, UNPAID, LATE, DOWN = range(5)
+"""The worst link on a way from a gateway. An unpaid one is lossy, and has no slots for repairs. A late way
+takes longer than the delay, so its pictures are never played."""
 
 
 class _Way(NamedTuple):
@@ -49,11 +50,17 @@ class _Way(NamedTuple):
     """Whether the search has chosen another last step."""
     hops: int
     is_across: bool
+    frames: int = 0
+    """That it spends on backhaul."""
 
-    def then(self, step: "_Way") -> "_Way":
-        worst = max(self.grade, step.grade), max(self.layers_negated, step.layers_negated)
-        return _Way(
-            *worst, max(self.mbps_negated, step.mbps_negated), step.is_new, self.hops + 1, step.is_across
+    def then(self, step: "_Way", delay_frames: int) -> "_Way":
+        frames = self.frames + step.frames
+        return step._replace(
+            grade=max(self.grade, step.grade, LATE * (0 < delay_frames <= frames)),
+            layers_negated=max(self.layers_negated, step.layers_negated),
+            mbps_negated=max(self.mbps_negated, step.mbps_negated),
+            hops=self.hops + 1,
+            frames=frames,
         )
 
 
@@ -61,6 +68,7 @@ class View:
     def __init__(self, real: Mesh, conditions: Conditions, taps: Iterable[Way] = ()) -> None:
         self.real, self.now = real, conditions
         self._backhaul = {each.pair: each for each in backhaul_as_found(real, conditions)}
+        self._slower_ms = dict(conditions.slower_ms)
         self._down = conditions.down_links | real.retired_links | real.links_at(conditions.dead_relays)
         drained = conditions.drained.intersection(real.backhaul_at)
         self.taps = frozenset(tap for tap in taps if drained.isdisjoint(tap))
@@ -175,7 +183,7 @@ class View:
             tree.setdefault(relay, (parent, -way.layers_negated, way.is_across))
             for child, step in () if relay in silent else self._steps(found, rates, relay):
                 if step.layers_negated and child not in tree:
-                    heapq.heappush(queue, (way.then(step), child, relay))
+                    heapq.heappush(queue, (way.then(step, self.now.delay_frames), child, relay))
         return tree
 
     def _steps(self, found: Plan, rates: list[float], sender: int) -> Iterator[tuple[int, _Way]]:
@@ -190,7 +198,9 @@ class View:
             pair, mbps = link(sender, relay), self._video_mbps[link(sender, relay)]
             is_new = rows[port[relay]].parent != self.mesh.throttle.get(pair, port[sender])
             grade = self._grades.get(backhaul_link(*pair), CLEAR)
-            yield relay, _Way(grade, -layers_within(rates, mbps), -mbps, is_new, 1, True)
+            delay_ms = self._slower_ms.get((sender, relay), self._backhaul[pair].delay_ms)
+            frames = 1 + math.ceil(delay_ms / self.real.radio.frame_ms)
+            yield relay, _Way(grade, -layers_within(rates, mbps), -mbps, is_new, 1, True, frames)
 
     @cached_property
     def _video_mbps(self) -> dict[Link, float]:

@@ -6,6 +6,8 @@
 
 **Fix.** The standing orders list the last order on each subject, and an order that has waited, or whose receipt may have been missed, gives way to a later one. [The design](../orders-that-wait.md) has the failed attempts.
 
+An order also gives way once its 7 s are over, even if its page was stopped and could not say so. One that lay unread in a stopped page's socket until its sender hung up was suspected too, but none of nine was carried out.
+
 **Cost.** Up to 128 entries of some 40 bytes in each commit on real roofs, in format 2. In format 1 a waiting order gives way to any other page's order. A page that is cut off also gives way to an earlier order that it never read. Each such refusal is listed.
 
 **Tests.** `test_d2000_...` in tests/model/test_outbox.py and tests/web/test_waiting_orders.py.

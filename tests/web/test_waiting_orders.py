@@ -1,6 +1,8 @@
 """Orders that a page of real roofs cannot store in time, and orders of two operators that cross."""
 
 import asyncio
+import math
+from types import SimpleNamespace
 
 import pytest
 
@@ -69,6 +71,18 @@ async def test_d2000_a_waiting_order_gives_way_only_to_a_later_one_on_the_same_t
         ("drain a", "refused", OVERTAKEN),
         ("guarantee at-d 1.2 Mbps", "carried out", ""),
     ]
+
+
+@story
+async def test_d2000_so_does_one_whose_page_was_stopped_before_it_could_say_so(monkeypatch):
+    stopped, other = (network := Network(pages=2)).pages
+    network.deaf = network.mute = {stopped}
+    answer = asyncio.create_task(stopped.perform(drain("a")))
+    await confirmed(network, other.perform(undrain("a")))
+    monkeypatch.setattr(order_line, "time", SimpleNamespace(monotonic=lambda: math.inf))
+    network.deaf = network.mute = set()
+    stopped.hear_commit(network.room.newest)
+    assert [str(each) for each in await network.until_answered(answer)] == [OVERTAKEN]
 
 
 @story

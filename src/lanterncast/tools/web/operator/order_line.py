@@ -7,6 +7,7 @@ working store. Until then its beliefs may be those of the outage.
 import asyncio
 import logging
 import secrets
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
@@ -42,6 +43,8 @@ class OrderLine:
         self._wish, self._send = wish, send
         self._line: list[Pending] = []
         self._answers: dict[int, asyncio.Future[str]] = {}
+        self._due_s: dict[int, float] = {}
+        """By when each of those answers is to be given. A page that was stopped gives it late."""
         self._places: dict[int, int] = {}
         """By sender, of those in line or listed."""
         self._asked: tuple[int, int] | None = None
@@ -69,6 +72,7 @@ class OrderLine:
         for pending in list(self._line):
             earlier = {each for each, place in self._places.items() if place < self._places[pending.sender]}
             earlier.update([*map(_probe_of, earlier), _probe_of(pending.sender)])
+            pending.is_told_to_wait |= time.monotonic() > self._due_s.get(pending.sender, 0)
             if (refusal := outcome(pending, stored, earlier)) is not None:
                 self._end(pending, refusal)
         if self._line:  # Later commits may have come with this one.
@@ -83,6 +87,7 @@ class OrderLine:
         self._places[pending.sender] = max(self._places.values(), default=0) + 1
         self._line.append(pending)
         answer = self._answers[pending.sender] = asyncio.get_running_loop().create_future()
+        self._due_s[pending.sender] = time.monotonic() + STORED_S
         self._ask()
         try:
             await asyncio.wait([answer], timeout=STORED_S)
@@ -98,7 +103,7 @@ class OrderLine:
         try:
             await asyncio.wait_for(asyncio.shield(self._write(pending.sender, replace(pending))), DISK_S)
         except OSError as error:
-            return f". It is lost if the page stops, since that cannot save it: {error or 'its disk hangs'}"
+            return f". It is lost if the page stops, since that cannot save it: {str(error) or 'no answer'}"
         return ""
 
     def _write(self, sender: int, pending: Pending | None) -> asyncio.Future[None]:
@@ -111,6 +116,7 @@ class OrderLine:
     def _end(self, pending: Pending, refusal: str) -> None:
         sender, listed = pending.sender, self.waiting.listed
         self._line.remove(pending)
+        self._due_s.pop(sender, None)
         if answer := self._answers.pop(sender, None):
             answer.set_result(refusal)
         if self._asked and self._asked[0] == sender:

@@ -17,7 +17,7 @@ Each packet echoes the newest frame that its sender has heard from the other end
 | Half the measured round trip | A queue on the way back at boot puts the clock ahead. It would also darken a path with no stated delays that is longer than `--delay`, which plays today because its clocks lag. |
 | **The lesser of the file's delay and half the quickest round trip** | Chosen. A wrong file can only make a clock lag, which costs nothing but a later picture. |
 
-The first is measured, and the two others that lost were only reasoned about. Links that are slower one way can still gain time round a ring of three, and a roof can be left ahead when the earlier of two gateways dies. So a clock that has been further ahead than a round trip for 2 s runs up to a tenth slow. A roof used to have two clocks, the radio's and the relay's, each with its own filter. The radio now follows the relay's.
+The first is measured, and the two others that lost were only reasoned about. Links that are slower one way can still gain time round a ring of three, and a roof can be left ahead when the earlier of two gateways dies. So no link that has lately been first with a stamp may find the clock further ahead than its round trip. The clock does not step past that, and runs up to a tenth slow once it has been past it for 2 s. A roof used to have two clocks, the radio's and the relay's, each with its own filter. The radio now follows the relay's.
 
 In the emulator a link takes just what its file says, so its packets are exact readings, and the allowance is not computed there.
 
@@ -31,7 +31,7 @@ Radios behind slow backhaul do need a longer lease. So senders report a link's r
 
 ## Backing off
 
-The far end calls a link overrun when its queue has grown by a tenth of the delay, and says what got through, now in bytes. A step of the delay is not a queue, and nor is a queue on the way back.
+The far end calls a link overrun when its queue has grown by a tenth of the delay, and says what got through, now in bytes. A step of the delay is not a queue, and nor is a queue on the way back. At first only a frame's first packet counted as an echo. On a very thin link those come so far apart that its queue passed for a series of steps.
 
 A download was the hard case. Its queue overflows every ten seconds or so, and a repair needs two trips through it. Each figure is the longest starvation in 60 s of the virtual town, with a download on 10 Mbps.
 

@@ -1,13 +1,16 @@
 """The promises on IP links as they really are: with queues, reordering, wrong delays and wrong clocks."""
 
+from dataclasses import replace
 from itertools import pairwise
 
 import pytest
+from msgspec import structs
 
-from lanterncast.nodes.controller.capacities import FOUND_WITHIN_S
 from tests.standalone import ip_weather
 from tests.standalone.ip_town import ALL, IpTown, ip_mesh
 from tests.standalone.wires import Download
+
+FOUND_WITHIN_S = 8
 
 
 @pytest.fixture
@@ -119,7 +122,7 @@ def test_w2020_a_spare_link_that_cannot_carry_the_base_layer_is_known_until_it_i
     for _ in range(12):
         assert town.named(town.beliefs.capacities.too_thin) == {spare}
         town.wait(1)
-    town.wire(spare, mbps=100)
+    town.wire(spare, mbps=100, queue_ms=50)
     town.wait(12)
     assert not town.beliefs.capacities.too_thin
 
@@ -151,11 +154,23 @@ def test_the_leader_knows_how_slow_a_link_really_is_and_forgets_it_once_it_is_qu
     town.wire("ga", ms=400)
     town.wire("ab", ms=100)
     town.wait(FOUND_WITHIN_S)
-    assert town.beliefs.capacities.delay_ms((1, 0)) == pytest.approx(400, abs=50)
-    assert town.beliefs.capacities.slower.keys() == {(0, 1)} and not town.beliefs.cable_frames
+    assert town.beliefs.capacities.slower[0, 1] == pytest.approx(400, abs=50)
+    assert town.beliefs.capacities.slower.keys() == {(0, 1), (1, 0)} and not town.beliefs.cable_frames
     town.wire("ga", ms=1)
     town.wait(24)
     assert not town.beliefs.capacities.slower
+
+
+def test_a_link_whose_rating_is_short_of_whole_layers_recovers_from_a_queue(town_of):
+    mesh = ip_mesh("ga")
+    town = town_of(replace(mesh, backhaul=(structs.replace(mesh.backhaul[0], mbps=4.7),)))
+    town.wait(8)
+    before = fewest_layers(town, 1)
+    town.wire("ga", mbps=1, queue_ms=2000)
+    town.wait(5)
+    town.wire("ga", mbps=100)
+    town.wait(25)
+    assert fewest_layers(town, 1) == before == ALL
 
 
 @pytest.mark.long

@@ -14,8 +14,6 @@ from lanterncast.protocol.messages.cable import CapacityFact
 from lanterncast.protocol.messages.facts import NO_LAYER
 
 STANDS_S = 3 * REFRESH_S
-FOUND_WITHIN_S = 8
-"""By so long after a link first carries the base layer, it is known if it is too thin for that, or slow."""
 
 
 class FoundCapacities:
@@ -33,11 +31,6 @@ class FoundCapacities:
         self._latest: dict[Way, CapacityFact] = {}
         self._review_at: int | None = None
         self._mesh, self._has_way_round = mesh, dict[Link, bool]()
-
-    def delay_ms(self, name: Link) -> float:
-        """Returns the mesh file's, or that of a slower direction."""
-        filed_ms = self._mesh.backhaul_at[name[0]][name[1]].delay_ms
-        return max(filed_ms, self.slower.get(name, 0), self.slower.get((name[1], name[0]), 0))
 
     def hear(self, mesh: Mesh, fact: CapacityFact) -> None:
         way = fact.origin, fact.far

@@ -9,8 +9,10 @@ backhaul needs no lease for its video. It counts only so that it switches in the
 """
 
 from collections.abc import Container
+from dataclasses import replace
 
 import numpy as np
+from msgspec import structs
 from numpy.typing import NDArray
 
 from lanterncast.model.backhaul import is_backhaul
@@ -22,6 +24,7 @@ from lanterncast.system.native import native
 
 REPEATS_PER_HOP = 0.25
 """On the worst link that counts, so many packets are lost before one brings the stamp."""
+AMPLE_S = 1.5
 FAR = 1 << 40
 SILENT = -1
 """The lag of a link on the air from a relay that sends only on backhaul."""
@@ -58,8 +61,17 @@ def _lag_frames(mesh: Mesh, plan: Plan, sender: int, pair: Link) -> int:
 
 
 def rescue_lease_frames(mesh: Mesh, rescue: Plan) -> int:
-    """For paths twice as slow as any one failure makes them. After a failure, relays may switch late."""
-    return 2 * lease_frames(mesh, rescue, on_air=True) - SLACK_FRAMES
+    """For paths twice as slow as any one failure makes them. After a failure, relays may switch late.
+
+    A restarted head-end waits it out, so backhaul's delays count twice only up to `AMPLE_S`.
+    """
+    frames = quick_frames = lease_frames(mesh, rescue, on_air=True)
+    if any(each.delay_ms for each in mesh.backhaul):
+        quick = tuple(structs.replace(each, delay_ms=0) for each in mesh.backhaul)
+        quick_frames = lease_frames(replace(mesh, backhaul=quick), rescue, on_air=True)
+    return max(
+        frames + quick_frames - SLACK_FRAMES, min(2 * frames - SLACK_FRAMES, mesh.radio.frames(AMPLE_S))
+    )
 
 
 def sender_hops(mesh: Mesh, plan: Plan, down_links: Container[Link] = ()) -> int:

@@ -66,6 +66,8 @@ class Backoff:
         """Since it was last at ease: the packets that got through in a frame, and whether any queued."""
         self._overrun_frame = self._draining_frame = _LONG_AGO
         """The second is the last in which the queue was not long, or the link was seen to be full."""
+        self._rated = math.inf
+        """The packets in a frame that the mesh file allows."""
         self._copying = 0.0
         """The packets in a frame, copies included, while it sends any."""
 
@@ -105,8 +107,9 @@ class Backoff:
         if self.is_testing and self.layers != 1:
             self.is_probing = self.is_testing = False
 
-    def measure(self, waiting: int, trip_frames: int, queue_frames: int) -> None:
-        self._waiting, self._trip_frames, self._queue_frames = waiting, trip_frames, queue_frames
+    def measure(self, waiting: int, rated_packets: float, trip_frames: int, queue_frames: int) -> None:
+        self._waiting, self._rated = waiting, rated_packets
+        self._trip_frames, self._queue_frames = trip_frames, queue_frames
 
     def hear_doubt(self, frame: int) -> None:
         if self.layers == 1 and not self.is_probing and frame >= self._test_frame:
@@ -117,6 +120,8 @@ class Backoff:
         if self._carried == math.inf or missed > PASSING_LOSS * (packets + missed):
             self._note_full(frame, packets, frames)
         self._overrun_frame = frame
+        if self.is_testing:  # The far end has lost the question, but this answers it.
+            self.hear_answer(frame, packets, missed, frames)
         if self.is_probing or frame < self._lowered_frame + 2 * self._look_frames:
             return
         fitting, before = sum([count * frames <= packets for count in self._packets[1:]]), self.layers
@@ -127,14 +132,15 @@ class Backoff:
     def hear_answer(self, frame: int, packets: int, missed: int, frames: int) -> None:
         sent, has_base = packets + missed, packets >= frames * self._packets[1]
         fits = missed <= PASSING_LOSS * sent
-        is_whole = self.frame_packets >= HEADROOM * self._packets[min(self._most + 1, len(self._packets) - 1)]
+        next_packets = self._packets[min(self._most + 1, len(self._packets) - 1)]
+        is_whole = self.frame_packets >= min(HEADROOM * next_packets, self._rated)
         if fits:
             self._carried = max(self._carried, packets / max(1, frames))
         else:
             self._note_full(frame, packets, frames)
         if has_base or not fits:
             self._thin_answers = 0 if has_base else self._thin_answers + 1
-            self._test_frame = frame + self._first_hold * (1 + has_base)
+            self._test_frame = frame + self._first_hold * (2 if has_base else self.is_too_thin)
         if self.is_testing:
             self.is_probing = self.is_testing = not (has_base or self.is_too_thin)
         elif self.is_probing and not fits:
@@ -192,7 +198,6 @@ class Backoff:
     def _begin_probe(self, frame: int, *, is_test: bool) -> None:
         self.is_probing, self.is_testing = True, is_test
         self._began_frame, self._began_queue_frames = frame, self._queue_frames
-        self._test_frame = max(self._test_frame, frame + self._first_hold)
 
     def _end_probe(self, frame: int, *, fits: bool) -> None:
         """One that fits is followed by the next at once. Only the last is reported, which saves plans."""

@@ -26,6 +26,8 @@ WANDER_BOUND = 0.1e-6
 RATE_BASELINE_NS = 4_000_000_000
 BOUND_STEPS = 255
 """A packet carries the bound as one byte, in steps of the limit."""
+CEILING_NS = 1_000_000_000
+"""For so long, a reading limits a `FrameClock`."""
 AHEAD_FOR_NS, EASING = 2_000_000_000, 0.1
 """A `FrameClock` that has been ahead for so long runs slow by at most this share, as viewers can follow."""
 
@@ -125,9 +127,10 @@ class FrameClock(Clock):
     """The clock of a relay that has only backhaul. It cannot collide, so it needs only the frame's number.
 
     A reading is late by however long its packets have queued. So the clock runs as slowly as any oscillator
-    could, and takes each reading that is ahead of it. But none is later than its link's round trip. A clock
-    that has long been further ahead than that is eased back, so it cannot stay ahead of the way by which its
-    stamps come, whatever put it there. It never repeats a frame.
+    could, and takes each reading that is ahead of it. But none is later than its link's round trip, which
+    makes a *ceiling*. The clock steps past that of no link which has lately been first with a stamp. Stamps
+    enter any ring from outside it, so time cannot gain by going round. A clock that has long been above a
+    ceiling is eased back, whatever put it there. It never repeats a frame.
     """
 
     def __init__(self, radio: Radio) -> None:
@@ -136,6 +139,8 @@ class FrameClock(Clock):
         self._is_set = False
         self._read_ns = self._agreed_ns = 0.0
         """By the local clock: the last reading, and the last that it was not too far ahead of."""
+        self._ceilings: dict[int, tuple[float, float]] = {}
+        """By neighbour: when it was last read, and how far true time could lead the local clock."""
 
     def let_go(self, true_ns: int) -> None:
         self._anchor_ns, self._is_set = true_ns, True
@@ -151,13 +156,16 @@ class FrameClock(Clock):
     def steps_before(self, frame: int) -> float:
         return 0.0
 
-    def hear(self, true_ns: int, local_ns: float, own_ns: float, bound_steps: int) -> None:
-        """`bound_steps` is the most frames by which the reading can be late."""
-        ahead_ns = self._earliest_ns(local_ns) - true_ns
-        if not self._is_set or ahead_ns < 0:
-            self._anchor_ns, self._offset_ns, self._is_set = true_ns, local_ns - true_ns, True
-            self._agreed_ns = local_ns
-        elif bound_steps == UNKNOWN_TRIP or ahead_ns <= bound_steps * self._frame_ns:
+    def read(self, sender: int, true_ns: int, local_ns: float, most_late_frames: int) -> None:
+        """Takes a reading from a neighbour that has been first with a stamp."""
+        if most_late_frames != UNKNOWN_TRIP:
+            self._ceilings[sender] = local_ns, true_ns + most_late_frames * self._frame_ns - local_ns
+        recent = [lead_ns for at_ns, lead_ns in self._ceilings.values() if at_ns > local_ns - CEILING_NS]
+        latest_ns, own_ns = local_ns + min(recent, default=math.inf), self._earliest_ns(local_ns)
+        if not self._is_set or min(true_ns, latest_ns) > own_ns:
+            self._anchor_ns, self._is_set = round(min(true_ns, latest_ns)), True
+            self._offset_ns, self._agreed_ns = local_ns - self._anchor_ns, local_ns
+        elif own_ns <= latest_ns:
             self._agreed_ns = local_ns
         elif local_ns > max(self._agreed_ns + AHEAD_FOR_NS, self._read_ns):
             self._offset_ns += min(EASING * (local_ns - self._read_ns), self._frame_ns / 4)

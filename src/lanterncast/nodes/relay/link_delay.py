@@ -36,6 +36,8 @@ class LinkDelay:
             return
         if nearest == said:
             self._settled_frame, nearest = frame, frames
+        elif frames < said and frame < self._settled_frame + self._fall_frames // 2:
+            nearest = frames  # It may still be falling.
         self._nearest_frames = nearest = min(nearest, frames) if frames > said else max(nearest, frames)
         if frame >= self._settled_frame + (self._look_frames if frames > said else self._fall_frames):
             self._said_frames = self._nearest_frames = nearest * (nearest > LEAST_CHANGE_FRAMES)

@@ -71,12 +71,12 @@ class Outlets:
         """Takes an `OUTLET_STATE`. Every inbox has one for each link, after the `HEARD` records."""
         if (outlet := self._outlets.get(far)) is None:
             return
-        waiting, heard_bytes, trip_frames, queue_in, queue_out = OUTLET_STATE.unpack(body)
+        waiting, link_bytes, heard_bytes, trip_frames, queue_in, queue_out = OUTLET_STATE.unpack(body)
         inflow, backoff = outlet.inflow, outlet.backoff
         inflow.measure(heard_bytes, queue_in)
         if note := inflow.judge(frame, may_doubt=self._speaks_second):
             self._outbox.append(item(CALL, CARRIED, far, note))
-        backoff.measure(waiting, trip_frames, queue_out)
+        backoff.measure(waiting, link_bytes / self._config.radio.slot_bytes, trip_frames, queue_out)
         backoff.tend(frame)
         if backoff.layers or outlet.delay.ms:
             outlet.delay.measure(frame, trip_frames, queue_in, queue_out)

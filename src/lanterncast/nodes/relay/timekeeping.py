@@ -21,9 +21,8 @@ OFFSET_BASELINE_NS = 1_000_000_000
 
 class Timekeeping:
     def __init__(self, radio: Radio, *, exact: bool, lateness_ns: int = 0, on_air: bool = True) -> None:
-        self._is_coarse = not (exact or on_air)
         self.clock = (
-            FrameClock(radio) if self._is_coarse else Clock(radio, exact=exact, lateness_ns=lateness_ns)
+            FrameClock(radio) if not (exact or on_air) else Clock(radio, exact=exact, lateness_ns=lateness_ns)
         )
         self.dated = exact
         """Whether the clock's frame numbers mean anything yet."""
@@ -62,9 +61,9 @@ class Timekeeping:
             lean,
         ) = READING.unpack_from(inbox, INBOX.size)
         true_ns = nearest(low_bits, near) * self._frame_ns + round(nominal_ns)
-        if self._is_coarse:
+        if isinstance(clock, FrameClock):
             if packets:
-                clock.hear(true_ns, arrival_ns, 0.0, bound)
+                clock.read(sender, true_ns, arrival_ns, bound)
                 self.has_leapt = clock.frame_at(local_ns) > near + 1
             return
         noise_ns = clock.noise_ns / math.sqrt(packets)

@@ -53,7 +53,7 @@ PREFIX = _record(packets.PREFIX, "born offset")
 HEARD = _record(radio.HEARD, "sender packets missed frame promised firsts runs run_frames")
 RUN = _record(radio.RUN, "route kind target size")
 COUNT = _record(radio.COUNT, "count")
-OUTLET_STATE = _record(radio.OUTLET_STATE, "waiting heard_bytes trip queue_in queue_out")
+OUTLET_STATE = _record(radio.OUTLET_STATE, "waiting link_bytes heard_bytes trip queue_in queue_out")
 ENVELOPE = _record(radio.ENVELOPE, "relay size")
 
 ITEM_BYTES, SLOT_BYTES, ORDER_BYTES, RUN_BYTES = ITEM.itemsize, SLOT.itemsize, ORDER.itemsize, RUN.itemsize

@@ -51,9 +51,9 @@ OUTLET = VIDEO + 1
 kind is then the layers to send, and the body is a `COUNT` of the most bytes in a frame. In an inbox the body
 is an `OUTLET_STATE`."""
 COUNT = Struct("<I")
-OUTLET_STATE = Struct("<IIHHH")
-"""The packets that wait for the link, and the low bits of a count of the bytes that have come by it. Then, in
-frames: its round trip, and the queues on the way in and on the way out (`transit`)."""
+OUTLET_STATE = Struct("<IIIHHH")
+"""The packets that wait for the link, its rated bytes in a frame, and the low bits of a count of those that
+have come by it. Then, in frames: its round trip, and its queues in and out (`transit`)."""
 PADDED = 0x80
 """Added to those layers, it has the outlet fill all those bytes, with copies of the latest base packets."""
 FLOOD_HEAD = Struct("<IHq")

@@ -104,7 +104,7 @@ RADIO = np.dtype(
         ("arrival_ticks", np.int64),
         ("late_ticks", np.int64),  # by the two ends' clocks
         ("unqueued_ticks", np.int64),  # the same, had there been no queue
-        ("hold_ticks", np.int32),  # since that packet's frame began to arrive
+        ("hold_ticks", np.int32),  # since that packet came
         ("echo", np.int32),
         ("trip_ticks", np.int32),
         ("least_trip_ticks", np.int32),

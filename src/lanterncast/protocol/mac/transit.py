@@ -1,7 +1,7 @@
 """How long packets take on a backhaul link, as its outlet measures it. The mesh file's delay is only a hint.
 
-Each packet *echoes* the newest frame that its sender has heard from the other end, and says how long ago that
-was, as in RTCP. That gives the *round trip*, by one clock. The echo takes the header's field for the
+Each packet *echoes* the frame of the newest one that its sender has heard, and says how long ago that came,
+as in RTCP. That gives the *round trip*, by one clock. The echo takes the header's field for the
 oscillator, which only the air reads, so it costs no byte. With no echo that field is 0.
 
 A *queue* is what has made both the round trip and this direction slowly longer. The round trip alone would
@@ -45,9 +45,8 @@ def note_arrival(radios: Radios, row: int, packet: np.void, frame: int, early_ti
     radio["heard_bytes"] += packet["size"]
     if not packet["overtaken"]:
         at_ticks = frame * TICKS - early_ticks
-        if not is_same_run or sent_frame > radio["far_slot"] // radios.slots.shape[1]:
-            radio["hold_ticks"] = early_ticks
-            _hear_echo(radio, wide(packet["clock_ns"]), at_ticks)
+        radio["hold_ticks"] = early_ticks
+        _hear_echo(radio, wide(packet["clock_ns"]), at_ticks)
         _note_lateness(radio, at_ticks, at_ticks - sent_frame * TICKS, is_same_run)
         radio["far_slot"], radio["far_boot"] = slot_number(radios, packet), packet["boot"]
     order["lease"] = max(0, sent_frame + wide(order["lease"]) - frame) * (sent_frame <= frame)
@@ -75,6 +74,7 @@ def describe_transit(radio: np.void, state: np.void) -> None:
     """Fills in an `OUTLET_STATE`, but for what waits."""
     both_ticks = radio["trip_ticks"] - radio["unqueued_trip_ticks"]
     in_ticks = min(radio["late_ticks"] - radio["unqueued_ticks"], both_ticks)
+    state["link_bytes"] = min(radio["link_bytes"], 0xFFFFFFFF)
     state["heard_bytes"], state["trip"] = radio["heard_bytes"], trip_frames(radio)
     state["queue_in"], state["queue_out"] = in_ticks // TICKS, (both_ticks - in_ticks) // TICKS
 

@@ -1,0 +1,24 @@
+"""F2046: a head-end restarts in a town that has an island at the end of a slow backhaul link."""
+
+import pytest
+
+from tests.simulation.stories import unaudited
+from tests.simulation.test_backhaul import layers, wired
+
+
+def lit_in_time(island, names, folder):
+    with unaudited(wired("gabcde", island, gi={"mbps": 20, "delay_ms": 1500}), folder) as city:
+        city.do("kill", head_end=True)
+        city.wait(4)
+        city.do("restart", head_end=True)
+        city.wait(3)
+        return min(layers(city, names)) >= 1
+
+
+def test_f2046_radios_on_the_island_do_not_keep_the_town_dark(tmp_path):
+    assert lit_in_time("ij", "gabcde", tmp_path)
+
+
+@pytest.mark.xfail(strict=True, reason="bug F2340 is open")
+def test_f2340_the_island_itself_is_lit_in_time(tmp_path):
+    assert lit_in_time("i", "i", tmp_path)

@@ -26,7 +26,7 @@ Simulated relays were given accounts as real roofs have them, in a town of 900 f
 | Storm | Off | 17,710 | 0 | 0.09, 1.65 s | 4.60 Mbps | 1.65 s |
 | Storm | On | 17,726 | 5,378 | 0.09, 1.44 s | 4.47 Mbps | 1.91 s |
 
-So they add 30% to the facts, at the lowest rank. Control turns took 3.3% of the slots in all four.
+So they add 30% to the facts, at the lowest rank. Control turns took 3.3% of the slots in all four. A city of 4,000 was not run; by the rule above it gives about 200 accounts a second.
 
 ## How true it is
 

@@ -110,6 +110,7 @@ def test_a_city_of_4000_gives_about_200_accounts_a_second():
 def test_w2030_no_restart_has_the_boot_number_of_the_one_before(tmp_path, monkeypatch):
     """A packet has 4 bits of it. With the same ones, its neighbours take the reset of its count for loss."""
     street, boots = IpStreet(tmp_path, monkeypatch), []
+    street.wait(0.1)
     for _ in range(100):
         roof = street.boot(LAST)
         boots.append(int(roof.top._roof.radio._radios.each["boot"][0]))

@@ -6,6 +6,8 @@
 
 **Fix.** `prepare` runs under `cache.insisting`, which waits for each write and exits 2 with the first error. Linked code, Numba's code and clips are now read from a cache that has turned read-only.
 
-**Cost.** `prepare` waits for a frozen disk. A machine with no folder at all that can be written still does not use Numba's cache.
+**A failed attempt.** The first fix missed a disk too full even for the cache's folder. The code then went to the temporary folder, which a reboot empties, and the script still showed the bug. That now counts as a failure too.
+
+**Cost.** `prepare` waits for a frozen disk. For a user who has no cache at all it still prepares only the temporary folder. A machine with no folder at all that can be written still does not use Numba's cache.
 
 **Tests.** tests/system/test_prepare.py, and the one named W2224 in tests/system/test_compiled_cache.py.

@@ -2,6 +2,8 @@
 
 import errno
 import os
+import tempfile
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -22,6 +24,7 @@ def compiled(tmp_path, monkeypatch):
     made, module = [], SimpleNamespace(__file__=tmp_path / "toy.py", __name__="toy")
     (tmp_path / "__pycache__").touch()
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
     monkeypatch.setattr(linked, "subprocess", SimpleNamespace(run=compile_it))
     monkeypatch.setattr(prepare_command.compileall, "compile_dir", lambda *_, **__: None)
     monkeypatch.setattr(prepare_command, "load_code", lambda: linked._object_code(module, "toy.o"))
@@ -41,3 +44,14 @@ def test_it_is_used_after_the_disk_has_turned_read_only(compiled, tmp_path, monk
     assert main(["prepare", "--relay"]) == 0
     monkeypatch.setattr(os, "access", lambda path, _: not str(path).startswith(str(tmp_path)))
     assert prepare_command.load_code() == b"code" and len(compiled) == 1
+
+
+def test_it_fails_if_there_is_no_room_even_for_the_caches_folder(compiled, tmp_path, monkeypatch, capsys):
+    def mkdir(path, *more, **options):
+        if path.is_relative_to(tmp_path / "cache"):
+            raise OSError(errno.ENOSPC, "No space left on device")
+        real(path, *more, **options)
+
+    real = Path.mkdir
+    monkeypatch.setattr(Path, "mkdir", mkdir)
+    assert main(["prepare", "--relay"]) == 2 and "No space left" in capsys.readouterr().err

@@ -15,7 +15,7 @@ from pathlib import Path
 
 from lanterncast.model.errors import UserError
 from lanterncast.system.disk_threads import leave_open_files
-from lanterncast.system.durable import in_time
+from lanterncast.system.durable import NO_ROOM, in_time
 
 PATIENCE_S = 2.0
 
@@ -33,9 +33,12 @@ def users_folder() -> Path | None:
 
 def cache_folder() -> Path:
     """A folder that can be written: the user's cache or, without one, a private one for temporary files."""
-    with contextlib.suppress(OSError):
+    try:
         if own := users_folder():
             return writable(own)
+    except OSError as error:
+        if error.errno in NO_ROOM:  # What goes elsewhere now is not looked for once there is room.
+            _note(error)
     with contextlib.suppress(OSError):
         folder = writable(Path(tempfile.gettempdir()) / f"lanterncast-cache-{os.getuid()}")
         # Programs are run from it, and anyone could have made a folder of that name first.
@@ -89,8 +92,12 @@ def noting_failure() -> Iterator[None]:
     try:
         yield
     except OSError as error:
-        for errors in _unkept:
-            errors.append(error)
+        _note(error)
+
+
+def _note(error: OSError) -> None:
+    for errors in _unkept:
+        errors.append(error)
 
 
 @contextlib.contextmanager

@@ -9,18 +9,9 @@ from lanterncast.nodes.controller.releases import Releases
 from lanterncast.nodes.standalone import rooftop
 from lanterncast.nodes.standalone.network import load_site
 from lanterncast.protocol.messages.cable import ReleaseFact
-from lanterncast.protocol.net import releases
 from lanterncast.protocol.net.releases import keep_to_format, own_release
 from tests.standalone.ip_street import MESH, IpStreet
 from tests.standalone.test_apply import Roofs
-
-
-@pytest.fixture(autouse=True)
-def every_format(monkeypatch):
-    monkeypatch.setattr(releases, "_only_format", 0)
-    own_release.cache_clear()
-    yield
-    own_release.cache_clear()
 
 
 @pytest.mark.parametrize("is_old", [False, True])

@@ -40,9 +40,14 @@ class Routes:
         clean = FRAMES_PER_LOSS * np.maximum(usable.loss, usable.back) <= 1
         return Routes(usable, clean | usable.in_tree(parent))
 
-    @cached_property
+    @property
     def every(self) -> "Routes":
-        return self if self.is_open.all() else Routes(self.usable, np.ones_like(self.is_open))
+        return self._opened or self
+
+    @cached_property
+    def _opened(self) -> "Routes | None":
+        """Never itself, since a planner's process seldom collects cycles."""
+        return None if self.is_open.all() else Routes(self.usable, np.ones_like(self.is_open))
 
     @cached_property
     def network(self) -> Network:

@@ -7,7 +7,8 @@ planner collects cycles only after 200,000 more objects have come than gone, and
 
 **Wrong guess.** That compiled code leaked. numba's count of live allocations stayed level over every kind of job.
 
-**Fix.** The property no longer holds itself.
+**Fix.** The property no longer holds itself. The test then found a second cycle, through the report of progress of a
+first plan, which is now made only if somebody listens.
 
 | One rough minute's 151 jobs, played 21 times over; traced KiB | After 1 | 11 | 21 |
 |---|---|---|---|

@@ -10,6 +10,8 @@
 | "St Marys" did not find "St. Mary's". | The search minded punctuation. | It compares words, in any order. |
 | `/links` ignored the places' names. | The sheet was not given them. | It prints them, and searches as `/view` does. |
 
+In Chromium, one second at 0.05 or 0.1 Mbps had cost 7.1 and 10.7 s of picture. It now cost none, in one run of each.
+
 **Cost.** A line that is really too thin changes to sound about 2.5 s later. Translations have one more phrase,
 `no_answer`.
 

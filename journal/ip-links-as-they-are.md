@@ -47,3 +47,22 @@ The first row's download had no HyStart, which I added afterwards because Linux 
 ## A link that is too thin for the base layer
 
 Small packets get through such a link, so it loses only 12 to 18% of packets, which a usable link may. Counting bytes does not tell the two apart either: 0.24 Mbps reads as 26% by my estimate, and a usable 20% as 29%. So any loss on a link that carries only the base makes its sender test it, by padding it to four times the base for a moment. Plans go on sending the base to a link that fails, since one that carried no video could never be seen to recover.
+
+## Results and costs
+
+`tests/standalone/ip_weather.py` draws a town of eight roofs from a seed. It has two gateways whose clocks are up to 0.19 s apart, and links of up to 150 ms that the map omits or overstates, with jitter, reordering, loss and queues of up to 2 s. Three changes follow: a download, a thin link, a step of delay or a one-way cut. On seeds 101 to 112 the longest starvation was 1.9 s, and with nothing failing every roof had every layer. Of seeds 1 to 12, two lacked a layer for a moment 10 to 15 s after the start, while roofs were still easing back to the delay. The stories now wait 20 s for that.
+
+In the real download's script the queue dipped under the threshold, a probe passed, and layers came and went. A probe now waits 8 s after the queue was last long. The roofs behind then keep the base layer and 99% of pictures.
+
+| A relay that feeds three in the virtual town, at 5% loss, in three spans of 20 s | Before | After |
+|---|---|---|
+| Cores in its own loop, without system calls, on a busy machine | 0.026, 0.029, 0.029 | 0.028, 0.033, 0.031 |
+| Mbps on a link, both ways together | 5.77, 5.79, 5.78 | 5.88, 5.90, 5.88 |
+
+I take the extra 2% to be the tests of lossy links that carry only the base layer, but did not measure it apart. A thin link's layers are now counted by bytes, so one that carried a layer only because the picture was easy may now carry one fewer.
+
+An upgrade from 0.5.0, one node at a time and back, passed with these changes. So did 64 small simulated cities with backhaul and maintenance. `compare` was not run.
+
+## The 200 relays that lacked a layer
+
+This is still not settled. The benchmark's own mesh of 200 was played in the virtual town, where nobody is short of CPU. From 12 to 20 s after the start no roof lacked a layer, before these changes or after. From 4 to 12 s, 192 and 56 did, while they eased back. So the roofs' logic does not by itself cause a lasting shortfall, which leaves the machine and the benchmark ([backhaul-capacity.md](backhaul-capacity.md)).

@@ -34,3 +34,8 @@ def test_f2042_only_delay_on_the_way_to_a_radio_lengthens_the_lease(delays_ms, f
 
 def test_a_slow_link_with_a_quick_way_round_lengthens_nothing():
     assert lease_needs_frames(wired("gab", gb=100), gb=1000) == 0
+
+
+@pytest.mark.xfail(strict=True, reason="bug F2341 is open")
+def test_f2341_radios_behind_a_queue_that_is_still_within_the_delay_get_a_lease_that_outlasts_it():
+    assert lease_needs_frames(MESH, ga=2000) >= 195

@@ -176,7 +176,7 @@ class Backoff:
             self._draining_frame, self._copying = frame, 0.0
             return
         self._lower(1, frame)
-        self._probe_frame, base = max(self._probe_frame, frame + self._look_frames), self._packets[1]
+        self._probe_frame, base = max(self._probe_frame, frame + self._first_hold), self._packets[1]
         room = COPYING * self._carried if frame < self._draining_frame + self._first_hold else math.inf
         self._copying = min(room, CATCH_UP * base) if room >= 2 * base else 0.0
 

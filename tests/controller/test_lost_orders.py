@@ -94,6 +94,21 @@ def test_l105_a_head_end_that_has_rebooted_too_gives_a_restored_store_its_orders
     assert room.head_end.epoch > 1000 and {told.commit.orders.drained for told in room.told} == {("a",)}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug D2403 is open")
+def test_d2403_a_restored_store_takes_the_later_orders_of_a_head_end_that_comes_second():
+    show, backup = a_show_and_its_backup()
+
+    def from_disk(nonce, commit):
+        orders = commit.orders
+        return HeadEndStatus(nonce, 0, 0, serial=orders.serial, orders=orders, kept_epoch=commit.plan.epoch)
+
+    room = restored(EMPTY, aired=show.newest.plan.epoch, head_end=from_disk(2, backup.commit))
+    room.light_up()
+    room.head_end = from_disk(3, show.newest)
+    room.wait(200)
+    assert room.newest.orders.drained == ("a",)
+
+
 def test_d2002_a_head_end_keeps_the_chosen_source_of_its_own_network(tmp_path):
     KeptOrders(tmp_path / "orders", 1).hear_choice(1, 5)
     kept = rebooted(tmp_path / "orders")

@@ -33,8 +33,9 @@ class State(NamedTuple):
     times: int = 0
 
 
-def answered(stored, sender, about):
-    request = Request(sender, 1, stored.serial, stored.intent, about=about if stored.format > 1 else ())
+def answered(stored, sender, about, given_frame=0):
+    about = about if stored.format > 1 else ()
+    request = Request(sender, 1, stored.serial, stored.intent, about=about, given_frame=given_frame)
     return rollout.answered(stored, request, MESH, trusted=MESH)
 
 
@@ -98,6 +99,19 @@ def test_d2000_an_order_runs_at_most_once_never_over_a_later_one_and_gives_way_t
 def test_d2000_where_the_store_cannot_say_what_orders_were_about_it_gives_way(monkeypatch, in_format):
     monkeypatch.setattr(subjects, "KEPT_SUBJECTS", 2)
     assert faults(in_format) == {"refused for nothing"}
+
+
+@pytest.mark.parametrize(
+    ("given", "gives_way"), [([4], False), ([6], True), ([0], True), ([6, 4], True), ([5, 4], True)]
+)
+def test_d2400_an_earlier_order_hides_neither_a_later_one_nor_that_ours_has_run(given, gives_way):
+    """Ours was given in frame 5, and its receipt is pushed out."""
+    stored = first = answered(StandingOrders(format=2), 99, (Subject("mesh"),))
+    for frame in given:
+        stored = answered(stored, OURS if frame == 5 else frame, DRAIN.subjects, frame)
+    stored = answered(stored, 99, (Subject("mesh"),))
+    pending = Pending(OURS, DRAIN, first.serial, is_told_to_wait=True, given_frame=5)
+    assert outcome(pending, stored, ()) == (outbox.OVERTAKEN if gives_way else None)
 
 
 def test_the_model_finds_an_order_that_never_gives_way(monkeypatch):

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import time
 
 import pytest
 from msgspec.structs import replace
@@ -9,7 +10,9 @@ from playwright.sync_api import expect
 
 from lanterncast import api
 from lanterncast.cli.main import main
+from lanterncast.model.errors import UserError
 from lanterncast.model.standing_orders import StandingOrders
+from lanterncast.model.waiting_orders import NOT_STORED_YET
 from lanterncast.protocol.messages.cable import Commit
 from lanterncast.protocol.messages.formats import FIRST, SECOND
 from lanterncast.tools.web.operator import orders
@@ -73,6 +76,14 @@ def test_a_roof_that_it_lately_fed_must_be_back_first(roof, away_s, is_safe):
     assert show.after(20).safe_to_switch_off == is_safe
     show.run.do("restart", relays=(roof,))
     assert show.after(4).safe_to_switch_off
+
+
+@pytest.mark.parametrize(("roof", "darkened"), [("d", []), ("c", ["at-c", "at-d"])])
+def test_w2405_a_roof_that_dies_behind_a_way_round_that_works_is_not_blamed_on_it(roof, darkened):
+    (show := Watched()).drain()
+    show.after(0.2)
+    show.run.do("kill", relays=(roof,))
+    assert (drained := show.after(2)).darkened == darkened and not drained.safe_to_switch_off
 
 
 def test_a_roof_behind_it_that_is_off_for_maintenance_holds_nothing_up():
@@ -147,6 +158,37 @@ def test_an_order_whose_way_round_brings_no_video_is_taken_back(tmp_path, capsys
     assert (code, "taken back" in said, bool(run.served[D])) == (
         (0, False, False) if anyway else (2, True, True)
     )
+
+
+def test_d2402_an_apply_that_is_taken_back_leaves_the_guarantees_as_they_were(tmp_path, capsys):
+    (file := tmp_path / "new.json").write_text(json.dumps(document(MESH, without="a")))
+    run = FalseWayRound(MESH, BY_A)
+    for point in ("at-a", "at-d"):
+        run.do("guarantee", ap=point, least_mbps=0.8)
+    with serving(run) as url:
+        assert main(["apply", str(file), "--url", url]) == 2
+    assert "taken back" in capsys.readouterr().err and run.world.guaranteed == {"at-a", "at-d"}
+    assert list(run.world.least_mbps.values()) == [0.8, 0.8]
+
+
+class LateStore(FalseWayRound):
+    """It carries a drain out, but answers as if that had yet to be stored."""
+
+    async def perform(self, event):
+        action = await super().perform(event)
+        if event.do == "drain":
+            raise UserError(NOT_STORED_YET)
+        return action
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug F2404 is open")
+def test_f2404_a_drain_that_had_to_wait_is_taken_back_too():
+    with serving(run := LateStore(MESH, BY_A)) as url:
+        main(["drain", "a", "--url", url])
+        until = run.frame + MESH.radio.frames(2 * run.delay_s + 1)
+        while run.frame < until:
+            time.sleep(0.05)
+    assert not run.world.drained
 
 
 def test_a_drain_that_stood_before_the_command_is_not_taken_back(capsys):

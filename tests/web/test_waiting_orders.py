@@ -13,6 +13,7 @@ from lanterncast.model.resolving import resolve
 from lanterncast.model.scenario import Event
 from lanterncast.model.waiting_orders import NOT_STORED_YET
 from lanterncast.model.world import State, World
+from lanterncast.nodes.controller.releases import Releases
 from lanterncast.tools.web.operator import order_line
 from lanterncast.tools.web.operator.order_files import OrderFiles
 from tests.faults.test_order_client import story
@@ -239,3 +240,45 @@ async def test_d2003_restart_ends_only_its_own_drains():
     await restart(drain("a"))
     await confirmed(network, page.perform(drain("a")))
     assert await restart(drain("a")) == await restart(undrain("a")) == (("a",), [])
+
+
+@story
+async def test_d2401_so_it_does_in_format_1_where_only_the_page_knows(monkeypatch):
+    [page] = (network := Network()).pages
+    monkeypatch.setattr(Releases, "objection", lambda *_: "")
+    await confirmed(network, page.ordering.use_format(1))
+
+    async def restart(order):
+        await confirmed(network, network.pages[0].ordering.give(order, is_by_restart=True))
+        return network.room.newest.orders.drained
+
+    await restart(drain("a"))
+    await confirmed(network, page.perform(drain("a")))
+    assert await restart(undrain("a")) == ("a",)
+    await confirmed(network, page.perform(undrain("a")))
+    assert await restart(drain("a")) and not await restart(undrain("a"))
+    await restart(drain("a"))
+    network.pages[0] = network.new_page()
+    network.pages[0].hear_commit(network.room.newest)
+    assert not await restart(undrain("a"))
+
+
+@pytest.mark.parametrize("first_back", [0, 1])
+@story
+async def test_d2400_of_two_pages_waiting_orders_the_one_that_was_given_later_stands(first_back):
+    one, other = pages = (network := Network(pages=2)).pages
+    await confirmed(network, one.perform(guarantee("at-c", 0.8)))
+    network.deaf = network.mute = set(pages)
+    for page, order in (one, drain("a")), (other, undrain("a")):
+        network.room.wait(10)
+        page.ordering.line.shared_frame = lambda: network.room.frame
+        await told_to_wait(page.perform(order))
+    for page in pages[first_back], pages[1 - first_back]:
+        network.deaf = network.mute = network.deaf - {page}
+        page.hear_commit(network.room.newest)
+        page.ordering.line._asked = None  # Its line sends the request again.
+        page.ordering.line._ask()
+        await network.until_nothing_waits(page)
+    assert not network.room.newest.orders.drained
+    assert outcomes(other) == [("undrain a", "carried out", "")]
+    assert outcomes(one)[0][1] == ("refused" if first_back else "carried out")

@@ -56,7 +56,7 @@ def run(args: argparse.Namespace) -> int:
     if not 0 <= args.seconds < math.inf:
         raise UserError("--seconds must be a number, 0 or more")
     cluster, file = Remote(args), load_mesh(args.mesh)
-    compared = _unless_changed(cluster.get("/status"))  # It is read first, so that it cannot be too new.
+    earlier = cluster.get("/status")  # It is read first, so that it cannot be too new.
     installed = parse_mesh(json.dumps(cluster.get("/mesh?installed")))
     before = altered(installed, msgspec.convert(cluster.get("/mesh?alteration"), Alteration | None))
     after = altered(before, alteration(before, file))
@@ -84,14 +84,14 @@ def run(args: argparse.Namespace) -> int:
     else:
         cluster.act(
             {"do": "apply", "mesh": json.loads(mesh_json(after))}
-            | compared
+            | _unless_changed(earlier)
             | ({} if args.anyway else {"may_strand": []})
             | ({"addresses": read_text(args.addresses)} if args.addresses else {})
         )
         if is_on_roofs := cluster.get("/status").get("applying"):
-            verdict, result["files_due"] = _left_to_do(cluster, args, before, after)
+            verdict, result["files_due"] = _left_to_do(cluster, args, before, after, earlier)
         else:
-            doubt = _see_through(cluster, args, before, after)
+            doubt = _see_through(cluster, args, before, after, earlier)
             down = msgspec.convert(cluster.get("/mesh?hindrances"), Hindrances).failures.relays
             off = [after.relays[r].id for r in range(len(before.relays), len(after.relays)) if r in down]
             verdict = f"{args.mesh} is " + (
@@ -110,26 +110,43 @@ def _unless_changed(status: dict[str, Any]) -> dict[str, str]:
     return {"compared_with": status["mesh_edition"]} if "mesh_edition" in status else {}
 
 
-def _see_through(cluster: Remote, args: argparse.Namespace, before: Mesh, after: Mesh) -> str:
+def _see_through(
+    cluster: Remote, args: argparse.Namespace, before: Mesh, after: Mesh, earlier: dict[str, Any]
+) -> str:
     """Returns why what it has removed may still be needed. It takes the file back if that darkens anybody."""
     own = cluster.get("/status")
     if bridged(after, before) is after or (outcome := after_removal(cluster)).is_safe:
         return ""
     if outcome.darkened and not args.anyway:
         cluster.act({"do": "apply", "mesh": json.loads(mesh_json(before))} | _unless_changed(own))
+        _restore_guarantees(cluster, before, after, earlier)
         raise UserError(f"{outcome.why_not}. {args.mesh} has been taken back; --anyway lets them go dark")
     return outcome.why_not
 
 
+def _restore_guarantees(cluster: Remote, before: Mesh, after: Mesh, earlier: dict[str, Any]) -> None:
+    """Orders again those in the `earlier` status that a file ended, now that it has been taken back."""
+    stood, stand = (
+        {each["ap"]: each["least_mbps"] for each in status["guarantees"]}
+        for status in (earlier, cluster.get("/status"))
+    )
+    filed = {point.id: point.least_mbps for point in after.access_points}
+    for point in before.access_points:
+        mbps, now = stood.get(point.id, 0), stand.get(point.id, 0)
+        # Any other rate than a file's has been ordered since.
+        if filed.get(point.id) != point.least_mbps and now != mbps and now == point.least_mbps:
+            cluster.act({"do": "guarantee", "ap": point.id, "least_mbps": mbps})
+
+
 def _left_to_do(
-    cluster: Remote, args: argparse.Namespace, before: Mesh, after: Mesh
+    cluster: Remote, args: argparse.Namespace, before: Mesh, after: Mesh, earlier: dict[str, Any]
 ) -> tuple[str, dict[str, str]]:
     """Returns what an operator of real roofs must still do, and the site file that each of them lacks."""
     file, is_proving = args.mesh, cluster.get("/status")["applying"]["proving"]
-    doubt = "" if is_proving else _see_through(cluster, args, before, after)
+    doubt = "" if is_proving else _see_through(cluster, args, before, after, earlier)
     state = cluster.wait_until(lambda status: status["applying"]["files_written"])["applying"]
     if is_proving and not state["proving"]:
-        doubt = _see_through(cluster, args, before, after)
+        doubt = _see_through(cluster, args, before, after, earlier)
     if not state["files_written"]:
         why = state["trouble"] or "no plan for it is on the air yet, and the page writes the site files then"
         raise UserError(f"{file} is stored, but {why}")

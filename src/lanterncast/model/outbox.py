@@ -7,7 +7,8 @@ While its giver waits for the answer, an order is made anew on top of whatever i
 than that. Once the giver has been told that it waits, or its receipt may have been missed, it gives way.
 
 Invariant: an order takes effect at most once, and never over an order on the same subject that was stored
-after its giver had been answered. tests/model/test_outbox.py tries every interleaving.
+after its giver had been answered, unless that one is known to have been given earlier.
+tests/model/test_outbox.py tries every interleaving.
 """
 
 from collections.abc import Container
@@ -68,6 +69,8 @@ class Pending(Struct):
     is_told_to_wait: bool = False
     is_sent: bool = False
     """Whether a request for it may follow `against`."""
+    given_frame: int = 0
+    """When it was given, or 0 if the air time was not known."""
 
 
 def outcome(pending: Pending, stored: StandingOrders, earlier: Container[int]) -> str | None:
@@ -103,6 +106,7 @@ def _overtaken(pending: Pending, stored: StandingOrders, earlier: Container[int]
         last.subject
         for last in stored.last_orders
         if last.serial > pending.against and last.frame >= pending.frame and last.sender not in earlier
+        if not 0 < last.given_frame < pending.given_frame
         if any(map(last.subject.overlaps, pending.order.subjects))
     }
     return OVERTAKEN if rivals - {Subject()} else MAYBE_OVERTAKEN * bool(rivals)

@@ -184,3 +184,5 @@ class Request(Struct, frozen=True, tag=True, omit_defaults=True):
     signature: bytes = b""
     about: tuple[Subject, ...] = ()
     """Only in format 2. If it is carried out, it is listed as the last order about these."""
+    given_frame: int = 0
+    """Only in format 2. When the operator gave it, if its sender knew the air time."""

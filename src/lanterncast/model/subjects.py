@@ -32,6 +32,8 @@ class LastOrder(Struct, frozen=True, array_like=True):
     frame: int
     """These two say when it was stored."""
     sender: int = 0
+    given_frame: int = 0
+    """By when it was given, as were all before it on this subject. 0 if that is not known."""
 
 
 def each_of(kind: str, names: Iterable[str]) -> tuple[Subject, ...]:
@@ -41,8 +43,13 @@ def each_of(kind: str, names: Iterable[str]) -> tuple[Subject, ...]:
 
 def with_latest(earlier: Iterable[LastOrder], latest: Iterable[LastOrder]) -> tuple[LastOrder, ...]:
     """Returns the list, oldest first. Those that it has no room for become one that is about everything."""
-    listed = sorted({each.subject: each for each in (*earlier, *latest)}.values(), key=lambda it: it.serial)
+    last = {each.subject: each for each in earlier}
+    for each in latest:
+        before = last.get(each.subject, each)
+        given_frame = each.given_frame and max(each.given_frame, before.given_frame or before.frame)
+        last[each.subject] = structs.replace(each, given_frame=given_frame)
+    listed = sorted(last.values(), key=lambda it: it.serial)
     if len(listed) <= KEPT_SUBJECTS:
         return tuple(listed)
     oldest, *kept = listed[-KEPT_SUBJECTS:]
-    return structs.replace(oldest, subject=Subject(), sender=0), *kept
+    return structs.replace(oldest, subject=Subject(), sender=0, given_frame=0), *kept

@@ -36,7 +36,10 @@ def answered(
     after = adopted(stored, request.orders, mesh, trusted) if request.orders and changes else _next(stored)
     if changes and request.about and after.format >= SECOND:
         earlier = stored.last_orders or [LastOrder(Subject(), request.follows, frame)]
-        latest = (LastOrder(subject, after.serial, frame, request.sender) for subject in request.about)
+        latest = (
+            LastOrder(subject, after.serial, frame, request.sender, request.given_frame)
+            for subject in request.about
+        )
         after = structs.replace(after, last_orders=with_latest(earlier, latest))
     others = (receipt for receipt in stored.receipts if receipt.sender != request.sender)
     receipt = Receipt(request.sender, request.number, request.follows, refusal)

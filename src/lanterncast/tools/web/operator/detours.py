@@ -51,6 +51,8 @@ class Detour:
     """When the new path should bring video to everybody, by the mesh file's delays."""
     starved_frames: dict[int, int] = field(default_factory=dict)
     """For each behind it that had a picture before, for how long no video has reached it since then."""
+    feeders: dict[int, tuple[int, Link]] = field(default_factory=dict)
+    """How those behind it that are no witnesses were fed before."""
 
     @property
     def works(self) -> bool:
@@ -132,6 +134,7 @@ class Detours:
         fed, lately = self._fed_through(detour), run.frame - mesh.radio.frames(STEADY_S)
         detour.behind = {r for r in (fed | (hearers - down)) - detour.relays if self._lit_at[r] >= lately}
         detour.awaited = detour.behind & hearers
+        detour.feeders = {r: self._feeders[r] for r in detour.behind - hearers if r in self._feeders}
         detour.starved_frames = {
             r: 0 for r in detour.behind - down if plan and self._lit_at[r] == self._frame
         }
@@ -166,6 +169,10 @@ class Detours:
                 detour.awaited.remove(relay)
         if detour.works:
             detour.starved_frames, detour.darkened = {}, set()
+        for relay in down & doubted & detour.feeders.keys():
+            feeder = detour.feeders[relay]
+            if self._feeders.get(relay) == feeder and feeder[0] in detour.behind - doubted:
+                detour.starved_frames.pop(relay, None)  # Its own link is as it was, so it has itself gone.
         has_video = any(served[g] and g not in run.belief.dark for g in self._mesh.gateways)
         for relay in doubted & detour.starved_frames.keys() if has_video else ():
             detour.starved_frames[relay] += max(0, run.frame - max(self._frame, detour.arrives_at))

@@ -22,6 +22,10 @@ class NetworkClock:
             self._leads_s.append(self._began_s + survey.frame * self._frame_s - time.monotonic())
             self._lead_s = max(self._leads_s)
 
+    def frame(self) -> int:
+        """Returns the air time, or 0 while only this machine's clock is known."""
+        return round((self() - self._began_s) / self._frame_s) if self._leads_s else 0
+
     def __call__(self) -> float:
         """Returns it in Unix time."""
         return time.monotonic() + self._lead_s

@@ -40,6 +40,8 @@ class OrderLine:
         self.stored: StandingOrders | None = None
         self.frame = 0
         """Air time, or a little less."""
+        self.shared_frame: Callable[[], int] = lambda: 0
+        """Air time as all pages have it, or 0. Unlike `frame`, it does not drift."""
         self._wish, self._send = wish, send
         self._line: list[Pending] = []
         self._answers: dict[int, asyncio.Future[str]] = {}
@@ -82,7 +84,7 @@ class OrderLine:
         """Raises UserError unless it is stored in time. It goes on waiting after an answer that says so."""
         if len(self._line) >= MOST_WAITING:
             raise UserError(f"{MOST_WAITING} orders are waiting already, so this one is not taken")
-        pending = Pending(2 * secrets.randbits(61), order)
+        pending = Pending(2 * secrets.randbits(61), order, given_frame=self.shared_frame())
         pending.against, pending.frame = (self.stored.serial, 0) if self.stored else (0, self.frame)
         self._places[pending.sender] = max(self._places.values(), default=0) + 1
         self._line.append(pending)
@@ -143,12 +145,11 @@ class OrderLine:
     def _ask(self) -> None:
         while (stored := self.stored) and self._line and self._asked != (self._line[0].sender, stored.serial):
             pending, self._number = self._line[0], self._number + 1
-            about = pending.order.subjects if stored.format >= SECOND else ()
             try:
                 orders, may_darken = self._wish(pending, stored)
-                request = Request(
-                    pending.sender, self._number, stored.serial, orders, may_darken, about=about
-                )
+                request = Request(pending.sender, self._number, stored.serial, orders, may_darken)
+                if stored.format >= SECOND:
+                    request = replace(request, about=pending.order.subjects, given_frame=pending.given_frame)
                 pending.is_sent = True
             except Exception as error:  # A fault of the page's must not hold up the line for ever.
                 if not isinstance(error, UserError):

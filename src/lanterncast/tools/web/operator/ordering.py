@@ -57,6 +57,8 @@ class Ordering:
         self._plan: Plan | None = None
         self._by_restart: frozenset[str] = frozenset()
         """Format 1 cannot store `drained_by_restart`, so there only this page knows."""
+        self._taken_over: frozenset[str] = frozenset()
+        """In format 1, the drains that an operator has given here since `restart` last gave them."""
         self._actions: dict[int, Action] = {}
         """By the `id` of each order that awaits its answer, what it last stood for."""
 
@@ -79,7 +81,8 @@ class Ordering:
     def hear_commit(self, orders: StandingOrders, plan: Plan) -> None:
         """Call once the world shows these orders."""
         if last := self.line.stored:
-            self._by_restart -= set(last.drained).difference(orders.drained)
+            ended = set(last.drained).difference(orders.drained)
+            self._by_restart, self._taken_over = self._by_restart - ended, self._taken_over - ended
         self._plan = plan
         self.line.hear(orders)
 
@@ -91,6 +94,10 @@ class Ordering:
     def _drained_by_restart(self, stored: StandingOrders) -> frozenset[str]:
         known = frozenset(stored.drained_by_restart) if stored.format >= SECOND else self._by_restart
         return known.intersection(stored.drained)
+
+    def _may_restart_end(self, roof: str, stored: StandingOrders) -> bool:
+        """In format 1 a page that has restarted knows no owners, and takes the command's word."""
+        return roof in stored.drained_by_restart if stored.format >= SECOND else roof not in self._taken_over
 
     async def choose_source(self, source: int | None) -> None:
         """Returns once it is stored.
@@ -149,10 +156,9 @@ class Ordering:
         if texts_of(event.text or {}) and world.clock() > order.given_s + STORED_S + (event.seconds or 0):
             raise UserError("its time was over before it could be stored")
         check_compared(event, stored.goal_in(world.mesh))
-        if order.is_by_restart and event.do == "undrain" and stored.format >= SECOND:
-            event = replace(
-                event, relays=tuple(r for r in event.relays or () if r in stored.drained_by_restart)
-            )
+        if order.is_by_restart and event.do == "undrain":
+            own = tuple(roof for roof in event.relays or () if self._may_restart_end(roof, stored))
+            event = replace(event, relays=own)
         if refusal := (action := resolve(world, replace(event, compared_with=None), self._plan)).refusal:
             raise UserError(refusal[1])
         if id(order) in self._actions:
@@ -177,10 +183,12 @@ class Ordering:
         """A drain that an operator gives as well is the operator's from then on."""
         marked, names = self._drained_by_restart(stored), event.relays or ()
         if is_by_restart:
-            marked |= set(wanted.drained).difference(stored.drained)
+            added = set(wanted.drained).difference(stored.drained)
+            marked, self._taken_over = marked | added, self._taken_over - added
         elif event.do == "drain":
             is_all = "all" in names and "all" not in self._world.mesh.relay_index
-            marked = marked.difference(wanted.drained if is_all else names)
+            given = frozenset(wanted.drained if is_all else names)
+            marked, self._taken_over = marked - given, self._taken_over | given
         if stored.format < SECOND:
             self._by_restart = marked
             return wanted

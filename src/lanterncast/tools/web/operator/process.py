@@ -98,6 +98,7 @@ class Page:
             ordering.issuing = issuing
             began_s = load(self._network / KEYS_FILE, Keys).began_s
             reported_view.world.clock = clock = NetworkClock(self._mesh.radio, began_s)
+            ordering.line.shared_frame = clock.frame
             logbook = LogbookWriter(self._network, began_s)
             reported_view.own_ailments = logbook.ailments
         restored = asyncio.Event()

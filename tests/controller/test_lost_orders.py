@@ -109,6 +109,17 @@ def test_d2403_a_restored_store_takes_the_later_orders_of_a_head_end_that_comes_
     assert room.newest.orders.drained == ("a",)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug D2407 is open")
+def test_d2407_a_file_from_before_a_rollback_undoes_no_order_of_a_store_that_began_again():
+    (room := ControlRoom(MESH)).light_up()
+    give(room, drained=("b",))
+    stale = replace(room.newest.orders, serial=room.newest.orders.serial + (1 << 20), drained=("a",))
+    give(room, drained=())
+    room.head_end = HeadEndStatus(2, 0, 0, serial=stale.serial, orders=stale, kept_epoch=1)
+    room.wait(200)
+    assert not room.newest.orders.drained
+
+
 def test_d2002_a_head_end_keeps_the_chosen_source_of_its_own_network(tmp_path):
     KeptOrders(tmp_path / "orders", 1).hear_choice(1, 5)
     kept = rebooted(tmp_path / "orders")

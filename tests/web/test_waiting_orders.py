@@ -14,7 +14,8 @@ from lanterncast.model.scenario import Event
 from lanterncast.model.waiting_orders import NOT_STORED_YET
 from lanterncast.model.world import State, World
 from lanterncast.nodes.controller.releases import Releases
-from lanterncast.tools.web.operator import order_line
+from lanterncast.tools.web.operator import captions, order_line
+from lanterncast.tools.web.operator.captions import NOT_AIRED, read_line
 from lanterncast.tools.web.operator.order_files import OrderFiles
 from tests.faults.test_order_client import story
 from tests.simulation.test_maintenance import document
@@ -282,3 +283,15 @@ async def test_d2400_of_two_pages_waiting_orders_the_one_that_was_given_later_st
     assert not network.room.newest.orders.drained
     assert outcomes(other) == [("undrain a", "carried out", "")]
     assert outcomes(one)[0][1] == ("refused" if first_back else "carried out")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug W2406 is open")
+@story
+async def test_w2406_in_format_1_too_a_caption_that_no_head_end_has_aired_is_refused(monkeypatch):
+    [page] = (network := Network()).pages
+    monkeypatch.setattr(Releases, "objection", lambda *_: "")
+    monkeypatch.setattr(captions, "RESEND_S", 0.01)
+    monkeypatch.setattr(captions, "PROMISE_S", 0.02)
+    await confirmed(network, page.ordering.use_format(1))
+    with pytest.raises(UserError, match=NOT_AIRED):
+        await page.ordering.caption(read_line('{"text": {"en": "Good evening"}}', 1))

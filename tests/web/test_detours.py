@@ -11,6 +11,7 @@ from playwright.sync_api import expect
 from lanterncast import api
 from lanterncast.cli.main import main
 from lanterncast.model.errors import UserError
+from lanterncast.model.mesh import link
 from lanterncast.model.standing_orders import StandingOrders
 from lanterncast.model.waiting_orders import NOT_STORED_YET
 from lanterncast.protocol.messages.cable import Commit
@@ -84,6 +85,14 @@ def test_w2405_a_roof_that_dies_behind_a_way_round_that_works_is_not_blamed_on_i
     show.after(0.2)
     show.run.do("kill", relays=(roof,))
     assert (drained := show.after(2)).darkened == darkened and not drained.safe_to_switch_off
+
+
+def test_w2405_nor_is_one_of_which_only_its_link_is_seen_to_go():
+    (show := Watched()).drain()
+    show.after(0.2)
+    show.run.world.cut.add(link(C, D))
+    show.run.unserve(D)
+    assert not (drained := show.after(2)).darkened and not drained.safe_to_switch_off
 
 
 def test_a_roof_behind_it_that_is_off_for_maintenance_holds_nothing_up():

@@ -169,10 +169,11 @@ class Detours:
                 detour.awaited.remove(relay)
         if detour.works:
             detour.starved_frames, detour.darkened = {}, set()
-        for relay in down & doubted & detour.feeders.keys():
-            feeder = detour.feeders[relay]
-            if self._feeders.get(relay) == feeder and feeder[0] in detour.behind - doubted:
-                detour.starved_frames.pop(relay, None)  # Its own link is as it was, so it has itself gone.
+        for relay in doubted & detour.feeders.keys() & detour.starved_frames.keys():
+            parent, pair = detour.feeders[relay]
+            is_offered = self._feeders[relay] == (parent, pair) and parent not in doubted
+            if is_offered and parent in detour.behind and (relay in down or pair in run.world.cut):
+                del detour.starved_frames[relay]  # It or its old link has failed, and not the detour.
         has_video = any(served[g] and g not in run.belief.dark for g in self._mesh.gateways)
         for relay in doubted & detour.starved_frames.keys() if has_video else ():
             detour.starved_frames[relay] += max(0, run.frame - max(self._frame, detour.arrives_at))

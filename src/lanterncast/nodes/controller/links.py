@@ -16,7 +16,7 @@ but soon gives way wherever that link is all that joins a relay to a gateway. Fa
   link while bursts are about. Silence on an unusable link is no evidence that a relay is dead.
 - A link that fails alone and is soon back may be flapping, and is doubtful while its ends excuse silences.
 - Unusable or shunned links, and then doubtful ones, count as down unless nothing better reaches a relay.
-  Backhaul that is not usable is doubtful.
+  Backhaul that is not usable is doubtful. A hopeless link is no better than a doubtful one.
 """
 
 from collections.abc import Iterable, Set
@@ -188,7 +188,9 @@ class Links:
         starving: bool = False,
         dark: Set[int] = frozenset(),
     ) -> None:
-        if self.losses.review(frame, hurried=starving, dark=dark) | self.poor_backhaul.review(frame, dark):
+        faint = self._poorly_reached[0]
+        needy = dark if faint.isdisjoint(dark) else faint | dark  # Any way into its district may light it.
+        if self.losses.review(frame, hurried=starving, dark=needy) | self.poor_backhaul.review(frame, dark):
             self._review_at = 0
         before, self._gateways = self._gateways, (silent_gateways, unfed_gateways)
         if before != self._gateways or (self._review_at is not None and frame >= self._review_at):
@@ -234,16 +236,18 @@ class Links:
         lossy, choices = self.losses.avoided, self._choices(down, doubtful)
         broken = down | doubtful
         if doubtful:
-            paths = self._by_sure_links.follow(Barred(frozenset(broken), lossy, choices), self._drained)
+            hopeless = frozenset(filter(self.losses.is_hopeless, choices - broken))
+            sure_links = Barred(frozenset(broken), lossy, choices - hopeless)
+            paths = self._by_sure_links.follow(sure_links, self._drained)
             unusable = Barred(self.reported, lossy, choices | doubtful)
             dead = {r for r, at in verdicts.items() if at > frame}
             broken -= lifelines(
                 mesh,
                 paths,
-                doubtful,
+                doubtful | hopeless,
                 unusable,
                 dead,
-                self._inherited,
+                self._inherited | hopeless,
                 self._flapping_until,
                 verdicts.keys(),
                 self._drained,

@@ -95,7 +95,7 @@ class LinkLosses:
         """Over the standing loss, where that is well measured."""
         self._far_since: dict[Way, int] = {}
         self._crossed: set[Way] = set()
-        """Those of them whose measurement and belief lie either side of the usable loss."""
+        """Those of them whose measurement and belief lie either side of the usable loss, or of the weak."""
         self._risen: set[Way] = set()
         """Those that surely lose more than is believed, by however little."""
         self._eased: set[Way] = set()
@@ -152,6 +152,9 @@ class LinkLosses:
 
     def is_lossy(self, pair: Link) -> bool:
         return bool(self._standing.get(pair) or self._standing.get(pair[::-1]))
+
+    def is_hopeless(self, pair: Link) -> bool:
+        return max(self._believed(pair), self._believed(pair[::-1])) > WEAK_LOSS
 
     def latest_rates(self, ways: Iterable[Way] | None = None) -> Losses:
         """By way, with each measurement that chance cannot explain. For the operator, and no plan."""
@@ -305,12 +308,8 @@ class LinkLosses:
         return sorted(set(risen))
 
     def _has_crossed_up(self, way: Way) -> bool:
-        """Whether it has turned unusable or, if it is a weak one that the tree uses, hopeless."""
-        state, believed = self._measured.get(way), self._believed(way)
-        if state is None or state.loss <= believed:
-            return False
-        is_lost = believed <= WEAK_LOSS and _is_hopeless(state) and self._is_in_tree(way)
-        return way in self._crossed or is_lost
+        """Whether it has turned unusable or hopeless."""
+        return way in self._crossed and self._measured[way].loss > self._believed(way)
 
     def _unlearn(self, frame: int) -> set[Way]:
         """Takes back the learnt losses that have eased, and gives their ways.
@@ -374,6 +373,10 @@ class LinkLosses:
             crossed = state.loss <= min(believed / LOSS_STEP, USABLE_LOSS * LOSS_STEP)
         else:
             crossed = state.loss > USABLE_LOSS * LOSS_STEP and _is_unusable(state)
+        if believed > WEAK_LOSS:
+            crossed |= state.loss <= WEAK_LOSS * LOSS_STEP and surely_differs(state, believed)
+        elif believed > USABLE_LOSS:
+            crossed |= _is_hopeless(state)
         (self._crossed.add if crossed else self._crossed.discard)(way)
         differs = high > LOSS_STEP * low + FAR_LOSS and surely_differs(state, believed)
         (self._risen.add if differs and believed < min(state.loss, USABLE_LOSS) else self._risen.discard)(way)
@@ -381,8 +384,7 @@ class LinkLosses:
         has_eased = unlearnt and (crossed or differs) and EASED_FACTOR * state.loss < believed
         has_eased |= unlearnt and crossed and self._is_trunk(way)  # A district lacks layers meanwhile.
         (self._eased.add if has_eased else self._eased.discard)(way)
-        is_lost = believed == WEAK_LOSS and _is_hopeless(state)
-        if crossed or is_lost or (differs and (unlearnt or high > FAR_FACTOR * low + FAR_LOSS)):
+        if crossed or (differs and (unlearnt or high > FAR_FACTOR * low + FAR_LOSS)):
             self._far_since.setdefault(way, frame)
         else:
             self._far_since.pop(way, None)

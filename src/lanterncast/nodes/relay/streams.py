@@ -126,6 +126,8 @@ class Streams:
                 # One that asks only in its turns needs a listener's retries, whoever waits beyond it.
                 asks_often, is_due = self._layers > 0 or best.relay >= ACROSS, passed_on or layer <= asked
                 need = PASSED_ON if passed_on and asks_often else own if is_due else SPARE
+                if need == PASSED_ON and layer == 1 and best.loss > OWED_LOSS and best.relay < ACROSS:
+                    need = STRAINED  # Its feeder's other neighbours come first.
                 if is_due and best.loss > BAD_LOSS:
                     self._bad_feeders.append((layer, best.relay))
                 feeders[layer - 1], self.pictures.expected = best.relay, layer

@@ -1,7 +1,7 @@
 """Spends the airtime that nobody reachable needs, as the last step of every plan on a lossy mesh.
 
-It goes to upper layers beyond weak links, and then to room for more loss than was planned for. None of it is
-a need: the next draft takes it back as soon as somebody else wants it.
+It goes to the other ways into faint districts, to upper layers beyond weak links, and then to room for more
+loss than was planned for. None of it is a need: the next draft takes it back if somebody else wants it.
 """
 
 import numpy as np
@@ -18,6 +18,15 @@ SQUALLS = (1.25, 1.5, 2, 2.5)
 """Idle slots go to the senders that could not bear so many times their loss, the smallest multiple first."""
 DISTRICT_RELAYS, MOVING_TRIES = 10, 3
 """For a sender on which so many faint relays depend, others move their slots and give up idle ones."""
+
+
+def send_base(air: Airtime, old: Airtime, relays: Ints, level: Ints, ladder: Ints) -> None:
+    """Makes these listeners send the base layer, wherever slots are free."""
+    for relay in relays.tolist():
+        if air.free[relay] >= ladder[1]:
+            level[relay] = 1
+            give_back(air, old, np.array([relay]), level)
+            _fill_to(air, relay, 1, ladder, 0)
 
 
 def feed_faint(

@@ -4,6 +4,9 @@ The oldest packet goes first, whether it is still to be passed on or is owed to 
 base always does, and lower layers count as older. A repair that only a neighbour's own viewers wait for
 counts as younger, and one that nobody waits for takes only an idle slot, the lowest layer first.
 
+A bad link can swallow any number of slots. So its base layer is mended only after everybody else's has been
+sent and mended, though before upper layers.
+
 Among lossy links, age stops counting once a packet is *late*, and the lower layer then goes first. So when
 slots are too few, here or anywhere above, the top layer takes the backlog and alone misses the delay.
 
@@ -129,6 +132,8 @@ def _rank(radios: Radios, radio: np.void, place: int, need: int, retries: int, f
         lag = SPARE_LAG + packet["layer"]
     elif packet["layer"] == 1:
         lag -= BASE_LEAD * (not retries)
+        if need == STRAINED and not retries:
+            lag += LATE_WEIGHT + (1 - LATE_WEIGHT) * (frame - packet["born"]) / radios.delay_frames
     else:
         if radio["order"]["flood_copies"] >= LOSSY_COPIES:
             age = (frame - packet["born"]) / radios.delay_frames - lag

@@ -92,7 +92,7 @@ NO_TURN = 0xFF
 MAX_ORDER_FRAMES = 16
 PASSED_ON, WATCHED, SPARE, STRAINED = range(4)
 """How much a relay needs a layer: others wait for it, only its own viewers do, or nobody is owed it. The last
-is for its own viewers over a bad link: only the base is owed, and repairs are always sent again unasked."""
+is over a bad link: only the base is owed, after everybody else's, and repairs are sent again unasked."""
 NEED_BITS = 2
 FEEDERS = Struct(f"<{MAX_LAYERS}H")
 

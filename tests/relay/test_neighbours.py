@@ -49,6 +49,16 @@ def test_a_sender_is_down_after_four_frames_and_a_listener_after_four_turns():
     assert (sender.next_hop, sender.silent) == (NOBODY, [5])
 
 
+@pytest.mark.parametrize(("switched_frame", "is_soon"), [(50, True), (101, False)])
+def test_f2053_a_sender_that_dies_with_little_lease_left_is_soon_down(switched_frame, is_soon):
+    """Unless the epoch has changed since, for then it may only be waiting for its row."""
+    neighbours = Neighbours(Radio(), [5])
+    listen(neighbours, range(100), lambda frame: 5, loss=0.2, promised=6)
+    neighbours.switched_frame = switched_frame
+    ((frame, loss),) = listen(neighbours, range(100, 500), lambda frame: 0)[-1:]
+    assert loss == 1 and (frame < 140) == is_soon
+
+
 @pytest.mark.parametrize("loss", [0.01, 0.08, 0.2, 0.4])
 @pytest.mark.parametrize("packets", [1, 12])
 def test_a_lossy_link_settles_on_its_rate_and_is_not_called_down(loss, packets):

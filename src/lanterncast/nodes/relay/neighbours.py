@@ -2,7 +2,8 @@
 
 Invariant: silence counts against a neighbour only if it had promised to speak, and only while this relay is
 itself in touch with a gateway. A packet promises either the next few frames or just the sender's turns, so
-leases that run out, and islands that lose the time, raise no false alarms.
+leases that run out, and islands that lose the time, raise no false alarms. A relay that streams renews its
+neighbours' leases itself, so there a promise outlasts the lease, until the next epoch.
 
 Senders count their packets, so `link_loss` knows exactly what was lost. A link is down once it has been
 silent for longer than its loss, or the bursts that the relay has lately had on any link, would explain. Links
@@ -100,6 +101,8 @@ class Neighbours:
         self._burst_frame = self._silence_frames = 0
         """When a burst last ended, and how long a silence bursts explain."""
         self._excused_frame = self._summoned_frame = self._streaming_frame = self._review_frame = 0
+        self.switched_frame = 0
+        """When the running epoch began. The caller sets it."""
         self._judged_frame, self._word_frames = 0, radio.frames(NEWS_S)
         self._gap_frames, self._gap_memory_frames = radio.frames(GAP_S), radio.frames(GAP_MEMORY_S)
         self._failed_frame = -(1 << 41)
@@ -237,6 +240,8 @@ class Neighbours:
             is_together = link.heard_frame <= self._failed_frame and link.loss <= WORST_SERVED_LOSS
             turns = SILENT_BEATS if is_together else max(beats, self._worst_beats)
             silence_frames = beats if steady else turns * cycle_frames + link.promised
+            if link.promised and link.heard_frame > max(self._streaming_frame, self.switched_frame):
+                silence_frames = min(silence_frames, link.promised + max(beats, DEAF_BEATS))
             due = link.heard_frame + 1 + silence_frames + self._silence_frames
             if link.heard_frame < self._excused_frame:
                 due = self._excused_frame + JOIN_FRAMES + (beats + 2) * cycle_frames

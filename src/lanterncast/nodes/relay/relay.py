@@ -555,6 +555,8 @@ class Relay:
         self._streams.across = max(timetable.backhaul.values(), default=0)
         self._streams.use(timetable.slots, timetable.kept)
         self._feeders_frame = 0
+        if switched:
+            self._neighbours.switched_frame = self.frame
         if switched and timetable.rescuing:
             self._neighbours.summon(self.frame)
 

@@ -25,3 +25,14 @@ In the two that remain, video and repairs fill over 93% of the only slot on ever
 A crowd of facts may now take one slot in eight frames, whatever waits. A share of the rate does not add up along a path, as [Y3's](bug-Y3-notes-starve-the-base.md) allowance at each hop did, so `BASE_FIRST` is gone.
 
 **Tests.** `test_f60_...` in tests/simulation/test_base_before_notes.py, and `test_f61_...` in tests/mac/test_facts.py.
+
+## It came back in a rescue
+
+One more byte in each chunk of format 2 changed the luck of "a cut after heavy loss", which then starved 22 relays for 4.42 s.
+
+**Trace.** The rescue lit a branch 1.15 s after it broke. A relay near its top asked for all that it had missed, since the break and the age of the newest packet came to just under 0.75 of the delay. A few hops further on the same packet was older, so those relays did not ask.
+They had five packets, and then waited 1.2 s while the backlog passed through one slot a frame. The branch stayed 1.8 s late, until the next table pushed a queue past 0.85 of the delay. That was skipped, which was a second break within a second of the first picture.
+
+**Fix.** A relay that does not fetch a break may wait it out twice, so in a rescue a break is fetched only if it and that age fit in half the delay. The same run then starved for 2.07 s.
+
+**Cost.** A rescue no longer hides a break of 1.25 to 1.9 s, less that age. Viewers lose those pictures.

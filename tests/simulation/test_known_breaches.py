@@ -41,7 +41,6 @@ def test_f8_a_reboot_with_30_hops_and_frames_of_20_ms(tmp_path):
     [
         pytest.param(("reboot", 1000, False), id="a reboot with a path of 81 hops"),
         pytest.param(("reboot", 20074, True), id="a reboot with 40 hops and frames of 20 ms"),
-        pytest.param(("blip", 9521002, True), id="every relay of a ring of 47 hops reboots"),
     ],
 )
 @pytest.mark.long
@@ -49,6 +48,13 @@ def test_a_disaster(disaster):
     run = play(disaster)
     assert run["warned"]
     raise_if_late(run["breaches"], max(run["outage_s"], run["starvation_s"]), at_most_s=4.3)
+
+
+@pytest.mark.long
+def test_f8_every_relay_of_a_ring_of_47_hops_reboots():
+    run = play(("blip", 9521002, True))
+    assert run["warned"]
+    assert run["breaches"] == []
 
 
 @TOO_CROWDED

@@ -33,6 +33,8 @@ One more byte in each chunk of format 2 changed the luck of "a cut after heavy l
 **Trace.** The rescue lit a branch 1.15 s after it broke. A relay near its top asked for all that it had missed, since the break and the age of the newest packet came to just under 0.75 of the delay. A few hops further on the same packet was older, so those relays did not ask.
 They had five packets, and then waited 1.2 s while the backlog passed through one slot a frame. The branch stayed 1.8 s late, until the next table pushed a queue past 0.85 of the delay. That was skipped, which was a second break within a second of the first picture.
 
-**Fix.** A relay that does not fetch a break may wait it out twice, so in a rescue a break is fetched only if it and that age fit in half the delay. The same run then starved for 2.07 s.
+**Fix.** A relay that does not fetch a break may wait it out twice. So a sender with no spare slot in a rescue fetches a break only if it and that age fit in half the delay.
 
-**Cost.** A rescue no longer hides a break of 1.25 to 1.9 s, less that age. Viewers lose those pictures.
+**What failed.** The same limit for every relay in a rescue. That run then starved for 2.07 s, but two other tests failed: where senders have three slots, the rescue must go on hiding a break of 1.2 s.
+
+**Cost.** Behind senders with one slot, a rescue no longer hides a break of 1.25 to 1.9 s, less that age.

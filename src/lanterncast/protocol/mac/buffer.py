@@ -32,8 +32,8 @@ from lanterncast.video.stream.packets import BEGINS_KEYFRAME, SEQ_GRAIN
 BRIDGED_SHARE = 0.75
 """Of the delay. A longer break could not be made good in time, and fetching it would hold up what follows."""
 TIGHT_BRIDGED_SHARE = 0.5
-"""The same for a sender that has no slot to catch up in during a rescue. A relay a hop further on, for which
-the break is just too long, waits it out a second time while the backlog passes."""
+"""The same in a rescue, for a sender that would take longer to catch up than the break lasted. A relay a hop
+further on, for which the break is just too long, waits it out a second time while the backlog passes."""
 LATE_SHARE, LONG_SHARE = 0.85, 0.12
 """Of the delay. A queue that is so old, and would take so long to send, is skipped up to a keyframe."""
 STANDING_SHARE, LOSSY_COPIES = 0.35, 3
@@ -210,7 +210,7 @@ def _bridged_frames(radios: Radios, relay: int, layer: int, born: int) -> float:
     epoch, age = radios.each[relay]["order"]["epoch"], radios.each[relay]["heard_frame"] - born
     longest = BRIDGED_SHARE * delay
     if epoch and epoch % 2 == 0:
-        is_tight = 0 < radios.each[relay]["order"]["slot_count"] <= radios.base_slots
+        is_tight = 0 < radios.each[relay]["order"]["slot_count"] < 2 * radios.base_slots
         longest = (TIGHT_BRIDGED_SHARE * delay if is_tight else longest) - age
     elif layer == 1:
         longest = min(longest, LATE_SHARE * delay - age)

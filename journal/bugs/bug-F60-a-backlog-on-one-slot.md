@@ -33,8 +33,10 @@ One more byte in each chunk of format 2 changed the luck of "a cut after heavy l
 **Trace.** The rescue lit a branch 1.15 s after it broke. A relay near its top asked for all that it had missed, since the break and the age of the newest packet came to just under 0.75 of the delay. A few hops further on the same packet was older, so those relays did not ask.
 They had five packets, and then waited 1.2 s while the backlog passed through one slot a frame. The branch stayed 1.8 s late, until the next table pushed a queue past 0.85 of the delay. That was skipped, which was a second break within a second of the first picture.
 
-**Fix.** A relay that does not fetch a break may wait it out twice. So a sender with no spare slot in a rescue fetches a break only if it and that age fit in half the delay.
+**Fix.** A relay that does not fetch a break may wait it out twice. So in a rescue, a sender with less than twice the base layer's slots fetches a break only if it and that age fit in half the delay.
 
 **What failed.** The same limit for every relay in a rescue. That run then starved for 2.07 s, but two other tests failed: where senders have three slots, the rescue must go on hiding a break of 1.2 s.
+Then the limit only for senders with no spare slot at all. Where the base layer takes two slots, senders with three fetched a break for neighbours with two, and `loss` 7301007 starved for 3.01 s.
+Both attempts were judged by the fault tests' own seeds. The rule that stands has not been compared on new ones, and neighbours on either side of it can still disagree.
 
-**Cost.** Behind senders with one slot, a rescue no longer hides a break of 1.25 to 1.9 s, less that age.
+**Cost.** Behind such senders, a rescue no longer hides a break of 1.25 to 1.9 s, less that age.

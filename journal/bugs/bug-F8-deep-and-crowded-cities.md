@@ -14,7 +14,7 @@ The table is from before [the third attempt](#a-third-attempt), which cured `los
 | `--radios`: `loss` 8101036 | 5.38 | A ring of 41 hops, with frames of 20 ms |
 | `--radios`: `loss` 8200452 | 4.55 when the run ends; 8.05 in one that went on | Crowded |
 
-**Tests.** The expected failures in tests/simulation/test_known_breaches.py. Neither kind is shown to be impossible.
+**Tests.** The expected failures in tests/simulation/test_known_breaches.py. Neither kind is shown to be impossible. `blip` 9521002, a ring of 47 hops, began to pass with no change aimed at it, and is now held to the promise.
 
 ## Deep paths
 

@@ -17,7 +17,7 @@ No rescue was called. At most 87 relays were known to be dark, which is far from
 **In simulation.** metropolis-4k with the weather of seed 7702, and a `pause` of district 5 at 2 s, starved one relay for 3.08 s in a build just after 4ad75418. There too two repairs led through the dead. The rescue was called, and was on the air only after 2.71 s.
 At bac62439 the same scenario has 2.25 s. That is one run, and nothing between the two was aimed at this, so I do not count it as mended.
 
-**Test.** None. `benchmarks/disasters.py district` pauses a district of a generated town of 2,000 relays. Seeds 101 to 121, played for 4.5 s after the loss, starved for a median of 2.1 s and at most 2.97, so none breaks the promise.
+**Test.** `test_t1682_...` in tests/simulation/test_testers_cases.py is an expected failure that shows the cause in a town of 200: repairs feed living relays from dead ones. No test shows the breach. `benchmarks/disasters.py district` pauses a district of a generated town of 2,000 relays. Seeds 101 to 121, played for 4.5 s after the loss, starved for a median of 2.1 s and at most 2.97, so none breaks the promise.
 A city of 4,000 takes about four core-minutes for each seed, and generated ones were not searched.
 
 **Not tried.** When several neighbouring relays die together, those behind them that have said nothing since could count as `unheard`, as a returning district's do. No plan would then lean on them.

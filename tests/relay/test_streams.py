@@ -129,7 +129,9 @@ def test_f1220_a_relay_is_strained_at_once_if_a_bad_link_leaves_holes_in_a_layer
 
 
 def test_a_trunk_is_owed_its_upper_layers_whatever_its_link_loses():
-    assert choices({PARENT: (3, 0.55)}, sent=3) == [(PARENT, PASSED_ON)] * 3
+    """Over a bad link its base layer comes after its neighbours' (F2040)."""
+    assert choices({PARENT: (3, 0.25)}, sent=3) == [(PARENT, PASSED_ON)] * 3
+    assert choices({PARENT: (3, 0.55)}, sent=3) == [(PARENT, STRAINED), *[(PARENT, PASSED_ON)] * 2]
 
 
 @pytest.mark.parametrize(("shown_frames", "layers"), [(1000, 5), (100, 1)])

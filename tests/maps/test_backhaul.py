@@ -235,6 +235,21 @@ def test_j2037_the_slower_direction_counts_under_any_usual_heading(imported, hea
     assert mbps_of(imported, headings, "16,2", "3,50") == [2, 3]
 
 
+@pytest.mark.parametrize("headings", ["rx_mbps,tx_mbps", "Uplink,Downlink", "Ingress (Mbps),Egress (Mbps)"])
+def test_j2440_a_bare_direction_yields_to_a_stated_capacity(imported, headings):
+    assert mbps_of(imported, f"capacity,{headings}", "1000,2,3") == [1000]
+
+
+def test_j2441_a_comma_in_another_column_says_nothing_of_a_point(imported):
+    links = "from;to;type;capacity;rtt;loss\noak;fir;wifi;;;0,05\noak;elm;dsl;1.544 Mbps;1.234 ms;\n"
+    assert [(each.mbps, each.delay_ms) for each in imported(SITES, links)[0].backhaul] == [(1.544, 0.617)]
+
+
+@pytest.mark.parametrize("headings", ["Download speed,Upload speed", "tx_rate,rx_rate", "Download,Upload"])
+def test_j2442_the_lowest_of_a_capacity_and_its_two_directions_counts(imported, headings):
+    assert mbps_of(imported, f"capacity,{headings}", "100,3,40", "100,40,4", "5,40,40") == [3, 4, 5]
+
+
 def test_counts_of_traffic_and_flags_are_no_capacity(imported):
     assert mbps_of(imported, "mbps,rx_bytes,up", "16,2,1") == [16]
 

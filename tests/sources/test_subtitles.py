@@ -45,6 +45,7 @@ def shown(path):
         (ass(r"{\pos(9,9)}EXIT", r"{a note}One\Ntwo\hthree\nfour"), "One\ntwo three four\nEXIT"),
         (ass(r"It was{\alpha&HFF&} the butler{\r}!"), "It was!"),
         (ass(r"{\alpha&HFF&\t(0,99,\alpha&H00&)}Fading in"), "Fading in"),
+        pytest.param(ass(r"{\alpha&HFF&\1a&H00&}Later{\1a&HFF&} on"), "Later", id="E2445"),
         (ass((0.5, 0.5, "check this line"), "Speech"), "Speech"),
         (VTT + "<v Ann>It&#39;s &quot;caf&eacute;&quot;</v> &amp;lt; {x}\n", 'It\'s "café" &lt; {x}'),
         (SRT + "{\\an8}<i>One</i>\ttwo, 1 < 2\r\n<font color=red>three</font>\n", "One two, 1 < 2\nthree"),

@@ -136,6 +136,8 @@ def test_j2063_a_table_may_have_a_column_of_ports(tmp_path):
     "text",
     [
         "relay,host,vlan\nhub,10.0.0.1,20\n",
+        pytest.param("Roof,IP address,Switch port\nhub,10.0.0.1,3\n", id="J2443"),
+        pytest.param("roof host SSH port\nhub 10.0.0.1 22\n", id="J2443-spaces"),
         "relay,host,note\nhub,studio,on the roof\n",
         "# as in /etc/hosts\n10.0.0.1 hub\n",
         "farm 10.0.0.3\nhub = 10.0.0.1\n",

@@ -14,7 +14,8 @@ from lanterncast.system.hosts import EVERY_HOST
 
 _LINE = re.compile(r'"?(?P<relay>.+?)"?[\s,;]+"?(?P<address>[^\s,;"#]+)"?(?:[\s,;]+#.*)?')
 _LINE_WITH_PORT = re.compile(r'(?P<line>.+?)"?[\s,;]+"?(?P<port>\d{1,5})"?(?:[\s,;]+#.*)?')
-_HEADINGS_WITH_PORT = re.compile(r'(?i).+[\s,;].+[\s,;]"?(udp[ _]?)?port"?')
+_HEADINGS_WITH_PORT = re.compile(r'(?i)(?:.+[\s,;].+(?:[,;\t]|  )\s*|(?:[^\s,;]+ ){2})"?(udp[ _]?)?port"?')
+"""`port` is the whole of the last heading. `Switch port` is something else."""
 _LIKE_AN_ADDRESS = re.compile(r"\d\.\d+\.\d|[a-zA-Z\d]\.[a-zA-Z]{2}|\w:[\d:]")
 _HOST_AND_PORT = re.compile(r"(?:\[(?P<bracketed>.+)\]|(?P<host>[\w.-]+))(?::(?P<port>\d{1,5}))?", re.ASCII)
 _FORM = "a relay's id, and then HOST or HOST:PORT"

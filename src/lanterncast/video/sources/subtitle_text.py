@@ -11,7 +11,9 @@ from av.subtitles.subtitle import AssSubtitle
 _ASS_FIELDS = 8
 """Before a line's text."""
 _ASS_PIECE = re.compile(r"(?<!\\)\{([^}]*)\}")
-_ASS_STATE = re.compile(r"\\(?:p\s*(\d+)|alpha&?H?([0-9A-Fa-f]*)|(r|t\())")
+_ASS_STATE = re.compile(r"\\(?:p\s*(\d+)|(?:alpha|([1-4])a)&?H?([0-9A-Fa-f]*)|(r|t\())")
+_ASS_PARTS = frozenset("1234")
+"""Of a letter: its two fills, its border and its shadow."""
 _ASS_ESCAPES = {"N": "\n", "n": " ", "h": " ", "{": "{", "}": "}"}
 _PLACED = re.compile(r"\{[^}]*\\(?:pos|move)\s*\(")
 
@@ -52,14 +54,16 @@ def _of_ass(line: str) -> Words:
     """Styles, comments, drawings and what is wholly transparent are left out."""
     text = line.split(",", _ASS_FIELDS)[-1]
     shown, *rest = _ASS_PIECE.split(text)
-    is_drawing = is_clear = False
+    is_drawing, clear = False, frozenset[str]()
     for styles, piece in zip(rest[::2], rest[1::2], strict=True):
-        for scale, alpha, reset in _ASS_STATE.findall(styles):
+        for scale, part, alpha, reset in _ASS_STATE.findall(styles):
             if scale:
                 is_drawing = bool(scale.strip("0"))
+            elif not reset and alpha.upper() == "FF" and "\\t(" not in styles:
+                clear |= set(part or _ASS_PARTS)
             else:
-                is_clear = not reset and alpha.upper() == "FF" and "\\t(" not in styles
-        shown += "" if is_drawing or is_clear else piece
+                clear -= set(part or _ASS_PARTS)
+        shown += "" if is_drawing or clear == _ASS_PARTS else piece
     return Words(
         re.sub(r"\\([Nnh{}])", lambda each: _ASS_ESCAPES[each[1]], shown), bool(_PLACED.search(text))
     )

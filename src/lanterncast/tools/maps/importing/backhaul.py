@@ -7,6 +7,7 @@ from typing import NamedTuple
 from lanterncast.model.backhaul import MAX_DELAY_MS, Backhaul
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import USABLE_LOSS, Link, Radio
+from lanterncast.tools.maps.importing.headings import CAPACITIES
 from lanterncast.tools.maps.importing.linking import Cable, Links
 from lanterncast.tools.maps.importing.survey import Span, Survey
 from lanterncast.tools.maps.importing.units import MBPS_IN, Amount, amount
@@ -17,7 +18,6 @@ IP_RADIO = Radio(frame_ms=25, slot_bytes=1290)
 """A slot's packet nearly fills a datagram, and still makes 0.4 Mbps. So a relay handles 40% as many."""
 _MOST_BARE_MBPS = 40_000
 _LEAST_MBPS, _MOST_MBPS = 1e-6, 1e6
-_CAPACITIES = ("capacity", "capacity_back")
 
 
 class Capacities(NamedTuple):
@@ -84,7 +84,7 @@ def slow_links(survey: Survey, links: Links, written: Iterable[Link], told: Capa
 
 def _amounts(span: Span) -> list[Amount]:
     """A capacity of 0 is what equipment reports when it knows none."""
-    found = (amount(span.rates[name], name) for name in _CAPACITIES if name in span.rates)
+    found = (amount(span.rates[name], name) for name in CAPACITIES if name in span.rates)
     return [each for each in found if each and (each.number or each.is_doubtful)]
 
 
@@ -97,7 +97,7 @@ def _bare_unit(spans: list[Span], told: str) -> float | None:
 
 
 def _check_capacity(survey: Survey, span: Span, unit: float | None, *, is_told: bool) -> None:
-    for name in (name for name in _CAPACITIES if name in span.rates):
+    for name in (name for name in CAPACITIES if name in span.rates):
         text = span.rates[name][:40]
         if not (found := amount(span.rates[name], name)):
             survey.note("unread", "Capacities that are no rate, as 100 Mbps and 1G are", span.where)

@@ -11,6 +11,7 @@ from lanterncast.tools.maps.importing.fields import degrees, lat_first, text_of
 from lanterncast.tools.maps.importing.headings import (
     AMOUNTS,
     BY_VALUES,
+    CAPACITIES,
     FIELDS,
     FOREIGN,
     GUESSED,
@@ -23,6 +24,8 @@ from lanterncast.tools.maps.importing.headings import (
     Meaning,
     capacity_by_direction,
     is_olsr_quality,
+    is_only_a_direction,
+    is_onward,
     is_own_address,
     is_personal,
     is_remark,
@@ -78,7 +81,7 @@ def read_listing(
 ) -> list[Fields]:
     """`of_format` has the headings that mean something else in this format, or nothing."""
     possible = _meanings(survey, listing, holds, of_format or {})
-    meanings = _without_needless_guesses(listing, possible)
+    meanings = _beside_a_capacity(_without_needless_guesses(listing, possible))
     steps: list[list[Step]] = [[] for _ in listing.rows]
     for heading, (name, _) in sorted(meanings.items(), key=lambda pair: pair[1].rank)[::-1]:
         step = heading, name, _reader(heading, name)
@@ -190,17 +193,18 @@ def _settle_blank_flags(survey: Survey, listing: Listing, meanings: dict[str, Me
 def _settle_marks(records: list[Fields]) -> None:
     """The other figures of a column show its decimal mark. Failing that, a decimal comma elsewhere does.
 
-    A point elsewhere shows nothing, since programs write one into tables that people fill in with commas.
+    That says nothing of a point, since programs write one into tables that people fill in with commas.
     """
 
     def marks(names: tuple[str, ...]) -> set[str]:
         return decimal_marks(fields[name] for fields in records for name in names if name in fields)
 
-    for names in (("capacity", "capacity_back"), ("delay", "rtt")):
+    for names in (CAPACITIES, ("delay", "rtt")):
         if found := [(fields, name) for fields in records for name in names if name in fields]:
-            decimal = marks(names) or ({","} if marks((*AMOUNTS, *SHARES, "etx")) == {","} else set())
+            own, elsewhere = marks(names), marks((*AMOUNTS, *SHARES, "etx"))
             for fields, name in found:
-                fields[name] = settled(fields[name], decimal)
+                if own or (elsewhere == {","} and "." not in fields[name]):
+                    fields[name] = settled(fields[name], own or elsewhere)
 
 
 def _heed_second_status(survey: Survey, listing: Listing, heading: str) -> None:
@@ -261,6 +265,25 @@ def _without_needless_guesses(listing: Listing, meanings: dict[str, Meaning]) ->
             is_other_name = rank >= BY_VALUES and name == "id" and "name" in sure
             kept[heading] = Meaning("name" if is_other_name else name, rank)
     return kept
+
+
+def _beside_a_capacity(meanings: dict[str, Meaning]) -> dict[str, Meaning]:
+    """Beside a whole link's, a rate in one direction counts too, if its heading calls it a capacity."""
+    rates = [heading for heading, (name, _) in meanings.items() if name in CAPACITIES]
+    guessed = [heading for heading in rates if meanings[heading].rank >= GUESSED]
+    bare = set(filter(is_only_a_direction, guessed))
+    onward = {heading for heading in guessed if meanings[heading].field == "capacity" and is_onward(heading)}
+    whole = [
+        meanings[heading] for heading in set(rates) - bare - onward if meanings[heading].field == "capacity"
+    ]
+    if not whole:
+        return meanings
+    is_told = any(each.rank == TOLD for each in whole)
+    return {
+        heading: meaning._replace(field="capacity_out") if heading in onward and not is_told else meaning
+        for heading, meaning in meanings.items()
+        if heading not in bare
+    }
 
 
 def _is_used(listing: Listing, heading: str) -> bool:

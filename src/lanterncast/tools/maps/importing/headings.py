@@ -102,6 +102,7 @@ _AMOUNTS = {
     "capacity": "capacity bandwidth bw speed bitrate datarate rate throughput bandbreite downlinkcapacity"
     " downlink download downloadspeed downspeed txcapacity txrate txbitrate linerate syncrate syncspeed",
     "capacity_back": "capacityback uplinkcapacity upload uploadspeed upspeed rxcapacity rxrate rxbitrate",
+    "capacity_out": "capacityout",
     "delay": "delay latency latenz",
     "rtt": "rtt roundtrip roundtriptime ping",
     "frequency": "frequency freq band frequenz",
@@ -113,6 +114,8 @@ _ONWARD = _DOWNWARD | vocabulary(f"{_THERE} transmit send egress out outbound ou
 _BACKWARD = _UPWARD | vocabulary(f"{_BACK} receive ingress inbound incoming")
 """The two directions of a capacity. Which is which does not matter, since the lower counts."""
 AMOUNTS = tuple(_AMOUNTS)
+CAPACITIES = ("capacity", "capacity_out", "capacity_back")
+"""The lowest counts."""
 FIELDS = tuple(SPELLINGS | _HINTS | _AMOUNTS)
 NAMES = ("id", "name", "source", "target")
 SHARES = ("quality", "quality_back", "loss", "loss_back")
@@ -281,13 +284,28 @@ def _measured(heading: str) -> Meaning | None:
 
 def _one_direction(heading: str, words: list[str], unit: str) -> Meaning | None:
     """A capacity's name or unit with a direction, as in `Upstream speed`, `Speed (up)` or `rx_mbps`."""
-    said = {*words, *words_in(re.sub(r"[][()]", " ", heading[:200]))}
+    said = {*words, *_all_words_in(heading)}
     rest = "".join(word for word in words if word not in _ONWARD | _BACKWARD)
     is_rate = re.fullmatch(r"(?i)[kmg](bit|.*[p/]s)", unit)  # `rx_bytes` counts traffic.
     found = _MEASURED.get(rest or ("rate" if is_rate else ""))
     if not (found and found.field == "capacity" and said & (_ONWARD | _BACKWARD)):
         return None
     return Meaning("capacity" if said & _ONWARD else "capacity_back", len(_MEASURED) + found.rank)
+
+
+def _all_words_in(heading: str) -> list[str]:
+    return words_in(re.sub(r"[][()]", " ", heading[:200]))
+
+
+def is_onward(heading: str) -> bool:
+    return not _ONWARD.isdisjoint(_all_words_in(heading))
+
+
+def is_only_a_direction(heading: str) -> bool:
+    """Whether it names no capacity, as `rx_mbps` and `Uplink` do not. Those may count traffic, or ports."""
+    unit = unit_named(heading, "capacity")
+    words = set(_all_words_in("".join(heading.rsplit(unit, 1)) if unit else heading)) - _BAGS - _QUALIFIERS
+    return bool(words) and words <= (_ONWARD | _BACKWARD) - {"download", "upload"}
 
 
 def capacity_by_direction(heading: str) -> str:

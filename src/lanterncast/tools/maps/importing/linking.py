@@ -13,6 +13,7 @@ from statistics import fmean
 from typing import Literal, NamedTuple
 
 from lanterncast.model.mesh import Link, Way, link
+from lanterncast.tools.maps.importing.headings import CAPACITIES
 from lanterncast.tools.maps.importing.joining import joined_by
 from lanterncast.tools.maps.importing.names import Names
 from lanterncast.tools.maps.importing.survey import Fields, Roof, Span, Survey
@@ -136,9 +137,7 @@ class Links:
         elif len(senders) == 1 and self._are_listed_twice and all(map(_has_no_reading, radios)):
             survey.note("assumed", _LISTED_ONCE, label)
         self.radio.add(pair)
-        if rated := [
-            span for _, _, span in radios if "capacity" in span.rates or "capacity_back" in span.rates
-        ]:
+        if rated := [span for _, _, span in radios if span.rates.keys() & CAPACITIES]:
             self.rated[pair] = rated
         for way in (pair, pair[::-1]) if qualities else ():
             self.losses[way] = round(1 - qualities.get(way[0], min(qualities.values())), 4)

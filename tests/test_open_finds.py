@@ -30,6 +30,11 @@ SHOWS, CANNOT_JUDGE = 1, 2
             "W2240": "crowds/ended-hls-loops-after-restart.py",
             "W2247": "crowds/standby-stuck-after-encoder-restart.py",
             "F2208": "mixed/dead-radio-stops-the-fibre-too.py",
+            "F2420": "second-links/gateway-restarts-after-a-step.py",
+            "W2421": "second-links/playing-roof-reads-dark.py",
+            "E2444": "second-viewers/television-loses-late-captions.py",
+            "W2446": "second-viewers/checker-fails-a-misconfigured-roof.py",
+            "W2447": "second-viewers/sound-slow-link-is-refused-back.py",
         }.items()
     ],
 )
@@ -46,7 +51,8 @@ def test_the_script_no_longer_shows_its_bug(script, tmp_path):
             "-B",
             FINDS / script,
         ],
-        env=os.environ | {"PATH": path, "PORT": "9000", "TMPDIR": str(tmp_path)},
+        env=os.environ
+        | {"PATH": path, "PORT": "9000", "CHECKOUT": str(FINDS.parent), "TMPDIR": str(tmp_path)},
         capture_output=True,
         text=True,
     )

@@ -16,3 +16,6 @@
 **Cost.** One or two slots at each such relay, which others may take back. In a frame with no free slot the link is measured as slowly as before.
 
 **Test.** `test_f2041_...` in tests/simulation/test_hopeless_links.py.
+A first version, with one hamlet, passed on 0.5.0 too. The one with four starves relays there for 5 to 7 s.
+
+**A cost that is not traced.** In that single hamlet, 12 fades to 80 or 85% starved it for 0.5 to 0.9 s once the other link had cleared, and for none in 0.5.0. The link may lose its spare slots once it is believed hopeless. Or its base repairs, at [F2040](bug-F2040-mending-starves-a-sibling.md)'s lower rank, may wait behind upper layers that are over 0.8 of the delay old.

@@ -32,19 +32,22 @@ def with_a_mast(mesh, roofs):
     return Mesh(mesh.name, mesh.radio, mesh.layers, *parts)
 
 
-@pytest.mark.parametrize("wait_s", [0, 6])
 @pytest.mark.parametrize(
-    ("way_in", "back"), [("m", 0.1), ("m", 0.8), ("b", 0.8)], ids=["one way", "both ways", "at its far end"]
+    ("way_in", "back"), [(2, 0.1), (2, 0.8), (3, 0.8)], ids=["one way", "both ways", "at its far end"]
 )
-def test_f2041_a_hamlet_is_lit_by_a_link_that_was_believed_hopeless(way_in, back, wait_s, tmp_path):
-    """The plan feeds it from s, whose link fades. Then the one from n clears."""
-    mesh = with_a_mast(sketch("ghsmb", "hn" + way_in), 100)
-    s, m, n, entrance = (mesh.relay_index[name] for name in ("s", "m", "n", way_in))
-    mesh = mesh.with_way_loss({(s, m): 0.5, (m, s): 0.5, (n, entrance): 0.8, (entrance, n): back})
+def test_f2041_hamlets_are_lit_by_links_that_were_believed_hopeless(way_in, back, tmp_path):
+    """Each is a hill, a sender, two roofs and an idle relay. The sender's link fades; the other clears."""
+    hamlets = "ABCDE", "FGHIJ", "KLMNO", "PQRST"
+    used, idle = [each[1:3] for each in hamlets], [each[4] + each[way_in] for each in hamlets]
+    paths = *("g" + each[:4] for each in hamlets), *(each[0] + each[4] for each in hamlets), *idle
+    mesh = with_a_mast(sketch(*paths), 150)
+    rates = dict.fromkeys([*used, *(way[::-1] for way in used)], 0.5)
+    rates |= dict.fromkeys(idle, 0.8) | {way[::-1]: back for way in idle}
+    mesh = mesh.with_way_loss({tuple(map(mesh.relay_index.get, way)): rate for way, rate in rates.items()})
     with running(mesh, tmp_path, clean=False) as city:
         city.wait(2)
-        city.do("loss", rate=0.9, links=[["s", "m"]])
-        city.wait(wait_s)
-        city.do("loss", rate=0.1, links=[["n", way_in]])
-        city.wait(8)
+        city.do("loss", rate=0.9, links=[*map(list, used)])
+        city.wait(4)
+        city.do("loss", rate=0.1, links=[*map(list, idle)])
+        city.wait(7)
     assert [str(breach) for breach in city.report.breaches if breach.promise == 4] == []

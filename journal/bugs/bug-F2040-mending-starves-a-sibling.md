@@ -12,3 +12,5 @@ A listener on a hopeless link already asked for idle slots only, but a relay wit
 **Cost.** Where a sender has too few slots for a link of over 30% loss, that child now gets no pictures, where it got a few late ones. Children behind bad links are not ranked among themselves, so a hopeless one can still take a weak one's repairs.
 
 **Test.** `test_f2040_...` in tests/simulation/test_hopeless_links.py.
+
+**On new seeds.** `compare --nights rough --relays 80 --seconds 25 --method search --seeds 12 --first-seed 77001` set the whole build against 0.5.0, and all runs kept every promise. The worst-served rate changed by -0.08 ± 0.09 Mbps from 5.55, and the base-only share by +0.02 ± 0.03 points from 0.34%. No run had a rescue.

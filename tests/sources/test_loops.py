@@ -24,7 +24,7 @@ def test_e5_a_still_is_not_opened_and_decoded_for_each_tick(tmp_path, monkeypatc
     monkeypatch.setattr(av, "open", lambda *what, **how: opened.append(what) or really_open(*what, **how))
     with closing(open_source(still, SIZE)) as source:
         assert all(source.moment(tick).picture[10, 10] > 220 for tick in range(150 - READ_AHEAD_MOMENTS))
-    assert len(opened) <= 3
+    assert 1 <= opened.count((f"file:{still}",)) <= 3
 
 
 def test_e5_a_replay_does_not_play_the_start_of_its_file_twice(tmp_path, monkeypatch):

@@ -28,7 +28,7 @@ from lanterncast.protocol.messages.cable import (
 from lanterncast.protocol.net.cables import Cables, Carried
 from lanterncast.protocol.net.config import LOOPBACK, Address, Cluster, ControllerPlace
 from lanterncast.protocol.net.connections import bind
-from lanterncast.protocol.net.routes import BEAT_S, MISSED_BEATS
+from lanterncast.protocol.net.routes import BEAT_S, MISSED_BEATS, Beat, Routes, View
 from lanterncast.protocol.net.transport import LENGTH, Channel
 
 HEAD, LEADER = "head-end 0", "controller 0"
@@ -48,23 +48,25 @@ class End(Channel):
 
     def send_packed(self, data):
         if self.way not in self.wiring.cut:
+            self.wiring.carried_bytes += len(data)
             self.wiring.in_flight.append(partial(self.take, data[LENGTH.size :]))
 
 
 class Wiring:
     """The production `Cables` of six machines, with no sockets and no clock."""
 
-    def __init__(self):
+    def __init__(self, gateways=GATEWAYS, near=False):
         self.nodes, self.heard, self.cut, self.in_flight = {}, defaultdict(list), set(), deque()
-        for name in NODES:
+        self.near, self.carried_bytes = near, 0
+        for name in (HEAD, *CONTROLLERS, *gateways):
             self.boot(name)
 
     def boot(self, name):
         kind, number = name.split()
         self.nodes[name] = Cables(None, kind, int(number), lambda message: self.heard[name].append(message))
-        for pair in CABLES:
-            for one, other in (pair, pair[::-1]) if name in pair and set(pair) <= self.nodes.keys() else ():
-                self.nodes[one].plug(other, End(self, one, other), near=False)
+        for peer in self.nodes.keys() - {name}:
+            for one, other in ((name, peer), (peer, name)) if {kind, kind_of(peer)} != {GATEWAY} else ():
+                self.nodes[one].plug(other, End(self, one, other), near=self.near)
         self.beat(NOTICED_BEATS)
 
     def sever(self, one, other):
@@ -203,3 +205,44 @@ def test_f40_reports_still_go_round_a_cut_once_it_is_on_record():
     wiring.nodes[HEAD].cut = frozenset({GATEWAYS[0]})
     wiring.beat(NOTICED_BEATS)
     assert wiring.hearers(GATEWAYS[0], HEAD_END, Report(4, 1, [])) == [HEAD]
+
+
+def _gateways(count):
+    return [f"{GATEWAY} {number}" for number in range(count)]
+
+
+def test_t2056_a_lost_controller_costs_each_gateway_the_views_of_few_others():
+    wiring = Wiring(_gateways(40))
+    for name in wiring.nodes:
+        wiring.sever(LEADER, name)
+    told = set()
+    routes = wiring.nodes["gateway 39"]._routes
+    routes.hear = lambda peer, beat, hear=routes.hear: (told.update(beat.views), hear(peer, beat))
+    wiring.beat(2 * NOTICED_BEATS)
+    assert len(told) < 8
+    assert wiring.nodes["gateway 39"].reached == wiring.nodes.keys() - {LEADER}
+
+
+def test_t2056_a_gateway_learns_of_the_one_among_many_that_leads_to_the_head_end():
+    wiring = Wiring(_gateways(20))
+    for name in wiring.nodes.keys() - {"gateway 13"}:
+        wiring.sever(HEAD, name)
+    wiring.beat(2 * NOTICED_BEATS)
+    assert wiring.hearers("gateway 5", HEAD_END, Report(5, 1, [])) == [HEAD]
+
+
+def test_t2056_cables_on_one_machine_come_to_rest():
+    wiring = Wiring(near=True)
+    wiring.carried_bytes = 0
+    wiring.beat(3)
+    assert not wiring.carried_bytes
+    assert all(node._routes.is_at_rest for node in wiring.nodes.values())
+
+
+@pytest.mark.parametrize("needs_all", [True, False])
+def test_only_a_gateway_of_0_5_0_is_told_the_views_of_all_the_others(needs_all):
+    routes = Routes(HEAD)
+    for name in GATEWAYS:
+        routes.connect(name, near=False)
+        routes.hear(name, Beat({name: View(1, frozenset({HEAD}))}, needs_all))
+    assert (GATEWAYS[1] in routes.beat()[GATEWAYS[0]].views) == needs_all

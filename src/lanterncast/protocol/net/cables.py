@@ -9,10 +9,11 @@ Video does not, and nor do claims and grants, by which a head-end judges its own
 
 import asyncio
 import socket
-from collections import deque
+import time
+from collections import defaultdict, deque
 from collections.abc import Awaitable, Callable, Mapping
 from functools import partial
-from itertools import chain, takewhile
+from itertools import takewhile
 
 from lanterncast.model.standing_orders import Request
 from lanterncast.protocol.messages.cable import (
@@ -46,7 +47,7 @@ from lanterncast.protocol.net.transport import Channel, packed
 
 MAX_BACKLOG_BYTES = 256 << 10
 ROUTED = (Report, HeadEndStatus, Committed, Alarm, Heartbeat, Rise)
-KEPT_BEATS = 3 * MISSED_BEATS
+KEPT_S = 3 * MISSED_BEATS * BEAT_S
 """What was sent before a cut was noticed, and news of it had spread, goes again by the new route."""
 
 Carried = Message | Beat | Routed | Statement
@@ -76,17 +77,20 @@ class Cables:
         self._name = f"{kind} {index}"
         self._on_message = on_message
         self._peers: dict[str, Channel[Carried]] = {}
+        self._by_kind: defaultdict[str, set[str]] = defaultdict(set)
+        self._stirred = asyncio.Event()
+        """Something has happened that the next beat must deal with."""
         self._lean: set[str] = set()
         """The gateways whose lines, by their last reports, have no room for a copy of anything."""
         self._strangers: set[str] = set()
         self._routes = Routes(self._name)
         self._detours: Mapping[str, Route] = {}
-        self._kept: deque[list[tuple[str, Message]]] = deque([[]], maxlen=KEPT_BEATS)
+        self._kept: deque[tuple[float, str, Message]] = deque()
 
     async def run(self) -> None:
         """Keeps every cable of this node connected, until cancelled."""
         cluster = self._cluster
-        self._tell_peers()
+        self._note_peers()
         places = places_of(cluster)
         dialled = dict(takewhile(lambda place: place[0] != self._name, places.items()))
         listener = listen(places[self._name]) if self._name in places else None
@@ -99,7 +103,7 @@ class Cables:
                 tasks.create_task(self._keep_dialling(name, address))
 
     @property
-    def reached(self) -> set[str]:
+    def reached(self) -> frozenset[str]:
         """As `Routes.reached`."""
         return self._routes.reached
 
@@ -120,14 +124,21 @@ class Cables:
         detours: Mapping[str, Route] = {}
         if isinstance(message, ROUTED):
             detours = self._detours
-            self._kept[-1].append((to, message))
+            self._lately_sent().append((time.monotonic(), to, message))
             self._send_round(detours, to, message)
         data, cap = packed(message), message.cap if isinstance(message, Feed) else None
-        for name in self._peers:
-            if is_among(name, (to,)) and name not in detours:
+        for name in (to,) if to in self._peers else self._by_kind.get(to, ()):
+            if name not in detours:
                 if cap == DRAINING:
                     self._peers[name].give_up_lost()
                 self._put(name, data, once=cap == LEAN if isinstance(message, Feed) else name in self._lean)
+
+    def _lately_sent(self) -> deque[tuple[float, str, Message]]:
+        """The routed messages of the last `KEPT_S`, each with its time."""
+        oldest_s = time.monotonic() - KEPT_S
+        while self._kept and self._kept[0][0] < oldest_s:
+            self._kept.popleft()
+        return self._kept
 
     def _send_round(self, detours: Mapping[str, Route], to: str, message: Message) -> None:
         for name, route in detours.items():
@@ -140,16 +151,15 @@ class Cables:
             (channel.send_once if once else channel.send_packed)(data)
 
     def _is_blocked(self, name: str) -> bool:
-        return self.isolated or is_among(name, self.cut)
+        return self.isolated or (bool(self.cut) and is_among(name, self.cut))
 
     async def _keep_stating(self) -> None:
         """A gateway states its release as every relay does, among its facts."""
         statement = packed(Statement(own_release()))
         while True:
             self.hear_release(self._name, own_release())
-            for name in self._peers:
-                if kind_of(name) == CONTROLLER:
-                    self._put(name, statement)
+            for name in self._by_kind[CONTROLLER]:
+                self._put(name, statement)
             await asyncio.sleep(STATED_EVERY_S)
 
     def _note_refusal(self, refusal: WrongRelease, name: str = "") -> None:
@@ -157,20 +167,25 @@ class Cables:
             self.hear_release(name, refusal.release)
 
     async def _keep_beating(self) -> None:
+        """Nobody blocks a gateway's end of a cable, so one whose peers are all near need not wake."""
         while True:
+            self._stirred.clear()
             self.beat()
             await asyncio.sleep(BEAT_S)
+            if self._name.startswith(GATEWAY) and self._routes.is_at_rest:
+                await self._stirred.wait()
 
     def beat(self) -> None:
         """`run` calls this every `BEAT_S`."""
-        for name, beat in self._routes.beat(self._is_blocked).items():
+        beats = self._routes.beat(self._is_blocked if self.isolated or self.cut else None)
+        data = {key: packed(beat) for key, beat in {id(beat): beat for beat in beats.values()}.items()}
+        for name, beat in beats.items():
             channel = self._peers[name]
-            (channel.send_once if name in self._lean else channel.send_packed)(packed(beat))
+            (channel.send_once if name in self._lean else channel.send_packed)(data[id(beat)])
         before, self._detours = self._detours, self._routes.detours
         if opened := {name: route for name, route in self._detours.items() if route != before.get(name)}:
-            for to, message in chain.from_iterable(self._kept):
+            for _, to, message in self._lately_sent():
                 self._send_round(opened, to, message)
-        self._kept.append([])
 
     async def _keep_dialling(self, name: str, address: Address) -> None:
         own_name, refused = self._cluster.caller_name(self._name), partial(self._note_refusal, name=name)
@@ -210,24 +225,28 @@ class Cables:
         await channel.until_closed()
         if self._peers.get(name) is channel:
             del self._peers[name]
+            self._by_kind[kind_of(name)].discard(name)
             self._routes.disconnect(name)
-            self._tell_peers()
+            self._note_peers()
 
     def plug(self, name: str, channel: Channel[Carried], *, near: bool) -> None:
         """Whatever comes on the channel must be given to `receive`."""
         if name in self._peers:
             self._peers[name].close()
         self._peers[name] = channel
+        self._by_kind[kind_of(name)].add(name)
         self._routes.connect(name, near=near)
-        self._tell_peers()
+        self._note_peers()
 
-    def _tell_peers(self) -> None:
+    def _note_peers(self) -> None:
+        self._stirred.set()
         if not self._name.startswith(GATEWAY):
             tell_conductor(Cabled(frozenset(self._peers)))
 
     def receive(self, name: str, message: Carried) -> None:
         if isinstance(message, Beat):
             self._routes.hear(name, message)
+            self._stirred.set()
         elif self._is_blocked(name):
             return
         elif isinstance(message, Statement):

@@ -3,16 +3,21 @@
 Every node beats on each of its cables. With the beats it spreads its *view*, the peers that it hears, and
 the views that it has been told. A cable works if each end hears the other.
 
+A view is passed on only to a peer with no working cable to its node. Gateways do not hear each other, and may be
+hundreds, so each is told only of the *go-betweens*: those on a way between two nodes that are no gateways.
+
 Invariant: a route only decides how a message travels. Any message may be lost, repeated or late, so a wrong
 view costs time and nothing else.
 """
 
 from collections import deque
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterator, Mapping
+from dataclasses import dataclass
+from itertools import filterfalse
 
 from msgspec import Struct
 
-from lanterncast.protocol.messages.cable import Message, kind_of
+from lanterncast.protocol.messages.cable import GATEWAY, Message, kind_of
 
 BEAT_S = 0.03
 MISSED_BEATS = 3
@@ -27,9 +32,14 @@ class View(Struct, frozen=True, array_like=True):
     hears: frozenset[str]
 
 
-class Beat(Struct, frozen=True, tag=True):
+class Beat(Struct, frozen=True, tag=True, omit_defaults=True):
     views: dict[str, View]
     """Those that this cable has not carried yet."""
+    needs_all: bool = True
+    """Said with its own view, in any format. A gateway of 0.5.0 counts the others by their views."""
+
+
+NO_NEWS = Beat({})
 
 
 class Routed(Struct, frozen=True, tag=True):
@@ -39,48 +49,102 @@ class Routed(Struct, frozen=True, tag=True):
     message: Message
 
 
+@dataclass
+class _Found:
+    """What follows from the views, until one changes."""
+
+    routes: dict[str, Route]
+    detours: dict[str, Route]
+    kin: int
+    reached: frozenset[str] | None = None
+
+
 class Routes:
     def __init__(self, name: str) -> None:
-        self._name = name
+        self._name, self._kind = name, kind_of(name)
         self._views = {name: View(0, frozenset())}
         self._missed: dict[str, int] = {}
         """By connected peer. Counting beats, not time, keeps a pause of this node from looking like a cut."""
         self._carried: dict[str, dict[str, View]] = {}
-        self._near: set[str] = set()
-        self._routes: dict[str, Route] | None = None
+        self._far: set[str] = set()
+        self._needs_all: set[str] = set()
+        self._go_betweens: set[str] = set()
+        """Each that has ever been one, so that no gateway is left with an old view of it."""
+        self._has_news = False
+        self._found: _Found | None = None
+
+    @property
+    def is_at_rest(self) -> bool:
+        """Whether beats do nothing, until a peer comes, goes, beats or is blocked."""
+        return not (self._far or self._has_news)
 
     def connect(self, peer: str, *, near: bool) -> None:
         """`near`: on this machine, where no cable can be cut, so it needs no beats but those with news."""
-        self._missed[peer], self._carried[peer] = 0, {}
-        (self._near.add if near else self._near.discard)(peer)
+        self._missed[peer], self._carried[peer], self._has_news = 0, {}, True
+        (self._far.discard if near else self._far.add)(peer)
+        if kind_of(peer) != GATEWAY:
+            self._needs_all.add(peer)
 
     def disconnect(self, peer: str) -> None:
         del self._missed[peer], self._carried[peer]
+        self._far.discard(peer)
+        self._needs_all.discard(peer)
+        self._has_news = True
 
     def hear(self, peer: str, beat: Beat) -> None:
         if peer in self._missed:
             self._missed[peer] = 0
+        if beat.needs_all and peer in beat.views and peer not in self._needs_all:
+            self._needs_all.add(peer)
+            self._has_news = True
         for name, view in beat.views.items():
             known = self._views.get(name)
             if name != self._name and (known is None or view.version > known.version):
-                self._views[name], self._routes = view, None
+                self._take(name, view)
             elif known and name == self._name and view != known and view.version >= known.version:
-                self._views[name] = View(view.version + 1, known.hears)  # It was an earlier process's.
+                self._take(name, View(view.version + 1, known.hears))  # It was an earlier process's.
 
-    def beat(self, is_blocked: Callable[[str], bool]) -> dict[str, Beat]:
+    def beat(self, is_blocked: Callable[[str], bool] | None = None) -> dict[str, Beat]:
         """Call every `BEAT_S`. Returns what to send to whom. The scenario may have blocked some peers."""
-        heard = (peer for peer, missed in self._missed.items() if missed < MISSED_BEATS or peer in self._near)
-        own, hears = self._views[self._name], frozenset(peer for peer in heard if not is_blocked(peer))
+        heard = self._missed.keys() - {peer for peer in self._far if self._missed[peer] >= MISSED_BEATS}
+        own, hears = (
+            self._views[self._name],
+            frozenset(filterfalse(is_blocked, heard) if is_blocked else heard),
+        )
         if hears != own.hears:
-            self._views[self._name], self._routes = View(own.version + 1, hears), None
-        beats = {}
-        for peer, carried in self._carried.items():
+            self._take(self._name, View(own.version + 1, hears))
+        for peer in self._far:
             self._missed[peer] += 1
-            news = {name: view for name, view in self._views.items() if carried.get(name) is not view}
-            carried.update(news)
-            if news or peer not in self._near:
-                beats[peer] = Beat(news)
+        beats = dict.fromkeys(self._far, NO_NEWS)
+        if self._has_news:
+            self._has_news = False
+            beats.update(self._news())
         return beats
+
+    def _take(self, name: str, view: View) -> None:
+        self._views[name], self._found, self._has_news = view, None, True
+
+    def _news(self) -> Iterator[tuple[str, Beat]]:
+        """Peers that have the same news get the same object."""
+        views, beats = self._views, dict[tuple[str, ...], Beat]()
+        few = [name for name in views if kind_of(name) != GATEWAY]
+        routes = self._find().routes
+        self._go_betweens.update(name for end in few for name in routes.get(end, ()) if name not in few)
+        few += self._go_betweens
+        for peer, carried in self._carried.items():
+            is_new = not carried and self._kind != GATEWAY  # Its view may be an earlier process's.
+            heard = views[peer].hears if peer in views and not is_new else ()
+            names = tuple(
+                name
+                for name in (views if peer in self._needs_all else (*few, peer))
+                if name in views
+                and carried.get(name) is not views[name]
+                and (name == self._name or name not in heard or peer not in views[name].hears)
+            )
+            if names:
+                news = {name: views[name] for name in names}
+                carried.update(news)
+                yield peer, beats.setdefault(names, Beat(news, needs_all=self._name not in news))
 
     @property
     def detours(self) -> Mapping[str, Route]:
@@ -89,30 +153,38 @@ class Routes:
         Between two of a kind it passes only that kind. A leader that reaches no controller cannot commit, and
         its heartbeats must not keep the others from standing.
         """
-        if self._routes is None:
-            kin = [name for name in self._views if kind_of(name) == kind_of(self._name)]
-            routes = {name: route for name, route in self._search(self._views).items() if name not in kin}
-            self._routes = {name: route for name, route in (routes | self._search(kin)).items() if route[1:]}
-        return self._routes
+        return self._find().detours
 
     @property
-    def reached(self) -> set[str]:
-        """The nodes that any route leads to."""
-        return set(self._search(self._views))
+    def reached(self) -> frozenset[str]:
+        """The nodes that any route leads to. For a gateway, the others are those that such a node hears."""
+        found = self._find()
+        if found.reached is None:
+            heard = [self._views[name].hears for name in found.routes] if self._kind == GATEWAY else []
+            gateways = {name for names in heard for name in names if kind_of(name) == GATEWAY}
+            found.reached = frozenset(gateways.union(found.routes))
+        return found.reached
 
     @property
     def kin(self) -> int:
         """How many nodes of this one's kind, itself included, it reaches through that kind alone."""
-        return len(self._search(name for name in self._views if kind_of(name) == kind_of(self._name)))
+        return self._find().kin
 
-    def _search(self, among: Iterable[str]) -> dict[str, Route]:
-        views = {name: self._views[name].hears for name in among}
+    def _find(self) -> _Found:
+        if self._found is None:
+            kin = {name: view for name, view in self._views.items() if kind_of(name) == self._kind}
+            routes, to_kin = self._search(self._views), self._search(kin)
+            chosen = {name: route for name, route in routes.items() if name not in kin} | to_kin
+            self._found = _Found(routes, {name: way for name, way in chosen.items() if way[1:]}, len(to_kin))
+        return self._found
+
+    def _search(self, views: Mapping[str, View]) -> dict[str, Route]:
         routes: dict[str, Route] = {self._name: ()}
         frontier = deque(routes)
-        while frontier:
+        while frontier and len(routes) < len(views):
             at = frontier.popleft()
-            for name in sorted(views[at] - routes.keys()):
-                if at in views.get(name, ()):
+            for name in sorted(name for name in views[at].hears if name in views and name not in routes):
+                if at in views[name].hears:
                     routes[name] = (*routes[at], name)
                     frontier.append(name)
         return routes

@@ -3,8 +3,8 @@
 Every node beats on each of its cables. With the beats it spreads its *view*, the peers that it hears, and
 the views that it has been told. A cable works if each end hears the other.
 
-A view is passed on only to a peer with no working cable to its node. Gateways do not hear each other, and may be
-hundreds, so each is told only of the *go-betweens*: those on a way between two nodes that are no gateways.
+A view is passed on only to a peer with no working cable to its node. Gateways do not hear each other, and
+may be hundreds, so each is told only of the *go-betweens*: those on a way between two other kinds of node.
 
 Invariant: a route only decides how a message travels. Any message may be lost, repeated or late, so a wrong
 view costs time and nothing else.

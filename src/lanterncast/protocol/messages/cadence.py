@@ -1,0 +1,24 @@
+"""How often gateways are fed, and how often they report.
+
+Each message costs a head-end or a controller about the same, whatever it holds. So where gateways are many,
+one feed holds several frames, from format 2 on. A gateway then naps between feeds, as a sender in trouble
+does, and leases are longer by as much (journal/many-gateways.md).
+"""
+
+from lanterncast.model.mesh import Mesh, Radio
+from lanterncast.protocol.messages.cable import REPORT_EVERY_FRAMES
+from lanterncast.protocol.messages.leases import SENDER_ORDER_FRAMES
+
+FEEDS_A_FRAME = 16
+"""A head-end sends no more, until feeds are as far apart as they may be."""
+
+
+def feed_every_frames(mesh: Mesh) -> int:
+    """Long frames take no more time from one feed to the next than the standard ones do."""
+    most = SENDER_ORDER_FRAMES * min(1, Radio().frame_ms / mesh.radio.frame_ms)
+    return max(1, min(-(-len(mesh.gateways) // FEEDS_A_FRAME), int(most)))
+
+
+def report_every_frames(feed_frames: int) -> int:
+    """For a gateway that is fed every `feed_frames`. A report may be later by a frame less than those."""
+    return max(REPORT_EVERY_FRAMES, 2 * feed_frames)

@@ -5,7 +5,6 @@ A gateway whose reports stop is silent, and one that has no video while another 
 a silent one that has reported by radio since it was last fed: it has lost only its uplink.
 """
 
-from collections import deque
 from collections.abc import Set
 
 from lanterncast.model.mesh import Mesh
@@ -13,13 +12,12 @@ from lanterncast.model.plan import Conditions
 from lanterncast.nodes.controller.accounts import Accounts
 from lanterncast.nodes.controller.capacities import FoundCapacities
 from lanterncast.nodes.controller.late_stamps import LateStamps
+from lanterncast.nodes.controller.line_lengths import LineLengths
 from lanterncast.nodes.controller.line_proofs import LineProofs
 from lanterncast.nodes.controller.links import Links
 from lanterncast.protocol.messages.accounts import AccountFact
 from lanterncast.protocol.messages.cable import (
     DARK_S,
-    DRAINING,
-    LEAN,
     REPORT_EVERY_FRAMES,
     AskFact,
     CapacityFact,
@@ -27,22 +25,19 @@ from lanterncast.protocol.messages.cable import (
     LinksFact,
     Report,
 )
-from lanterncast.protocol.messages.lag import QUEUED_FRAMES, Lag
+from lanterncast.protocol.messages.lag import QUEUED_FRAMES
 from lanterncast.protocol.messages.leases import CABLE_FRAMES
 from lanterncast.protocol.net.own_time import TOLERANCE_S
 
 GATEWAY_SILENCE_FRAMES = 16
 """Three missed reports, and never less than with frames of 10 ms."""
-LONGEST_LINE_S = 1.0
-LAG_REPORTS = 20
-"""A gateway's feeds are as late as the least of so many reports says. A passing queue is over sooner."""
 
 
 class Beliefs:
     def __init__(self, mesh: Mesh) -> None:
         self.links, self.lines = Links(mesh), LineProofs(mesh.radio)
         self.capacities, self.accounts = FoundCapacities(mesh), Accounts()
-        self._late_stamps = LateStamps()
+        self._late_stamps, self._lengths = LateStamps(), LineLengths(mesh.radio)
         self._new_cables: dict[int, bool] = {}
         """The gateways whose cables have yet to be proven, and whether each has been late meanwhile."""
         self._asks = [point.asks for point in mesh.access_points]
@@ -65,12 +60,9 @@ class Beliefs:
         self._break_frames = max(mesh.radio.frames(DARK_S / 2), 2 * REPORT_EVERY_FRAMES)
         self._silence_frames = max(GATEWAY_SILENCE_FRAMES, mesh.radio.frames(GATEWAY_SILENCE_FRAMES / 100))
         self._gateway_heard_at: dict[int, int] = {}
-        self._lags = dict[int, deque[int]]()
-        self._lengths: dict[int, int] = {}
-        """Each line's lag when it was last steady. One that is growing or shrinking is a queue's."""
-        self._feed_lags: dict[int, Lag] = {}
-        self._feed_caps: dict[int, int | None] = {}
-        self._unfed: frozenset[int] = frozenset()
+        self._last_heard_at = 0
+        """The latest of those."""
+        self._unfed = set[int]()
         self._fed_at, self._on_air_at = dict[int, int](), dict[int, int]()
         """When each gateway last had video, and the date of its newest fact that came through another."""
         self._useless: Set[int] = frozenset()
@@ -83,10 +75,9 @@ class Beliefs:
             self._add_gateway(gateway)
 
     def _add_gateway(self, gateway: int) -> None:
-        self._lags[gateway], self._feed_lags[gateway] = deque(maxlen=LAG_REPORTS), Lag()
-        self._lengths[gateway] = self._fed_at[gateway] = self._on_air_at[gateway] = 0
+        self._fed_at[gateway] = self._on_air_at[gateway] = 0
         if self._gateway_heard_at:
-            self._gateway_heard_at[gateway] = max(self._gateway_heard_at.values())
+            self._gateway_heard_at[gateway] = self._last_heard_at
 
     @property
     def mesh(self) -> Mesh:
@@ -107,8 +98,9 @@ class Beliefs:
     def hear(self, frame: int, report: Report) -> None:
         if report.gateway not in self._heard_at(frame):
             return
-        if not self.cabled(frame) and report.awake_since > (last := max(self._gateway_heard_at.values())):
+        if frame - (last := self._last_heard_at) > self._silence_frames and report.awake_since > last:
             self.cut_off_at = last
+        self._last_heard_at = max(last, frame)
         self._gateway_heard_at[report.gateway], self._fed_at[report.gateway] = frame, report.fed_frame
         if report.fed_frame - self._fed_frame > self._break_frames:
             self.fed_since = report.fed_frame
@@ -116,9 +108,7 @@ class Beliefs:
         behind_frames = min(max(0, frame - report.frame), self._skew_frames) * (report.fed_frame > 0)
         self._fed_here_frame = max(self._fed_here_frame, report.fed_frame + behind_frames)
         if report.feed_lag is not None:
-            self._hear_lag(report.gateway, max(report.feed_lag, report.claim_lag))
-            self._hear_wander(report.gateway, report.feed_lag, report.feed_cap)
-            self.lines.hear(report, self._feed_lags[report.gateway])
+            self.lines.hear(report, self._lengths.hear(report, report.feed_lag))
         self.delay_frames = report.delay_frames or self.delay_frames
         self._hear_feeding(report)
         for fact in report.facts:
@@ -137,13 +127,6 @@ class Beliefs:
                 elif isinstance(fact, AccountFact):
                     self.accounts.hear(fact)
 
-    def _hear_lag(self, gateway: int, lag: int) -> None:
-        self._lags[gateway].append(lag)
-        lags = list(self._lags[gateway])
-        earlier, later = min(lags[: (len(lags) + 1) // 2]), min(lags[len(lags) // 2 :])
-        if abs(later - earlier) <= CABLE_FRAMES or min(lags) < self._lengths[gateway]:
-            self._lengths[gateway] = min(lags)
-
     def take_mesh(self, mesh: Mesh) -> None:
         """A later one of the same lineage. A new gateway's silence counts from now.
 
@@ -151,7 +134,7 @@ class Beliefs:
         """
         self.links.take_mesh(mesh)
         self.word_at += [-1] * (len(mesh.relays) - len(self.word_at))
-        for gateway in sorted(set(mesh.gateways_ever) - self._lags.keys()):
+        for gateway in sorted(set(mesh.gateways_ever) - self._fed_at.keys()):
             self._add_gateway(gateway)
         had = set(self._mesh.gateways) - self._mesh.retired
         self._new_cables |= dict.fromkeys(set(mesh.gateways) - mesh.retired - had, False)
@@ -164,15 +147,10 @@ class Beliefs:
         for fact in self._asked.values():
             self._hear_asks(fact)
 
-    def _hear_wander(self, gateway: int, lag: int, cap: int | None) -> None:
-        if cap in (DRAINING, LEAN) and cap != self._feed_caps.get(gateway):
-            self._feed_lags[gateway].steer()
-        self._feed_caps[gateway] = cap
-        self._feed_lags[gateway].hear(lag)
-
     def cabled(self, frame: int) -> bool:
         """Whether any gateway is heard."""
-        return frame - max(self._heard_at(frame).values()) <= self._silence_frames
+        self._heard_at(frame)
+        return frame - self._last_heard_at <= self._silence_frames
 
     def is_fed(self, frame: int) -> bool:
         """Whether there is video to be had."""
@@ -180,20 +158,13 @@ class Beliefs:
 
     @property
     def cable_frames(self) -> int:
-        """What leases need for the slowest gateway's line, if that would use up most of their slack.
-
-        Every repair waits out a lease, so only a line of under `LONGEST_LINE_S` counts. Slow backhaul
-        adds its own (`late_stamps`).
-        """
-        lags = (
-            max(lag, self._feed_lags[g].wander) for g, lag in self._lengths.items() if g not in self._useless
-        )
-        lag = max((lag for lag in lags if lag < self._mesh.radio.frames(LONGEST_LINE_S)), default=0)
-        return (lag - lag % CABLE_FRAMES if lag > 2 * CABLE_FRAMES else 0) + self._late_stamps.frames
+        """What leases need for the slowest gateway's line, and for slow backhaul."""
+        return self._lengths.lease_frames(self._useless) + self._late_stamps.frames
 
     def silent_gateways(self, frame: int) -> set[int]:
         """Returns those whose cables bring no reports."""
-        return {g for g, at in self._heard_at(frame).items() if frame - at > self._silence_frames}
+        heard_by = frame - self._silence_frames
+        return {gateway for gateway, at in self._heard_at(frame).items() if at < heard_by}
 
     def has_spoken_by_air(self, gateway: int) -> bool:
         """Returns whether a fact of its own has come through another gateway since it was last fed."""
@@ -233,7 +204,9 @@ class Beliefs:
 
     def _heard_at(self, frame: int) -> dict[int, int]:
         """A gateway's silence counts from when this controller began to listen."""
-        self._gateway_heard_at = self._gateway_heard_at or dict.fromkeys(self._mesh.gateways_ever, frame)
+        if not self._gateway_heard_at:
+            self._gateway_heard_at = dict.fromkeys(self._mesh.gateways_ever, frame)
+            self._last_heard_at = frame
         return self._gateway_heard_at
 
     def _hear_feeding(self, report: Report) -> None:
@@ -244,7 +217,8 @@ class Beliefs:
         if self._is_doubted(report):
             self._unfed |= {report.gateway}
         elif report.frame - report.fed_frame <= self._break_frames:
-            self._unfed, self._last_fed = self._unfed - {report.gateway}, report.gateway
+            self._unfed.discard(report.gateway)
+            self._last_fed = report.gateway
         elif another_is_fed and waited > self._break_frames + self._silence_frames:
             self._unfed |= {report.gateway}
 

@@ -42,6 +42,7 @@ from lanterncast.protocol.net.cables import Cables, places_of
 from lanterncast.protocol.net.clocks import CableFilter, Clock
 from lanterncast.protocol.net.config import Cluster
 from lanterncast.protocol.net.orders_line import OrdersLine
+from lanterncast.protocol.net.polling import Poller
 from lanterncast.protocol.net.releases import Release
 from lanterncast.protocol.net.reporting import Leading, MemberState, StoreWaits, tell_conductor
 from lanterncast.protocol.net.watermark import Watermark
@@ -110,6 +111,9 @@ class _Shell:
             HEAD_END, Rise(index, nonce, question)
         )
         self._isolate(cable_filter.is_isolated)
+        self._gateways = Poller()
+        self._reports: list[Report] = []
+        """Those that the state machine's thread has yet to be given."""
         settings = cluster.settings
         options = jobs.PlannerOptions(
             method=settings.method,
@@ -153,6 +157,8 @@ class _Shell:
             self._think(frame, None)
 
         self._frame = self._store.readers.frame = frame
+        self._gateways.read()
+        self._hand_reports_on()
         self._isolate(self._filter.is_isolated)
         store_idle_at = self._store_idle_at = self._store_idle_at if self._awaits_store else frame
         kin, stretch, has_slow_disk = self._cables.kin, self._store.stretch, self._store.has_slow_disk
@@ -161,6 +167,18 @@ class _Shell:
         if heartbeat := self._thread.overdue_heartbeat(frame):
             self._cables.send(CONTROLLER, heartbeat)  # The head-end is left to watch for darkness meanwhile.
         await self._thread.tick(frame, step)
+
+    def _hand_reports_on(self) -> None:
+        """They are dated by the clock, or the ticks that are still to be caught up with would age them."""
+
+        def take(frame: int, heard_frame: int, reports: list[Report]) -> None:
+            for report in reports:
+                self._controller.step(heard_frame, report)
+            self._surveyor.hear(frame, *reports)
+
+        if self._reports and self._frame is not None:
+            self._thread.do(partial(take, self._frame, self._clock.frame, self._reports))
+            self._reports = []
 
     async def _survey(self) -> Survey | None:
         return await self._thread.ask(partial(self._surveyor.answer, self._frame or 0))
@@ -187,7 +205,13 @@ class _Shell:
             self._cables.send(
                 f"{HEAD_END} {message.head_end_index}", self._arbiter.answer(message, self._frame)
             )
-        elif not self._thread.is_overrun:
+        elif self._thread.is_overrun:
+            return
+        elif isinstance(message, Report):
+            if not self._reports:
+                asyncio.get_running_loop().call_soon(self._hand_reports_on)
+            self._reports.append(message)
+        else:
             self._step(message)
 
     def _is_genuine(self, status: HeadEndStatus) -> bool:
@@ -206,8 +230,6 @@ class _Shell:
             return
         if self._turnover and isinstance(event, HeadEndStatus):
             self._thread.on_loop(partial(self._turnover.hear, event))
-        if isinstance(event, Report):
-            self._surveyor.hear(frame, event)
         effects, leading = self._controller.step(frame, event), self._controller.leading
         if effects or leading != self._has_led:
             self._thread.on_loop(partial(self._act, frame, effects, leading=leading))

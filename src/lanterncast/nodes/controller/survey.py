@@ -25,14 +25,15 @@ class Surveyor:
         self._judged_at = -math.inf
         self._asked_at = self._listening_since = 0
 
-    def hear(self, frame: int, report: Report) -> None:
-        self._epoch, self._reported_at[report.gateway] = max(self._epoch, report.epoch), frame
+    def hear(self, frame: int, *reports: Report) -> None:
+        for report in reports:
+            self._epoch, self._reported_at[report.gateway] = max(self._epoch, report.epoch), frame
+            for fact in report.facts:
+                if isinstance(fact, ReleaseFact) and fact.frame <= report.frame:
+                    self._controller.releases.hear_fact(fact)
+                elif isinstance(fact, KeyFact) and fact.frame <= report.frame:
+                    self._controller.releases.hear_key(fact)
         self._judge(frame)
-        for fact in report.facts:
-            if isinstance(fact, ReleaseFact) and fact.frame <= report.frame:
-                self._controller.releases.hear_fact(fact)
-            elif isinstance(fact, KeyFact) and fact.frame <= report.frame:
-                self._controller.releases.hear_key(fact)
 
     def _judge(self, frame: int) -> None:
         """A follower judges the mesh too, since a page may hear no leader. It does so whoever observes."""

@@ -18,10 +18,12 @@ LATELY_REPORTS, STANDING_REPORTS = 250, 3
 class Lag:
     def __init__(self) -> None:
         self.least = self.wander = 0
-        self._lags: deque[int] = deque(maxlen=LATELY_REPORTS)
+        self._reports = 0
+        self._lows = deque[tuple[int, int]]()
+        """The lags of late that no later one has been as low as, each with its report's number."""
         self._latest: deque[int] = deque(maxlen=STANDING_REPORTS)
-        self._swings: deque[int] = deque([0, 0], maxlen=LATELY_REPORTS)
-        """For each report, the height of the swing that ended there, or 0."""
+        self._swings = deque[tuple[int, int]]()
+        """The height of each swing of late, with the number of the report at which it ended."""
         self._peak = self._plateau = self._length = 0
         self._is_steered = False
 
@@ -36,16 +38,25 @@ class Lag:
 
     def hear(self, lag: int) -> None:
         """Of a swing that is too high for a lease's slack, only the part that stood for a while counts."""
-        self._lags.append(lag)
+        number, lows, swings = self._reports + 1, self._lows, self._swings
+        while lows and lows[-1][0] >= lag:
+            lows.pop()
+        lows.append((lag, number))
+        if lows[0][1] == number - LATELY_REPORTS:
+            lows.popleft()
         self._latest.append(lag)
-        self.least, self._length, swing = min(self._lags), min(self._length, lag), 0
+        self._reports, self.least, self._length, swing = number, lows[0][0], min(self._length, lag), 0
         self._peak, self._plateau = max(self._peak, lag), max(self._plateau, min(self._latest))
         if lag <= self.least + QUEUED_FRAMES:
             if not self._is_steered and self._peak > self.least + QUEUED_FRAMES:
                 swing = self._peak if self._peak <= self.least + SLACK_FRAMES else self._plateau
             self._peak, self._plateau, self._is_steered = 0, 0, False
-        self._swings.append(swing)
-        self.wander = sorted(self._swings)[-2]
+        if swing:
+            swings.append((swing, number))
+        if swings:
+            if swings[0][1] == number - LATELY_REPORTS:
+                swings.popleft()
+            self.wander = sorted(swings)[-2][0] if len(swings) > 1 else 0
 
     def lengthen(self, lag: int) -> None:
         """Feeds are so late with no video in them. That is the line's length, until one comes sooner."""

@@ -68,6 +68,16 @@ class FecChannel(Channel[T]):
             self._datagrams.close()
             self._datagrams = None
 
+    def leave_loop(self) -> dict[int, Callable[[], bool]]:
+        def read() -> bool:
+            self._read_datagrams()
+            return self.is_open
+
+        if (readers := super().leave_loop()) and self._datagrams:
+            asyncio.get_running_loop().remove_reader(self._datagrams)
+            readers[self._datagrams.fileno()] = read
+        return readers
+
     def send_packed(self, data: bytes) -> None:
         """One message."""
         if not self._ours or len(data) <= LENGTH.size:

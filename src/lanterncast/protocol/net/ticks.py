@@ -80,12 +80,14 @@ async def ticks(
     name: str,
     on_line: Callable[[Channel[Tick]], None] = lambda line: None,
     last_tick: LastTick | None = None,
+    on_arrival: Callable[[Tick], None] = lambda tick: None,
 ) -> AsyncIterator[Tick]:
     """Every frame in turn, except those missed while this process was stopped, cut off or far behind.
 
     Frame 0 repeats, at the pace of frames, while the air is held. Asking for the next tick tells the hub
     that the last one is done: the air waits for a running head-end, and for no controller. `on_line` is
-    given each new line to the hub, before the first tick that comes on it.
+    given each new line to the hub, before the first tick that comes on it. `on_arrival` is given each
+    tick at once, however many are waiting their turn.
 
     Time never goes back. A new hub may be behind the last, and learns from the votes how far.
     """
@@ -94,7 +96,7 @@ async def ticks(
         hub_voter.frame = last[1]
     voting = asyncio.create_task(hub_voter.run())
     try:
-        async for tick in _from_each_hub(hub_voter, cluster.caller_name(name), on_line):
+        async for tick in _from_each_hub(hub_voter, cluster.caller_name(name), on_line, on_arrival):
             if tick.frame > hub_voter.frame or not hub_voter.frame:
                 hub_voter.frame, hub_voter.physics = tick.frame, tick.physics
                 if last_tick:
@@ -105,7 +107,10 @@ async def ticks(
 
 
 async def _from_each_hub(
-    hub_voter: HubVoter, name: str, on_line: Callable[[Channel[Tick]], None]
+    hub_voter: HubVoter,
+    name: str,
+    on_line: Callable[[Channel[Tick]], None],
+    on_arrival: Callable[[Tick], None],
 ) -> AsyncIterator[Tick]:
     while True:
         backlog: deque[Tick] = deque()
@@ -115,6 +120,7 @@ async def _from_each_hub(
             if len(backlog) >= MAX_BACKLOG_TICKS:
                 backlog.clear()
             backlog.append(tick)
+            on_arrival(tick)
             arrived.set()
 
         channel = FecChannel[Tick](Tick, take)

@@ -179,6 +179,25 @@ class Channel(asyncio.BufferedProtocol, Generic[T]):
         if self._transport:
             self._transport.abort()
 
+    def leave_loop(self) -> dict[int, Callable[[], bool]]:
+        """Stops the event loop's reading. Returns what to call instead when each descriptor is readable.
+
+        That says whether there can be more.
+        """
+        if self._transport is None or self._transport.is_closing():
+            return {}
+        self._transport.pause_reading()
+        return {self._connection.fileno(): self._read}
+
+    def _read(self) -> bool:
+        try:
+            count = len(_receive(self._connection))
+        except OSError:
+            self.close()
+            return False
+        self.buffer_updated(count)
+        return True
+
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
 

@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from lanterncast.model.plan import Plan
-from lanterncast.nodes.controller.beliefs import GATEWAY_SILENCE_FRAMES
+from lanterncast.nodes.controller.beliefs import GATEWAY_SILENCE_S
 from lanterncast.protocol.messages.cable import (
     CONTROLLER,
     DRAINING,
@@ -127,7 +127,7 @@ def test_t3_a_report_that_is_sent_into_a_cut_arrives_before_the_gateway_is_taken
     wiring, report = Wiring(), Report(4, 1, [])
     wiring.sever(LEADER, GATEWAYS[0])
     assert LEADER not in wiring.hearers(GATEWAYS[0], CONTROLLER, report)
-    wiring.beat(int(GATEWAY_SILENCE_FRAMES / 100 / BEAT_S) - 1)
+    wiring.beat(int(GATEWAY_SILENCE_S / BEAT_S) - 1)
     assert wiring.heard[LEADER] == [report]
 
 

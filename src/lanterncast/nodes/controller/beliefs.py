@@ -18,19 +18,19 @@ from lanterncast.nodes.controller.links import Links
 from lanterncast.protocol.messages.accounts import AccountFact
 from lanterncast.protocol.messages.cable import (
     DARK_S,
-    REPORT_EVERY_FRAMES,
     AskFact,
     CapacityFact,
     Light,
     LinksFact,
     Report,
 )
+from lanterncast.protocol.messages.cadence import feed_every_frames, report_every_frames
 from lanterncast.protocol.messages.lag import QUEUED_FRAMES
 from lanterncast.protocol.messages.leases import CABLE_FRAMES
 from lanterncast.protocol.net.own_time import TOLERANCE_S
 
-GATEWAY_SILENCE_FRAMES = 16
-"""Three missed reports, and never less than with frames of 10 ms."""
+MISSED_REPORTS, GATEWAY_SILENCE_S = 3, 0.16
+"""A gateway is silent only after both."""
 
 
 class Beliefs:
@@ -57,8 +57,7 @@ class Beliefs:
         self._skew_frames, self._fed_here_frame = mesh.radio.frames(TOLERANCE_S), 0
         """How far two clocks may be apart, and when a gateway last had video by this controller's."""
         self._mesh = mesh
-        self._break_frames = max(mesh.radio.frames(DARK_S / 2), 2 * REPORT_EVERY_FRAMES)
-        self._silence_frames = max(GATEWAY_SILENCE_FRAMES, mesh.radio.frames(GATEWAY_SILENCE_FRAMES / 100))
+        self._follow_cadence()
         self._gateway_heard_at: dict[int, int] = {}
         self._last_heard_at = 0
         """The latest of those."""
@@ -73,6 +72,12 @@ class Beliefs:
         self._viewers = [1] * len(mesh.access_points)
         for gateway in mesh.gateways_ever:
             self._add_gateway(gateway)
+
+    def _follow_cadence(self) -> None:
+        frames, self._feed_frames = self._mesh.radio.frames, feed_every_frames(self._mesh)
+        report_frames = report_every_frames(self._feed_frames)
+        self._break_frames = max(frames(DARK_S / 2), 2 * report_frames + self._feed_frames - 1)
+        self._silence_frames = max((MISSED_REPORTS + 1) * report_frames, frames(GATEWAY_SILENCE_S))
 
     def _add_gateway(self, gateway: int) -> None:
         self._fed_at[gateway] = self._on_air_at[gateway] = 0
@@ -144,6 +149,7 @@ class Beliefs:
                 self._on_air_at[gateway] = self._fed_at[gateway] + CABLE_FRAMES + 1
         self._mesh, self._asks, self._given_asks = mesh, [point.asks for point in mesh.access_points], None
         self._viewers = [1] * len(self.asks)
+        self._follow_cadence()
         for fact in self._asked.values():
             self._hear_asks(fact)
 
@@ -158,8 +164,8 @@ class Beliefs:
 
     @property
     def cable_frames(self) -> int:
-        """What leases need for the slowest gateway's line, and for slow backhaul."""
-        return self._lengths.lease_frames(self._useless) + self._late_stamps.frames
+        """What leases need for the slowest line, for slow backhaul, and for feeds that are apart."""
+        return self._lengths.lease_frames(self._useless) + self._late_stamps.frames + self._feed_frames - 1
 
     def silent_gateways(self, frame: int) -> set[int]:
         """Returns those whose cables bring no reports."""

@@ -111,7 +111,7 @@ class _Shell:
             HEAD_END, Rise(index, nonce, question)
         )
         self._isolate(cable_filter.is_isolated)
-        self._gateways = Poller()
+        self._cables.poller = self._gateways = Poller()
         self._reports: list[Report] = []
         """Those that the state machine's thread has yet to be given."""
         settings = cluster.settings

@@ -39,6 +39,7 @@ from lanterncast.protocol.net.bulletins import OBSERVER, Bulletin, Survey, publi
 from lanterncast.protocol.net.config import Address, Cluster
 from lanterncast.protocol.net.connections import REDIAL_S, dial, listen, serve
 from lanterncast.protocol.net.fec_channel import FecChannel
+from lanterncast.protocol.net.polling import Poller
 from lanterncast.protocol.net.releases import STATED_EVERY_S, Release, Statement, WrongRelease, own_release
 from lanterncast.protocol.net.reporting import Cabled, last_notes, tell_conductor
 from lanterncast.protocol.net.request_line import OPERATOR, Fate, FromOperator, listen_to_operator
@@ -73,6 +74,8 @@ class Cables:
         self.hear_captioner: Callable[[Typed, Callable[[Fate], None]], None] = lambda line, answer: None
         self.hear_release: Callable[[str, Release], None] = lambda name, release: None
         """Takes what a peer has stated, or has greeted with before it was refused."""
+        self.poller: Poller | None = None
+        """If it is set, gateways' cables are read only when it is, and at each beat."""
         self._cluster = cluster
         self._name = f"{kind} {index}"
         self._on_message = on_message
@@ -177,6 +180,8 @@ class Cables:
 
     def beat(self) -> None:
         """`run` calls this every `BEAT_S`."""
+        if self.poller:
+            self.poller.read()
         beats = self._routes.beat(self._is_blocked if self.isolated or self.cut else None)
         data = {key: packed(beat) for key, beat in {id(beat): beat for beat in beats.values()}.items()}
         for name, beat in beats.items():
@@ -222,6 +227,8 @@ class Cables:
         near = connection.family == socket.AF_UNIX
         await channel.open(connection)
         self.plug(name, channel, near=near)
+        if self.poller and kind_of(name) == GATEWAY:
+            self.poller.adopt(channel)
         await channel.until_closed()
         if self._peers.get(name) is channel:
             del self._peers[name]

@@ -12,6 +12,7 @@ from bisect import bisect_right
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from itertools import accumulate, chain, starmap
+from operator import itemgetter
 from typing import Any
 
 import numpy as np
@@ -36,6 +37,7 @@ from lanterncast.emulator.air.district import District
 from lanterncast.emulator.air.growth import Growth
 from lanterncast.emulator.air.losses import WAY_LOSS, edge_places
 from lanterncast.emulator.air.physics import LOST, SENT
+from lanterncast.emulator.air.repeats import Repeats
 from lanterncast.model.backhaul import Backhaul, is_backhaul
 from lanterncast.model.districts import districts_of, districts_with
 from lanterncast.model.lineage import Recabling, founding, handed_down
@@ -87,8 +89,10 @@ class Air:
         self._clocks.plug_in(self._growth.timed(mesh))
         numbers = districts or districts_with(mesh, [r for r in owned if r < len(mesh.relays)]) or [_NOWHERE]
         self._districts = {number: self._blank(number) for number in numbers}
+        self._note_districts()
         self._order_frame, self._changed = 0, ChangedEdges()
         self._lives: dict[int, int] = {}
+        self._repeats = Repeats()
         for way, rate in mesh.way_loss.items():
             self.set_loss(rate, ways=[way])
         self._rate_backhaul(mesh.backhaul)
@@ -104,6 +108,7 @@ class Air:
 
     def compact(self, orders: Sequence[tuple[int, bytes]]) -> bytes:
         """The answers to the last `wakes`, less any malformed. Who has not answered is woken again."""
+        orders = sorted(orders, key=itemgetter(0))
         data = np.frombuffer(b"".join([order for _, order in orders]), np.uint8)
         relays = np.array([relay for relay, _ in orders], np.int64)
         ends = np.array(list(accumulate(len(order) for _, order in orders)), np.int64)
@@ -111,15 +116,17 @@ class Air:
         batch = batch[: make_batch(self._radios, data, relays, ends, batch)]
         for district in self._districts.values():
             district.note_naps(batch, self._order_frame)
-        return batch.tobytes()
+        return self._repeats.drop(batch).tobytes()
 
     def step(self, batch: bytes, borders: Mapping[int, bytes] | None = None) -> None:
         """Plays one frame from every replica's batch, and from the borders of the frame before.
 
         A replica that plays every district has those itself.
         """
-        channel, taken = self._channel, np.empty(len(batch), np.uint8)
-        taken = taken[: note_batch(channel, np.frombuffer(batch, np.uint8), taken)]
+        channel = self._channel
+        whole = self._repeats.restore(np.frombuffer(batch, np.uint8), self._is_played, channel.live[0])
+        taken = np.empty(len(whole), np.uint8)
+        taken = taken[: note_batch(channel, whole, taken)]
         if len(self._growth.births) > self._growth.in_force:
             self._bring_in()
         crossing = join_borders(self.played, self._districts) if borders is None else borders
@@ -389,6 +396,7 @@ class Air:
         )
         self._mesh = mesh = self._growth.mesh_from(self._mesh)
         self._homes, self._backhaul_places = districts_of(mesh), backhaul_places(mesh)
+        self._note_districts()
         self._clocks.take_mesh(mesh, self._growth.timed(mesh))
         self._channel = channel = new_channel(mesh, old.seed, self._clocks)
         carry_back(old, channel)
@@ -403,6 +411,7 @@ class Air:
             return
         self._mesh = mesh = growth.mesh_from(self._mesh)
         self._homes, self._backhaul_places = districts_of(mesh), backhaul_places(mesh)
+        self._note_districts()
         self._owned = self._owned if owned is None else np.union1d(self._owned, np.array(owned, np.int64))
         self._clocks.take_mesh(mesh, growth.timed(mesh))
         self._channel = new_channel(mesh, old.seed, self._clocks)
@@ -421,6 +430,10 @@ class Air:
         for number, district in self._districts.items():
             self._districts[number] = self._blank(number)
             self._districts[number].succeed(district, edges)
+
+    def _note_districts(self) -> None:
+        """Call when the mesh has changed."""
+        self._is_played = np.isin(self._homes, list(self._districts))
 
     def _blank(self, number: int) -> District:
         time_events = self._growth.time_events(self._mesh)

@@ -56,7 +56,7 @@ class Backlog:
 
     def waited_frames(self, frame: int) -> int:
         """For the oldest packet that is owed."""
-        return frame - min((debt.frame for debt in self._owed), default=frame)
+        return frame - min(debt.frame for debt in self._owed) if self._owed else 0
 
     def stale_layers(self, frame: int, delay_frames: int) -> set[int]:
         """Those that could not be made good in time, and would only hold up what follows."""
@@ -72,16 +72,20 @@ class Backlog:
                 self._owe(frame, packets)
             else:
                 self._arrived[-1] += len(packets)
-        self._keep(intake.wanted_from, len(self._slots))
+        if self._owed:
+            self._keep(intake.wanted_from, len(self._slots))
 
     def take(
-        self, frame: int, packets: list[Packet], layers: int, most: float, *, base_only: bool
+        self, frame: int, packets: list[Packet], layers: int, most: float, frames: int = 1, *, base_only: bool
     ) -> list[Packet]:
-        """What to send now, on a line that carries so many `layers`. The rest of those is owed."""
+        """What to send now, on a line that carries so many `layers`. The rest of those is owed.
+
+        A whole feed holds so many `frames`.
+        """
         if layers < len(self._slots):
             packets = [packet for packet in packets if packet[0] <= layers]
         if self._owed or base_only or len(packets) > most:
-            room = min(most, max(sum(self._slots[:layers]), len(packets)) + 1)
+            room = min(most, max(sum(self._slots[:layers]) * frames, len(packets)) + frames)
             self._owe(frame, packets)
             self._keep(frame - self._kept_frames, layers)
             packets = []
@@ -89,6 +93,12 @@ class Backlog:
                 packets.append(heapq.heappop(self._owed).packet)
         self._sent.append((frame, packets))
         return packets
+
+    def pass_on(self, frame: int, packets: list[Packet]) -> bool:
+        """Whether nothing is owed. These then count as sent."""
+        if not self._owed:
+            self._sent.append((frame, packets))
+        return not self._owed
 
     def forgive(self) -> None:
         self._sent.clear()

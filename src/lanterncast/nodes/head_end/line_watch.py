@@ -19,22 +19,33 @@ class LineWatch:
     def __init__(self, mesh: Mesh, head_end_index: int) -> None:
         self._mesh, self._head_end_index, self._frame, self._active = mesh, head_end_index, 0, False
         self._lines = {f"{GATEWAY} {gateway}": _Line(mesh, gateway) for gateway in mesh.gateways}
+        self._doubtful: dict[_Line, None] = {}
+        """Those that have shown some sign since they were last found well."""
 
     def hear(self, message: Message) -> None:
         match message:
             case Committed(commit):
                 for gateway in commit.orders.mesh_in(self._mesh).gateways:
-                    self._lines.setdefault(f"{GATEWAY} {gateway}", _Line(self._mesh, gateway))
+                    if (name := f"{GATEWAY} {gateway}") not in self._lines:
+                        self._lines[name] = _Line(self._mesh, gateway)
             case Grant(arbiter, self._head_end_index) if line := self._lines.get(arbiter):
                 line.hear_grant(self._frame, self._frame - message.frame)
+                self._note(line)
             case Report(gateway, feed_lag=int(lag), feed_cap=cap) if self._active:
                 if line := self._lines.get(f"{GATEWAY} {gateway}"):
                     line.hear_feed(self._frame, lag, is_cut_down=cap is not None)
+                    self._note(line)
+
+    def _note(self, line: "_Line") -> None:
+        if line.has_sign(self._frame):
+            self._doubtful[line] = None
 
     def look(self, frame: int, *, active: bool) -> list[LineChange]:
         """Call in every frame."""
         self._frame, self._active = frame, active
-        return [change for line in self._lines.values() if (change := line.look(frame))]
+        changes = [change for line in self._doubtful if (change := line.look(frame))]
+        self._doubtful = {line: None for line in self._doubtful if line.has_sign(frame)}
+        return sorted(changes, key=lambda change: change.gateway)
 
 
 class _Sign:
@@ -82,6 +93,9 @@ class _Line:
         self._thin.see(frame, is_cut_down)
         if is_cut_down and (self._late.stands(frame) or self._thin.stands(frame)):
             self._thin.prolong(frame)
+
+    def has_sign(self, frame: int) -> bool:
+        return self._thin.stands(frame) or self._late.stands(frame) or self._unusable.stands(frame)
 
     def look(self, frame: int) -> LineChange | None:
         signs: tuple[tuple[LineState, _Sign, int], ...] = (

@@ -20,6 +20,7 @@ from msgspec.structs import replace
 
 from lanterncast.model.mesh import MAX_RELAYS, Mesh
 from lanterncast.nodes.head_end.backlog import Backlog
+from lanterncast.nodes.head_end.bundling import Bundling
 from lanterncast.nodes.head_end.offering import Offering
 from lanterncast.nodes.head_end.rate_limiter import LATE_FRAMES, STANDING_S, RateLimiter
 from lanterncast.protocol.messages.cable import (
@@ -30,7 +31,6 @@ from lanterncast.protocol.messages.cable import (
     Feed,
     Message,
     Report,
-    is_among,
 )
 from lanterncast.video.stream.packets import Packet
 
@@ -51,13 +51,15 @@ log = logging.getLogger(__name__)
 
 class Lines:
     def __init__(self, mesh: Mesh, *, restarted: bool = False) -> None:
-        self._mesh = mesh
+        self._mesh, self.bundling = mesh, Bundling()
+        self._lags: list[int] = []
         self._lines = {f"{GATEWAY} {gateway}": _Line(mesh, gateway, restarted) for gateway in mesh.gateways}
 
     def take_mesh(self, mesh: Mesh, *, restarted: bool) -> None:
         for gateway in mesh.gateways:
-            line = self._lines.setdefault(f"{GATEWAY} {gateway}", _Line(mesh, gateway, restarted))
-            line.name = mesh.relays[gateway].id
+            if (name := f"{GATEWAY} {gateway}") not in self._lines:
+                self._lines[name] = _Line(mesh, gateway, restarted)
+            self._lines[name].name = mesh.relays[gateway].id
 
     def note_guarantees(self, *, any_stands: bool) -> None:
         for line in self._lines.values():
@@ -75,9 +77,13 @@ class Lines:
 
         Behind a queue nobody can tell. A silent line may be cut, so it counts only if no other is in time.
         """
-        lines = list(self._fed(frame))
-        all_late = all(line.limiter.is_full or line.limiter.is_overdue for line in lines)
-        return [sys.maxsize if all_late or line.limiter.is_full else line.likely_lag for line in lines]
+        if self.bundling.is_due(frame):
+            lines = list(self._fed(frame))
+            all_late = all(line.limiter.is_full or line.limiter.is_overdue for line in lines)
+            self._lags = [
+                sys.maxsize if all_late or each.limiter.is_full else each.likely_lag for each in lines
+            ]
+        return self._lags
 
     def is_catching_up(self, frame: int) -> bool:
         """Whether a gateway that its feeds reach is owed video, which no other head-end could send."""
@@ -85,11 +91,12 @@ class Lines:
 
     @property
     def is_at_rest(self) -> bool:
-        """Whether no packet waits for the next lean feed."""
-        return not any(line.batch for line in self._lines.values())
+        """Whether no packet waits for the next feed."""
+        return not (self.bundling.packets or any(line.batch for line in self._lines.values()))
 
     def start_afresh(self) -> None:
         """For a new tenure, whose packets cannot be followed by older ones."""
+        self.bundling.start_afresh()
         for line in self._lines.values():
             line.backlog.forgive()
             line.batch.clear()
@@ -97,16 +104,21 @@ class Lines:
     def fit(self, mail: Iterable[Mail]) -> Iterator[Mail]:
         """The same mail, with each feed cut down to what its line carries."""
         for to, message in mail:
-            if isinstance(message, Feed):
-                if any(message.frame < line.offering.rationed_until for line in self._lines.values()):
-                    message = replace(
-                        message, advisory=replace(message.advisory or Advisory(), is_rationed=True)
-                    )
-                feeds = {n: line.fit(message) for n, line in self._lines.items() if is_among(n, (to,))}
-                if any(feed is not message for feed in feeds.values()):
-                    yield from ((name, feed) for name, feed in feeds.items() if feed)
-                    continue
-            yield to, message
+            if not isinstance(message, Feed):
+                yield to, message
+            elif feed := self.bundling.add(message):
+                yield from self._fit_feed(feed)
+
+    def _fit_feed(self, whole: Feed) -> Iterator[Mail]:
+        """Those that get it whole come together, so that it is encoded once."""
+        if any(whole.frame < line.offering.rationed_until for line in self._lines.values()):
+            whole = replace(whole, advisory=replace(whole.advisory or Advisory(), is_rationed=True))
+        own = {name: feed for name, line in self._lines.items() if (feed := line.fit(whole)) is not whole}
+        if own:
+            yield from ((name, whole) for name in self._lines if name not in own)
+            yield from ((name, feed) for name, feed in own.items() if feed)
+        else:
+            yield GATEWAY, whole
 
     def _fed(self, frame: int) -> Iterator["_Line"]:
         fresh = frame - self._mesh.radio.frames(STEP_S)
@@ -179,6 +191,9 @@ class _Line:
 
     def fit(self, feed: Feed) -> Feed | None:
         frame, self._fed_at, limiter = feed.frame, feed.frame, self.limiter
+        if self._takes_all(frame) and self.backlog.pass_on(frame, feed.packets):
+            self._sent_at = frame
+            return feed
         cap, layers, tried_frames = self._offered_step, self._layers, frame - self._changed_at
         if self.step == LEAN + 1 and tried_frames < self._frames(STEP_S):
             cap, layers = LEAN, min(2, self._layer_count)  # Copies cannot swell, so a layer tries for them.
@@ -188,15 +203,23 @@ class _Line:
         every_frames = {DRAINING: self._frames(STANDING_S), LEAN: LEAN_EVERY_FRAMES}.get(cap, 0)
         if frame < self._sent_at + every_frames and not chunks:
             return None
-        frames = max(1, every_frames)
+        frames = max(1, every_frames) + -max(1, every_frames) % feed.every_frames
         if self.step < self._whole:
             self.batch = self.offering.swell(self.batch, layers, tried_frames, frames)
         most = limiter.pace * frames
-        packets = self.backlog.take(frame, self.batch, layers, most, base_only=limiter.is_base_only)
+        packets = self.backlog.take(
+            frame, self.batch, layers, most, feed.every_frames, base_only=limiter.is_base_only
+        )
         self.batch, self._sent_at = [], frame
         if cap >= self._whole:
             return feed if packets == feed.packets else replace(feed, packets=packets)
         return replace(feed, chunks=chunks, packets=packets, cap=cap)
+
+    def _takes_all(self, frame: int) -> bool:
+        """As nearly every line nearly always does."""
+        limiter = self.limiter
+        is_open = self.step >= self._whole and limiter.pace == math.inf and not limiter.is_overdue
+        return is_open and not self.batch and self.offering.has_all(frame)
 
     def _follow(self, report: Report) -> None:
         """It goes on from what the gateway has had. Its own line may differ, and is measured anew."""

@@ -50,6 +50,10 @@ class Offering:
             self._risen_from, self.layers, self._risen_at = self.layers, layers, frame
             self._changes.append(frame)
 
+    def has_all(self, frame: int) -> bool:
+        """Whether every layer is on offer, and none has just risen."""
+        return self.layers == len(self._slots) and frame > self._risen_at + self._keyframe_frames
+
     def align(self, packets: list[Packet], frame: int) -> list[Packet]:
         """Layers that have just risen begin with one picture, or viewers would get them in two steps."""
         if frame > self._risen_at + self._keyframe_frames:

@@ -43,6 +43,7 @@ from lanterncast.protocol.messages.cable import (
     Voucher,
     Word,
 )
+from lanterncast.protocol.messages.cadence import feed_every_frames
 from lanterncast.protocol.messages.formats import SECOND, SPOKEN
 from lanterncast.protocol.messages.signing import is_signed, signed
 from lanterncast.protocol.messages.tenure import Arbiters, added_gateways, removed_gateways
@@ -169,6 +170,8 @@ class Station:
             self._newest_mesh = mesh
             self._darkness_alarm.take_mesh(commit)
             self._lines.take_mesh(mesh, restarted=is_first)
+        is_second = commit.orders.format >= SECOND
+        self._lines.bundling.every_frames = feed_every_frames(self._newest_mesh) if is_second else 1
         self._lines.note_guarantees(any_stands=bool(commit.orders.least_mbps_in(self._newest_mesh)))
 
     def _act(self, frame: int, pictures: Iterable[EncodedPicture]) -> Iterator[Mail]:

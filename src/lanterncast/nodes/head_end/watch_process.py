@@ -87,6 +87,7 @@ class WatchProcess:
     def _start(self) -> None:
         self._line, self._unanswered, self._told_epoch = Channel[_Answer](_Answer, self._hear_answer), 0, 0
         self._told_grown: _Grown | None = None
+        self._unsent: list[_Word] = []
         self._child: tuple[int, socket.socket] | None = None
         try:
             ours, theirs = socket.socketpair()
@@ -109,10 +110,17 @@ class WatchProcess:
             if self._grown and self._grown is not self._told_grown:
                 self._told_grown = self._grown
                 self._send(self._grown)
-            self._line.send(word)
+            if not self._unsent:
+                asyncio.get_running_loop().call_soon(self._flush)
+            self._unsent.append(word)
             self._unanswered += 1
             if self._unanswered > self._most_unanswered:
                 self._line.close()
+
+    def _flush(self) -> None:
+        """Hundreds of gateways' reports go as one message."""
+        words, self._unsent = self._unsent, []
+        self._line.send(words)
 
     def _hear_answer(self, answer: _Answer) -> None:
         self._unanswered -= answer.taken
@@ -121,10 +129,10 @@ class WatchProcess:
 
 def _keep(line: socket.socket, mesh: Mesh) -> None:
     watch, deframer, newest = LocalWatch(mesh), Deframer(), None
-    decode = msgspec.msgpack.Decoder(_Word).decode
+    decode = msgspec.msgpack.Decoder(list[_Word]).decode
     with suppress(ConnectionError):
         while True:
-            words, alarm = [decode(payload) for payload in deframer.read(line)], None
+            words, alarm = [word for payload in deframer.read(line) for word in decode(payload)], None
             last_look = next((word for word in reversed(words) if isinstance(word, Look)), None)
             for word in words:
                 match word:

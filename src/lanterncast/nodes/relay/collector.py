@@ -8,6 +8,7 @@ Invariant: the gateway that brought the newest stamp has its uplink, so facts al
 
 from collections import defaultdict, deque
 
+from lanterncast.nodes.relay.feed_timing import FeedTiming
 from lanterncast.nodes.relay.streams import TIMELY_SHARE
 from lanterncast.protocol.messages.accounts import BurstsFact, HoldingFact, ServedFact
 from lanterncast.protocol.messages.cable import (
@@ -21,6 +22,7 @@ from lanterncast.protocol.messages.cable import (
     LinksFact,
     Report,
 )
+from lanterncast.protocol.messages.cadence import report_every_frames
 from lanterncast.protocol.messages.facts import read_fact
 from lanterncast.protocol.messages.formats import FIRST
 from lanterncast.protocol.messages.leases import CABLE_FRAMES, SLACK_FRAMES
@@ -75,6 +77,9 @@ class Collector:
         self._gateway, self._layer_count = gateway, layer_count
         self._known: dict[tuple[int, int, int], Fact] = {}
         self._news: list[Fact] = []
+        self.is_urgent = False
+        """Some news cannot wait for the next report of one among many gateways."""
+        self.feed_timing = FeedTiming()
         self._replay: deque[tuple[int, int, int]] = deque()
         self._report_frame, self._awake_since = -REPORT_EVERY_FRAMES, 0
         self._feed_lag: int | None = None
@@ -99,34 +104,39 @@ class Collector:
         self._fed_horizon, newest = horizon, feed.frame if self._newest_feed is None else self._newest_feed
         if feed.frame < newest <= frame + CABLE_FRAMES:
             return
+        self.feed_timing.note(feed, frame)
         self._feed_cap, lag_frames = feed.cap, frame - feed.frame
         self._feed_lag = max(0, lag_frames if self._feed_lag is None else min(lag_frames, self._feed_lag))
         if feed.frame - newest > self._bridged_frames:
             self._wanted_from = feed.frame
-        elif feed.frame - newest > 1:
+        elif feed.frame - newest > feed.every_frames:
             if len(self._gaps) == KEPT_GAPS:  # A burst of lean feeds must not push out word of a loss.
                 self._gaps.appendleft((self._gaps.popleft()[0], self._gaps.popleft()[1]))
             self._gaps.append((newest, feed.frame))
         self._newest_feed = max(newest, feed.frame)
 
-    def hear(self, kind: int, body: bytes, frame: int) -> None:
+    def hear(self, kind: int, body: bytes, frame: int, is_urgent: bool = False) -> None:
         if fact := read_fact(kind, body, frame, self._layer_count):
             key = (fact.origin, kind, _part_of(fact))
             if key not in self._known or fact.frame > self._known[key].frame:
                 self._known[key] = fact
                 self._news.append(fact)
+                self.is_urgent |= is_urgent
 
     def report(self, frame: int, fed_frame: int, epoch: int = 0, in_format: int = FIRST) -> Report | None:
-        facts, self._news, feed_lag = self._news, [], None
-        if frame - self._report_frame > 2 * REPORT_EVERY_FRAMES:
+        feed_frames, since = self.feed_timing.every_frames, frame - self._report_frame
+        every = report_every_frames(feed_frames)
+        is_due = since >= every - feed_frames // 2  # Its wakes are not evenly spaced.
+        if not (is_due or (self._news and feed_frames == 1) or (self.is_urgent and feed_frames > 1)):
+            return None
+        facts, self._news, self.is_urgent, feed_lag = self._news, [], False, None
+        if since > 2 * every:
             self._awake_since = frame
-        if frame - self._report_frame >= REPORT_EVERY_FRAMES:
+        if is_due:
             self._report_frame, feed_lag, self._feed_lag = frame, self._feed_lag, None
             self._replay = self._replay or deque(self._known)
-            share = min(len(self._replay), len(self._known) * REPORT_EVERY_FRAMES // REPLAY_FRAMES + 1)
+            share = min(len(self._replay), len(self._known) * every // REPLAY_FRAMES + 1)
             facts += [self._known[self._replay.popleft()] for _ in range(share)]
-        elif not facts:
-            return None
         if in_format == FIRST:  # It may have been lowered since they came.
             facts = [fact for fact in facts if not isinstance(fact, _SECOND_FORMATS)]
         awake_since, feed_cap = self._awake_since, self._feed_cap

@@ -20,7 +20,7 @@ HEAD_END, CONTROLLER, GATEWAY = "head-end", "controller", "gateway"
 """A node's name on the cables is one of these and its number, such as "gateway 17"."""
 DARK_S, OVERDUE_S, PROMISE_S = 0.4, 1.0, 3.0
 REPORT_EVERY_FRAMES, STATUS_EVERY_FRAMES = 4, 5
-"""At least so often a gateway, and the head-end, speak to every controller."""
+"""So often one of few gateways (`cadence`), and the head-end, speak to every controller."""
 DRAINING, LEAN = 0, 1
 """A feed with no video, and one with the base layer that goes with no copy to make up for a lost packet."""
 STEADY_S = 60.0
@@ -201,7 +201,7 @@ class Advisory(Struct, frozen=True, array_like=True):
 
 
 class Feed(Struct, frozen=True, tag=True, omit_defaults=True):
-    """Head-end to every gateway, each frame."""
+    """Head-end to every gateway, each frame or few."""
 
     stamp: Stamp
     chunks: tuple[bytes, ...]
@@ -223,6 +223,8 @@ class Feed(Struct, frozen=True, tag=True, omit_defaults=True):
     wall_ahead: int | None = field(default=None, name="w")
     """Only where roofs with both radio and backhaul go by their wall clocks: the frames by which the
     head-end's has been stepped since it read it (`net.own_time`)."""
+    every_frames: int = field(default=1, name="e")
+    """From format 2: the next feed follows after so many (`cadence`)."""
 
 
 class Inquiry(Struct, frozen=True, tag=True):

@@ -1,0 +1,41 @@
+"""When a gateway's next feed is due, so that it wakes just after that (`messages.cadence`).
+
+It cannot tell when a feed came during a nap. So it wakes a little earlier each time that it finds one, and
+later each time that it does not. It then looks again in every frame, but only for as long as a nap lasts.
+"""
+
+from lanterncast.protocol.messages.cable import Feed
+
+LATER, EARLIER = 1 / 4, 1 / 32
+"""In frames. About one feed in nine is then not there yet."""
+
+
+class FeedTiming:
+    def __init__(self) -> None:
+        self.every_frames = 1
+        self._newest = 0
+        self._lag = 0.0
+
+    def note(self, feed: Feed, frame: int) -> None:
+        """Call in the wake that takes it, unless a later one has overtaken it."""
+        lag, every = frame - feed.frame, feed.every_frames
+        if every != self.every_frames:
+            self._lag = lag + 0.5
+        elif lag > int(self._lag):
+            self._lag = max(self._lag + LATER, lag - every + 1)
+        else:
+            self._lag = min(self._lag - EARLIER, lag + 1 - EARLIER)
+        self.every_frames, self._newest = max(1, every), feed.frame
+
+    def nap_frames(self, frame: int) -> int:
+        every = self.every_frames
+        late = frame - self._newest - every - int(self._lag)
+        return 1 if 0 <= late < every else every - late % every
+
+    def pulse(self, frame: int, due: int) -> int:
+        """For the stamp of an order that starts in `due`. All gateways give one feed's stamp the same.
+
+        Or the last to wake would seem the nearest to everybody, and facts would go round in circles.
+        """
+        every = self.every_frames
+        return due if every == 1 else self._newest + max(0, (frame - self._newest) // every - 1) * every

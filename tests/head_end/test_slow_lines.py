@@ -348,7 +348,7 @@ def test_f40_the_way_round_by_a_far_standby_is_not_taken_for_a_queue():
         word = Word(frame - 14, False, False, frozenset({"gateway 0"}), (), 0, False, None, None)
         station.hear(msgspec.structs.replace(word, answered={"gateway 0": frame - 28}))
         if cut:
-            assert list(station._peer.forwards(frame, GATEWAY, feed_of(frame)))
+            assert list(station._peer.forwards(frame, {GATEWAY: feed_of(frame)}))
         [(_, feed)] = station._lines.fit([(GATEWAY, feed_of(frame))])
         station.hear(Report(0, frame, [], feed_lag=15 if cut else 1))
     assert len(feed.packets) == 4

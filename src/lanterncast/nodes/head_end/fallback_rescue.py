@@ -25,6 +25,8 @@ WAIT_S = 0.5
 class FallbackRescue:
     def __init__(self, mesh: Mesh, nonce: int, first_frame: int) -> None:
         self.lessor: Lessor | None = None
+        self.feed_every_frames = 1
+        """As all the gateways were last fed."""
         self._gateways, self._nonce = len(mesh.gateways), nonce
         self._ask_frame = first_frame + max(1, mesh.radio.frames(WAIT_S))
         self._vouchers: dict[str, Voucher] = {}
@@ -63,6 +65,7 @@ class FallbackRescue:
             rescue = newest.epoch + (not is_rescue(newest.epoch))
             horizon = max(voucher.horizon for voucher in self._vouchers.values())
             self.lessor = Lessor(rescue, frame, newest.fallback_rescue_frames, max(0, horizon - frame))
+            self.feed_every_frames = min(voucher.every_frames or 1 for voucher in self._vouchers.values())
         self.lessor.renew(frame)
         return Feed(
             self.lessor.stamp,

@@ -5,11 +5,11 @@ gateway that only the standby can reach.
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 
 from msgspec.structs import replace
 
-from lanterncast.protocol.messages.cable import GATEWAY, Feed, Forward, Grant, Report, Word, is_among, kind_of
+from lanterncast.protocol.messages.cable import GATEWAY, Feed, Forward, Grant, Report, Word, kind_of
 from lanterncast.protocol.messages.tenure import CLAIM_EVERY_FRAMES, Arbiters, is_usable
 
 WORSE_FOR_TERMS = 3
@@ -75,8 +75,8 @@ class Peer:
             self._as_good_frame = frame
         return frame - self._as_good_frame > WORSE_FOR_TERMS * self._arbiters.term_frames
 
-    def forwards(self, frame: int, to: str, feed: Feed) -> Iterator[Forward]:
-        """For each of those gateways that answers only the other.
+    def forwards(self, frame: int, feeds: Mapping[str, Feed]) -> Iterator[Forward]:
+        """For each gateway that answers only the other. `feeds` are by whom they are sent to.
 
         If the other's claims get no further than its own, both wait in one queue, which copies would double.
         """
@@ -84,7 +84,7 @@ class Peer:
             return
         for gateway in sorted(word.gateways - self.gateways(frame)):
             is_further = word.answered[gateway] > self._answered.get(gateway, -math.inf) + CLAIM_EVERY_FRAMES
-            if is_further and is_among(gateway, (to,)):
+            if is_further and (feed := feeds.get(gateway) or feeds.get(GATEWAY)):
                 self._forwarded[gateway] = frame
                 yield Forward(gateway, feed)
 

@@ -185,6 +185,8 @@ class Station:
             )
         else:
             self.announcer.recall(frame, head_end.fallback_rescue.boards if head_end.fallback_rescue else ())
+        if head_end.fallback_rescue and not self.newest_commit:
+            self._lines.bundling.every_frames = head_end.fallback_rescue.feed_every_frames
         head_end.has_notices = bool(self.announcer.board)
         for picture in map(self.announcer.add_to, pictures):
             head_end.add_picture(self.signer.signed(picture) if self.signer else picture)
@@ -232,6 +234,7 @@ class PairedStation(Station):
         """Made while the other was leaving."""
         self._number = self._picture_frame = self._resend_frame = 0
         self._has_keyframe = self._records = False
+        self._said_to_gateways: object = None
         self._last_ladder, self._records_from = mesh.whole_ladder, first_frame + mesh.radio.frames(PATIENCE_S)
 
     @property
@@ -287,9 +290,8 @@ class PairedStation(Station):
             self._tenure.remove_gateways(head_end.gateways_removed(self._tenure.removals.leaving), frame)
             self._held = []
             self._leaving |= self._should_leave(frame, head_end)
-            for to, feed in list(mail):
-                if isinstance(feed, Feed):
-                    mail += self._to_peer(self._peer.forwards(frame, to, feed))
+            if feeds := {to: feed for to, feed in mail if isinstance(feed, Feed)}:
+                mail += self._to_peer(self._peer.forwards(frame, feeds))
         if (shooting := self.ladder is not None) and not self._shooting:
             self._keyframe_requests.append(KeyframeRequest(tick_at(self._mesh.radio, frame), urgent=True))
         self._shooting = shooting
@@ -297,8 +299,16 @@ class PairedStation(Station):
         if claim or self._leaving != was_leaving:
             mail += self._to_peer(self._words(frame))
         if claim:
-            mail += [*self._to_peer([claim]), (GATEWAY, claim), (CONTROLLER, claim)]
+            to_gateways = [(GATEWAY, claim)] if self._is_for_gateways(claim) else []
+            mail += [*self._to_peer([claim]), *to_gateways, (CONTROLLER, claim)]
         return mail
+
+    def _is_for_gateways(self, claim: Claim) -> bool:
+        """Where they are many, they are sent only news and every other renewal. Their grants last for more."""
+        said = claim.nonce, claim.stands, claim.legacy and (claim.legacy.epoch, claim.legacy.removals)
+        is_left_out = said == self._said_to_gateways and self._lines.bundling.every_frames > 1
+        self._said_to_gateways = None if is_left_out else said
+        return not is_left_out
 
     def hand_over(self, *, for_good: bool = False) -> None:
         self._retiring |= for_good

@@ -43,7 +43,7 @@ class Tenure:
     def approved_epoch(self) -> int:
         """The newest that a quorum knows it may stamp."""
         known = {name: grant.legacy.epoch for name, grant in self._grants.items() if grant.legacy}
-        approved = (e for e in known.values() if self._is_quorum({n for n in known if known[n] >= e}))
+        approved = (e for e in set(known.values()) if self._is_quorum({n for n in known if known[n] >= e}))
         return max(approved, default=0)
 
     def hear_claim(self, claim: Claim, frame: int) -> Grant:

@@ -26,8 +26,22 @@ class Uplink:
 
 
 class EmulatedUplink(Uplink):
+    _early: Feed | None = None
+    """It came during a nap, so the relay's frame may have been out of date."""
+
+    def report(self) -> None:
+        early, self._early = self._early, None
+        if early and not self._is_early(early):
+            super().hear(early)
+        super().report()
+
     def hear(self, message: Message) -> None:
+        if not (isinstance(message, Feed) and self._is_early(message)):
+            super().hear(message)
+        elif message.every_frames > 1:
+            self._early = message
+
+    def _is_early(self, feed: Feed) -> bool:
         """A head-end that is further on follows another hub. Its successor may start in an earlier frame, and
         would then not wait out its leases."""
-        if not (isinstance(message, Feed) and message.frame > self._relay.frame + CLOCK_LAG_FRAMES):
-            super().hear(message)
+        return feed.frame > self._relay.frame + CLOCK_LAG_FRAMES

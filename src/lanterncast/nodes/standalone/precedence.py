@@ -20,11 +20,11 @@ from lanterncast.protocol.messages.cable import (
     DARK_S,
     GATEWAY,
     PROMISE_S,
-    REPORT_EVERY_FRAMES,
     Light,
     LinksFact,
     Report,
 )
+from lanterncast.protocol.messages.cadence import feed_frames_among, report_every_frames
 from lanterncast.protocol.net.own_time import TOLERANCE_S
 
 LISTENING_CYCLES = 2
@@ -45,12 +45,14 @@ def lost_s(config: RelayConfig) -> float:
 class _Spread:
     """Between which frames another gateway is known to have been fed, with no relay joining its air."""
 
-    def __init__(self) -> None:
-        self.first = self.last = -2 * REPORT_EVERY_FRAMES
+    def __init__(self, every_frames: int) -> None:
+        """It reports so often."""
+        self.first = self.last = -2 * every_frames
+        self._every_frames = every_frames
 
     def hear(self, report: Report, unfed_frames: int) -> None:
         """A relay that has just joined lacks video or a table, or has not judged every neighbour yet."""
-        missed_some = not 0 <= report.frame - self.last < 2 * REPORT_EVERY_FRAMES
+        missed_some = not 0 <= report.frame - self.last < 2 * self._every_frames
         if missed_some or not report.epoch or report.frame - report.fed_frame > unfed_frames:
             self.first = report.frame
         self.last = report.frame
@@ -84,7 +86,8 @@ class Precedence:
         """From then it has heard no other time at all, not even what may be a recording."""
         self._cabled_ns: int | None = None
         self._fed_ns: int | None = None
-        self._spreads = {peer: _Spread() for peer in peers}
+        every_frames = report_every_frames(feed_frames_among(len(peers) + 1, config.radio))
+        self._spreads = {peer: _Spread(every_frames) for peer in peers}
 
     def hear_report(self, report: Report) -> None:
         """That of another gateway, which is on the air."""

@@ -249,6 +249,8 @@ class Voucher(Struct, frozen=True, tag=True):
     removed: frozenset[str] = frozenset()
     board: bytes = b""
     """The notices as it last heard them, with the head-end's signature. It is sent in any format."""
+    every_frames: int | UnsetType = UNSET
+    """That of its last feed, if it was not 1."""
 
 
 class Intake(Struct, frozen=True, array_like=True):

@@ -14,9 +14,13 @@ FEEDS_A_FRAME = 16
 
 
 def feed_every_frames(mesh: Mesh) -> int:
+    return feed_frames_among(len(mesh.gateways), mesh.radio)
+
+
+def feed_frames_among(gateways: int, radio: Radio) -> int:
     """Long frames take no more time from one feed to the next than the standard ones do."""
-    most = SENDER_ORDER_FRAMES * min(1, Radio().frame_ms / mesh.radio.frame_ms)
-    return max(1, min(-(-len(mesh.gateways) // FEEDS_A_FRAME), int(most)))
+    most = SENDER_ORDER_FRAMES * min(1, Radio().frame_ms / radio.frame_ms)
+    return max(1, min(-(-gateways // FEEDS_A_FRAME), int(most)))
 
 
 def report_every_frames(feed_frames: int) -> int:

@@ -7,6 +7,7 @@ own start it vouches only once it has been fed. That is enough, because a feed r
 it was sent to, and so is no older than any that an earlier process took.
 """
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from lanterncast.protocol.messages.cable import Feed, Inquiry, Voucher
@@ -36,6 +37,7 @@ class Recollection:
             last.advisory,
             gateways,
             removed,
+            every_frames=feed.every_frames if feed.every_frames > 1 else UNSET,
         )
         return True
 

@@ -36,11 +36,13 @@ from lanterncast.protocol.messages.cable import (
     Rise,
     Typed,
 )
+from lanterncast.protocol.messages.cadence import feed_every_frames
 from lanterncast.protocol.messages.formats import SECOND
 from lanterncast.protocol.messages.signing import is_signed, signature_of, signed, signing_key, video_key
 from lanterncast.protocol.net.cables import Cables
 from lanterncast.protocol.net.clocks import CableFilter, Clock
 from lanterncast.protocol.net.config import Cluster
+from lanterncast.protocol.net.polling import Poller
 from lanterncast.protocol.net.reporting import Active, HeadEndWaits, Lined, tell_conductor
 from lanterncast.protocol.net.request_line import Fate
 from lanterncast.protocol.net.ticks import PictureLine
@@ -106,6 +108,7 @@ class _Shell:
         self._recording = Recording(Path(file), picture_size(mesh.layers)) if file else None
         self._studio = PacedStudio(mesh, videos_of(cluster, head_end_index), clip, air_waits=airing is None)
         self._cables = Cables(cluster, HEAD_END, head_end_index, self._hear)
+        self._cables.poller = Poller() if feed_every_frames(mesh) > 1 else None
         self._cables.hear_operator, self._cables.hear_captioner = self._hear_operator, self._hear_captioner
         self._signing_key, self._chosen_at_ns = signing_key(cluster.plan_key, mesh), 0
         self._lines = LineWatch(mesh, head_end_index)
@@ -192,6 +195,8 @@ class _Shell:
         return station
 
     async def _play(self, frame: int) -> None:
+        if self._cables.poller:
+            self._cables.poller.read()
         studio, hand_overs = self._studio, self._filter.hand_overs
         station = self._station = self._station or self._open(frame)
         self._cut(self._filter.cut)

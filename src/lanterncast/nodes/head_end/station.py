@@ -304,7 +304,7 @@ class PairedStation(Station):
         return mail
 
     def _is_for_gateways(self, claim: Claim) -> bool:
-        """Where they are many, they are sent only news and every other renewal. Their grants last for more."""
+        """Many gateways are sent only news and every other renewal. Their grants last for more."""
         said = claim.nonce, claim.stands, claim.legacy and (claim.legacy.epoch, claim.legacy.removals)
         is_left_out = said == self._said_to_gateways and self._lines.bundling.every_frames > 1
         self._said_to_gateways = None if is_left_out else said

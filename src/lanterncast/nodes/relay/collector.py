@@ -29,6 +29,7 @@ from lanterncast.protocol.messages.leases import CABLE_FRAMES, SLACK_FRAMES
 from lanterncast.protocol.messages.tenure import is_usable
 
 REPLAY_FRAMES = 100
+"""All that it knows goes again in so many feeds, or in so many frames for a node that has just connected."""
 KEPT_GAPS = 8
 STEADY_CLAIMS, LATELY_CLAIMS = 20, 300
 """The first is more than a cut or a pause can hold up for less than a term."""
@@ -81,6 +82,8 @@ class Collector:
         """Some news cannot wait for the next report of one among many gateways."""
         self.feed_timing = FeedTiming()
         self._replay: deque[tuple[int, int, int]] = deque()
+        self._hurried = 0
+        """How many facts are still to be replayed for such a node."""
         self._report_frame, self._awake_since = -REPORT_EVERY_FRAMES, 0
         self._feed_lag: int | None = None
         self._feed_cap: int | None = None
@@ -94,6 +97,9 @@ class Collector:
 
     def note_claim(self, claim: Claim, frame: int, term_frames: int) -> None:
         self._claims[claim.head_end_index].note(frame - claim.frame, frame, term_frames)
+
+    def replay_soon(self) -> None:
+        self._hurried = len(self._known)
 
     def has_uplink(self, horizon: int) -> bool:
         """`horizon` is that of the newest stamp, from the cable or the air."""
@@ -135,7 +141,9 @@ class Collector:
         if is_due:
             self._report_frame, feed_lag, self._feed_lag = frame, self._feed_lag, None
             self._replay = self._replay or deque(self._known)
-            share = min(len(self._replay), len(self._known) * every // REPLAY_FRAMES + 1)
+            round_frames = REPLAY_FRAMES * (1 if self._hurried > 0 else feed_frames)
+            share = min(len(self._replay), len(self._known) * every // round_frames + 1)
+            self._hurried -= share
             facts += [self._known[self._replay.popleft()] for _ in range(share)]
         if in_format == FIRST:  # It may have been lowered since they came.
             facts = [fact for fact in facts if not isinstance(fact, _SECOND_FORMATS)]

@@ -12,6 +12,7 @@ import socket
 import time
 from collections import defaultdict, deque
 from collections.abc import Awaitable, Callable, Mapping
+from contextlib import suppress
 from functools import partial
 from itertools import takewhile
 
@@ -50,6 +51,8 @@ MAX_BACKLOG_BYTES = 256 << 10
 ROUTED = (Report, HeadEndStatus, Committed, Alarm, Heartbeat, Rise)
 KEPT_S = 3 * MISSED_BEATS * BEAT_S
 """What was sent before a cut was noticed, and news of it had spread, goes again by the new route."""
+PATIENCE_S = 1.0
+"""A gateway with nothing to stir it beats, and redials, at least so often."""
 
 Carried = Message | Beat | Routed | Statement
 
@@ -74,6 +77,7 @@ class Cables:
         self.hear_captioner: Callable[[Typed, Callable[[Fate], None]], None] = lambda line, answer: None
         self.hear_release: Callable[[str, Release], None] = lambda name, release: None
         """Takes what a peer has stated, or has greeted with before it was refused."""
+        self.on_plug: Callable[[], None] = lambda: None
         self.poller: Poller | None = None
         """If it is set, gateways' cables are read only when it is, and at each beat."""
         self._cluster = cluster
@@ -89,6 +93,8 @@ class Cables:
         self._routes = Routes(self._name)
         self._detours: Mapping[str, Route] = {}
         self._kept: deque[tuple[float, str, Message]] = deque()
+        self._last_packed: tuple[Message | None, bytes] = None, b""
+        self._routes_changed = asyncio.Event()
 
     async def run(self) -> None:
         """Keeps every cable of this node connected, until cancelled."""
@@ -110,6 +116,12 @@ class Cables:
         """As `Routes.reached`."""
         return self._routes.reached
 
+    def poll_from_now_on(self) -> None:
+        """For a gateway that is one of many, and wakes every few frames anyway."""
+        self.poller = Poller()
+        for channel in self._peers.values():
+            self.poller.adopt(channel)
+
     def take_strangers(self) -> set[str]:
         """The nodes of other runs that have dialled since the last call."""
         strangers, self._strangers = self._strangers, set()
@@ -129,7 +141,9 @@ class Cables:
             detours = self._detours
             self._lately_sent().append((time.monotonic(), to, message))
             self._send_round(detours, to, message)
-        data, cap = packed(message), message.cap if isinstance(message, Feed) else None
+        if message is not self._last_packed[0]:
+            self._last_packed = message, packed(message)
+        data, cap = self._last_packed[1], message.cap if isinstance(message, Feed) else None
         for name in (to,) if to in self._peers else self._by_kind.get(to, ()):
             if name not in detours:
                 if cap == DRAINING:
@@ -176,7 +190,9 @@ class Cables:
             self.beat()
             await asyncio.sleep(BEAT_S)
             if self._name.startswith(GATEWAY) and self._routes.is_at_rest:
-                await self._stirred.wait()
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(PATIENCE_S):
+                        await self._stirred.wait()
 
     def beat(self) -> None:
         """`run` calls this every `BEAT_S`."""
@@ -188,17 +204,34 @@ class Cables:
             channel = self._peers[name]
             (channel.send_once if name in self._lean else channel.send_packed)(data[id(beat)])
         before, self._detours = self._detours, self._routes.detours
+        if self._detours is not before:
+            self._routes_changed.set()
         if opened := {name: route for name, route in self._detours.items() if route != before.get(name)}:
             for _, to, message in self._lately_sent():
                 self._send_round(opened, to, message)
 
     async def _keep_dialling(self, name: str, address: Address) -> None:
         own_name, refused = self._cluster.caller_name(self._name), partial(self._note_refusal, name=name)
+        secret, pause = self._cluster.secret, partial(self._wait_to_redial, name)
         while True:
             await self._carry(
-                name, await dial(address, self._cluster.secret, own_name, on_wrong_release=refused)
+                name, await dial(address, secret, own_name, on_wrong_release=refused, pause=pause)
             )
             await asyncio.sleep(REDIAL_S)  # A dying peer's port can outlast its connections.
+
+    async def _wait_to_redial(self, name: str) -> None:
+        """One of many gateways lets its other peers watch for that node's return."""
+        await asyncio.sleep(REDIAL_S)
+        with suppress(TimeoutError):
+            async with asyncio.timeout(PATIENCE_S):
+                while (
+                    self.poller
+                    and self._name.startswith(GATEWAY)
+                    and self._peers
+                    and name not in self._detours
+                ):
+                    self._routes_changed.clear()
+                    await self._routes_changed.wait()
 
     async def _admit(self, caller_name: str, connection: socket.socket) -> None:
         if (name := self._cluster.name_in_run(caller_name)) == OPERATOR:
@@ -227,7 +260,7 @@ class Cables:
         near = connection.family == socket.AF_UNIX
         await channel.open(connection)
         self.plug(name, channel, near=near)
-        if self.poller and kind_of(name) == GATEWAY:
+        if self.poller and GATEWAY in (kind_of(name), kind_of(self._name)):
             self.poller.adopt(channel)
         await channel.until_closed()
         if self._peers.get(name) is channel:
@@ -243,6 +276,7 @@ class Cables:
         self._peers[name] = channel
         self._by_kind[kind_of(name)].add(name)
         self._routes.connect(name, near=near)
+        self.on_plug()
         self._note_peers()
 
     def _note_peers(self) -> None:

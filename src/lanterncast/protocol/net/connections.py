@@ -233,6 +233,7 @@ async def dial(
     *,
     near: bool = False,
     on_wrong_release: Callable[[WrongRelease], None] = lambda refusal: None,
+    pause: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(REDIAL_S),
 ) -> socket.socket:
     """Tries until the listener at `address` has admitted this process. `near`: it is on this machine."""
     warned, handshake_s = False, FIRST_HANDSHAKE_S
@@ -251,7 +252,7 @@ async def dial(
         except OSError as error:
             silent = isinstance(error, TimeoutError)
             handshake_s = min(2 * handshake_s, HANDSHAKE_S) if silent else FIRST_HANDSHAKE_S
-            await asyncio.sleep(REDIAL_S)
+            await pause()
 
 
 async def dial_once(
@@ -267,8 +268,12 @@ async def dial_once(
     loop = asyncio.get_running_loop()
     found = await names.places(address)
     with ExitStack() as on_failure:
-        beside = _connect_beside(found[0][1], secret) if near or address.host == LOOPBACK else None
+        may_be_near = near or address.host == LOOPBACK
+        beside = _connect_beside(found[0][1], secret) if may_be_near else None
         connection, round_trip_s = (beside, 0.0) if beside else await _connect_far(address, found, patient)
+        if may_be_near and not beside and (beside := _connect_beside(found[0][1], secret)):
+            connection.close()  # Both doors have opened meanwhile, and TLS would cost both ends for good.
+            connection = beside
         on_failure.enter_context(connection)
         # Giving up on a slow peer here could follow its admission, and it would take that for our death.
         async with asyncio.timeout(None if near else handshake_s + HANDSHAKE_TRIPS * round_trip_s):

@@ -4,7 +4,7 @@
 
 **Decision.** Each real roof gives an *account*: its layers now, its feeder, and running totals of its darkness and of its layers over time. It keeps the totals in its mark, and all the time since it last did so counts as dark. The page subtracts. Beliefs only say why a roof is silent. They make it *not known*, or dark where they leave no doubt, until its next account settles that time.
 
-Gone are `spells.py`, `_layers_heard`, `_follow_signs`, `_follow_spells` and the survey's thin lines. `SpellFact` stays only so that the reports of a gateway of 0.5.0 decode.
+Gone are `spells.py`, `_layers_heard`, `_follow_signs` and `_follow_spells`. Controllers still pass `SpellFact` and the thin lines on to [a page of 0.5.0](bugs/bug-W2560-an-old-page-lacked-the-roofs-measures.md).
 
 | Question | Options | Choice |
 |---|---|---|

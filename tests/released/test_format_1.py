@@ -7,16 +7,29 @@ import json
 import logging
 from functools import cache
 from pathlib import Path
+from unittest.mock import Mock
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
 from lanterncast.model.standing_orders import Request, StandingOrders
+from lanterncast.nodes.controller.beliefs import Beliefs
 from lanterncast.nodes.controller.inbox import Inbox
+from lanterncast.nodes.controller.releases import Releases
+from lanterncast.nodes.controller.survey import Surveyor
 from lanterncast.nodes.head_end.station import Station
 from lanterncast.protocol.messages import signing
-from lanterncast.protocol.messages.cable import Choice, Commit, Committed, HeadEndStatus, Typed
+from lanterncast.protocol.messages.cable import (
+    LEAN,
+    Choice,
+    Commit,
+    Committed,
+    HeadEndStatus,
+    Report,
+    SpellFact,
+    Typed,
+)
 from lanterncast.protocol.messages.signing import is_signed, signed
 from lanterncast.protocol.net import releases
 from tests.controller.control_room import GRID
@@ -71,3 +84,14 @@ def test_a_machine_of_an_emulated_cluster_refuses_0_5_0_by_name(monkeypatch):
     releases.keep_to_newest_format()
     with pytest.raises(releases.WrongRelease, match=r"shard 1 is refused, because it runs 0\.5\.0"):
         releases.check_release("shard 1", old)
+
+
+def test_w2560_a_controller_passes_on_what_a_page_of_0_5_0_ends_a_roofs_darkness_by():
+    commit = read("Committed, bare").commit
+    controller = Mock(beliefs=Beliefs(GRID), leading=False, releases=Releases(GRID), commit=commit)
+    surveyor, gateway, spell = Surveyor(GRID, controller), GRID.gateways[0], SpellFact(3, 90, 40, True)
+    facts = (spell, SpellFact(3, 20, 5, False), SpellFact(4, 101, 5, False))
+    surveyor.hear(100, Report(gateway=gateway, frame=100, epoch=1, facts=facts, feed_cap=LEAN + 2))
+    survey = surveyor.survey(100)
+    assert (survey.spells, survey.thin_lines) == ((spell,), ((gateway, 2),))
+    assert not surveyor.survey(100 + GRID.radio.frames(60)).spells

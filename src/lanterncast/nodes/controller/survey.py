@@ -5,7 +5,8 @@ import math
 from lanterncast.model.mesh import USABLE_LOSS, Mesh, Way
 from lanterncast.nodes.controller.cables import radio_links, unfed_gateways
 from lanterncast.nodes.controller.controller import Controller
-from lanterncast.protocol.messages.cable import KeyFact, ReleaseFact, Report
+from lanterncast.nodes.controller.for_old_pages import ForOldPages
+from lanterncast.protocol.messages.cable import KeyFact, ReleaseFact, Report, SpellFact
 from lanterncast.protocol.messages.formats import FIRST
 from lanterncast.protocol.net.bulletins import EVERY_S, LOSS_STEPS, Survey, Verdicts, backhaul_ways
 
@@ -22,17 +23,20 @@ class Surveyor:
         self._steps_for: tuple[Mesh, float] | None = None
         self._epoch = 0
         self._reported_at = dict.fromkeys(mesh.gateways, 0)
-        self._judged_at = -math.inf
+        self._judged_at, self._for_old_pages = -math.inf, ForOldPages(mesh.radio)
         self._asked_at = self._listening_since = 0
 
     def hear(self, frame: int, *reports: Report) -> None:
         for report in reports:
             self._epoch, self._reported_at[report.gateway] = max(self._epoch, report.epoch), frame
+            self._for_old_pages.hear_line(report)
             for fact in report.facts:
                 if isinstance(fact, ReleaseFact) and fact.frame <= report.frame:
                     self._controller.releases.hear_fact(fact)
                 elif isinstance(fact, KeyFact) and fact.frame <= report.frame:
                     self._controller.releases.hear_key(fact)
+                elif isinstance(fact, SpellFact) and fact.frame <= report.frame:
+                    self._for_old_pages.hear_spell(fact)
         self._judge(frame)
 
     def _judge(self, frame: int) -> None:
@@ -72,6 +76,8 @@ class Surveyor:
                 self._verdicts(frame) if self._controller.leading or is_judging else None,
                 is_cabled=len(self._silent(frame)) < len(beliefs.mesh.gateways),
                 releases=tuple(releases.stated(frame)),
+                spells=self._for_old_pages.spells(frame),
+                thin_lines=self._for_old_pages.thin_lines() if is_first else (),
                 last_digests=() if is_first else tuple(releases.last_digests(frame)),
                 key_serial=releases.key_serial(frame, beliefs.mesh),
                 served=tuple(beliefs.accounts.served.values()),

@@ -92,7 +92,7 @@ class Survey(Struct, frozen=True, array_like=True):
     releases: tuple[Stated, ...] = ()
     spells: tuple[SpellFact, ...] = ()
     thin_lines: tuple[tuple[int, int], ...] = ()
-    """Only a controller of 0.5.0 fills these two, and nothing reads them."""
+    """Only a page of 0.5.0 reads these two."""
     served: tuple[ServedFact, ...] = ()
     holding: tuple[HoldingFact, ...] = ()
     """The newest of each relay. One's age is the time from its frame to the survey's."""

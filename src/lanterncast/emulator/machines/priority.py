@@ -1,6 +1,8 @@
 """The priority of the processes that every frame waits for: the hub, the shards and the head-end.
 
 In a crowded city hundreds of relays wake in each frame, and these would queue for a core behind them.
+So would the controllers, which no frame waits for. They would then miss each other's heartbeats, and call the
+rescue for want of a leader.
 """
 
 import os

@@ -212,6 +212,7 @@ class _ControllerKeeper(Keeper):
         return f"controller {node}"
 
     def main(self, node: int, life: int, welcome: Welcome, line: socket.socket) -> None:
+        go_first(self.mesh)
         hub, path = HubTime(self.cluster, CONTROLLER, node), self.folder.path
         run_loop(self._run_controller(self.cluster, self.mesh, node, path, self._watermark, hub, hub.filter))
 

@@ -52,7 +52,7 @@ class PlannerWorker:
         self,
         plan: Callable[[PlanJob], PlanDone],
         on_done: Callable[[PlanDone | PlanFailed], None],
-        niceness: int = 0,
+        niceness: int | None = 0,
         *,
         may_wait: bool = True,
     ) -> None:
@@ -122,7 +122,8 @@ class PlannerWorker:
             os.closerange(3, connection.fileno())
             os.closerange(connection.fileno() + 1, os.sysconf("SC_OPEN_MAX"))
             collect_rarely()
-            os.nice(self._niceness)
+            if self._niceness is not None:
+                os.nice(self._niceness - min(0, os.nice(0)))
             with connection.makefile("rb") as jobs:
                 while header := jobs.read(LENGTH.size):
                     job = msgspec.msgpack.decode(jobs.read(*LENGTH.unpack(header)), type=PlanJob)

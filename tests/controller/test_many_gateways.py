@@ -6,8 +6,10 @@ from collections import deque
 
 from lanterncast.model.mesh import Layer, Mesh, Radio, Site
 from lanterncast.nodes.controller.beliefs import Beliefs
+from lanterncast.nodes.controller.links import Links
 from lanterncast.protocol.messages.cable import Report
 from lanterncast.protocol.messages.lag import LATELY_REPORTS, QUEUED_FRAMES, Lag
+from tests.controller.facts import page
 
 
 def gateways_in_a_row(count):
@@ -59,3 +61,14 @@ def test_a_lag_knows_its_least_and_its_wander_over_just_the_reports_of_late():
         lately.append(number // 100 + draw.randrange(50))
         lag.hear(lately[-1])
         assert lag.least == min(lately)
+
+
+def test_t2056_a_link_that_is_reported_as_before_is_not_judged_again(monkeypatch):
+    links, judged = Links(mesh := gateways_in_a_row(3)), []
+    monkeypatch.setattr(links.losses, "_compare", lambda way, _: judged.append(way))
+    for frame in (10, 20, 30):
+        assert links.hear(page(mesh, 1, frame)) and not links.hear(page(mesh, 1, frame))
+    assert judged == [(0, 1), (2, 1)]
+    links.losses.measure((0, 1), None, 35)
+    links.hear(page(mesh, 1, 40))
+    assert judged[2:] == [(0, 1)]

@@ -20,7 +20,7 @@ from lanterncast.protocol.messages.cable import (
     Detour,
     Heartbeat,
     Message,
-    is_among,
+    Report,
 )
 from lanterncast.protocol.messages.tenure import Bystander
 
@@ -80,11 +80,12 @@ class Controllers:
 
     def hear(self, message: Message, sender: int | None = None, to: str = CONTROLLER) -> None:
         for index, node in enumerate(self._nodes):
-            if (
-                index != sender
-                and is_among(f"{CONTROLLER} {index}", (to,))
-                and index not in self._world.isolated
-            ):
+            is_addressed = to == CONTROLLER or to == f"{CONTROLLER} {index}"
+            if not is_addressed or index == sender or index in self._world.isolated:
+                continue
+            if isinstance(message, Report) and node.live and node.controller:
+                node.controller.step(self.frame, message)  # It has no effects.
+            else:
                 node.run(partial(self._step, index, node, message), droppable=True)
 
     def carry_out(self, action: Action) -> None:

@@ -116,21 +116,23 @@ class Beliefs:
             self.lines.hear(report, self._lengths.hear(report, report.feed_lag))
         self.delay_frames = report.delay_frames or self.delay_frames
         self._hear_feeding(report)
+        relays, last_frame = len(self.word_at), report.frame + self._skew_frames
         for fact in report.facts:
-            if 0 <= fact.origin < len(self.word_at) and fact.frame <= report.frame + self._skew_frames:
-                self.links.sign_of_life(fact.origin, fact.frame)
-                if fact.origin in self._on_air_at and fact.origin != report.gateway:
-                    self._on_air_at[fact.origin] = max(self._on_air_at[fact.origin], fact.frame)
-                if isinstance(fact, AskFact):
-                    if fact.origin not in self._asked or fact.frame > self._asked[fact.origin].frame:
-                        self._hear_asks(fact)
-                elif isinstance(fact, LinksFact) and fact.first >= 0:
-                    self.links.hear(fact)
+            if not (0 <= (origin := fact.origin) < relays and fact.frame <= last_frame):
+                continue
+            self.links.sign_of_life(origin, fact.frame)
+            if origin in self._on_air_at and origin != report.gateway:
+                self._on_air_at[origin] = max(self._on_air_at[origin], fact.frame)
+            if isinstance(fact, LinksFact):
+                if fact.first >= 0 and self.links.hear(fact):
                     self._hear_light(frame, fact)
-                elif isinstance(fact, CapacityFact):
-                    self.capacities.hear(self._mesh, fact)
-                elif isinstance(fact, AccountFact):
-                    self.accounts.hear(fact)
+            elif isinstance(fact, AskFact):
+                if origin not in self._asked or fact.frame > self._asked[origin].frame:
+                    self._hear_asks(fact)
+            elif isinstance(fact, CapacityFact):
+                self.capacities.hear(self._mesh, fact)
+            elif isinstance(fact, AccountFact):
+                self.accounts.hear(fact)
 
     def take_mesh(self, mesh: Mesh) -> None:
         """A later one of the same lineage. A new gateway's silence counts from now.

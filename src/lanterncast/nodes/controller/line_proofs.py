@@ -17,6 +17,7 @@ THIN_PROOF_S = 1.0
 class LineProofs:
     def __init__(self, radio: Radio) -> None:
         self._frames = radio.frames
+        self._proof_frames, self._thin_proof_frames = radio.frames(PROOF_S), radio.frames(THIN_PROOF_S)
         self._proof: dict[int, tuple[int, float]] = {}
         """By gateway, the frame of the last prompt feed, and the share of a proof that it completed."""
         self._drained_at: dict[int, int] = {}
@@ -27,12 +28,12 @@ class LineProofs:
         at, share = self._proof.get(gateway, (frame, 0))
         if report.feed_cap == DRAINING:
             self._drained_at[gateway] = frame
-        if report.feed_cap == DRAINING or (report.feed_lag or 0) > lag.usual:
+        if report.feed_cap == DRAINING or lag.is_queue(report.feed_lag or 0):
             self._proof.pop(gateway, None)
-        elif frame - at > self._frames(PROOF_S):
+        elif frame - at > self._proof_frames:
             self._proof[gateway] = frame, 0
         elif frame >= at:
-            needed_frames = max(1, self._frames(PROOF_S if report.feed_cap is None else THIN_PROOF_S))
+            needed_frames = (self._proof_frames if report.feed_cap is None else self._thin_proof_frames) or 1
             self._proof[gateway] = frame, share + (frame - at) / needed_frames
 
     def is_proven(self, frame: int, gateway: int) -> bool:

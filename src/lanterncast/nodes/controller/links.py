@@ -60,6 +60,8 @@ class Links:
         self._news_frames = mesh.radio.frames(NEWS_S)
         self._said: dict[tuple[int, int], tuple[int, LinkState | None]] = {}
         """By listener and its name for the speaker: the frame of the latest report, and what it said."""
+        self._said_down: set[Link] = set()
+        """At least those that either end last said to be down."""
         self._page_at: dict[tuple[int, int], int] = {}
         self._lost_at: dict[tuple[int, int], int] = {}
         """When a listener that had been hearing a speaker first said that it was not."""
@@ -134,23 +136,37 @@ class Links:
         """The same, for as long as the loss is heavy."""
         return self._burst_frames * (self.losses.weather >= HEAVY_LOSS)
 
-    def hear(self, fact: LinksFact) -> None:
+    def hear(self, fact: LinksFact) -> bool:
+        """Returns whether it is new. Most facts are a gateway's replay."""
         listener, frame, page = fact.origin, fact.frame, (fact.origin, fact.first)
-        if frame <= self._page_at.get(page, -1):  # Most facts are a gateway's replay.
-            return
-        self._page_at[page] = frame
+        if frame <= self._page_at.get(page, -1):
+            return False
+        self._page_at[page], said = frame, self._said
         for speaker, state in zip(self._listed[listener][fact.first :], fact.links, strict=False):
-            said_at, before = self._said.get((listener, speaker), _UNSAID)
-            if frame > said_at:  # Once the mesh has grown, old pages are read again for their new links.
-                self._said[listener, speaker] = frame, state
-                losses = self.losses if speaker < ACROSS else self.poor_backhaul
-                losses.measure((speaker, listener), state, frame)
-                if not _is_down(state):
-                    if self._lost_at.pop((listener, speaker), None) is not None and state:
-                        self.sign_of_life(speaker % ACROSS, frame)
-                elif before and not _is_down(before):
-                    self._lost_at[listener, speaker] = frame
-                self._weigh(link_to(listener, speaker))
+            said_at, before = said.get(hearing := (listener, speaker), _UNSAID)
+            if frame <= said_at:  # Once the mesh has grown, old pages are read again for their new links.
+                continue
+            said[hearing], is_news = (frame, state), state != before
+            if is_news or speaker >= ACROSS or (speaker, listener) in self.losses.unsettled:
+                self._hear_state(hearing, state, before, frame)
+            pair = link_to(listener, speaker)
+            if pair in self._said_down or pair in self._reported_down or pair in self._inherited:
+                self._weigh(pair)
+        return True
+
+    def _hear_state(
+        self, hearing: tuple[int, int], state: LinkState | None, before: LinkState | None, frame: int
+    ) -> None:
+        listener, speaker = hearing
+        (self.losses.hear if speaker < ACROSS else self.poor_backhaul.measure)(
+            (speaker, listener), state, frame
+        )
+        if _is_down(state):
+            self._said_down.add(link_to(listener, speaker))
+            if before and not _is_down(before):
+                self._lost_at[hearing] = frame
+        elif self._lost_at.pop(hearing, None) is not None and state:
+            self.sign_of_life(speaker % ACROSS, frame)
 
     def take_mesh(self, mesh: Mesh) -> None:
         """Doubts the links that it adds until there is a report about them, as their roofs may be off."""
@@ -298,17 +314,16 @@ class Links:
                 self._inherited.add(pair)
                 for way in self._said.keys() & _hearings(pair):
                     self._said[way] = self._said[way][0], None
+                    self.losses.unsettled.add((way[1], way[0]))
 
     def _ends(self, pair: Link) -> list[tuple[int, LinkState]]:
         reports = (self._said.get(way, _UNSAID) for way in _hearings(pair))
         return [(frame, state) for frame, state in reports if state]
 
     def _weigh(self, pair: Link) -> None:
-        there, back = _hearings(pair)
-        one, other = self._said.get(there, _UNSAID)[1], self._said.get(back, _UNSAID)[1]
-        if not (_is_down(one) or _is_down(other) or pair in self._reported_down or pair in self._inherited):
-            return
-        ends = self._ends(pair)
+        there, back, ends = *_hearings(pair), self._ends(pair)
+        if not any(_is_down(state) for _, state in ends):
+            self._said_down.discard(pair)
         latest = max((frame for frame, _ in ends), default=0)
         down = any(self._stands_down(way, latest) for way in (there, back))
         if down or pair in self._reported_down or (ends and pair in self._inherited):

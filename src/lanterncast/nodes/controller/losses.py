@@ -14,9 +14,10 @@ others.
 """
 
 import math
-import statistics
 from bisect import bisect_left, insort
-from collections.abc import Iterable, Set
+from collections.abc import Collection, Iterable, Set
+
+import numpy as np
 
 from lanterncast.model.mesh import USABLE_LOSS, WEAK_LOSS, Link, Losses, Mesh, Way, link
 from lanterncast.model.plan import Plan
@@ -61,6 +62,12 @@ def _credited(state: LinkState) -> float:
     return min(state.loss, most)
 
 
+def _median_low(values: Collection[float]) -> float:
+    """As in `statistics`, which would sort a city's links."""
+    middle = (len(values) - 1) // 2
+    return float(np.partition(np.fromiter(values, float, len(values)), middle)[middle])
+
+
 def surely_differs(state: LinkState, believed: float) -> bool:
     likely = min(max(state.loss, (state.loss + believed) / 2), 0.5)
     return abs(state.loss - believed) > SIGMAS * math.sqrt(likely / state.packets)
@@ -91,6 +98,8 @@ class LinkLosses:
         self._silent: set[Way] = set()
         self.remeasured: set[Way] = set()
         """Only these have new `latest_rates`, unless the weather or mesh is new. The caller drains it."""
+        self.unsettled: set[Way] = set()
+        """Of any other way, hearing the last word again would change nothing."""
         self._rises: dict[Way, float] = {}
         """Over the standing loss, where that is well measured."""
         self._far_since: dict[Way, int] = {}
@@ -105,8 +114,15 @@ class LinkLosses:
         self._sorted: list[list[Rating]] = []
         """The same, as `rates` and `lesser_rates` list them."""
 
+    def hear(self, way: Way, state: LinkState | None, frame: int) -> None:
+        """The latest word on a speaker and its listener. A repeat need be given only if it is `unsettled`."""
+        self.measure(way, state, frame)
+        if frame > self._turned_at and way not in self._far_since:
+            self.unsettled.discard(way)
+
     def measure(self, way: Way, state: LinkState | None, frame: int) -> None:
-        """The latest word on a speaker and its listener."""
+        """Takes that as the way's state, until its listener speaks again."""
+        self.unsettled.add(way)
         self.remeasured.add(way)
         self._said_at[way] = frame
         (self._spotless.add if state and not state.loss else self._spotless.discard)(way)
@@ -219,7 +235,7 @@ class LinkLosses:
         return [way for way in crossed if way[0] in relays or way[1] in relays]
 
     def _follow_weather(self, frame: int) -> bool:
-        weather = statistics.median_low(self._rises.values()) if len(self._rises) >= WITNESSES else 0
+        weather = _median_low(self._rises.values()) if len(self._rises) >= WITNESSES else 0
         weather *= weather >= LEAST_WEATHER / 2 and not self._is_local()
         band = max(LEAST_WEATHER, self.weather * (RISE_SHARE if weather > self.weather else FALL_SHARE))
         if turned := abs(weather - self.weather) >= band - 1e-9:
@@ -229,6 +245,7 @@ class LinkLosses:
             kept = [*self._rises, *(way for way in self._crossed if self._believed(way) > USABLE_LOSS)]
             self.weather, self._far_since, self._crossed, self._risen = round(weather, 2), {}, set(), set()
             self._eased.clear()
+            self.unsettled.update(self._said_at)
             self._turned_at = frame if rise else self._turned_at
             self._measured = {way: self._measured[way] for way in kept}  # The rest are slow to follow.
             for way in self._measured:
@@ -276,6 +293,7 @@ class LinkLosses:
         self._sheltered = own | {w: loss for w, loss in (backs | kept).items() if w not in self._measured}
         changed = {way for way, _ in before.items() ^ self._sheltered.items()}
         self.remeasured |= changed
+        self.unsettled |= changed
         for way in changed & self._measured.keys():
             self._compare(way, frame)
         return changed

@@ -32,6 +32,9 @@ class Lag:
         """The most that is no sign of a queue. A swing may have peaked between two reports."""
         return max(max(self.least, self._length) + QUEUED_FRAMES, self.wander + REPORT_EVERY_FRAMES)
 
+    def is_queue(self, lag: int) -> bool:
+        return lag > QUEUED_FRAMES and lag > self.usual
+
     def explains(self, lag: int) -> bool:
         """Whether the line wanders so far by itself."""
         return self.wander > 0 and lag <= self.wander + REPORT_EVERY_FRAMES
@@ -45,14 +48,14 @@ class Lag:
         if lows[0][1] == number - LATELY_REPORTS:
             lows.popleft()
         self._latest.append(lag)
-        self._reports, self.least, self._length, swing = number, lows[0][0], min(self._length, lag), 0
-        self._peak, self._plateau = max(self._peak, lag), max(self._plateau, min(self._latest))
-        if lag <= self.least + QUEUED_FRAMES:
+        self._reports, self.least, self._length = number, lows[0][0], min(self._length, lag)
+        if lag > self.least + QUEUED_FRAMES:
+            self._peak, self._plateau = max(self._peak, lag), max(self._plateau, min(self._latest))
+        else:
             if not self._is_steered and self._peak > self.least + QUEUED_FRAMES:
-                swing = self._peak if self._peak <= self.least + SLACK_FRAMES else self._plateau
+                is_high = self._peak > self.least + SLACK_FRAMES
+                swings.append((max(self._plateau, min(self._latest)) if is_high else self._peak, number))
             self._peak, self._plateau, self._is_steered = 0, 0, False
-        if swing:
-            swings.append((swing, number))
         if swings:
             if swings[0][1] == number - LATELY_REPORTS:
                 swings.popleft()

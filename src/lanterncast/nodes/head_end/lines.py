@@ -53,6 +53,8 @@ class Lines:
     def __init__(self, mesh: Mesh, *, restarted: bool = False) -> None:
         self._mesh, self.bundling = mesh, Bundling()
         self._lags: list[int] = []
+        self._unbundled: dict[str, _Line] = {}
+        """While feeds are bundled, the lines that get one in every frame all the same."""
         self._lines = {f"{GATEWAY} {gateway}": _Line(mesh, gateway, restarted) for gateway in mesh.gateways}
 
     def take_mesh(self, mesh: Mesh, *, restarted: bool) -> None:
@@ -97,6 +99,7 @@ class Lines:
     def start_afresh(self) -> None:
         """For a new tenure, whose packets cannot be followed by older ones."""
         self.bundling.start_afresh()
+        self._unbundled = {}
         for line in self._lines.values():
             line.backlog.forgive()
             line.batch.clear()
@@ -106,14 +109,31 @@ class Lines:
         for to, message in mail:
             if not isinstance(message, Feed):
                 yield to, message
-            elif feed := self.bundling.add(message):
-                yield from self._fit_feed(feed)
+            elif bundle := self.bundling.add(message):
+                yield from self._fit_bundle(bundle, message)
+            elif self._unbundled:
+                feed = self._rationed(message)
+                yield from ((name, own) for name, line in self._unbundled.items() if (own := line.fit(feed)))
 
-    def _fit_feed(self, whole: Feed) -> Iterator[Mail]:
-        """Those that get it whole come together, so that it is encoded once."""
-        if any(whole.frame < line.offering.rationed_until for line in self._lines.values()):
-            whole = replace(whole, advisory=replace(whole.advisory or Advisory(), is_rationed=True))
-        own = {name: feed for name, line in self._lines.items() if (feed := line.fit(whole)) is not whole}
+    def _rationed(self, feed: Feed) -> Feed:
+        if any(feed.frame < line.offering.rationed_until for line in self._lines.values()):
+            return replace(feed, advisory=replace(feed.advisory or Advisory(), is_rationed=True))
+        return feed
+
+    def _fit_bundle(self, bundle: Feed, last: Feed) -> Iterator[Mail]:
+        """Only here does a line change its cadence. Those that get it whole come first, to be packed once."""
+        whole, before, own = self._rationed(bundle), self._unbundled, {}
+        self._unbundled = {}
+        for name, line in self._lines.items():
+            feed = (
+                replace(last, advisory=whole.advisory, every_frames=whole.every_frames)
+                if name in before
+                else whole
+            )
+            if whole.every_frames > 1 and line.needs_each_frame:
+                self._unbundled[name], feed = line, replace(feed, every_frames=1)
+            if (fitted := line.fit(feed)) is not whole:
+                own[name] = fitted
         if own:
             yield from ((name, whole) for name in self._lines if name not in own)
             yield from ((name, feed) for name, feed in own.items() if feed)
@@ -148,6 +168,12 @@ class _Line:
     def likely_lag(self) -> int:
         """On a thin line, a trial may begin a queue at any time."""
         return max(self.lag, LATE_FRAMES * (self.step < self._too_high))
+
+    @property
+    def needs_each_frame(self) -> bool:
+        """A line that is thin, far or unsteady has no room for bursts, and is steered by frequent reports."""
+        lag, is_open = self.limiter.lag, self.step >= self._whole and self.limiter.pace == math.inf
+        return not self._is_unknown and (not is_open or max(lag.least, lag.wander) > LATE_FRAMES)
 
     @property
     def _layers(self) -> int:

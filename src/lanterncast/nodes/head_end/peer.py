@@ -24,6 +24,8 @@ class Peer:
         self._answered: dict[str, int] = {}
         """By arbiter, the frame of the newest claim that it has answered."""
         self._answering_until: dict[str, int] = {}
+        self.far_gateways: set[str] = set()
+        """Those whose grants take so long that they must be sent every claim."""
         self._forwarded: dict[str, int] = {}
         self._as_good_frame = self._word_age = 0
         self._word_until = self._direct_until = self._silence_frames
@@ -35,6 +37,8 @@ class Peer:
 
     def hear_grant(self, grant: Grant, frame: int) -> None:
         self._answered[grant.arbiter] = grant.frame
+        is_far = frame - grant.frame > self._silence_frames // 2 and kind_of(grant.arbiter) == GATEWAY
+        (self.far_gateways.add if is_far else self.far_gateways.discard)(grant.arbiter)
         self._answering_until[grant.arbiter] = self._fresh_until(grant.frame, frame)
 
     def word(self, frame: int) -> Word | None:

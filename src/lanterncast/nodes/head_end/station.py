@@ -299,16 +299,16 @@ class PairedStation(Station):
         if claim or self._leaving != was_leaving:
             mail += self._to_peer(self._words(frame))
         if claim:
-            to_gateways = [(GATEWAY, claim)] if self._is_for_gateways(claim) else []
-            mail += [*self._to_peer([claim]), *to_gateways, (CONTROLLER, claim)]
+            mail += self._to_peer([claim])
+            mail += [(to, claim) for to in (*self._gateways_for(claim), CONTROLLER)]
         return mail
 
-    def _is_for_gateways(self, claim: Claim) -> bool:
-        """Many gateways are sent only news and every other renewal. Their grants last for more."""
+    def _gateways_for(self, claim: Claim) -> list[str]:
+        """Where they are many, near ones are sent only news and every other renewal."""
         said = claim.nonce, claim.stands, claim.legacy and (claim.legacy.epoch, claim.legacy.removals)
         is_left_out = said == self._said_to_gateways and self._lines.bundling.every_frames > 1
         self._said_to_gateways = None if is_left_out else said
-        return not is_left_out
+        return sorted(self._peer.far_gateways) if is_left_out else [GATEWAY]
 
     def hand_over(self, *, for_good: bool = False) -> None:
         self._retiring |= for_good

@@ -110,12 +110,13 @@ class Collector:
         self._fed_horizon, newest = horizon, feed.frame if self._newest_feed is None else self._newest_feed
         if feed.frame < newest <= frame + CABLE_FRAMES:
             return
+        expected_frames = self.feed_timing.every_frames
         self.feed_timing.note(feed, frame)
         self._feed_cap, lag_frames = feed.cap, frame - feed.frame
         self._feed_lag = max(0, lag_frames if self._feed_lag is None else min(lag_frames, self._feed_lag))
         if feed.frame - newest > self._bridged_frames:
             self._wanted_from = feed.frame
-        elif feed.frame - newest > feed.every_frames:
+        elif feed.frame - newest > expected_frames:
             if len(self._gaps) == KEPT_GAPS:  # A burst of lean feeds must not push out word of a loss.
                 self._gaps.appendleft((self._gaps.popleft()[0], self._gaps.popleft()[1]))
             self._gaps.append((newest, feed.frame))

@@ -76,6 +76,7 @@ class RelayProcess:
         """For as long as it is a gateway."""
 
         def serve() -> None:
+            uplink.read()
             if self._serve_one(0):
                 uplink.report()
             if not self._shell.relay.is_gateway:

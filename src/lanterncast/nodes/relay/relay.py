@@ -257,9 +257,15 @@ class Relay:
         if self._collector:
             self._collector.note_claim(claim, self.frame, term_frames(self.config.radio))
 
+    def replay_facts_soon(self) -> None:
+        """At a gateway, for a head-end or controller that has just connected."""
+        if self._collector:
+            self._collector.replay_soon()
+
     def take_report(self) -> Report | None:
         if self._collector is None or self.misconfigured:
             return None
+        self._collector.is_urgent |= bool(self._sync.wants)
         report = self._collector.report(self.frame, self._fed_frame, self.epoch, self._table.format)
         if report and self.wall_ahead_frames and self._table.format >= SECOND:
             report = replace(report, wall_ahead=self.wall_ahead_frames)
@@ -348,7 +354,7 @@ class Relay:
             elif kind == WANT_ROWS:
                 self._sync.hear_want(self.frame, inbox[start:at], asked)
             elif self._collector:
-                self._collector.hear(kind, inbox[start:at], self.frame)
+                self._collector.hear(kind, inbox[start:at], self.frame, route == mac.ALERT)
 
     def _order(self, due: int, leases: Leases, backlogs: tuple[int, int]) -> bytes:
         clock, streams, neighbours, site = self.clock, self._streams, self._neighbours, self._site
@@ -370,12 +376,17 @@ class Relay:
         streaming = bool(slots and lease_left)
         turn_wait = mac.NO_TURN if turn is None else (turn[0] - due) % site.cycle_frames
         stamp = (0, 0)
-        if gateway:
+        if gateway and self._collector:
+            pulse = self._collector.feed_timing.pulse(self.frame, due)
             is_blind = self._has_drains and self._fed_epoch < leases.stamp.epoch  # It came by radio.
-            stamp = pack_stamp(leases.stamp, due, self._sealed_with, UNKNOWN if is_blind else self._advisory)
+            stamp = pack_stamp(
+                leases.stamp, pulse, self._sealed_with, UNKNOWN if is_blind else self._advisory
+            )
             self._stamp_frame = self.frame
         self._speak(streaming=streaming, soon=streaming or is_wired or not turn_wait, backlogs=backlogs)
         stand = (self._send if slots or is_wired else self._listen)(due, leases, lease_left, turn_wait)
+        if self._collector:
+            stand.frames = min(stand.frames, self._collector.feed_timing.nap_frames(self.frame))
         may_stream = self._joined and not (self._has_drains and timetable.may_be_drained)
         may_stream &= not self._table.unread_format
         if is_wired:
@@ -447,7 +458,7 @@ class Relay:
             frames = min(frames, lease_left or max(1, leases.stamp.start - due))
         wake_on = mac.ON_STAMP if self._streams.kept and not switching else 0
         wake_on |= mac.ON_NEWS * (frames > lease_left)
-        return _Stand(1 if self.is_gateway else frames, self.clock.steps_before(due + 1), wake_on=wake_on)
+        return _Stand(frames, self.clock.steps_before(due + 1), wake_on=wake_on)
 
     def _send(self, due: int, leases: Leases, lease_left: int, turn_wait: int) -> _Stand:
         """An order ages the time that it passes on, so a poor clock or a deep city makes for short ones.
@@ -456,7 +467,7 @@ class Relay:
         One whose lease has lapsed wakes for its turn, like a listener.
         """
         clock, flags = self.clock, 0
-        frames = 1 if self.is_gateway else min(self._naps.troubled, lease_left or turn_wait or 1)
+        frames = min(self._naps.troubled, lease_left or turn_wait or 1)
         if not lease_left and leases.stamp.epoch > leases.epoch:  # Its outlets are to switch on time.
             frames = min(frames, max(1, leases.stamp.start - due))
         spare, growth = BOUND_STEPS - clock.steps_before(due + 1), clock.steps_per_frame
@@ -517,7 +528,7 @@ class Relay:
         )
         for route, kind, body in self._take_facts() if soon else ():
             if self._collector:
-                self._collector.hear(kind, body, frame)
+                self._collector.hear(kind, body, frame, route == mac.ALERT)
             if not self._has_uplink:
                 self._outbox.append(item(route, kind, 0, body))
 

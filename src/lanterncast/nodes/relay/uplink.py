@@ -11,6 +11,7 @@ class Uplink:
     def __init__(self, cluster: Cluster, relay: Relay) -> None:
         self._relay, self._gateway = relay, Gateway(relay)
         self.cables = Cables(cluster, "gateway", relay.config.index, self.hear)
+        self.cables.on_plug = relay.replay_facts_soon
 
     def report(self) -> None:
         """Call each time the radio has had its answer."""
@@ -29,6 +30,11 @@ class EmulatedUplink(Uplink):
     _early: Feed | None = None
     """It came during a nap, so the relay's frame may have been out of date."""
 
+    def read(self) -> None:
+        """Call before the radio is answered. To be woken by its cables too would double a gateway's wakes."""
+        if self.cables.poller:
+            self.cables.poller.read()
+
     def report(self) -> None:
         early, self._early = self._early, None
         if early and not self._is_early(early):
@@ -40,6 +46,8 @@ class EmulatedUplink(Uplink):
             super().hear(message)
         elif message.every_frames > 1:
             self._early = message
+        if isinstance(message, Feed) and message.every_frames > 1 and not self.cables.poller:
+            self.cables.poll_from_now_on()
 
     def _is_early(self, feed: Feed) -> bool:
         """A head-end that is further on follows another hub. Its successor may start in an earlier frame, and

@@ -25,6 +25,7 @@ from lanterncast.tools.web.operator.believed import Believed
 from lanterncast.tools.web.operator.logbook_writer import Stretches
 from tests.standalone.test_page import OTHER, TWO, stating
 from tests.web import test_reported_view as rig
+from tests.web.test_operator_between_samples import counted
 from tests.web.test_operator_monitor import BY_HILL, MESH
 from tests.web.test_reported_view import FAR, HILL, NOTHING, City
 
@@ -358,3 +359,70 @@ def test_w2026_in_the_first_format_an_added_access_point_is_not_known_while_its_
     assert city.after(1)["unknown"]["access_points"] == ["kiosk"]
     due.clear()
     assert city.after(1)["unknown"] is None
+
+
+def cut_off_the_far_roof(city, seconds, *, layers):
+    """Returns the status just before its links are mended. With any `layers`, only its way up is dead."""
+    whole, before = city.verdicts, city.roofs[FAR].layers
+    city.verdicts, city.roofs[FAR].layers = replace(whole, cut=frozenset(MESH.links_at({FAR}))), layers
+    seen = city.after(seconds)
+    city.verdicts, city.roofs[FAR].layers = whole, before
+    city.after(5)
+    return seen
+
+
+def test_w2421_a_roof_that_was_only_unheard_takes_no_later_darkness_out_of_the_counter(city):
+    cut_off_the_far_roof(city, 20, layers=2)
+    assert city.after(1)["dark_ap_s"] == 0
+    before = counted(city.monitor)
+    cut_off_the_far_roof(city, 10, layers=0)
+    assert counted(city.monitor) - before == pytest.approx(10, abs=1)
+
+
+def test_w2421_a_roof_whose_server_says_that_it_plays_is_lit_though_its_way_up_is_dead(city):
+    city.words = {FAR: Service(2, {0: (0, 1)})}
+    seen = cut_off_the_far_roof(city, 20, layers=2)
+    assert (rig.not_lit(seen), seen["unknown_ap_s"], counted(city.monitor)) == (0, 0, 0)
+
+
+def test_w2421_it_is_dark_from_when_its_server_stops_saying_so(city):
+    city.words, city.verdicts = (
+        {FAR: Service(2, {0: (0, 1)})},
+        replace(city.verdicts, cut=frozenset(MESH.links_at({FAR}))),
+    )
+    city.after(20)
+    city.words = {FAR: Service(0, {0: (0, 1)})}
+    seen = city.after(4)
+    assert (seen["dark_access_points"], seen["dark_ap_s"]) == (1, 4)
+
+
+def test_w2421_darkness_that_rests_only_on_a_silence_is_given_as_either(city):
+    seen = cut_off_the_far_roof(city, 5, layers=2)
+    assert (seen["health"]["text"], seen["presumed_dark_access_points"]) == (
+        "1 of 2 dark, or only unheard",
+        1,
+    )
+    city.roofs[FAR].layers = 0
+    seen = city.after(2)
+    assert (seen["health"]["text"], seen["presumed_dark_access_points"]) == ("1 of 2 dark", 0)
+
+
+@pytest.mark.parametrize("in_format", [FIRST, SECOND])
+def test_w1780_behind_a_thin_line_the_page_never_claims_the_layers_of_the_plan(in_format):
+    (city := City(in_format, has_hub=False)).after(10)
+    for layers, mbps in ((1, 0.4), (2, 1.2), (1, 0.4)):
+        for roof in city.roofs:
+            roof.layers = layers
+        lowest_mbps = city.after(1)["lowest_mbps"]
+        if in_format == FIRST:
+            assert lowest_mbps is None
+            city.words = {relay: Service(layers, {}) for relay in range(len(MESH.relays))}
+            lowest_mbps, city.words = city.after(1)["lowest_mbps"], {}
+        assert (city.reported_view.served, lowest_mbps) == ([layers] * 4, mbps)
+
+
+def test_k1723_a_roof_that_says_it_is_dark_again_is_listed_at_once(city):
+    measured(city, 2, FAR)
+    assert city.after(3)["dark_access_points"] == 0
+    city.roofs[FAR].layers = 0
+    assert city.after(0.5)["dark_access_points"] == 1

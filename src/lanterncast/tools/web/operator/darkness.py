@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from lanterncast.model.world import Why, World
 from lanterncast.tools.web.operator.moves import Moves
+from lanterncast.tools.web.operator.tallies import NEWS_S
 
 NO_SERVER = "no viewer server"
 """An outage that is known to lie past the relay."""
@@ -49,8 +50,11 @@ class Darkness:
         """The length so far of each spell that is not known to be over."""
         self.total_s = np.zeros(len(WHYS))
         """Access-point seconds so far, for each of `WHYS`."""
-        self.peak_total_s = np.zeros(len(WHYS))
-        """The most that each has been, for counters, which may never fall."""
+        self.rising_total_s = np.zeros(len(WHYS))
+        """The same for counters, which may never fall."""
+        self._excess_s = np.zeros(len(homes))
+        """What those hold too much of each, and take off its next spell. It is only as much as late news
+        explains, so that a false spell cannot hide a true one."""
         self._same_why_s = np.zeros(len(homes))
         """The part of `spell_s` that has had the present reason."""
         self._lit_s = np.full(len(homes), np.inf)
@@ -67,7 +71,7 @@ class Darkness:
         self.now, self.why, self.added_s = move(self.now), move(self.why), move(self.added_s)
         self.spell_s, self._same_why_s = move(self.spell_s), move(self._same_why_s)
         self.unknown, self._open_s = move(self.unknown), move(self._open_s)
-        self.charged_why = move(self.charged_why)
+        self.charged_why, self._excess_s = move(self.charged_why), move(self._excess_s)
 
     def explain(self, unserved: Set[int], installing: Set[int]) -> NDArray[np.intp]:
         """Returns why each is dark, or would be."""
@@ -128,7 +132,9 @@ class Darkness:
 
     def _add(self) -> None:
         self.total_s += np.bincount(self.charged_why, self.added_s, minlength=len(WHYS))
-        self.peak_total_s = np.maximum(self.peak_total_s, self.total_s)
+        risen_s = self.added_s - self._excess_s
+        self._excess_s = np.clip(-risen_s, 0, NEWS_S)
+        self.rising_total_s += np.bincount(self.charged_why, np.maximum(risen_s, 0), minlength=len(WHYS))
 
     def counts(self) -> NDArray[np.intp]:
         """How many are dark now for each of `WHYS`."""

@@ -47,6 +47,7 @@ class Known:
         """By relay, whether its layers are not known."""
         self._silent_s = np.zeros(points)
         self._is_planned = self._is_unserved = self._is_doubtful = self._has_no_server = self.is_dark
+        self._is_missed = self.is_dark
         self._totals: NDArray[np.int64] = np.zeros((0, 3), dtype=np.int64)
         self._is_counting = False
         self._restart_frames, self._drained_at = restart_frames, dict[int, int]()
@@ -54,7 +55,7 @@ class Known:
     def move(self, move: Moves) -> None:
         self.has_layers, self.is_rated = ~move(~self.has_layers), ~move(~self.is_rated)
         self.is_unknown, self.unseen_layer_s = move(self.is_unknown), move(self.unseen_layer_s)
-        self._is_doubtful = move(self._is_doubtful)
+        self._is_doubtful, self._is_missed = move(self._is_doubtful), move(self._is_missed)
 
     def sample(
         self,
@@ -79,6 +80,7 @@ class Known:
         )
         self.is_dark = (roof.is_known > 0) & (roof.layers == 0) | self._is_unserved
         self.is_unknown = ((roof.is_known == 0) | self._is_doubtful) & ~self.is_dark
+        self._is_missed = self.is_dark & (roof.is_missing > 0)
         self.has_layers = self.is_dark | (roof.has_layers > 0) & ~self.is_unknown
         self.is_rated = self.has_layers | (self.is_rated & self.is_unknown & (roof.said_frame > 0))
         self.added_s = np.where(self._is_unserved, counted_s, dark_s)
@@ -100,6 +102,10 @@ class Known:
             [WHYS.index(STARTING), WHYS.index(Why.MAINTENANCE.value), WHYS.index(NO_SERVER)],
             why,
         )
+
+    def presumed(self, why: NDArray[np.intp]) -> int:
+        """Returns how many count as dark only since their roofs are silent. Video may still reach them."""
+        return int((self._is_missed & np.isin(why, _OWN_SILENCE)).sum())
 
     def unknown_group(self, mesh: Mesh, most_named: int | None) -> UnknownGroup | None:
         if not len(points := np.flatnonzero(self.is_unknown)):

@@ -130,7 +130,7 @@ def _audience(monitor: Monitor) -> Iterator[Metric]:
     darkness, points = monitor.darkness, len(monitor.homes)
     yield _metric("access_points", "Access points in the mesh.", points)
     yield _metric("access_points_reachable", "Access points with a path.", points - monitor.unreachable_count)
-    counts, totals = monitor.dark_now(), dict(zip(WHYS, darkness.peak_total_s, strict=True))
+    counts, totals = monitor.dark_now(), dict(zip(WHYS, darkness.rising_total_s, strict=True))
     yield _metric(
         "access_points_dark", "Access points without video, reachable or not.", sum(counts.values())
     )

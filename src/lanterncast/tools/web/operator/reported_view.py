@@ -309,7 +309,8 @@ class ReportedView:
                 tallies.hear(each.served, ahead_frames)
                 self._holdings.hear(each.holding, ahead_frames, mesh.radio.frames(SILENT_S))
         self._unread.clear()
-        found = tallies.look(self.frame, signs)
+        watched = {relay: min(word.layers, len(mesh.layers)) for relay, word in words.items() if word.viewers}
+        found = tallies.look(self.frame, signs, watched)
         facts = [tallies.fact_of(relay) for relay in range(len(found))]
         issuing = self.ordering and self.ordering.issuing
         names = issuing.status()["files_due"] if issuing else ()

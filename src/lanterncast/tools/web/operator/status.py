@@ -55,6 +55,8 @@ def health(monitor: Monitor, log: Log) -> Health:
     unknown, guarantees = int(monitor.darkness.unknown.sum()), orders.guaranteed(monitor)
     source, restarts = monitor.source, monitor.recent_restarts
     awaits_file = monitor.belief.accounts and monitor.belief.accounts.unserved_points
+    doubts = ", or only unheard" * bool(monitor.known.presumed(monitor.darkness.why))
+    doubts += f", {unknown:,} not known" * bool(unknown)
     failing = (
         (monitor.air_has_stopped, "The air has stopped"),
         (not world.working_head_ends(), "Head-end down"),
@@ -63,7 +65,7 @@ def health(monitor: Monitor, log: Log) -> Health:
         (dark and any(a.unfed_gateway is not None for a in monitor.ailments), "A gateway gets no video"),
         (is_unfed(monitor), "No head-end feeds a gateway"),
         (source.state != "up", f"No source: {SOURCE_WORDS.get(source.state)}"),
-        (dark, f"{dark:,} of {len(monitor.homes):,} dark" + f", {unknown:,} not known" * bool(unknown)),
+        (dark, f"{dark:,} of {len(monitor.homes):,} dark{doubts}"),
         (any(a.state == "full" for a in monitor.ailments), "A server for viewers is full"),
         (any(a.kind == "server" for a in monitor.ailments), "A server for viewers has stopped"),
         (not monitor.majority, "No controller majority"),
@@ -195,6 +197,7 @@ def status(
         "access_points_without_path": monitor.without_path,
         "dark_ap_s": round(float(darkness.total_s.sum()), 1),
         "dark": monitor.dark_groups(most_named),
+        "presumed_dark_access_points": monitor.known.presumed(darkness.why),
         "unknown_access_points": int(darkness.unknown.sum()),
         "unknown_ap_s": round(monitor.known.unknown_ap_s, 1),
         "unknown": monitor.known.unknown_group(mesh, most_named),

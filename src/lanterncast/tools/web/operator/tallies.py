@@ -1,13 +1,15 @@
 """What each roof's viewers have had, by the roof's own account (`messages.accounts`), and what is not known.
 
 A roof's last account stands until the next is overdue, or a `Sign` says that the next cannot come. The roof
-is then *not known*, or dark where the sign leaves no doubt. Its next account settles all the time between.
+is then *not known*, and is presumed dark once it has lacked a path for the delay. That is no knowledge, since
+a link that is dead only towards the gateways gives the same sign. A viewer server that the page can still ask
+overrules it, unless the roof is taken for dead. Its next account settles all the time between.
 
 Invariant: between two accounts of a roof, its darkness is the difference of their totals, whatever was
 believed meanwhile, unless the roof has lost its totals.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from enum import Enum, auto
 from typing import NamedTuple
@@ -35,7 +37,7 @@ class Sign(Enum):
     UNSEEN = auto()
     """Nothing that it says could reach the page, though it may have video."""
     CUT_OFF = auto()
-    """No video reaches it. If it runs, its viewers play on for the delay."""
+    """It has no path that works both ways. If it runs, its viewers play on for the delay at least."""
     DEAD = auto()
 
 
@@ -75,6 +77,8 @@ class _Roof:
     """What has been added to each since then."""
     counted_to: int = 0
     was_dark: bool = False
+    vouched_at: int = 0
+    """When its viewer server last said that it plays, in want of an account."""
     unseen_layer_frames: int = 0
     sign: Sign = Sign.NONE
     signed_from: int = 0
@@ -137,31 +141,38 @@ class Tallies:
             return None
         return round(dark + max(0, (doubted + self._delay - dark) // lap) * lap)
 
-    def look(self, frame: int, signs: Sequence[Sign]) -> list[Tally]:
-        """Counts the time since the last look. `signs` has one for each relay."""
-        return [self._follow(relay, self._roofs[relay], sign, frame) for relay, sign in enumerate(signs)]
+    def look(self, frame: int, signs: Sequence[Sign], playing: Mapping[int, int] = {}) -> list[Tally]:
+        """Counts the time since the last look. `signs` has one for each relay.
 
-    def _follow(self, relay: int, roof: _Roof, sign: Sign, frame: int) -> Tally:
+        `playing` has the layers that viewers get now, for the relays whose viewer servers say so.
+        """
+        return [self._follow(relay, sign, frame, playing.get(relay, 0)) for relay, sign in enumerate(signs)]
+
+    def _follow(self, relay: int, sign: Sign, frame: int, playing: int) -> Tally:
+        roof = self._roofs[relay]
         period = self._radio.frames(account_every_s(relay)) if roof.fact else 0
         said = roof.said or 0
         is_overdue = roof.said is None or frame > said + MISSED_ACCOUNTS * period + self._news * 3 // 2
         self._note_sign(roof, sign, frame, is_overdue=is_overdue)
         is_missing = roof.signed_until is not None
         dark_from = self._dark_from(roof, frame, is_overdue=is_overdue)
+        is_vouched = playing > 0 and sign is not Sign.DEAD and (is_missing or is_overdue)
+        if is_vouched:
+            roof.vouched_at, dark_from = frame, None
         is_dark = dark_from is not None and dark_from <= frame
-        is_known = is_dark or not (is_missing or is_overdue)
+        is_known = is_dark or is_vouched or not (is_missing or is_overdue)
         if dark_from is not None and is_dark:
             is_first = roof.fact is not None and not roof.dark_since and is_missing
-            start = dark_from if is_first else max(dark_from, roof.counted_to)
+            start = max(dark_from, roof.vouched_at if is_first else roof.counted_to)
             roof.dark_since += max(0, frame - start)
             roof.unknown_since = max(0, roof.unknown_since + start - roof.counted_to)
         elif not is_known:
             roof.unknown_since += max(0, frame - roof.counted_to)
         roof.counted_to, roof.was_dark = max(frame, roof.counted_to), is_dark
         return Tally(
-            0 if is_dark else roof.layers,
+            0 if is_dark else playing if is_vouched else roof.layers,
             is_known,
-            is_dark or (is_known and roof.has_layers),
+            is_dark or is_vouched or (is_known and roof.has_layers),
             is_missing,
             bool(roof.fact and roof.fact.was_off),
             said,

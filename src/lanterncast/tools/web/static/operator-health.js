@@ -37,7 +37,7 @@ function showTrouble({ mesh, state }, commands) {
   const line = (text, seconds, kind = "", names = [], count = 0) => ({ text, seconds, kind, names, count });
   const lines = [
     ...(state.ready ? state.dark : []).map(({ why, count, longest_s, access_points }) =>
-      line(`${number(count)} dark: ${REASONS[why]}`, longest_s, "dark", access_points, count)),
+      line(`${number(count)} dark: ${REASONS[why]}${why === "cut off" && !state.emulated ? ", or only unheard" : ""}`, longest_s, "dark", access_points, count)),
     state.ready && state.unknown && line(`${number(state.unknown.count)} not known: no word from their roofs`,
       state.unknown.longest_s, "dark", state.unknown.access_points, state.unknown.count),
     state.ready && !state.majority && line("No controller majority, so nothing can be repaired"),

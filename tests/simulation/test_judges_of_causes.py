@@ -33,6 +33,21 @@ def test_a_loss_that_no_event_explains_is_a_breach(tmp_path, kind, doctored):
     assert "1 nothing-lost-without-loss" in clauses(tmp_path)
 
 
+@pytest.mark.parametrize("kind", ["links", "backhaul"])
+@pytest.mark.parametrize("burst_ms", [0, 30])
+def test_w2550_a_rate_explains_no_more_losses_than_it_could_draw(tmp_path, kind, burst_ms):
+    """The forged record has a light loss throughout, and nothing for the 2 s in which the link was dead."""
+    with running(DIAMOND if kind == "links" else WIRED, tmp_path) as city:
+        for rate, seconds in ((0.1, 3), (1, 2), (0.1, 3)):
+            city.do("loss", rate=rate, burst_ms=burst_ms, **{kind: [LAST_LINK]})
+            city.wait(seconds)
+    assert city.report.ok
+    light, dead, _ = events(tmp_path)
+    forge(tmp_path, light)
+    breaches = [each for each in run_audit(tmp_path).breaches if each.clause == "loss-without-cause"]
+    assert breaches and all(dead["frame"] <= each.frame < dead["frame"] + 250 for each in breaches)
+
+
 def test_a_roof_that_is_switched_off_for_an_apply_that_is_then_refused_is_a_breach(tmp_path):
     with running(DIAMOND, tmp_path) as city:
         city.do("apply", mesh=document(DIAMOND, without="a"))

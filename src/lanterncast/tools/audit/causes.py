@@ -2,78 +2,119 @@
 
 On the air that is a collision, or a rate of loss in that direction. On backhaul it may also be a cut, a far
 end that is down or starting, or a link that is full.
+
+A rate explains only as many losses as it could have drawn. Each direction has a score, Page's cumulative sum:
+the logarithm of how much likelier its latest draws are under `WORSE_ODDS` than under its rate. A packet is a
+draw, or in bursts a stretch of `burst_ms` is. One that is not on record as lost counts as heard, even if
+nobody listened, which only lowers the score. So a sound draw passes `MOST_SCORE` with a chance under 1e-15.
 """
+
+import math
 
 import numpy as np
 from numpy.typing import NDArray
 
-from lanterncast.model.backhaul import backhaul_link
-from lanterncast.model.mesh import Link, link
+from lanterncast.model.mesh import Link, Mesh
+from lanterncast.system.native import native
 from lanterncast.tools.audit.backhaul import BackhaulCheck
 from lanterncast.tools.audit.evidence import Evidence
 from lanterncast.tools.audit.findings import Clause, Findings
-from lanterncast.tools.audit.spans import Span, touches
+from lanterncast.tools.audit.spans import FOREVER, Span, touches
 from lanterncast.tools.audit.tables import Ints
+from lanterncast.tools.audit.weather import Weather
 from lanterncast.tools.audit.window import ON_AIR, Losses, Sent
 
 NEAR_S = 1.0
 """A rate of loss explains one so long before or after it. Packets are on their way, and events are noted."""
 SPEAKS_EVERY_FRAMES = 8
 """A relay that was silent for longer may have been restarting."""
+WORSE_ODDS, MOST_SCORE = 4, 35
+
+Floats = NDArray[np.float64]
+
+_ROW, _HEARER, _WAY, _COUNT = range(4)
+"""Of a loss: its packet, who lost it, its way or -1, and how many packets that way had been sent by then."""
+_SCORE, _LAST, _UNIT = range(3)
+"""Of a way: its score, and its last lost draw, as a count of packets or as a time if bursts have a length."""
+_FROM, _RATE, _BURST = 0, 1, 3
+"""Of a period of a link's weather: its first frame, and then `LinkLoss`."""
+_EXPLAINED, _NO_CAUSE, _TOO_MANY = range(3)
 
 
-def check_causes(
-    sent: Sent,
-    losses: Losses,
-    is_clear: NDArray[np.bool_],
-    backhaul: BackhaulCheck,
-    evidence: Evidence,
-    findings: Findings,
-) -> None:
-    """`is_clear` marks the packets that met no collision, no cut backhaul and no dead far end."""
-    extent, mesh = evidence.extent, evidence.mesh
-    rows = np.flatnonzero(is_clear & (sent.first_loss >= 0))
-    if not len(rows) or extent.info.version < 2:
-        return
-    near = mesh.radio.frames(NEAR_S)
-    span = int(sent.frame[0]) - near, int(sent.frame[-1]) + near
-    if touches(extent.lacking("events.jsonl"), span) or span[0] < extent.info.joined_at - near:
-        return
-    rows, hearers = _each_hearer(rows, sent.first_loss[rows], losses)
-    ways = (sent.relay[rows] * len(mesh.relays) + hearers) * 2 + (sent.to[rows] != ON_AIR)
-    order = np.argsort(ways, kind="stable")
-    causeless = []
-    for own in np.split(order, np.flatnonzero(np.diff(ways[order])) + 1):
-        row, hearer = rows[own[0]], int(hearers[own[0]])
-        sender, is_across = int(sent.relay[row]), sent.to[row] != ON_AIR
-        ends: Link = (backhaul_link if is_across else link)(sender, hearer)
-        left = _outside(rows[own], sent, evidence.events.weather.lossy(ends, sender, span), near)
-        if is_across and len(left):
-            left = left[_was_up(hearer, sent.frame[left], sent) & ~backhaul.may_be_full(sent, left, evidence)]
-        causeless += [(each, hearer) for each in left.tolist()]
-    hearer_of = dict(causeless)
+class CauseCheck:
+    def __init__(self) -> None:
+        self._links: list[Link] = []
 
-    def what(row: int) -> str:
-        hearer = mesh.relays[hearer_of[row]].id
-        return f"what it sent {sent.where(row, mesh)} is on record as lost to {hearer}, with no cause"
+    def _take_mesh(self, mesh: Mesh) -> None:
+        """A way is twice its link's position, and one more if it leads down."""
+        self._links = [*mesh.links, *(each.name for each in mesh.backhaul)]
+        senders, size = np.array(self._links, np.int64).reshape(-1, 2), len(mesh.relays)
+        is_across = np.arange(senders.size) >= 2 * len(mesh.links)
+        keys = (senders.ravel() * 2 + is_across) * size + senders[:, ::-1].ravel()
+        order = np.argsort(keys)
+        self._ways = np.searchsorted(keys[order], np.arange(2 * size + 1) * size), keys[order] % size, order
+        self._counts = np.zeros(size, np.int64), np.zeros(len(keys), np.int64)
+        self._scores = np.zeros((len(keys), 3))
 
-    sent.report(findings, Clause.CAUSELESS_LOSS, np.array(sorted(hearer_of), np.int64), what)
+    def check(
+        self,
+        sent: Sent,
+        losses: Losses,
+        is_clear: NDArray[np.bool_],
+        backhaul: BackhaulCheck,
+        evidence: Evidence,
+        findings: Findings,
+    ) -> None:
+        """`is_clear` marks the packets that met no collision, no cut backhaul and no dead far end."""
+        extent, mesh = evidence.extent, evidence.mesh
+        if extent.info.version < 2 or not (mesh.links or mesh.backhaul):
+            return
+        if len(self._links) != len(mesh.links) + len(mesh.backhaul):
+            self._take_mesh(mesh)
+        packets = sent.relay, sent.to, sent.first_loss
+        lost = _each_loss(packets, is_clear, (losses.hearer, losses.following), self._ways, self._counts)
+        near = mesh.radio.frames(NEAR_S)
+        span = int(sent.frame[0]) - near, int(sent.frame[-1]) + near
+        is_unknown = touches(extent.lacking("events.jsonl"), span) or span[0] < extent.info.joined_at - near
+        if is_unknown or not len(lost):
+            return
+        weather = self._periods(lost[:, _WAY], evidence.events.weather, span)
+        times, radio, scores = (sent.frame, sent.slot), mesh.radio, self._scores.copy()
+        verdicts = _judge(lost, times, weather, scores, near, radio.slots, float(radio.frame_ms))
+        if (is_excused := _excused(lost, verdicts, sent, backhaul, evidence)).any():
+            lost, scores = lost[~is_excused], self._scores
+            verdicts = _judge(lost, times, weather, scores, near, radio.slots, float(radio.frame_ms))
+        self._scores, blamed = scores, np.flatnonzero(verdicts)
+        rows, firsts = np.unique(lost[blamed, _ROW], return_index=True)
+
+        def what(row: int) -> str:
+            loss = blamed[firsts[np.searchsorted(rows, row)]]
+            hearer = mesh.relays[lost[loss, _HEARER]].id
+            why = "with no cause" if verdicts[loss] == _NO_CAUSE else "among more than its rate can explain"
+            return f"what it sent {sent.where(row, mesh)} is on record as lost to {hearer}, {why}"
+
+        sent.report(findings, Clause.CAUSELESS_LOSS, rows, what)
+
+    def _periods(self, ways: Ints, weather: Weather, span: Span) -> tuple[Floats, Ints]:
+        """Returns the periods of those ways' links, and the position of each link's first."""
+        periods, firsts = list[tuple[float, ...]](), np.zeros(len(self._links), np.int64)
+        for at in np.flatnonzero(np.bincount(ways[ways >= 0] // 2)).tolist():
+            firsts[at] = len(periods)
+            periods += [(frame, *loss) for frame, loss in weather.throughout(self._links[at], span)]
+            periods.append((FOREVER, 0, 0, 0, 0))
+        return np.array(periods, np.float64).reshape(-1, 5), firsts
 
 
-def _each_hearer(rows: Ints, places: Ints, losses: Losses) -> tuple[Ints, Ints]:
-    """A row for each relay that lost it, and that relay."""
-    found = []
-    while len(rows):
-        found.append((rows, losses.hearer[places]))
-        places = losses.following[places]
-        rows, places = rows[places >= 0], places[places >= 0]
-    return np.concatenate([each for each, _ in found]), np.concatenate([each for _, each in found])
-
-
-def _outside(rows: Ints, sent: Sent, spans: list[Span], near: int) -> Ints:
-    for start, end in spans:
-        rows = rows[(sent.frame[rows] < start - near) | (sent.frame[rows] >= end + near)]
-    return rows
+def _excused(
+    lost: Ints, verdicts: Ints, sent: Sent, backhaul: BackhaulCheck, evidence: Evidence
+) -> NDArray[np.bool_]:
+    """Which losses backhaul may have had for another cause. Only ways that have been blamed are asked."""
+    is_excused, blamed = np.zeros(len(lost), np.bool_), lost[verdicts != _EXPLAINED]
+    for way in np.unique(blamed[sent.to[blamed[:, _ROW]] != ON_AIR, _WAY]):
+        rows = lost[own := np.flatnonzero(lost[:, _WAY] == way), _ROW]
+        was_up = _was_up(int(sent.to[rows[0]]), sent.frame[rows], sent)
+        is_excused[own] = ~was_up | backhaul.may_be_full(sent, rows, evidence)
+    return is_excused
 
 
 def _was_up(relay: int, frames: Ints, sent: Sent) -> NDArray[np.bool_]:
@@ -82,3 +123,81 @@ def _was_up(relay: int, frames: Ints, sent: Sent) -> NDArray[np.bool_]:
     before, after = spoke[np.searchsorted(spoke, frames) - 1], spoke[np.searchsorted(spoke, frames, "right")]
     is_up: NDArray[np.bool_] = after - before <= SPEAKS_EVERY_FRAMES
     return is_up
+
+
+@native
+def _way(ways: tuple[Ints, Ints, Ints], sender: int, is_across: bool, hearer: int) -> int:
+    """Returns -1 if no such link joins them."""
+    starts, hearers, numbers = ways
+    low, end = starts[2 * sender + is_across], starts[2 * sender + is_across + 1]
+    high = end
+    while low < high:
+        middle = (low + high) // 2
+        low, high = (middle + 1, high) if hearers[middle] < hearer else (low, middle)
+    return int(numbers[low]) if low < end and hearers[low] == hearer else -1
+
+
+@native
+def _each_loss(
+    sent: tuple[Ints, Ints, Ints],
+    is_clear: NDArray[np.bool_],
+    losses: tuple[Ints, Ints],
+    ways: tuple[Ints, Ints, Ints],
+    counts: tuple[Ints, Ints],
+) -> Ints:
+    """Returns a line for each loss of a clear packet. It carries `counts` on, by sender and by way."""
+    (relay, to, first_loss), (hearer, following), (on_air, across) = sent, losses, counts
+    lost, found = np.empty((len(hearer), 4), np.int64), 0
+    for row in range(len(relay)):
+        is_across, sender = to[row] != ON_AIR, relay[row]
+        tally, at = (across, _way(ways, sender, True, to[row])) if is_across else (on_air, sender)
+        tally[at] += 1
+        loss = first_loss[row] if is_clear[row] else -1
+        while loss >= 0:
+            lost[found, _ROW], lost[found, _HEARER], lost[found, _COUNT] = row, hearer[loss], tally[at]
+            lost[found, _WAY] = _way(ways, sender, is_across, hearer[loss])
+            found, loss = found + 1, following[loss]
+    return lost[:found]
+
+
+@native
+def _judge(
+    lost: Ints,
+    times: tuple[Ints, Ints],
+    weather: tuple[Floats, Ints],
+    scores: Floats,
+    near: int,
+    slots: int,
+    frame_ms: float,
+) -> Ints:
+    """Returns a verdict on each loss, by the highest rate that is `near` it. It carries `scores` on."""
+    (frames, slot), (periods, firsts) = times, weather
+    verdicts = np.full(len(lost), _NO_CAUSE)
+    for loss in range(len(lost)):
+        row, way = lost[loss, _ROW], lost[loss, _WAY]
+        if way < 0:
+            continue
+        period, rate, unit, is_mixed = firsts[way // 2], 0.0, 0.0, False
+        while periods[period, _FROM] <= frames[row] + near:
+            if periods[period + 1, _FROM] > frames[row] - near and periods[period, _RATE + way % 2] > 0:
+                length = periods[period, _BURST + way % 2] / frame_ms
+                is_mixed |= rate > 0 and length != unit
+                rate, unit = max(rate, periods[period, _RATE + way % 2]), length
+            period += 1
+        if not rate:
+            continue
+        verdicts[loss] = _EXPLAINED
+        now = frames[row] + min(slot[row], slots) / slots if unit else float(lost[loss, _COUNT])
+        last, score = scores[way, _LAST], scores[way, _SCORE]
+        if is_mixed or unit != scores[way, _UNIT]:
+            score = 0.0
+        elif now - last <= (unit and unit + 1):  # It may be the same draw.
+            continue
+        else:
+            heard = math.floor(now / unit) - math.floor(last / unit) - 1 if unit else now - last - 1
+            cost = math.log1p((WORSE_ODDS - 1) * rate)
+            score = max(score - heard * cost, 0.0) + math.log(WORSE_ODDS) - cost
+        if score > MOST_SCORE:
+            verdicts[loss], score = _TOO_MANY, 0.0
+        scores[way, _SCORE], scores[way, _LAST], scores[way, _UNIT] = score, now, unit
+    return verdicts

@@ -18,7 +18,7 @@ from numpy.typing import NDArray
 
 from lanterncast.tools.audit.backhaul import BackhaulCheck
 from lanterncast.tools.audit.bursts import BurstCheck
-from lanterncast.tools.audit.causes import check_causes
+from lanterncast.tools.audit.causes import CauseCheck
 from lanterncast.tools.audit.chapters import Chapter, Outline, Watched, packed
 from lanterncast.tools.audit.collisions import CollisionCheck
 from lanterncast.tools.audit.decoding import Chains, Decoding
@@ -63,6 +63,7 @@ class Replay:
         self._schedule = ScheduleCheck(evidence, self._findings)
         self._collisions = CollisionCheck(evidence.events.growth.mesh_in(0), self._findings)
         self._bursts, self._backhaul = BurstCheck(self._mesh), BackhaulCheck(self._mesh)
+        self._causes = CauseCheck()
         self._chapter_start = self._resumed_at = evidence.chapters.end
         oldest, newest = evidence.extent.trimmed_before, evidence.extent.sent_end
         self.position = min(oldest, self._resumed_at)
@@ -224,7 +225,7 @@ class Replay:
                     hearing.check(sent, window.losses, carried)
                     decoding.advance(end)
                     is_clear = colliding.result()
-                    check_causes(sent, window.losses, is_clear, self._backhaul, evidence, self._findings)
+                    self._causes.check(sent, window.losses, is_clear, self._backhaul, evidence, self._findings)
                 yield end
 
     def _read(self, start: int, end: int, lost: Future[Rows]) -> _Window:

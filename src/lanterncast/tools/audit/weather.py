@@ -7,7 +7,7 @@ from lanterncast.model.backhaul import is_backhaul
 from lanterncast.model.mesh import Link
 from lanterncast.model.world import World
 from lanterncast.tools.audit.shelf import BlobShelf
-from lanterncast.tools.audit.spans import FOREVER, Span, lasting, union
+from lanterncast.tools.audit.spans import FOREVER, Span, union
 from lanterncast.tools.audit.timeline import Timeline
 
 LINKS_A_BLOCK = 16
@@ -78,12 +78,11 @@ class Weather:
         at_first = 0 if changes and changes[0][0] <= span[0] else self.at_launch.get(ends, 0)
         return max([at_first, *(loss.rate for _, loss in changes)])
 
-    def lossy(self, ends: Link, sender: int, span: Span) -> list[Span]:
-        """When, in and around the span, the link lost any of what this end sent."""
-        steps = [(-FOREVER, LinkLoss.of(self._launched, ends)), *self.during(ends, span)]
-        if (changes := steps[1:]) and changes[0][0] <= span[0]:
-            steps = changes
-        return union((a, b) for a, b, loss in lasting(steps) if (loss.up if sender == ends[0] else loss.down))
+    def throughout(self, ends: Link, span: Span) -> list[tuple[int, LinkLoss]]:
+        """The same, beginning with the loss from launch if that still held in the span."""
+        if (changes := self.during(ends, span)) and changes[0][0] <= span[0]:
+            return changes
+        return [(-FOREVER, LinkLoss.of(self._launched, ends)), *changes]
 
     def has_bursts(self, ends: Link, span: Span) -> bool:
         return any(loss.burst_ms for _, loss in self.during(ends, span))

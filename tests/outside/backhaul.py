@@ -12,6 +12,7 @@ from .schedule import QUIET_END_S, QUIET_START_S, Schedule
 
 BOOT_S = 3  # at most, by promise 4
 WORD_FRAMES = 16  # for which a stamp keeps a backhaul link's video going
+LATE_FRAMES = 2  # by which the air may hand a packet over late
 
 
 def arrivals(record: Record, world: World) -> np.ndarray:
@@ -37,7 +38,8 @@ def check_backhaul(record: Record, world: World) -> Iterator[Breach]:
 
     yield from blame(table, "1 backhaul-plan-is-confirmed", _unconfirmed(record, world, table))
     lost, dead = table["lost"] > 0, world.cut[link, frame] | ~world.live[table["to"], frame]
-    yield from blame(table, "model dead-backhaul-carries-nothing", np.flatnonzero(dead & ~lost))
+    runs = (world.misconfigured & ~world.paused)[table["to"], frame] & ~world.cut[link, frame]
+    yield from blame(table, "model dead-backhaul-carries-nothing", np.flatnonzero(dead & ~runs & ~lost))
     room = record.radio["slot_bytes"] + 1  # One packet more may pass, and a frame's worth may be rounded.
     over = _excess(record, world, way, link, frame, table["bytes"] * ~lost) > room
     yield from blame(table, "model backhaul-capacity", np.flatnonzero(over & ~lost))
@@ -50,29 +52,66 @@ def check_backhaul(record: Record, world: World) -> Iterator[Breach]:
 
 
 def _unconfirmed(record, world, table):
-    """Video of an epoch that has ended, unless its sender was hearing that epoch then, and no newer one.
+    """Video of an epoch that has ended, unless its sender was hearing that epoch then, and no newer one."""
+    running, found = running_epoch(record), [np.arange(0)]
+    lagging = np.flatnonzero((table["layer"] > 0) & (table["epoch"] < running[table["frame"]]))
+    if not len(lagging):
+        return lagging
+    arrives = arrivals(record, world)
+    for epoch, mine in rows_by_epoch(table["epoch"][lagging]):
+        rows, ended = lagging[mine], int(running.searchsorted(epoch, "right"))
+        laggards = {
+            relay
+            for each in record.tables()
+            for relay in np.unique(
+                each["relay"][(each["frame"] >= ended) & (each["epoch"] <= epoch)]
+            ).tolist()
+        }
+        for relay in np.unique(table["relay"][rows]).tolist():
+            frames = table["frame"][own := rows[table["relay"][rows] == relay]]
+            when, epochs = _heard_by(record, world, arrives, relay)
+            words = np.sort(np.append(when[epochs <= epoch], -NEVER))
+            has_word = words[words.searchsorted(frames, "right") - 1] >= frames - WORD_FRAMES
+            knows_better = when[epochs > epoch].min(initial=NEVER) < frames - WORD_FRAMES
+            is_echo = _outlasts_its_stamps(record, world, _joined(record, relay, laggards), ended, frames)
+            found.append(own[~has_word | knows_better | is_echo])
+    return np.sort(np.concatenate(found))
 
-    Relays that lag cannot keep each other going for longer than a stamp could take to pass them all.
+
+def _heard_by(record, world, arrives, relay):
+    """The frame in which it had each packet that reached it, and that packet's epoch."""
+    sent, lost, slots = record.sent, record.lost, record.radio["slots"]
+    rows = np.flatnonzero(record.link_number[relay, sent["relay"]] >= 0)
+    frame, link = sent["frame"][rows], record.link_number[relay, sent["relay"][rows]]
+    missed = (lost["frame"] * slots + lost["slot"])[lost["relay"] == relay]
+    is_heard = world.live[relay, frame] & ~world.cut[link, frame]
+    rows = rows[is_heard & ~np.isin(frame * slots + sent["slot"][rows], missed)]
+    across = (record.backhaul["to"] == relay) & (arrives < NEVER)
+    frames = sent["frame"][rows], sent["frame"][rows] + LATE_FRAMES
+    when = np.concatenate([*frames, arrives[across]])
+    return when, np.concatenate([sent["epoch"][rows], sent["epoch"][rows], record.backhaul["epoch"][across]])
+
+
+def _joined(record, relay, among):
+    """Those to whom links of either kind join it, with only such relays between."""
+    found = [relay]
+    for each in found:
+        near = np.flatnonzero((record.link_number[each] >= 0) | (record.backhaul_number[each] >= 0))
+        found += among.intersection(near.tolist()).difference(found)
+    return found
+
+
+def _outlasts_its_stamps(record, world, group, ended, frames):
+    """Relays that lag cannot keep each other going for longer than a stamp could take to pass them all.
+
+    That time begins again when a link among them returns, since one of them may have kept a stamp.
     """
-    running = running_epoch(record)
-    lagging = (table["layer"] > 0) & (table["epoch"] < running[table["frame"]])
-    longest = WORD_FRAMES * len(record.names) + (world.delay_frames.max(1, initial=0) + 1).sum()
-    heard, arrives, found = record.backhaul, arrivals(record, world), []
-    for row in np.flatnonzero(lagging):
-        relay, frame, epoch = (table[name][row] for name in ("relay", "frame", "epoch"))
-        came = (heard["to"] == relay) & (arrives <= frame)
-        has_word = (came & (heard["epoch"] <= epoch) & (arrives >= frame - WORD_FRAMES)).any()
-        has_word |= _has_lagging_neighbour_on_the_air(record, relay, frame, epoch)
-        has_word &= frame - running.searchsorted(epoch, "right") <= longest
-        if not has_word or (came & (heard["epoch"] > epoch) & (arrives < frame - WORD_FRAMES)).any():
-            found.append(row)
-    return np.array(found, int)
-
-
-def _has_lagging_neighbour_on_the_air(record, relay, frame, epoch):
-    sent = record.sent
-    lately = (frame - WORD_FRAMES - 2 <= sent["frame"]) & (sent["frame"] <= frame) & (sent["epoch"] <= epoch)
-    return (record.link_number[relay, sent["relay"][lately]] >= 0).any()
+    inner, touching = (how(np.isin(record.links, group), axis=1) for how in (np.all, np.any))
+    works = world.usable[inner] & world.live[record.links[inner]].all(1)
+    returns = np.flatnonzero((works[:, 1:] & ~works[:, :-1]).any(0)) + 1
+    begins = np.append(ended, returns[returns > ended])
+    delays = (world.delay_frames.max(1, initial=0) + 1)[touching[record.is_backhaul]].sum()
+    return frames - begins[begins.searchsorted(frames, "right") - 1] > WORD_FRAMES * len(group) + delays
 
 
 def _excess(record, world, way, link, frame, sizes):

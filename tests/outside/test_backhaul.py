@@ -5,7 +5,8 @@ import copy
 import numpy as np
 import pytest
 
-from tests.outside.backhaul import arrivals
+from tests.outside.airtime import running_epoch
+from tests.outside.backhaul import arrivals, check_backhaul
 from tests.outside.hearing import Hearing
 from tests.outside.orders import check_orders
 from tests.outside.record import NEVER, Record, World
@@ -15,7 +16,7 @@ from tests.outside.service import Service
 from tests.outside.trial import simulate
 from tests.outside.verdict import judge_folder
 
-A, D = 1, 4
+A, C, D = 1, 3, 4
 WIDE, THIN = [["a", "b"]], [["d", "gate"]]
 WIRED = RING | {
     "links": [["gate", "a"], ["b", "c"]],
@@ -182,3 +183,58 @@ def test_a_fault_that_is_not_the_one_ordered_excuses_nothing(record, place, chan
     record.events[place] |= change
     found = {breach.clause for breach in check_orders(record, World(record), HEADER, SCRIPT, [])}
     assert found == {"run plays-the-scenario", "run nothing-fails-by-itself"}
+
+
+def test_w2446_backhaul_may_carry_packets_to_a_roof_that_runs_misconfigured(tmp_path):
+    back = {"at": 2, "do": "restart", "relays": ["c"], "misconfigured": True}
+    simulate(
+        tmp_path / "run", WIRED, Schedule({"seconds": 6}, [{"at": 1, "do": "kill", "relays": ["c"]}, back])
+    )
+    record = Record(tmp_path / "run" / "record")
+    assert not clauses_of(record)
+    befall(record, {"frame": record.first + 400, "do": "pause", "relays": ["c"]})
+    assert "model dead-backhaul-carries-nothing" in clauses_of(record)
+
+
+def lags(record, relays, frames):
+    """These miss the first switch of the counted span, and go on for so long. Returns the switch's frame."""
+    running = running_epoch(record)
+    switch = int(running.searchsorted(running[record.first], "right"))
+    for table in record.tables():
+        is_late = np.isin(table["relay"], relays) & (switch <= table["frame"])
+        table["epoch"][is_late & (table["frame"] < switch + frames)] = running[switch - 1]
+    return switch
+
+
+def unconfirmed(record):
+    return "1 backhaul-plan-is-confirmed" in {each.clause for each in check_backhaul(record, World(record))}
+
+
+@pytest.mark.parametrize(("frames", "is_breach"), [(15, False), (60, True)])
+def test_w2551_two_relays_that_lag_excuse_each_other_no_longer_in_a_larger_city(record, frames, is_breach):
+    switch = lags(record, (C, D), frames)
+    table = record.backhaul
+    keep_rows(
+        table, (table["frame"] < switch) | ~np.isin(table["to"], (C, D)) | np.isin(table["relay"], (C, D))
+    )
+    befall(record, {"frame": switch - 20, "do": "cut", "links": [["b", "c"]]})
+    assert unconfirmed(record) == is_breach
+
+
+@pytest.mark.parametrize(("is_cut", "is_breach"), [(True, False), (False, True)])
+def test_w2551_a_newer_epoch_that_is_heard_on_the_air_ends_a_lag_too(record, is_cut, is_breach):
+    switch, table = lags(record, (GATE, D, C), 45), record.backhaul
+    is_lone = np.isin(table["to"], (GATE, D, C)) & ~np.isin(table["relay"], (GATE, D, C))
+    assert not is_lone.any()
+    if is_cut:
+        befall(record, {"frame": switch - 1, "do": "cut", "links": WIRED["links"]})
+    assert unconfirmed(record) == is_breach
+
+
+@pytest.mark.parametrize(("is_cut", "is_breach"), [(False, False), (True, True)])
+def test_w2551_a_neighbour_that_is_not_heard_confirms_nothing(record, is_cut, is_breach):
+    switch, table = lags(record, (GATE, A), 25), record.backhaul
+    keep_rows(table, (table["to"] != GATE) & (table["relay"] != A))
+    if is_cut:
+        befall(record, {"frame": switch - 20, "do": "cut", "links": [["gate", "a"]]})
+    assert unconfirmed(record) == is_breach

@@ -143,11 +143,30 @@ def test_w2036_only_a_recent_wait_lets_the_page_list_a_roof_as_dark(seen, since,
 def test_a_dark_roof_may_be_called_not_known_only_within_3_s_of_a_page_that_no_controller_answers(
     seen, blind_until, unknown, is_kept
 ):
-    seen["events"].insert(1, (20, "kill", "leaf", False))
+    seen["events"][1:1] = [(20, "kill", name, False) for name in ("leaf", "c0", "c1", "c2")]
     wait(seen, 20, 31)
     for at, _, status in seen["readings"][21:]:
         text = "No controller answers, so who is dark is not known" if at <= blind_until else "Live"
         status.update(health={"text": text}, unknown={"access_points": unknown})
+    assert ("P112" not in broken(seen)) == is_kept
+
+
+@pytest.mark.parametrize(
+    ("lost", "is_kept"), [((), False), (("c0", "c1"), False), (("c0", "c1", "c2"), True), (("page",), True)]
+)
+def test_w2552_a_page_cannot_excuse_itself_by_saying_that_no_controller_answers(seen, lost, is_kept):
+    seen["events"][1:1] = [(20, "kill", "leaf", False), *((20, "unplug", name, False) for name in lost)]
+    wait(seen, 20, 31)
+    for _, _, status in seen["readings"][21:]:
+        status.update(health={"text": "No controller answers"}, unknown={"access_points": ["at-leaf"]})
+    assert ("P112" not in broken(seen)) == is_kept
+
+
+@pytest.mark.parametrize(("cut_at", "is_kept"), [(None, False), (19, True)])
+def test_w2552_nor_may_it_call_a_lit_roof_not_known_while_all_is_well(seen, cut_at, is_kept):
+    if cut_at:
+        seen["events"].insert(1, (cut_at, "link", ("leaf-pier", 1), False))
+    seen["readings"][20][2].update(unknown={"access_points": ["at-leaf"]})
     assert ("P112" not in broken(seen)) == is_kept
 
 

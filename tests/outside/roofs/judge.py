@@ -9,7 +9,7 @@ import av
 import numpy as np
 
 from ..record import longest
-from .network import FORMAT, HEAD_ENDS, LINKS
+from .network import CONTROLLERS, FORMAT, HEAD_ENDS, LINKS
 from .truth import NOT_STORED, TICK_S, Orders, Truth
 
 OUTAGE_S, LAUNCH_S, TAKEOVER_S, PLANNED_S, DELAY_S = 3, 10, 1.5, 0.5, 2.5
@@ -246,21 +246,33 @@ class Judge:
                 sent,
                 (before["epoch"], status["epoch"]),
             )
-        removed = {whom for _, what, whom, _ in self._truth.events if what == "remove"}
+        truth = self._truth
+        removed = {whom for _, what, whom, _ in truth.events if what == "remove"}
         blind_at = -np.inf  # The page has its 3 s from when a controller answers again.
         for sent, answered, status in self._readings:
             dark = {place for each in status["dark"] for place in each["access_points"]}
             is_named = sum(each["count"] for each in status["dark"]) == len(dark)
             since, label = sent - PAGE_LAG_S - 1, status["health"]["text"]
-            blind_at = sent if label.startswith("No controller answers") else blind_at
+            unknown = (status.get("unknown") or {}).get("access_points", ())
+            could_hear = truth.is_steady("page", sent - LAUNCH_S, answered) and any(
+                truth.is_steady(name, sent - LAUNCH_S, answered) for name in CONTROLLERS
+            )
+            says_blind = label.startswith("No controller answers")
+            if could_hear:
+                self._hold("P112 the page hears a controller that runs", not says_blind, sent, label)
+            blind_at = sent if says_blind else blind_at
+            is_calm = could_hear and truth.whole[truth.span(sent - LAUNCH_S, answered)].all()
             for roof, times in self._arrivals.items():
                 is_listed, what = f"at-{roof}" in dark, (roof, label)
                 before, after = times.searchsorted([since, answered + PLANNED_S])
                 if self._is_lit(roof, since, answered + DELAY_S, WAIT_S):
                     self._hold("P112 a lit roof is not listed as dark", not is_listed, sent, what)
+                    if is_calm and self._is_lit(roof, sent - LAUNCH_S, answered):
+                        self._hold(
+                            "P112 a roof that is heard is known", f"at-{roof}" not in unknown, sent, what
+                        )
                 elif 0 < before == after and is_named and roof not in removed:
                     is_blind = sent <= blind_at + PAGE_LAG_S + 1
-                    unknown = (status.get("unknown") or {}).get("access_points", ())
                     is_listed |= is_blind and f"at-{roof}" in unknown
                     when = "as not known with no controller" if is_blind else "in 3 s"
                     self._hold(f"P112 a dark roof is listed {when}", is_listed, sent, what)

@@ -92,6 +92,7 @@ class Truth:
         self.begin = next((at for at, what, *_ in events if what == "begin"), self.end)
         self.ticks = self.tick(self.end) + 1
         self.reachable = {roof: np.zeros(self.ticks, bool) for roof in ROOFS}
+        self.away = {name: np.zeros(self.ticks, bool) for name in ("page", *CONTROLLERS)}
         self.majority, self.whole = np.zeros((2, self.ticks), bool)
         states, drained = {"off": {ADDED}, "frozen": set(), "unplugged": set(), "cut": set()}, set()
         for at, what, whom, *_ in sorted(
@@ -113,8 +114,15 @@ class Truth:
                 found += {far for pair in ends if roof in pair for far in pair} - down - set(found)
             for roof in ROOFS:
                 self.reachable[roof][rest] = roof in found
+            for name, ticks in self.away.items():
+                ticks[rest] = name in away
             self.majority[rest] = len(set(CONTROLLERS) - away) > 1
             self.whole[rest] = not (away - {ADDED, "page", *CONTROLLERS} or states["cut"])
+
+    def is_steady(self, name: str, since: float, until: float) -> bool:
+        """Whether the page or a controller ran all that time, with nothing done to it."""
+        is_struck = any(event[2] == name for event in self.between(since, until))
+        return not (is_struck or self.away[name][self.span(since, until)].any())
 
     def tick(self, at: float) -> int:
         return max(0, round((at - self.begin) / TICK_S))

@@ -225,7 +225,9 @@ class Replay:
                     hearing.check(sent, window.losses, carried)
                     decoding.advance(end)
                     is_clear = colliding.result()
-                    self._causes.check(sent, window.losses, is_clear, self._backhaul, evidence, self._findings)
+                    self._causes.check(
+                        sent, window.losses, is_clear, self._backhaul, evidence, self._findings
+                    )
                 yield end
 
     def _read(self, start: int, end: int, lost: Future[Rows]) -> _Window:

@@ -1,11 +1,11 @@
-# W2446: the outside checker fails a sound run
+# W2446: the outside checker failed a sound run
 
-**Found by** a tester (a model), with `finds/second-viewers/checker-fails-a-misconfigured-roof.py`. **Open.**
+**Found by** a tester (a model), with `finds/second-viewers/checker-fails-a-misconfigured-roof.py`.
 
-After a roof on backhaul restarts `misconfigured`, `dead-backhaul-carries-nothing` names some 2,500 packets. No viewer is harmed.
+After a roof on backhaul restarted `misconfigured`, `dead-backhaul-carries-nothing` named some 2,500 packets. No viewer was harmed.
 
-**Cause.** The checker counts the roof as not live, and wants each packet to it marked `lost`. The air delivers them, since its process runs.
+**Cause.** The checker counts the roof as not live, and wanted each packet to it marked `lost`. The air delivers them, since its process runs.
 
-No fix has been tried.
+**Fix.** A link may deliver to a misconfigured roof that runs. It still may not if it is cut, or the roof is paused or dead, and what such a roof is sent still counts as unheard.
 
-**Test.** tests/test_open_finds.py, expected to fail.
+**Test.** The one named W2446 in tests/outside/test_backhaul.py, which also pauses that roof and sees the clause fail.

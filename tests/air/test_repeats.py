@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from lanterncast.emulator.air.repeats import Repeats
-from lanterncast.protocol.mac.radio import CALL, ENVELOPE, item
+from lanterncast.protocol.mac.radio import CALL, ENVELOPE, EVERYONE, FLOOD, FLOOD_HEAD, item
 from tests.air.rig import FULL, line, order, video
 
 FEED = [video(seq, bytes([seq]) * FULL) for seq in range(8)]
@@ -20,13 +20,24 @@ def test_t2056_a_batch_holds_the_feed_once_however_many_gateways_there_are():
     assert len(batch) < 2 * len(order(air, [], *FEED))
 
 
+def test_t2056_so_it_does_each_piece_of_a_table_though_each_gateway_floods_others():
+    air, pieces = (
+        line(12),
+        [item(FLOOD, 1, EVERYONE, FLOOD_HEAD.pack(1, at, -1) + bytes(400)) for at in range(16)],
+    )
+    orders = [(relay, order(air, [], *pieces[relay : relay + 5])) for relay in range(12)]
+    batch, everyone = np.frombuffer(air.compact(orders), np.uint8), np.ones(12, bool)
+    assert len(batch) < 1.5 * len(b"".join(pieces))
+    assert Repeats().restore(batch, everyone, everyone).tobytes() == _batch(orders)
+
+
 @pytest.mark.parametrize("dead", [None, 0])
 def test_each_radio_gets_its_own_video_even_if_the_first_to_have_it_has_died(dead):
     air, note = line(), item(CALL, 1, 2, b"note")
-    items = {0: FEED, 1: [note, *FEED, note], 2: FEED[:-1], 3: [*FEED[:-1], video(7, b"x" * FULL)], 4: FEED}
+    items = {0: FEED, 1: [note, *FEED, note], 2: FEED[:-1], 3: FEED, 4: [*FEED[:-1], video(7, b"x" * FULL)]}
     orders = [(relay, order(air, [], *own)) for relay, own in items.items()]
     batch, live = np.frombuffer(air.compact(orders[::-1]), np.uint8), np.arange(6) != dead
     assert Repeats().restore(batch, np.ones(6, bool), live).tobytes() == _batch(orders)
     if dead is None:
-        orders[4] = 4, order(air, [])
+        orders[3] = 3, order(air, [])
     assert Repeats().restore(batch, np.arange(6) == 1, live).tobytes() == _batch(orders)

@@ -1,8 +1,9 @@
-"""Video that several gateways hand their radios at once goes in a batch only once.
+"""What several gateways hand their radios at once goes in a batch only once.
 
-Every replica gets every batch, and a gateway's order holds all that its cable has brought. So a *run* of
-video items that an earlier order of the batch has too is replaced by a reference. A replica puts it back for
-the radios that it plays. Of any other radio's video it needs only the first copy (`buffer.stock`).
+Every replica gets every batch, and a gateway's order holds all that its cable has brought. A *run* is a row
+of video items, or one long note. One that an earlier order of the batch has too is replaced by a reference.
+A replica puts it back for the radios that it plays. Of any other radio's order it needs no note, and only the
+first copy of any video (`buffer.stock`).
 
 Invariant: a replica plays the same with such a batch as with the whole one, if orders were in relays' order.
 """
@@ -32,30 +33,31 @@ REFERENCE = np.dtype([("back", "<u4"), ("size", "<u4"), ("relay", "<u4")])
 """Its body: how many bytes before it the run begins, the run's length, and whose order that is in."""
 REFERENCE_BYTES = REFERENCE.itemsize
 RUN = np.dtype([("at", np.int64), ("size", np.int64), ("relay", np.int64)])
-KEPT_RUNS = 8
-"""Gateways that are fed at different times have different runs."""
+KEPT_RUNS, LEAST_RUN_BYTES = 1021, 64
+"""Runs are kept by a hash of their lengths and first bytes."""
+_OPENING = np.dtype([("bytes", "<u8")])
 
 
 @native_borrowing
 def drop_repeats(batch: Octets, out: Octets, runs: NDArray[np.void]) -> int:
     """Fills `out`, and returns its length. `runs` is scratch."""
-    at = size = found = 0
+    at = size = 0
+    for run in runs:
+        run["size"] = 0
     while at < len(batch):
         envelope, begin = record_at(batch, at, ENVELOPE), size
         end, items = at + ENVELOPE_BYTES + envelope["size"], _items_at(batch, at)
         copy(out, size, batch, at, items - at)
         size, at = size + items - at, items
         while at < end:
-            is_video = record_at(batch, at, ITEM)["route"] == VIDEO
-            length = _run_end(batch, at, end, is_video) - at
-            is_long = is_video and length > ITEM_BYTES + REFERENCE_BYTES
-            same = _find(runs[: min(found, len(runs)) * is_long], out, batch[at : at + length])
-            if same >= 0:
-                size += _refer(out, size, runs[same])
+            length = _run_end(batch, at, end) - at
+            is_long = length >= LEAST_RUN_BYTES
+            run = runs[_place(batch, at, length) if is_long else 0]
+            if is_long and run["size"] == length and _starts_with(out[run["at"] :], batch[at : at + length]):
+                size += _refer(out, size, run)
             else:
                 if is_long:
-                    run = runs[found % len(runs)]
-                    run["at"], run["size"], run["relay"], found = size, length, envelope["relay"], found + 1
+                    run["at"], run["size"], run["relay"] = size, length, envelope["relay"]
                 copy(out, size, batch, at, length)
                 size += length
             at += length
@@ -92,22 +94,25 @@ def _items_at(batch: Octets, at: int) -> int:
 
 
 @native_borrowing
-def _run_end(batch: Octets, at: int, end: int, is_video: bool) -> int:
-    while at < end and (record_at(batch, at, ITEM)["route"] == VIDEO) == is_video:
-        at += ITEM_BYTES + wide(record_at(batch, at, ITEM)["size"])
-    return at
+def _run_end(batch: Octets, at: int, end: int) -> int:
+    while True:
+        item = record_at(batch, at, ITEM)
+        at += ITEM_BYTES + wide(item["size"])
+        if at == end or item["route"] != VIDEO or record_at(batch, at, ITEM)["route"] != VIDEO:
+            return at
 
 
 @native_borrowing
-def _find(runs: NDArray[np.void], out: Octets, data: Octets) -> int:
-    for place in range(len(runs)):
-        if runs[place]["size"] == len(data):
-            kept, differences = out[runs[place]["at"] :], np.uint8(0)
-            for k in range(len(data)):  # With no early end, it compares many bytes at a time.
-                differences = np.uint8(differences | kept[k] ^ data[k])
-            if not differences:
-                return place
-    return -1
+def _place(batch: Octets, at: int, length: int) -> int:
+    return (wide(record_at(batch, at + ITEM_BYTES, _OPENING)["bytes"]) % KEPT_RUNS + length) % KEPT_RUNS
+
+
+@native_borrowing
+def _starts_with(kept: Octets, data: Octets) -> bool:
+    differences = np.uint8(0)
+    for k in range(len(data)):  # With no early end, it compares many bytes at a time.
+        differences = np.uint8(differences | kept[k] ^ data[k])
+    return not differences
 
 
 @native_borrowing

@@ -30,7 +30,9 @@ class Bundling:
         self._chunks += feed.chunks
         if not self.is_due(feed.frame):
             return None
-        whole = replace(feed, chunks=tuple(self._chunks), packets=self.packets, every_frames=every)
+        whole = replace(
+            feed, chunks=tuple(dict.fromkeys(self._chunks)), packets=self.packets, every_frames=every
+        )
         self.packets, self._chunks, self._due_frame = [], [], feed.frame + every - feed.frame % every
         return whole
 

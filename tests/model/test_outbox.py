@@ -17,7 +17,7 @@ from lanterncast.nodes.controller import rollout
 from tests.simulation.stories import sketch
 
 MESH, OURS, OTHERS = sketch("gac", "gbc"), 100, 4
-DRAIN = Order(Event(0, "drain", relays=("a",)))
+DRAIN = Order(Event(0, "drain", relays=("a",), may_strand=()))
 
 
 class State(NamedTuple):

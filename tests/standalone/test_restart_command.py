@@ -22,6 +22,7 @@ class Page(remote.Remote):
     def __init__(self):
         self.done, self.drained, self.joined, self.cut = [], set(), {}, []
         self.own, self.due, self.darkened = set(), {"b"}, []
+        self.taken_back = []
         self.runs = {site.id: "0.5.0" for site in MESH.relays}
         self.frame, self.no_room, self.on_restart = 100, Counter(), self.come_back
 
@@ -48,6 +49,7 @@ class Page(remote.Remote):
             "emulated": False,
             "applying": {"files_due": {roof: f"{roof}.json" for roof in sorted(self.due)}},
             "delay_s": 1,
+            "taken_back": list(self.taken_back),
             "drained_by_restart": sorted(self.own),
             "frame": self.frame,
             "format": 2,
@@ -76,6 +78,10 @@ class Page(remote.Remote):
         for roofs in (self.drained, self.own):
             (roofs.add if event["do"] == "drain" else roofs.remove)(roof)
         self.done.append(f"{event['do']} {roof}")
+        if self.darkened and event.get("take_back"):
+            entry = {"relays": [roof], "darkened": self.darkened, "is_answered": True, "trouble": ""}
+            self.taken_back.append(entry | {"frame": self.frame + 1})
+            self.act({"do": "undrain", "relays": [roof], "by_restart": True})
         return {"relays": [roof]}
 
 

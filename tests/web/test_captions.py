@@ -5,8 +5,12 @@ import json
 from functools import partial
 from types import SimpleNamespace
 
+import pytest
+
 from lanterncast.nodes.head_end.captioner import MOST_WAITING, Captioner
 from lanterncast.nodes.head_end.typed_lines import TypedLines
+from lanterncast.protocol.net.bulletins import Stated
+from lanterncast.protocol.net.releases import Release
 from lanterncast.tools.web.operator import captions, network_clock
 from tests.faults.test_order_client import story
 from tests.head_end.test_captions import news
@@ -81,6 +85,19 @@ async def test_d2011_a_line_outlasts_a_takeover_and_is_not_confirmed_in_an_outag
     head_end.is_on = False
     [error] = await head_end.air(head_end.send("two"))
     assert "nobody has seen" in str(error) and head_end.texts == ["one"]
+
+
+@pytest.mark.parametrize(("formats", "is_reached"), [((1, 1), True), ((1, 1), False), ((1, 2), True)])
+@story
+async def test_w2406_silence_confirms_a_line_only_to_an_active_head_end_of_0_5_0(
+    monkeypatch, formats, is_reached
+):
+    [page] = (head_end := HeadEnd(monkeypatch)).pages
+    head_end.is_on, page._channels = False, {object()} if is_reached else set()
+    releases = Stated("head-end 0", Release("0.5.0", 1, 1)), Stated("head-end 1", Release("", *formats))
+    line = captions.read_line('{"text": {"en": "one"}}', 0)
+    [error] = await head_end.air(page.send_line(line, lambda: captions.never_answers(1, releases)))
+    assert (error is None) == (is_reached and formats == (1, 1))
 
 
 def test_d2004_a_page_dates_by_the_networks_air_time(monkeypatch):

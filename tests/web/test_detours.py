@@ -79,12 +79,36 @@ def test_a_roof_that_it_lately_fed_must_be_back_first(roof, away_s, is_safe):
     assert show.after(4).safe_to_switch_off
 
 
-@pytest.mark.parametrize(("roof", "darkened"), [("d", []), ("c", ["at-c", "at-d"])])
-def test_w2405_a_roof_that_dies_behind_a_way_round_that_works_is_not_blamed_on_it(roof, darkened):
+@pytest.mark.parametrize("roof", "dc")
+def test_w2405_a_roof_that_dies_behind_a_way_round_that_works_is_not_blamed_on_it(roof):
     (show := Watched()).drain()
     show.after(0.2)
     show.run.do("kill", relays=(roof,))
-    assert (drained := show.after(2)).darkened == darkened and not drained.safe_to_switch_off
+    assert not (drained := show.after(2)).darkened and not drained.safe_to_switch_off
+    show.run.do("restart", relays=(roof,))
+    show.run.unserve(MESH.relay_index[roof], D)
+    assert not show.after(2.5).darkened and "at-d" in show.after(2).darkened
+
+
+def test_f2404_a_way_round_that_brings_a_second_of_video_now_and_then_is_never_safe():
+    (show := Watched()).drain()
+    for _ in range(10):
+        show.run.unserve(C, D)
+        show.after(1)
+        show.run.unserve()
+        assert not any(show.after(0.5).safe_to_switch_off for _ in range(12))
+    assert show.after(5).safe_to_switch_off
+
+
+def test_f2404_nor_is_one_that_worked_at_first_and_then_only_in_fits():
+    (show := Watched()).drain()
+    assert show.after(4).safe_to_switch_off
+    for _ in range(3):
+        show.run.unserve(C, D)
+        show.after(0.3)
+        show.run.unserve()
+        drained = show.after(2)
+    assert not drained.safe_to_switch_off
 
 
 def test_w2405_nor_is_one_of_which_only_its_link_is_seen_to_go():
@@ -181,23 +205,26 @@ def test_d2402_an_apply_that_is_taken_back_leaves_the_guarantees_as_they_were(tm
 
 
 class LateStore(FalseWayRound):
-    """It carries a drain out, but answers as if that had yet to be stored."""
+    """It carries an order out, but answers as if that had yet to be stored."""
 
     async def perform(self, event):
         action = await super().perform(event)
-        if event.do == "drain":
+        if event.may_strand is not None:
             raise UserError(NOT_STORED_YET)
         return action
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug F2404 is open")
-def test_f2404_a_drain_that_had_to_wait_is_taken_back_too():
-    with serving(run := LateStore(MESH, BY_A)) as url:
-        main(["drain", "a", "--url", url])
+@pytest.mark.parametrize("verb", ["drain", "apply"])
+def test_f2404_an_order_that_had_to_wait_is_taken_back_too(tmp_path, verb):
+    (file := tmp_path / "new.json").write_text(json.dumps(document(MESH, without="a")))
+    (run := LateStore(MESH, BY_A)).do("guarantee", ap="at-a", least_mbps=0.8)
+    with serving(run) as url:
+        assert main([verb, "a" if verb == "drain" else str(file), "--url", url]) == 2
         until = run.frame + MESH.radio.frames(2 * run.delay_s + 1)
         while run.frame < until:
             time.sleep(0.05)
-    assert not run.world.drained
+    assert not run.world.drained_by_order and not run.world.mesh.retired and run.served[D]
+    assert run.world.guaranteed == {"at-a"}
 
 
 def test_a_drain_that_stood_before_the_command_is_not_taken_back(capsys):
@@ -216,5 +243,5 @@ def run():
 def test_the_pages_button_takes_such_a_drain_back_too(page, run):  # noqa: F811
     find(page, "a")
     click(page, "Drain")
-    expect(page.locator("body")).to_contain_text("The drain of a has been taken back")
+    expect(page.locator("body")).to_contain_text("drain a has been taken back")
     assert not run.world.drained

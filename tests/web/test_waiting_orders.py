@@ -285,7 +285,6 @@ async def test_d2400_of_two_pages_waiting_orders_the_one_that_was_given_later_st
     assert outcomes(one)[0][1] == ("refused" if first_back else "carried out")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug W2406 is open")
 @story
 async def test_w2406_in_format_1_too_a_caption_that_no_head_end_has_aired_is_refused(monkeypatch):
     [page] = (network := Network()).pages

@@ -10,7 +10,7 @@ import msgspec
 from msgspec import structs
 
 from lanterncast.cli.remote import Remote, add_remote_arguments, no_room_words
-from lanterncast.cli.switching_off import after_removal
+from lanterncast.cli.switching_off import after_removal, guarded, taking_back
 from lanterncast.model.alteration import (
     Alteration,
     alteration,
@@ -85,7 +85,7 @@ def run(args: argparse.Namespace) -> int:
         cluster.act(
             {"do": "apply", "mesh": json.loads(mesh_json(after))}
             | _unless_changed(earlier)
-            | ({} if args.anyway else {"may_strand": []})
+            | ({} if args.anyway else guarded(earlier))
             | ({"addresses": read_text(args.addresses)} if args.addresses else {})
         )
         if is_on_roofs := cluster.get("/status").get("applying"):
@@ -113,29 +113,12 @@ def _unless_changed(status: dict[str, Any]) -> dict[str, str]:
 def _see_through(
     cluster: Remote, args: argparse.Namespace, before: Mesh, after: Mesh, earlier: dict[str, Any]
 ) -> str:
-    """Returns why what it has removed may still be needed. It takes the file back if that darkens anybody."""
-    own = cluster.get("/status")
-    if bridged(after, before) is after or (outcome := after_removal(cluster)).is_safe:
+    """Returns why what it has removed may still be needed. Raises if the page has taken the file back."""
+    if bridged(after, before) is after:
         return ""
-    if outcome.darkened and not args.anyway:
-        cluster.act({"do": "apply", "mesh": json.loads(mesh_json(before))} | _unless_changed(own))
-        _restore_guarantees(cluster, before, after, earlier)
+    if (outcome := after_removal(cluster, earlier, is_guarded=not args.anyway)).is_taken_back:
         raise UserError(f"{outcome.why_not}. {args.mesh} has been taken back; --anyway lets them go dark")
-    return outcome.why_not
-
-
-def _restore_guarantees(cluster: Remote, before: Mesh, after: Mesh, earlier: dict[str, Any]) -> None:
-    """Orders again those in the `earlier` status that a file ended, now that it has been taken back."""
-    stood, stand = (
-        {each["ap"]: each["least_mbps"] for each in status["guarantees"]}
-        for status in (earlier, cluster.get("/status"))
-    )
-    filed = {point.id: point.least_mbps for point in after.access_points}
-    for point in before.access_points:
-        mbps, now = stood.get(point.id, 0), stand.get(point.id, 0)
-        # Any other rate than a file's has been ordered since.
-        if filed.get(point.id) != point.least_mbps and now != mbps and now == point.least_mbps:
-            cluster.act({"do": "guarantee", "ap": point.id, "least_mbps": mbps})
+    return "" if outcome.is_safe else outcome.why_not
 
 
 def _left_to_do(
@@ -144,8 +127,8 @@ def _left_to_do(
     """Returns what an operator of real roofs must still do, and the site file that each of them lacks."""
     file, is_proving = args.mesh, cluster.get("/status")["applying"]["proving"]
     doubt = "" if is_proving else _see_through(cluster, args, before, after, earlier)
-    state = cluster.wait_until(lambda status: status["applying"]["files_written"])["applying"]
-    if is_proving and not state["proving"]:
+    state = (status := cluster.wait_until(lambda now: now["applying"]["files_written"]))["applying"]
+    if is_proving and (not state["proving"] or taking_back(status, earlier)):
         doubt = _see_through(cluster, args, before, after, earlier)
     if not state["files_written"]:
         why = state["trouble"] or "no plan for it is on the air yet, and the page writes the site files then"

@@ -5,7 +5,7 @@ import json
 from urllib.parse import urlencode
 
 from lanterncast.cli.remote import PATIENCE_S, Remote, add_remote_arguments, no_room_words
-from lanterncast.cli.switching_off import after_drain, undrained
+from lanterncast.cli.switching_off import after_drain, guarded, undrained
 from lanterncast.model.errors import UserError
 
 
@@ -25,24 +25,24 @@ def run(args: argparse.Namespace) -> int:
 
     if (dark := look_for_paths()[1]) and not args.anyway:
         raise UserError(f"{dark}. Nothing was drained; --anyway lets them go dark")
-    own = undrained(cluster.get("/status"), args.relays)
-    cluster.act({"do": "drain", "relays": args.relays} | ({} if args.anyway else {"may_strand": []}))
+    earlier = cluster.get("/status")
+    cluster.act({"do": "drain", "relays": args.relays} | ({} if args.anyway else guarded(earlier)))
 
-    outcome = after_drain(cluster, args.relays)
-    status, sequel = outcome.status, "`undrain` ends the drain"
+    is_guarded = bool(undrained(earlier, args.relays)) and not args.anyway
+    status = (outcome := after_drain(cluster, args.relays, earlier, is_guarded=is_guarded)).status
+    if outcome.is_taken_back:
+        sequel = "The drain has been taken back; --anyway lets them go dark"
+        raise UserError(f"do not switch {names} off: {outcome.why_not}. {sequel}")
     if ended := undrained(status, args.relays):
         raise UserError(f"do not switch {names} off: another order has undrained {', '.join(ended)}")
-    if outcome.darkened and own and not args.anyway:
-        cluster.act({"do": "undrain", "relays": own, "by_id": True})
-        sequel = "The drain has been taken back; --anyway lets them go dark"
-    elif not all(each["sends_nothing"] for each in status["drained"] if each["relay"] in args.relays):
+    if not all(each["sends_nothing"] for each in status["drained"] if each["relay"] in args.relays):
         why = status["health"]["text"]
         raise UserError(f"do not switch {names} off yet: not drained after {PATIENCE_S} s ({why}); ask again")
 
     (stranded, dark), left_out = look_for_paths(), status["left_out"]
     trouble = "" if outcome.is_safe else no_room_words(left_out) if left_out else outcome.why_not
     if (dark or trouble) and not args.anyway:
-        raise UserError(f"do not switch {names} off: {dark or trouble}. {sequel}")
+        raise UserError(f"do not switch {names} off: {dark or trouble}. `undrain` ends the drain")
     lines = [dark] * bool(dark) + [
         f"{names}: drained, " + (f"but {trouble}" if trouble else "and safe to switch off")
     ]

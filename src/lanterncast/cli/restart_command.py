@@ -16,7 +16,7 @@ from urllib.parse import urlencode
 
 from lanterncast.cli.arguments import between
 from lanterncast.cli.remote import Remote, add_remote_arguments
-from lanterncast.cli.switching_off import after_drain
+from lanterncast.cli.switching_off import after_drain, guarded, taking_back
 from lanterncast.model.alteration import named
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
@@ -218,13 +218,16 @@ class _Step:
             self.has_drained = True
 
         def is_idle(status: Status) -> bool:
-            return any(each["relay"] == roof and each["sends_nothing"] for each in status["drained"])
+            is_drained = any(each["relay"] == roof and each["sends_nothing"] for each in status["drained"])
+            return is_drained or bool(taking_back(status, before, [roof]))
 
         if not is_idle(status := cluster.wait_until(is_idle, self._patience_s)):
             raise UserError(f"not drained after {self._patience_s:g} s ({status['health']['text']})")
-        if not self.has_drained or (outcome := after_drain(cluster, [roof])).is_safe:
+        outcome = self.has_drained and after_drain(cluster, [roof], before, is_guarded=True)
+        if not outcome or outcome.is_safe:
             self.say("drained")
-        elif outcome.darkened and self._undrain():
+        elif outcome.is_taken_back:
+            self.has_drained = False
             self.say(f"is not drained: {outcome.why_not}")
         else:
             self.say(f"drained, but {outcome.why_not}")
@@ -242,7 +245,7 @@ class _Step:
             return _only_way(always)
         for _ in range(DRAIN_TRIES):
             try:
-                self._order({"do": "drain", "may_strand": dark})
+                self._order({"do": "drain"} | guarded(before, dark))
             except UserError as error:
                 if not (why := str(error)).startswith((NO_ROOM, NO_PATH)):
                     self.has_drained = NOT_STORED_YET in why

@@ -26,6 +26,8 @@ MAYBE_OVERTAKEN = (
     "other orders have been stored since this one was given, and they may be on the same thing; "
     "give it again if it does not stand"
 )
+ANYWAY = "drain anyway"
+"""A second subject of a drain that may darken anybody, so that no page takes that back with its own."""
 
 
 class Order(Struct, frozen=True, omit_defaults=True):
@@ -41,6 +43,12 @@ class Order(Struct, frozen=True, omit_defaults=True):
     choice: tuple[int | None, int] | None = None
     """As `StandingOrders.choice`. Its time says whether another has overtaken it."""
     format: int = 0
+    takes_back: bool = False
+    """The page is to undo it if its detour brings no video (`operator.take_backs`)."""
+    undoes: int = 0
+    """If it is such an undoing, the serial of the orders that first had what it undoes."""
+    guarantees: tuple[tuple[str, float], ...] = ()
+    """With an `apply`, those to order in the same step."""
 
     def __str__(self) -> str:
         if self.choice:
@@ -53,7 +61,10 @@ class Order(Struct, frozen=True, omit_defaults=True):
             return (Subject("source" if self.choice else "format"),)
         if event.relays is not None:
             is_vague = not {"all", "busiest"}.isdisjoint(event.relays)
-            return (Subject("drain"),) if is_vague else each_of("drain", event.relays)
+            kinds = "drain", *[ANYWAY] * (event.do == "drain" and event.may_strand is None)
+            return tuple(
+                s for kind in kinds for s in ((Subject(kind),) if is_vague else each_of(kind, event.relays))
+            )
         if event.do == "notice" and not event.aps:
             return Subject("notice everywhere"), *[Subject("notice")] * (not texts_of(event.text or {}))
         return each_of(event.do, event.aps or [event.ap or ""])
@@ -91,6 +102,13 @@ def outcome(pending: Pending, stored: StandingOrders, earlier: Container[int]) -
         return why
     pending.against, pending.is_sent = stored.serial, False
     return None
+
+
+def is_insisted_on(order: Order, stored: StandingOrders) -> bool:
+    """Whether a drain that this is to take back has been given again since, whoever may go dark."""
+    roofs = [Subject(ANYWAY, roof) for roof in order.event.relays or ()] if order.event else []
+    later = (last.subject for last in stored.last_orders if 0 < order.undoes < last.serial)
+    return any(subject.overlaps(roof) for subject in later for roof in roofs)
 
 
 def _has_all_receipts(stored: StandingOrders, since: int) -> bool:

@@ -123,11 +123,16 @@ def _resolve_notice(world: World, event: Event) -> Action:
     return Action(event.do, event.at, notice=notice, notices=notices)
 
 
+def would_change(event: Event, applied: Mesh) -> bool:
+    """Whether that `apply` asks for another mesh than this."""
+    return bool(differences(applied, altered(applied, alteration(applied, applied_mesh(event)))))
+
+
 def check_compared(event: Event, applied: Mesh) -> None:
     """Raises UserError if an `apply` would undo another that its giver has not seen."""
     if event.compared_with is None or event.compared_with == edition(applied):
         return
-    if differences(applied, altered(applied, alteration(applied, applied_mesh(event)))):
+    if would_change(event, applied):
         raise UserError(
             "another `apply` has changed the mesh since this one was compared with it, so nothing was "
             "changed; start again from the mesh that `GET /mesh` gives"

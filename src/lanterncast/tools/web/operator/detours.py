@@ -3,6 +3,7 @@
 A *detour* begins with such an order. Its *witnesses* are the relays that could hear what it takes away, since
 all the others were fed through those. It *works* once each witness has said that it served the base layer for
 a second, at a time when the delay can have held nothing from the old path, and while nobody behind is dark.
+A way that is too thin brings video now and then, so one that has starved a relay needs a far longer proof.
 
 Invariant: only a relay's own word counts for a detour. One that is silent or restarting proves nothing.
 """
@@ -19,8 +20,9 @@ from lanterncast.model.mesh import Link, Mesh
 from lanterncast.model.plan import Conditions, Plan, padded
 from lanterncast.model.row import Row
 from lanterncast.model.score import all_unusable, feeding_link
+from lanterncast.nodes.controller.deciding import MEASURED_S
 from lanterncast.nodes.controller.lateness import arrival_frames
-from lanterncast.protocol.messages.cable import DARK_S, STEADY_S
+from lanterncast.protocol.messages.cable import DARK_S, PROMISE_S, STEADY_S
 from lanterncast.tools.web.operator.run import RunState
 
 UNBROKEN_S = 1
@@ -43,20 +45,29 @@ class Detour:
     """The witnesses that have yet to give their word."""
     dark: set[int] = field(default_factory=set)
     """Those behind it that are running, and have no video now."""
-    darkened: set[int] = field(default_factory=set)
-    """Those that had a picture before it, and have lost that or are about to, while it has yet to work."""
+    were_lit: frozenset[int] = frozenset()
+    """Those that had a picture before it."""
+    failed: set[int] = field(default_factory=set)
+    """Those that have lost their picture by it or are about to, and have yet to give the longer proof."""
     taken_at: int | None = None
     """By when the air had left the old path."""
     arrives_at: int = 0
     """When the new path should bring video to everybody, by the mesh file's delays."""
     starved_frames: dict[int, int] = field(default_factory=dict)
-    """For each behind it that had a picture before, for how long no video has reached it since then."""
+    """For how long no video has reached each, in all, since it was taken or since that proof."""
+    starved_at: dict[int, int] = field(default_factory=dict)
     feeders: dict[int, tuple[int, Link]] = field(default_factory=dict)
-    """How those behind it that are no witnesses were fed before."""
+    """How those behind it were fed before."""
+    broken_at: dict[int, int] = field(default_factory=dict)
+    """When each was last seen to have lost its old path as well, so that taking it back could not help."""
 
     @property
     def works(self) -> bool:
-        return self.taken_at is not None and not (self.awaited or self.dark)
+        return self.taken_at is not None and not (self.awaited or self.dark or self.failed)
+
+    @property
+    def darkened(self) -> set[int]:
+        return self.failed & self.were_lit
 
     def is_taken_by(self, mesh: Mesh, plan: Plan) -> bool:
         rows = plan.rows
@@ -134,10 +145,8 @@ class Detours:
         fed, lately = self._fed_through(detour), run.frame - mesh.radio.frames(STEADY_S)
         detour.behind = {r for r in (fed | (hearers - down)) - detour.relays if self._lit_at[r] >= lately}
         detour.awaited = detour.behind & hearers
-        detour.feeders = {r: self._feeders[r] for r in detour.behind - hearers if r in self._feeders}
-        detour.starved_frames = {
-            r: 0 for r in detour.behind - down if plan and self._lit_at[r] == self._frame
-        }
+        detour.feeders = {r: self._feeders[r] for r in detour.behind if r in self._feeders}
+        detour.were_lit = frozenset(r for r in detour.behind - down if self._lit_at[r] >= self._frame)
         return detour
 
     def _fed_through(self, detour: Detour) -> set[int]:
@@ -146,17 +155,12 @@ class Detours:
         for relay, (parent, pair) in self._feeders.items():
             children.setdefault(parent, []).append(relay)
             found.update([relay] * (pair in detour.links))
-        todo = list(found)
-        while todo:
-            below = set(children.get(todo.pop(), ())) - found
-            found |= below
-            todo += below
-        return found
+        return _with_all_below(found, children)
 
     def _follow(self, run: RunState, detour: Detour, served: NDArray[np.intp], span_of: ServedSpan) -> None:
         frames, down = self._mesh.radio.frames, run.world.down_relays()
         doubted = {relay for relay in detour.behind if not served[relay] or relay in run.belief.dark}
-        if doubted or detour.awaited:
+        if doubted or detour.awaited or detour.failed:
             detour.behind &= _with_another_path(self._mesh, frozenset(run.world.drained))
             detour.behind -= down & run.world.drained  # Those are off for maintenance.
         doubted, detour.awaited = doubted & detour.behind, detour.awaited & detour.behind
@@ -167,18 +171,45 @@ class Detours:
         for relay in list(detour.awaited):
             if (span := span_of(relay)) and span[1] >= max(due, span[0] + frames(UNBROKEN_S)):
                 detour.awaited.remove(relay)
-        if detour.works:
-            detour.starved_frames, detour.darkened = {}, set()
-        for relay in doubted & detour.feeders.keys() & detour.starved_frames.keys():
-            parent, pair = detour.feeders[relay]
-            is_offered = self._feeders[relay] == (parent, pair) and parent not in doubted
-            if is_offered and parent in detour.behind and (relay in down or pair in run.world.cut):
-                del detour.starved_frames[relay]  # It or its old link has failed, and not the detour.
+        for relay in list(detour.starved_frames):
+            span = span_of(relay) if relay not in doubted else None
+            since = max(span[0], detour.starved_at[relay]) if span else 0
+            if relay not in detour.behind or (span and span[1] >= since + frames(MEASURED_S)):
+                del detour.starved_frames[relay]
+        detour.broken_at |= dict.fromkeys(self._cut_off_anyway(run, detour, doubted), run.frame)
         has_video = any(served[g] and g not in run.belief.dark for g in self._mesh.gateways)
-        for relay in doubted & detour.starved_frames.keys() if has_video else ():
-            detour.starved_frames[relay] += max(0, run.frame - max(self._frame, detour.arrives_at))
-            if detour.starved_frames[relay] >= max(1, frames(BORNE_SHARE * run.delay_s)):
-                detour.darkened.add(relay)
+        added = max(0, run.frame - max(self._frame, detour.arrives_at)) * has_video
+        for relay in doubted if added else ():
+            if relay in detour.broken_at and run.frame <= detour.broken_at[relay] + frames(PROMISE_S):
+                continue
+            detour.starved_frames[relay] = detour.starved_frames.get(relay, 0) + added
+            detour.starved_at[relay] = run.frame
+        borne = max(1, frames(BORNE_SHARE * run.delay_s))
+        detour.failed = {relay for relay, starved in detour.starved_frames.items() if starved >= borne}
+
+    def _cut_off_anyway(self, run: RunState, detour: Detour, doubted: Set[int]) -> set[int]:
+        """Those whose old path has failed too, by the word of a relay on it that is sure to be heard."""
+        down, children, found = run.world.down_relays(), dict[int, list[int]](), set[int]()
+        for relay in doubted & detour.feeders.keys():
+            parent, pair = detour.feeders[relay]
+            children.setdefault(parent, []).append(relay)
+            is_offered = not (parent in doubted or parent in down or parent in self._mesh.retired)
+            if (
+                is_offered
+                and pair not in self._mesh.retired_links
+                and (relay in down or pair in run.world.cut)
+            ):
+                found.add(relay)
+        return _with_all_below(found, children)
+
+
+def _with_all_below(found: set[int], children: dict[int, list[int]]) -> set[int]:
+    todo = list(found)
+    while todo:
+        below = set(children.get(todo.pop(), ())) - found
+        found |= below
+        todo += below
+    return found
 
 
 def _sends(row: Row, near: int, pair: Link) -> bool:

@@ -42,6 +42,7 @@ class OrderLine:
         """Air time, or a little less."""
         self.shared_frame: Callable[[], int] = lambda: 0
         """Air time as all pages have it, or 0. Unlike `frame`, it does not drift."""
+        self.on_end: Callable[[Pending, str], None] = lambda pending, refusal: None
         self._wish, self._send = wish, send
         self._line: list[Pending] = []
         self._answers: dict[int, asyncio.Future[str]] = {}
@@ -118,6 +119,7 @@ class OrderLine:
     def _end(self, pending: Pending, refusal: str) -> None:
         sender, listed = pending.sender, self.waiting.listed
         self._line.remove(pending)
+        self.on_end(pending, refusal)
         self._due_s.pop(sender, None)
         if answer := self._answers.pop(sender, None):
             answer.set_result(refusal)

@@ -4,6 +4,8 @@ Invariant: it holds no standing order of its own. Each request is made anew from
 read. So any number of pages may run, and any may end at any time.
 """
 
+from collections import deque
+from collections.abc import Callable
 from typing import Any
 
 from msgspec.structs import replace
@@ -13,7 +15,7 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.intent import intent_of
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.notices import texts_of
-from lanterncast.model.outbox import OVERTAKEN, Order, Pending
+from lanterncast.model.outbox import OVERTAKEN, Order, Pending, is_insisted_on
 from lanterncast.model.plan import Plan
 from lanterncast.model.resolving import check_compared, resolve
 from lanterncast.model.scenario import ORDERS, Event
@@ -31,7 +33,8 @@ from lanterncast.protocol.net.request_line import RequestLine
 from lanterncast.tools.web.operator.captions import CaptionLine
 from lanterncast.tools.web.operator.issuing import Issuing
 from lanterncast.tools.web.operator.order_files import OrderFiles
-from lanterncast.tools.web.operator.order_line import OrderLine, Wish
+from lanterncast.tools.web.operator.order_line import MOST_WAITING, OrderLine, Wish
+from lanterncast.tools.web.operator.take_backs import Given
 
 
 def _check_goal(stored: StandingOrders, world: World, drain: Action, may_strand: tuple[str, ...]) -> None:
@@ -51,6 +54,7 @@ class Ordering:
         world.admit = lambda grown: install(mesh, spares_masts=cluster.spares_masts).admit(grown)
         self.to_controllers, self.to_head_ends = RequestLine(), RequestLine()
         self._captions = CaptionLine()
+        self.has_mute_head_end: Callable[[], bool] = bool
         self.issuing: Issuing | None = None
         self._cluster, self._key = cluster, signing_key(cluster.plan_key, mesh)
         self.line = OrderLine(self._wish, self._send)
@@ -61,6 +65,11 @@ class Ordering:
         """In format 1, the drains that an operator has given here since `restart` last gave them."""
         self._actions: dict[int, Action] = {}
         """By the `id` of each order that awaits its answer, what it last stood for."""
+        self.carried_out: deque[Given] = deque(maxlen=MOST_WAITING)
+        """Oldest first, for any thread to take."""
+        self._asked: dict[int, Given] = {}
+        """By sender, the orders that have been asked for."""
+        self.line.on_end = self._end
 
     async def run(self) -> None:
         """Until cancelled."""
@@ -110,8 +119,7 @@ class Ordering:
         await self.line.give(Order(choice=(source, at_ns)))
 
     async def caption(self, line: Typed) -> None:
-        is_answered = self.line.stored is not None and self.line.stored.format >= SECOND
-        await self._captions.send_line(signed(line, self._key), is_answered=is_answered)
+        await self._captions.send_line(signed(line, self._key), self.has_mute_head_end)
 
     async def use_format(self, number: int) -> None:
         """Returns once it is stored. The leader refuses it unless every node speaks that format."""
@@ -121,15 +129,26 @@ class Ordering:
 
     async def give(self, event: Event, addresses: str = "", *, is_by_restart: bool = False) -> Action:
         """Returns once it is stored. The rest is as in an `Order`."""
+        return await self.give_order(Order(event, addresses, is_by_restart))
+
+    async def give_order(self, order: Order) -> Action:
+        event = order.event
+        assert event
         if event.do not in ORDERS:
             raise UserError(f"only the emulator can carry out `{event.do}`")
-        order = Order(event, addresses, is_by_restart, self._world.clock())
+        order = replace(order, given_s=self._world.clock())
         self._actions[id(order)] = Action(event.do)
         try:
             await self.line.give(order)
             return self._actions[id(order)]
         finally:
             del self._actions[id(order)]
+
+    def _end(self, pending: Pending, refusal: str) -> None:
+        if (given := self._asked.pop(pending.sender, None)) and not refusal and (stored := self.line.stored):
+            own = (last.serial for last in stored.last_orders if last.sender == pending.sender)
+            given.serial = next(own, stored.serial)
+            self.carried_out.append(given)
 
     def _send(self, request: Request | None) -> None:
         self.to_controllers.send(request and signed(request, self._key))
@@ -142,7 +161,10 @@ class Ordering:
                 states[:] = [State.LIVE] * len(states)
         if stored.format not in SPOKEN:
             raise UserError(f"this page's release cannot read format {stored.format}, so it gives no orders")
+        if is_insisted_on(order, stored):
+            raise UserError(OVERTAKEN)
         if order.event:
+            self._asked[pending.sender] = Given.to(world, order, stored.goal_in(world.mesh))
             return self._wish_for(order, order.event, stored, world)
         if order.choice:
             if stored.choice and stored.choice[1] > order.choice[1]:
@@ -168,6 +190,7 @@ class Ordering:
         if action.mesh or is_proving:
             wanted = _with_guarantees(wanted, stored if is_proving else intent_of(world, stored), action.ap)
         if action.mesh:
+            wanted = _with_more_guarantees(wanted, dict(order.guarantees), action.mesh)
             wanted = replace(wanted, addresses=self._addresses(action.mesh, stored, order.addresses))
         else:  # While an `apply` is being proven, the world shows its old paths too.
             wanted = replace(wanted, alteration=stored.intent.alteration)
@@ -201,6 +224,12 @@ class Ordering:
         if not self._world.gateways - self._world.down_relays():
             raise UserError("no gateway is running to put it on the air; that takes `setup` and a restart")
         return self.issuing.folder.addresses_for(goal, stored.addresses, text)
+
+
+def _with_more_guarantees(wanted: StandingOrders, more: dict[str, float], mesh: Mesh) -> StandingOrders:
+    filed = {point.id: point.least_mbps for point in mesh.access_points if point.id in more}
+    least, withdrawn = dict(wanted.least_mbps) | more, dict(wanted.withdrawn_mbps) | filed
+    return replace(wanted, least_mbps=(*least.items(),), withdrawn_mbps=(*withdrawn.items(),)).intent
 
 
 def _with_guarantees(wanted: StandingOrders, kept: StandingOrders, but_for: str) -> StandingOrders:

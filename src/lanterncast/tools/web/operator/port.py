@@ -22,12 +22,13 @@ from lanterncast.model.files import decode_json
 from lanterncast.model.lineage import file_for_setup, founding
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.notices import MAX_CHARACTERS
+from lanterncast.model.outbox import Order
 from lanterncast.model.plan import Conditions, Plan, relays_below
-from lanterncast.model.scenario import parse_action
+from lanterncast.model.scenario import ORDERS, Event, parse_action
 from lanterncast.model.score import reachable, received_layers
 from lanterncast.model.stranding import Hindrances
 from lanterncast.model.terms import TERMS
-from lanterncast.model.waiting_orders import WaitingOrders
+from lanterncast.model.waiting_orders import NOT_STORED_YET, WaitingOrders
 from lanterncast.model.world import Action
 from lanterncast.protocol.net.config import Settings
 from lanterncast.tools.maps.roles import roles
@@ -42,6 +43,7 @@ from lanterncast.tools.web.operator.reasons import free_slots, interferers, verd
 from lanterncast.tools.web.operator.run import RunView
 from lanterncast.tools.web.operator.sources import read_choice
 from lanterncast.tools.web.operator.status import status
+from lanterncast.tools.web.operator.take_backs import Given, TakeBacks
 from lanterncast.tools.web.operator.threads import ask, loop_in_a_thread
 
 SAMPLE_S, LONGEST_SAMPLE_S, REST = 0.1, 0.5, 19
@@ -139,7 +141,7 @@ class _Front:
         self._run, self._mesh, self._edition = run, run.world.mesh, 0
         self._name = secrets.token_hex(8)  # A page left open since an earlier run on this port must reload.
         self._monitor = Monitor(run)
-        self._log = Log(self._monitor)
+        self._log, self._take_backs = Log(self._monitor), TakeBacks(self._give)
         self._page_seen_s, self._ended = -math.inf, False
         self._encoded_plan: tuple[Plan | None, bytes] = None, b"null"
         files = (resources.files("lanterncast.tools.web") / "static").iterdir()
@@ -170,6 +172,10 @@ class _Front:
             self._mesh, self._edition = mesh, self._edition + 1
         self._monitor.sample(waited_s)
         self._log.sample()
+        while self.ordering and self.ordering.carried_out:
+            self._take_backs.note(self.ordering.carried_out.popleft())
+        has_waiting = any(each.state == "waiting" for each in self.waiting.listed.values())
+        self._take_backs.sample(self._monitor, self._applied, has_waiting=has_waiting)
         self._monitor.follows = True
         self.on_sample(self._monitor, self._log)
 
@@ -178,6 +184,7 @@ class _Front:
         applying = issuing.status() if issuing else None
         of_orders = {
             "waiting_orders": [*self.waiting.listed.values()],
+            "taken_back": self._take_backs.listed,
             "mesh_edition": edition(self._applied),
         }
         of_roofs = self.ordering.status() if self.ordering else {}
@@ -258,16 +265,29 @@ class _Front:
                 raise UserError("action: addresses must be the text of an addresses file")
             may_be_restart = self.ordering and fields.get("do") in ("drain", "undrain")
             is_by_restart = bool(may_be_restart and fields.pop("by_restart", False))
+            takes_back = fields.get("do") in ("drain", "apply") and bool(fields.pop("take_back", False))
             event = parse_action(fields, self._mesh, len(world.controllers), len(world.head_ends))
-            if self.ordering:
-                action = await ask(
-                    self._runs_loop, self.ordering.give(event, addresses, is_by_restart=is_by_restart)
-                )
-            else:
-                action = await self._run.perform(event)
+            action = await self._give(Order(event, addresses, is_by_restart, takes_back=takes_back))
         except UserError as error:
             raise web.HTTPBadRequest(text=f"{error}\n") from error
         return _json(action.named(self._mesh))
+
+    async def _give(self, order: Order) -> Action:
+        assert order.event
+        if self.ordering:
+            return await ask(self._runs_loop, self.ordering.give_order(order))
+        if order.event.do not in ORDERS:
+            return await self._run.perform(order.event)
+        self._take_backs.note(given := Given.to(self._run.world, order, self._run.world.mesh))
+        try:
+            action = await self._run.perform(order.event)
+        except UserError as error:
+            if not str(error).startswith(NOT_STORED_YET):
+                self._take_backs.forget(given)
+            raise
+        for point, mbps in order.guarantees:
+            await self._run.perform(Event(0, "guarantee", ap=point, least_mbps=mbps))
+        return action
 
     async def restore(self, request: web.Request) -> web.Response:
         """One event that is refused holds up no other."""

@@ -24,6 +24,7 @@ from lanterncast.tools.web.front.certificate import Certificate
 from lanterncast.tools.web.front.entrance import Ways
 from lanterncast.tools.web.front.process import door_to, say_how_to_unlock
 from lanterncast.tools.web.operator.ailments import Node
+from lanterncast.tools.web.operator.captions import never_answers
 from lanterncast.tools.web.operator.issuing import Issuing
 from lanterncast.tools.web.operator.logbook_writer import LogbookWriter
 from lanterncast.tools.web.operator.network_clock import NetworkClock
@@ -99,6 +100,9 @@ class Page:
             began_s = load(self._network / KEYS_FILE, Keys).began_s
             reported_view.world.clock = clock = NetworkClock(self._mesh.radio, began_s)
             ordering.line.shared_frame = clock.frame
+            ordering.has_mute_head_end = lambda: never_answers(
+                reported_view.active_head_end, reported_view.belief.releases
+            )
             logbook = LogbookWriter(self._network, began_s)
             reported_view.own_ailments = logbook.ailments
         restored = asyncio.Event()

@@ -1,7 +1,7 @@
 // The operator's standing orders: drained relays, and guarantees for access points.
 
 import { counted } from "./operator-paint.js";
-import { byId, list, make, mbps, toast, write } from "./operator-text.js";
+import { byId, list, make, mbps, write } from "./operator-text.js";
 
 const MOST_NAMED = 12;
 
@@ -24,27 +24,15 @@ const guaranteeWords = ({ least_mbps: least, mbps: got, met, is_known }) =>
 const waitingWords = ({ state, why }) =>
   state === "waiting" ? "waits for the controllers to store it." : `had to wait, and was ${state}${why && `: ${why}`}.`;
 
-/** The roofs that this tab has drained on the word that nobody would go dark, and whether each has been shown so. */
-const unproven = new Map();
-
-/** As `lanterncast drain` does, if the way round brings no video. */
-async function takeBack({ drained }, commands) {
-  for (const [name, wasShown] of unproven) {
-    const drain = drained.find((each) => each.relay === name);
-    if (drain ? drain.safe_to_switch_off || drain.darkened.length : wasShown) unproven.delete(name);
-    else if (drain) unproven.set(name, true);
-    if (drain?.darkened.length && (await commands.act({ do: "undrain", relays: [name], by_id: true })) === "")
-      toast(`${detourWords(drain)} The drain of ${name} has been taken back.`);
-  }
-}
+const takenBackWords = ({ darkened, is_answered: isAnswered, trouble }) =>
+  `${!isAnswered ? "is being" : trouble ? "was to be" : "has been"} taken back, since its way round brought no video to ${named(darkened)}${trouble && `, but ${trouble}`}.`;
 
 export function showOrders({ state, mayAct }, commands) {
-  takeBack(state, commands);
   const orders = [
     ...state.drained.map((each) => [each.relay, drainWords(each), "Undrain", { do: "undrain", relays: [each.relay], by_id: true }, mayAct]),
     ...state.guarantees.map((each) => [each.ap, guaranteeWords(each), "Withdraw", { do: "guarantee", ap: each.ap, least_mbps: 0 }, mayAct]),
   ];
-  orders.unshift(...state.waiting_orders.map((each) => [each.order, waitingWords(each)]));
+  orders.unshift(...state.waiting_orders.map((each) => [each.order, waitingWords(each)]), ...state.taken_back.map((each) => [each.order, takenBackWords(each)]));
   byId("orders").hidden = !orders.length && !state.removal;
   list("orders-list", orders, ([name, words, label, event, allowed]) =>
     make("p", {}, make("b", {}, name), ` ${words} `,
@@ -85,10 +73,9 @@ export function showDrain({ mesh, state, mayAct, selection: { relay } }, command
   write("drain-facts", [drained && drainWords(drained), paths].filter(Boolean).join(" "));
   byId("drain").className = !drained && stranded?.length ? "danger" : "";
   byId("drain").disabled = !mayAct || !stranded;
-  byId("drain").onclick = async () => {
+  byId("drain").onclick = () => {
     if (!drained && stranded.length && !confirm(`${strandedWords(stranded)} They will go dark. Drain ${name} anyway?`)) return;
-    const refusal = await commands.act(drained ? { do: "undrain", relays: [name], by_id: true } : { do: "drain", relays: [name], may_strand: stranded });
-    if (refusal === "" && !drained && !stranded.length) unproven.set(name, false);
+    commands.act(drained ? { do: "undrain", relays: [name], by_id: true } : { do: "drain", relays: [name], may_strand: stranded, take_back: !stranded.length });
   };
 }
 

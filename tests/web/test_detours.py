@@ -3,6 +3,7 @@
 import json
 import shutil
 import time
+from dataclasses import replace as replace_fields
 
 import pytest
 from msgspec.structs import replace
@@ -10,6 +11,7 @@ from playwright.sync_api import expect
 
 from lanterncast import api
 from lanterncast.cli.main import main
+from lanterncast.model.backhaul import Backhaul, backhaul_link
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import link
 from lanterncast.model.standing_orders import StandingOrders
@@ -30,15 +32,15 @@ C, D = (MESH.relay_index[name] for name in "cd")
 
 
 class Watched:
-    def __init__(self):
-        self.run = StagedRun(MESH, BY_A)
+    def __init__(self, mesh=MESH, first=BY_A):
+        self.run = StagedRun(mesh, first)
         self.run.delay_s = 2.5
         self.monitor = Monitor(self.run)
         self.after(1)
 
-    def drain(self):
+    def drain(self, then=BY_B):
         self.run.do("drain", relays=("a",))
-        self.run.commit(BY_B)
+        self.run.commit(then)
 
     def after(self, seconds):
         for _ in range(round(10 * seconds)):
@@ -98,6 +100,20 @@ def test_f2404_a_way_round_that_brings_a_second_of_video_now_and_then_is_never_s
         show.run.unserve()
         assert not any(show.after(0.5).safe_to_switch_off for _ in range(12))
     assert show.after(5).safe_to_switch_off
+
+
+@pytest.mark.parametrize(
+    ("loss", "sheds", "is_quick"), [(0.02, False, True), (0.3, False, False), (0, True, False)]
+)
+def test_f2404_a_way_round_that_sheds_layers_or_loses_packets_is_watched_for_longer(loss, sheds, is_quick):
+    mesh = replace_fields(MESH, links=(), backhaul=tuple(Backhaul(ends, 100) for ends in MESH.links))
+    show = Watched(mesh, api.repair(mesh, api.plan(mesh, seconds=0), api.conditions(mesh, drained=["b"])))
+    show.drain(api.repair(mesh, show.run.commits[-1], api.conditions(mesh, drained=["a"])))
+    show.after(2)
+    show.run.losses = {backhaul_link(0, MESH.relay_index["b"]): loss}
+    show.run.served[C] -= sheds
+    assert show.run.served[C] and show.after(7).safe_to_switch_off == is_quick
+    assert show.after(2).safe_to_switch_off
 
 
 def test_f2404_nor_is_one_that_worked_at_first_and_then_only_in_fits():

@@ -3,7 +3,8 @@
 A *detour* begins with such an order. Its *witnesses* are the relays that could hear what it takes away, since
 all the others were fed through those. It *works* once each witness has said that it served the base layer for
 a second, at a time when the delay can have held nothing from the old path, and while nobody behind is dark.
-A way that is too thin brings video now and then, so one that has starved a relay needs a far longer proof.
+A way that is too thin brings video at first, and then now and again. So one that shows strain, or has starved
+a relay, needs a far longer proof.
 
 Invariant: only a relay's own word counts for a detour. One that is silent or restarting proves nothing.
 """
@@ -19,7 +20,7 @@ from lanterncast.model.backhaul import is_backhaul
 from lanterncast.model.mesh import Link, Mesh
 from lanterncast.model.plan import Conditions, Plan, padded
 from lanterncast.model.row import Row
-from lanterncast.model.score import all_unusable, feeding_link
+from lanterncast.model.score import all_unusable, feeding_link, received_layers
 from lanterncast.nodes.controller.deciding import MEASURED_S
 from lanterncast.nodes.controller.lateness import arrival_frames
 from lanterncast.protocol.messages.cable import DARK_S, PROMISE_S, STEADY_S
@@ -29,6 +30,8 @@ UNBROKEN_S = 1
 BORNE_SHARE = 1 / 3
 """Of the delay. A detour has failed if it brings no video for so long, and the old path can then be back
 before viewers notice."""
+STRAINING_LOSS = 0.05
+"""On backhaul, beyond what the mesh file says."""
 
 ServedSpan = Callable[[int], tuple[int, int] | None]
 
@@ -43,6 +46,10 @@ class Detour:
     """The witnesses, and those that the tree fed through it. Nobody counts who has no other path."""
     awaited: set[int] = field(default_factory=set)
     """The witnesses that have yet to give their word."""
+    owed_layers: dict[int, int] = field(default_factory=dict)
+    """For each witness, the fewer of those that it had and those that the new plan gives it."""
+    strained: set[int] = field(default_factory=set)
+    """The witnesses that have got fewer, or whose new path has lost more than it should."""
     dark: set[int] = field(default_factory=set)
     """Those behind it that are running, and have no video now."""
     were_lit: frozenset[int] = frozenset()
@@ -92,6 +99,7 @@ class Detours:
         """The ordinary plan that ran at the last sample."""
         self._feeders: dict[int, tuple[int, Link]] = {}
         """The last parent that each relay has had, and the link to it. One that is away has none now."""
+        self._served = np.zeros(0, np.intp)
         self._lit_at = np.zeros(0, np.int64)
         """When each relay last had video, or came into this page's sight."""
 
@@ -100,6 +108,7 @@ class Detours:
         seen = self._lit_at[: len(served) * bool(self._frame)]
         self._lit_at = np.append(seen, np.full(len(served) - len(seen), run.frame))
         plan = next((each for each in reversed(run.commits) if each.epoch <= run.running_epoch), None)
+        self._served = served
         if mesh is not self._mesh:
             self._take_mesh(run)
         drains = {}
@@ -111,7 +120,8 @@ class Detours:
         for detour in filter(None, (*drains.values(), self.removal)):
             if detour.taken_at is None and plan and not run.rescue and detour.is_taken_by(mesh, plan):
                 arrivals = arrival_frames(mesh, plan, mesh.retired_links)
-                detour.taken_at = run.frame
+                detour.taken_at, planned = run.frame, received_layers(mesh, plan)
+                detour.owed_layers = {r: min(had, planned[r]) for r, had in detour.owed_layers.items()}
                 detour.arrives_at = run.frame + max((arrivals.get(r, 0) for r in detour.behind), default=0)
             self._follow(run, detour, served, span_of)
         if self.removal and self.removal.works:
@@ -145,6 +155,7 @@ class Detours:
         fed, lately = self._fed_through(detour), run.frame - mesh.radio.frames(STEADY_S)
         detour.behind = {r for r in (fed | (hearers - down)) - detour.relays if self._lit_at[r] >= lately}
         detour.awaited = detour.behind & hearers
+        detour.owed_layers = {r: int(self._served[r]) for r in detour.awaited}
         detour.feeders = {r: self._feeders[r] for r in detour.behind if r in self._feeders}
         detour.were_lit = frozenset(r for r in detour.behind - down if self._lit_at[r] >= self._frame)
         return detour
@@ -167,8 +178,10 @@ class Detours:
         detour.dark = doubted - down
         if detour.taken_at is None:
             return
-        due = detour.taken_at + frames(run.delay_s + DARK_S)
         for relay in list(detour.awaited):
+            if 0 < served[relay] < detour.owed_layers[relay] or self._is_fed_lossily(run, relay):
+                detour.strained.add(relay)
+            due = detour.taken_at + frames(max(run.delay_s + DARK_S, MEASURED_S * (relay in detour.strained)))
             if (span := span_of(relay)) and span[1] >= max(due, span[0] + frames(UNBROKEN_S)):
                 detour.awaited.remove(relay)
         for relay in list(detour.starved_frames):
@@ -186,6 +199,18 @@ class Detours:
             detour.starved_at[relay] = run.frame
         borne = max(1, frames(BORNE_SHARE * run.delay_s))
         detour.failed = {relay for relay, starved in detour.starved_frames.items() if starved >= borne}
+
+    def _is_fed_lossily(self, run: RunState, relay: int) -> bool:
+        mesh, seen = self._mesh, set[int]()
+        while (
+            mesh.backhaul and relay in self._feeders and relay not in seen and not mesh.relays[relay].gateway
+        ):
+            seen.add(child := relay)
+            relay, pair = self._feeders[child]
+            filed = mesh.backhaul_at[relay][child].worse_loss if is_backhaul(pair) else 1
+            if run.losses.get(pair, 0) >= filed + STRAINING_LOSS:
+                return True
+        return False
 
     def _cut_off_anyway(self, run: RunState, detour: Detour, doubted: Set[int]) -> set[int]:
         """Those whose old path has failed too, by the word of a relay on it that is sure to be heard."""

@@ -1,15 +1,21 @@
 """The standing orders when every controller is restored from a backup, or comes back empty."""
 
 import time
+from functools import partial
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
+from lanterncast.emulator.simulation import controllers
 from lanterncast.emulator.simulation.store import EMPTY
-from lanterncast.model.standing_orders import Request, StandingOrders
+from lanterncast.model.standing_orders import Receipt, Request, StandingOrders
+from lanterncast.nodes.controller.controller import Controller
 from lanterncast.nodes.controller.store.keys import REVISIONS_PER_GENERATION
+from lanterncast.nodes.head_end import kept_orders
 from lanterncast.nodes.head_end.kept_orders import KeptOrders
 from lanterncast.protocol.messages.cable import HeadEndStatus, Heartbeat
+from lanterncast.protocol.net.releases import Release
 from tests.controller.control_room import ControlRoom
 from tests.simulation.stories import sketch
 
@@ -94,30 +100,99 @@ def test_l105_a_head_end_that_has_rebooted_too_gives_a_restored_store_its_orders
     assert room.head_end.epoch > 1000 and {told.commit.orders.drained for told in room.told} == {("a",)}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug D2403 is open")
-def test_d2403_a_restored_store_takes_the_later_orders_of_a_head_end_that_comes_second():
+def from_disk(commit):
+    orders = commit.orders
+    return HeadEndStatus(2, 0, 0, serial=orders.serial, orders=orders, kept_epoch=commit.plan.epoch)
+
+
+def stand_by(room, kept):
+    """Returns the requests that it has made."""
+    requests = []
+    for _ in range(5):
+        kept.hear_leader(Heartbeat(0, 1, 1, serial=room.newest.orders.serial))
+        kept.hear_commit(room.newest)
+        if request := kept.request(MESH, 0):
+            requests.append(request)
+            room.controllers.send(request)
+        room.wait(100)
+    return requests
+
+
+def holding(commit, folder):
+    (kept := KeptOrders(folder / "orders", 1)).hear_commit(commit)
+    return kept
+
+
+@pytest.mark.parametrize("is_empty", [False, True])
+@pytest.mark.parametrize("is_aired", [False, True])
+def test_d2403_a_restored_store_takes_the_later_orders_of_a_head_end_that_comes_second(
+    tmp_path, is_empty, is_aired
+):
     show, backup = a_show_and_its_backup()
-
-    def from_disk(nonce, commit):
-        orders = commit.orders
-        return HeadEndStatus(nonce, 0, 0, serial=orders.serial, orders=orders, kept_epoch=commit.plan.epoch)
-
-    room = restored(EMPTY, aired=show.newest.plan.epoch, head_end=from_disk(2, backup.commit))
+    aired = show.newest.plan.epoch * is_aired
+    room = restored(EMPTY if is_empty else backup, aired=aired, head_end=from_disk(backup.commit))
     room.light_up()
-    room.head_end = from_disk(3, show.newest)
-    room.wait(200)
+    room.wait(100)
+    assert room.newest.orders.drained == ("b",)
+    assert len(stand_by(room, holding(show.newest, tmp_path))) == 1 and room.newest.orders.drained == ("a",)
+    assert not stand_by(room, holding(backup.commit, tmp_path))
+
+
+def test_d2403_a_format_that_the_leader_refuses_costs_no_other_order(tmp_path, monkeypatch):
+    monkeypatch.setattr(kept_orders, "STATED_S", 0)
+    show, backup = a_show_and_its_backup()
+    room = restored(backup, aired=show.newest.plan.epoch, head_end=from_disk(backup.commit))
+    room.light_up()
+    later = replace(show.newest, orders=replace(show.newest.orders, format=1))
+    assert [each.orders.format for each in stand_by(room, holding(later, tmp_path))] == [1, 2]
     assert room.newest.orders.drained == ("a",)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug D2407 is open")
-def test_d2407_a_file_from_before_a_rollback_undoes_no_order_of_a_store_that_began_again():
+@pytest.fixture
+def real_roofs(monkeypatch):
+    monkeypatch.setattr(controllers, "Controller", partial(Controller, first_format=1))
+    monkeypatch.setattr(kept_orders, "STATED_S", 0)
+
+
+def left_by_0_5_0(generation):
+    """With three orders, of which the last drains b."""
     (room := ControlRoom(MESH)).light_up()
-    give(room, drained=("b",))
-    stale = replace(room.newest.orders, serial=room.newest.orders.serial + (1 << 20), drained=("a",))
-    give(room, drained=())
-    room.head_end = HeadEndStatus(2, 0, 0, serial=stale.serial, orders=stale, kept_epoch=1)
-    room.wait(200)
-    assert not room.newest.orders.drained
+    orders = StandingOrders(3, ("b",), receipts=(Receipt(77, 3, 2),))
+    return replace(room.store.contents, commit=replace(room.newest, orders=orders), old_generation=generation)
+
+
+def upgraded_and_drained(generation):
+    stored = replace(left_by_0_5_0(generation), revision=generation * REVISIONS_PER_GENERATION + 1)
+    (room := ControlRoom(MESH, stored=stored)).light_up()
+    give(room, drained=("a",))
+    return room.newest
+
+
+@pytest.mark.parametrize("is_active", [False, True])
+@pytest.mark.parametrize(
+    ("generation", "drained"), [(5, ("b",)), (2, ("a",))], ids=["lost since", "a backup"]
+)
+def test_d2407_a_file_from_before_a_rollback_undoes_no_order_of_a_store_that_began_again(
+    tmp_path, real_roofs, is_active, generation, drained
+):
+    first = upgraded_and_drained(2)
+    status = from_disk(first) if is_active else HeadEndStatus(2, 0, 0)
+    (room := restored(left_by_0_5_0(generation), aired=0, head_end=status)).light_up()
+    stand_by(room, holding(first, tmp_path))
+    assert room.newest.orders.drained == drained and room.newest.orders.serial > first.orders.serial
+
+
+def test_d2407_nor_is_it_offered_to_a_leader_of_0_5_0(tmp_path, real_roofs, monkeypatch):
+    clock = SimpleNamespace(monotonic=lambda: now_s)
+    monkeypatch.setattr(kept_orders, "time", clock)
+    monkeypatch.setattr(kept_orders, "STATED_S", 1)
+    kept, stored = holding(upgraded_and_drained(2), tmp_path), left_by_0_5_0(5).commit
+    for now_s in (0, 0.5, 1, 1.5, 2):
+        kept.hear_leader(Heartbeat(1, 1, 1, serial=3))
+        kept.hear_commit(stored)
+        status = kept.noted_in(HeadEndStatus(2, 0, 0))
+        assert not (status.orders or kept.request(MESH, 0) or (now_s and status.serial))
+        kept.hear_release("controller 1", Release("0.5.0", 1, 1))
 
 
 def test_d2002_a_head_end_keeps_the_chosen_source_of_its_own_network(tmp_path):

@@ -109,6 +109,11 @@ class StandingOrders(Struct, frozen=True, omit_defaults=True):
             fallback=self.fallback and self.fallback.intent,
         )
 
+    @property
+    def last_followed(self) -> int:
+        """The serial that the last request followed, or -1. Unlike their own, it does not leap."""
+        return self.receipts[-1].follows if self.receipts else -1
+
     def keeps_plan(self, stored: "StandingOrders", mesh: Mesh) -> bool:
         """Whether a plan for the stored orders would do for these as well."""
         if (set(self.drained), self.alteration, self.goal) != (

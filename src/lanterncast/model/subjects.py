@@ -25,6 +25,9 @@ class Subject(NamedTuple):
     def overlaps(self, other: "Subject") -> bool:
         return all(not ours or not theirs or ours == theirs for ours, theirs in zip(self, other, strict=True))
 
+    def covers(self, other: "Subject") -> bool:
+        return all(not ours or ours == theirs for ours, theirs in zip(self, other, strict=True))
+
 
 class LastOrder(Struct, frozen=True, array_like=True):
     subject: Subject

@@ -79,6 +79,7 @@ class Controller:
         self._decider, self._followed = Decider(self._inbox, mesh), self._inbox.orders
         self._policy.obeying.hear(self._followed)
         self.releases = self._decider.releases
+        self._is_real, self._has_read = first_format is not None, False
         self._head_end: HeadEndStatus | None = None
         self._swapping: Commit | None = None
         self._nonce_before_swap = 0
@@ -151,6 +152,7 @@ class Controller:
                 if event.hears_head_end or not self._hears_head_end(frame):  # Or else this one should lead.
                     self._leadership.hear(frame, event)
             case HeadEndStatus():
+                event = self._less_an_old_file(event)
                 self._head_end, self._head_end_at = event, frame
                 if event.orders:
                     self.hear_stored(event.orders)
@@ -181,6 +183,12 @@ class Controller:
                 self._swapping = effect.commit
                 self._nonce_before_swap = self._head_end.nonce if self._head_end else 0
         return effects
+
+    def _less_an_old_file(self, status: HeadEndStatus) -> HeadEndStatus:
+        """A head-end's disk may have orders from before a roll-back, which only the store can show."""
+        if status.kept_epoch and status.serial < self._inbox.floor:
+            return replace(status, serial=0, orders=None, kept_epoch=0)
+        return replace(status, orders=None) if status.kept_epoch and not self._has_read else status
 
     def _tick(self, frame: int) -> list[Effect]:
         self._order_waits_since = (self._order_waits_since or frame) if self._is_due(frame) else 0
@@ -255,6 +263,8 @@ class Controller:
         before = stored.plan.epoch if stored else 0
         effects = self._leadership.answer(frame, answer, self._may_lead(frame))
         self._inbox.generation = self._leadership.generation
+        if isinstance(answer, StoreRead):
+            self._has_read, self._inbox.old_generation = True, answer.old_generation * self._is_real
         if stored := self._leadership.commit:
             self.hear_stored(stored.orders)
         if self._leadership.standing and stored and (self.commit or self._policy.fits(stored)):

@@ -16,7 +16,7 @@ from lanterncast.model.standing_orders import NO_ROOM, Phase, Request, StandingO
 from lanterncast.nodes.controller import rollout, trials
 from lanterncast.nodes.controller.beliefs import Beliefs
 from lanterncast.nodes.controller.effects import PlanDone, PlanFailed, PlanJob
-from lanterncast.nodes.controller.inbox import Inbox
+from lanterncast.nodes.controller.inbox import SERIALS_PER_GENERATION, Inbox
 from lanterncast.nodes.controller.line_proofs import PROOF_S
 from lanterncast.nodes.controller.releases import Releases
 from lanterncast.nodes.relay.reports import REFRESH_S
@@ -77,6 +77,9 @@ class Decider:
         """Call while leading. `commit` is the newest of this run. It may propose orders to the inbox."""
         inbox, stored = self._inbox, self._inbox.stored
         self._watch(frame, stored)
+        if inbox.orders is stored and stored.serial < inbox.floor:
+            inbox.propose(rollout.dated(inbox.basis, inbox.floor + stored.serial % SERIALS_PER_GENERATION))
+            return None
         if inbox.orders is stored and not stored.fallback and stored.is_for_another(self._mesh):
             inbox.propose(rollout.set_up_anew(inbox.basis))
             return None

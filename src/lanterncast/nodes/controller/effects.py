@@ -42,6 +42,8 @@ class StoreRead(Struct, frozen=True):
     head: Head | None
     commit: Commit | None
     """The one that `head.epoch` names."""
+    old_generation: int = 0
+    """The last of the store's generations in which release 0.5.0 wrote to it, if any."""
 
 
 class StoreSwapped(Struct, frozen=True):

@@ -20,6 +20,8 @@ class Inbox:
         self._least_format = first_format if keeps_format else FIRST
         self.generation = 0
         """Of the store."""
+        self.old_generation = 0
+        """The last in which release 0.5.0 wrote to a real network's store."""
         self._next: StandingOrders | None = None
         self._requests: dict[int, Request] = {}
         """The last of each sender, in the order in which the senders came."""
@@ -32,6 +34,11 @@ class Inbox:
     def basis(self) -> StandingOrders:
         """The stored orders, numbered so that the next are later than any that a restore has given up."""
         return replace(self.stored, serial=max(self.stored.serial, self.generation * SERIALS_PER_GENERATION))
+
+    @property
+    def floor(self) -> int:
+        """Release 0.5.0 has gone on after all orders below this, though its own serials do not leap."""
+        return self.old_generation * SERIALS_PER_GENERATION
 
     @property
     def request(self) -> Request | None:

@@ -8,6 +8,7 @@
     PROVING      the old gateways cannot air the proof                 the same
     not DONE     its sender is silent                                  as for a request for the fallback
     any          a set-up with another mesh                            DONE, with nothing applied
+    any          an upgrade from 0.5.0                                 the same, with a later serial
 
 Invariant: an `apply` becomes final only by a request whose sender has read it in the store. A sender that has
 waited in vain may therefore call it refused, though it cannot tell whether the commit was made.
@@ -35,7 +36,7 @@ def answered(
     changes = request.orders is not None and not (refusal or request.is_dry_run)
     after = adopted(stored, request.orders, mesh, trusted) if request.orders and changes else _next(stored)
     if changes and request.about and after.format >= SECOND:
-        earlier = stored.last_orders or [LastOrder(Subject(), request.follows, frame)]
+        earlier = stored.last_orders or [LastOrder(Subject(), stored.last_followed + 1, frame)]
         latest = (
             LastOrder(subject, after.serial, frame, request.sender, request.given_frame)
             for subject in request.about
@@ -81,6 +82,13 @@ def set_up_anew(stored: StandingOrders) -> StandingOrders:
     """What was applied to an earlier mesh ends, or it would come back if that were set up again."""
     bare = structs.replace(_next(stored), alteration=None, goal=None, addresses=(), aired=0)
     return structs.replace(bare, phase=Phase.DONE, is_fallback_unproven=False)
+
+
+def dated(stored: StandingOrders, follows: int) -> StandingOrders:
+    """As if all of them had just been asked for after that serial, so that no earlier copy outranks them."""
+    return structs.replace(
+        _next(stored), receipts=(*stored.receipts, Receipt(0, 0, follows))[-KEPT_RECEIPTS:]
+    )
 
 
 def _next(stored: StandingOrders) -> StandingOrders:

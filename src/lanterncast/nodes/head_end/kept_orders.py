@@ -1,19 +1,36 @@
 """A real head-end's copy of the standing orders and of the chosen source, which outlasts its reboot.
 
 With it, a head-end that starts airs the chosen source from its first picture, and gives the orders back to a
-store that has lost them meanwhile.
+store that has lost them meanwhile. The active one sends them with its status. If the store has already gone
+on without them, either head-end asks for them as a page would (`model.lost_orders`).
+
+A leader of release 0.5.0 is given nothing from the disk. It numbers a lost store's orders from 0 again, so it
+would take an old file for the later one.
 
 Invariant: it holds only orders that have been committed, and never exchanges them for earlier ones.
 """
 
+import logging
+import math
+import secrets
+import time
 from pathlib import Path
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from lanterncast.model.standing_orders import StandingOrders
-from lanterncast.protocol.messages.cable import Commit, HeadEndStatus, Heartbeat
+from lanterncast.model import lost_orders
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.standing_orders import Request, StandingOrders
+from lanterncast.protocol.messages.cable import CONTROLLER, Commit, HeadEndStatus, Heartbeat
+from lanterncast.protocol.messages.formats import SECOND
+from lanterncast.protocol.net.releases import STATED_EVERY_S, Release
 from lanterncast.protocol.net.restart_memory import RestartMemory
+
+STATED_S = 2 * STATED_EVERY_S
+"""A controller of release 0.5.0 says so within this time."""
+
+log = logging.getLogger(__name__)
 
 
 class _Kept(Struct, frozen=True):
@@ -29,7 +46,13 @@ class KeptOrders:
     def __init__(self, path: Path, network: int) -> None:
         """Make it before the fork. `network` tells this one from any other that has used the folder."""
         self._memory, self._kept = RestartMemory[_Kept](_Kept, path), _Kept(network)
-        self._is_owed = False
+        self._is_owed = self._may_give = self._is_leader_old = False
+        self._led_since_s, self._old_at_s = math.inf, dict[str, float]()
+        self._heard: Commit | None = None
+        self._lacking: StandingOrders | None = None
+        """The stored orders, while they lack some that it holds."""
+        self._request: Request | None = None
+        self._sender = self._number = self._refusals = 0
 
     @property
     def choice(self) -> tuple[int | None, int] | None:
@@ -41,19 +64,54 @@ class KeptOrders:
         return self
 
     def hear_commit(self, commit: Commit) -> None:
-        if commit.orders.serial > self._kept.orders.serial:
-            self._save(replace(self._kept, orders=commit.orders, epoch=commit.plan.epoch))
+        if commit is self._heard:
+            return
+        self._heard, stored, own = commit, commit.orders, self._kept.orders
+        if self._request and (receipt := stored.receipt_for(self._request)) and receipt.refusal:
+            log.warning("some orders that the store has lost cannot be given back: %s", receipt.refusal)
+            self._request, self._refusals = None, self._refusals + 1
+        is_lost = self._refusals == 1 or (not self._refusals and lost_orders.is_lost(own, stored))
+        if self._request and stored.receipt_for(self._request):
+            is_lost = False
+        self._lacking = stored if is_lost else None
+        if not is_lost and stored.serial > own.serial:
+            self._request, self._refusals = None, 0
+            self._save(replace(self._kept, orders=stored, epoch=commit.plan.epoch))
+
+    def request(self, mesh: Mesh, now_s: float) -> Request | None:
+        """Returns what gives back those that the store has gone on without, if any."""
+        if not ((stored := self._lacking) and self._may_give):
+            return None
+        if not self._request or self._request.follows != stored.serial:
+            own, self._sender = self._kept.orders, self._sender or secrets.randbits(62)
+            wanted = lost_orders.merged(own, stored, mesh, now_s, is_modest=bool(self._refusals))
+            missed = lost_orders.missed(own, stored) if stored.format >= SECOND else []
+            about, stored_at = tuple(e.subject for e in missed), max((e.frame for e in missed), default=0)
+            self._number += 1
+            self._request = Request(
+                self._sender, self._number, stored.serial, wanted, about=about, given_frame=stored_at
+            )
+        return self._request
 
     def hear_choice(self, source: int | None, at_ns: int) -> None:
         if not self._kept.choice or at_ns > self._kept.choice[1]:
             self._save(replace(self._kept, choice=(source, at_ns)))
 
+    def hear_release(self, name: str, release: Release) -> None:
+        if not release.speaks(SECOND):
+            self._old_at_s[name] = time.monotonic()
+
     def hear_leader(self, heartbeat: Heartbeat) -> None:
-        self._is_owed = heartbeat.serial < self._kept.orders.serial
+        now_s, own = time.monotonic(), self._kept.orders
+        old_at_s = self._old_at_s.get(f"{CONTROLLER} {heartbeat.controller}", -math.inf)
+        self._led_since_s, self._is_leader_old = min(self._led_since_s, now_s), now_s < old_at_s + STATED_S
+        is_sure = own.format >= SECOND or now_s >= self._led_since_s + STATED_S  # 0.5.0 cannot read format 2.
+        self._may_give = is_sure and not self._is_leader_old
+        self._is_owed = self._may_give and heartbeat.serial < own.serial
 
     def noted_in(self, status: HeadEndStatus) -> HeadEndStatus:
         orders, is_owed, self._is_owed = self._kept.orders, self._is_owed, False
-        if orders.serial <= status.serial:
+        if orders.serial <= status.serial or self._is_leader_old:
             return status
         return replace(
             status, serial=orders.serial, orders=orders if is_owed else None, kept_epoch=self._kept.epoch

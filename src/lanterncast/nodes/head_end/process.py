@@ -44,7 +44,7 @@ from lanterncast.protocol.net.clocks import CableFilter, Clock
 from lanterncast.protocol.net.config import Cluster
 from lanterncast.protocol.net.polling import Poller
 from lanterncast.protocol.net.reporting import Active, HeadEndWaits, Lined, tell_conductor
-from lanterncast.protocol.net.request_line import Fate
+from lanterncast.protocol.net.request_line import Fate, RequestLine
 from lanterncast.protocol.net.ticks import PictureLine
 from lanterncast.protocol.net.watermark import Watermark
 from lanterncast.system.garbage import collect_in_short_pauses
@@ -110,6 +110,9 @@ class _Shell:
         self._cables = Cables(cluster, HEAD_END, head_end_index, self._hear)
         self._cables.poller = Poller() if feed_every_frames(mesh) > 1 else None
         self._cables.hear_operator, self._cables.hear_captioner = self._hear_operator, self._hear_captioner
+        if kept:
+            self._cables.hear_release = kept.hear_release
+        self._giving_back: tuple[Request, asyncio.Task[None]] | None = None
         self._signing_key, self._chosen_at_ns = signing_key(cluster.plan_key, mesh), 0
         self._lines = LineWatch(mesh, head_end_index)
         self._tasks = asyncio.TaskGroup()
@@ -204,6 +207,7 @@ class _Shell:
             station.hand_over()
         if self._kept and station.newest_commit:
             self._kept.hear_commit(station.newest_commit)
+            self._give_back(self._kept.request(self._mesh, self._now_s))
         if station.choice:
             self._choose(*station.choice)
         self._hand_overs, station.source_rank, pictures = hand_overs, studio.source_rank, []
@@ -239,6 +243,16 @@ class _Shell:
         for change in self._lines.look(frame, active=active):
             tell_conductor(Lined(change))
         self._ticked.set()
+
+    def _give_back(self, request: Request | None) -> None:
+        """Keeps a line to the controllers open while there is a request."""
+        if self._giving_back and self._giving_back[0] is not request:
+            self._giving_back[1].cancel()
+            self._giving_back = None
+        if request and not self._giving_back:
+            (line := RequestLine()).send(signed(request, self._signing_key))
+            places = (place.cable for place in self._cluster.controllers)
+            self._giving_back = request, self._tasks.create_task(line.run(self._cluster, places))
 
     def _post(self, mail: list[Mail]) -> None:
         for to, message in mail:

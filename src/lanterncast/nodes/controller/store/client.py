@@ -65,7 +65,7 @@ class Client:
                 if head.epoch and not entries:
                     raise EtcdError(f"epoch {head.epoch} is no longer kept")
                 commit = entries[0].commit() if entries else None
-            self._last_read = StoreRead(version.revision, head, commit)
+            self._last_read = StoreRead(version.revision, head, commit, await self._old_generation(version))
         return self._last_read
 
     async def entries_after(self, epoch: int) -> list[Entry]:
@@ -76,7 +76,12 @@ class Client:
 
     async def swap(self, swap: SwapStore, entry: Entry | None) -> StoreSwapped | StoreFailed:
         """`entry` is that of its commit."""
-        version = Version(max(swap.revision + 1, self._base_revision), swap.head, os.urandom(8))
+        is_known = self._settled and self._settled.revision >= swap.revision
+        before = self._settled if is_known else await self._version()
+        swap_id = os.urandom(keys.SWAP_ID_BYTES) + b"%d" % (
+            await self._old_generation(before) if before else 0
+        )
+        version = Version(max(swap.revision + 1, self._base_revision), swap.head, swap_id)
         written = msgspec.msgpack.encode(version)
         changes = list(parts.puts({keys.REVISION: b"%d" % version.revision, keys.HEAD: written}))
         if entry:
@@ -109,6 +114,13 @@ class Client:
             if self._settled is None or self._settled.revision < version.revision:
                 await self._note_settled(version)
         return self._settled
+
+    async def _old_generation(self, version: Version) -> int:
+        """A founding renumbers the last revision, so then the ancestry says when it was written."""
+        if digits := version.swap_id[keys.SWAP_ID_BYTES :]:
+            return int(digits)
+        past = (*keys.ancestry_of(await self._range(keys.ANCESTRY)), version.revision)
+        return max((keys.generation_of(n) for n in past if n % keys.REVISIONS_PER_GENERATION), default=0)
 
     async def _note_settled(self, version: Version) -> None:
         await self._settle(version.revision)

@@ -29,6 +29,7 @@ EPOCHS = b"epoch/"
 KEPT_EPOCHS = 32
 KEPT_ANCESTORS = 64
 MAX_REQUEST_BYTES = 8 << 20
+SWAP_ID_BYTES = 8
 QUICK_BYTES = 500_000
 """The store's deadlines allow for a plan of this size, which is twice that of the largest mesh's rows."""
 REVISIONS_PER_GENERATION = 1 << 32
@@ -40,7 +41,8 @@ class Version(Struct, frozen=True):
     revision: int
     head: Head
     swap_id: bytes
-    """Lets a repeated swap recognise its own work."""
+    """Lets a repeated swap recognise its own work. Release 0.5.0 writes only that part, which is random.
+    Later ones add the digits of `StoreRead.old_generation`."""
 
 
 class Entry(Struct, frozen=True):

@@ -1,0 +1,88 @@
+"""Orders that a store has gone on without, as a copy from before its loss or restore shows them. No I/O.
+
+Such a store leaps its serial with whichever copy it is given first, so serials cannot tell a later copy from
+a stale one. Receipts and last orders can, since a leap leaves those as they were.
+
+Invariant: a copy that the stored orders descend from brings nothing back, and no copy undoes an order that
+was stored after it.
+"""
+
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from lanterncast.model.errors import UserError
+from lanterncast.model.lineage import descends_from
+from lanterncast.model.mesh import Mesh
+from lanterncast.model.notices import Notice, Notices, in_force, with_notice
+from lanterncast.model.standing_orders import StandingOrders
+from lanterncast.model.subjects import LastOrder, Subject
+
+
+def is_lost(copy: StandingOrders, stored: StandingOrders) -> bool:
+    """Format 1 lists no last orders, so there any request that has been answered since hides the loss."""
+    return copy.last_followed > stored.last_followed or bool(stored.last_orders and missed(copy, stored))
+
+
+def missed(copy: StandingOrders, stored: StandingOrders) -> list[LastOrder]:
+    """Returns the copy's last orders that the stored orders know nothing of."""
+    return [
+        last
+        for last in copy.last_orders
+        if not any(
+            own.serial >= last.serial and own.subject.covers(last.subject) for own in stored.last_orders
+        )
+    ]
+
+
+def merged(
+    copy: StandingOrders, stored: StandingOrders, mesh: Mesh, now_s: float, *, is_modest: bool = False
+) -> StandingOrders:
+    """Returns the intent of a lost copy, but for what has been ordered since.
+
+    If it `is_modest` it leaves the mesh and the format alone, which are all that a leader could refuse.
+    """
+    later = [last.subject for last in stored.last_orders if last.serial > copy.serial]
+    copy, in_force_now, stored = copy.intent, stored.mesh_in(mesh), stored.intent
+
+    def source(kind: str, name: str = "") -> StandingOrders:
+        return stored if any(map(Subject(kind, name).overlaps, later)) else copy
+
+    def by_name(kind: str, field: str) -> tuple[str, ...]:
+        return tuple(n for it in (copy, stored) for n in getattr(it, field) if source(kind, n) is it)
+
+    def by_point(field: str) -> tuple[tuple[str, float], ...]:
+        return tuple(
+            e for it in (copy, stored) for e in getattr(it, field) if source("guarantee", e[0]) is it
+        )
+
+    def notices_of(orders: StandingOrders) -> list[Notice]:
+        standing = in_force(orders.notices, now_s)
+        narrowed = (
+            replace(each, aps=tuple(ap for ap in each.aps or () if source("notice", ap) is orders))
+            for each in standing
+        )
+        everywhere = (each for each in standing if not each.aps and source("notice everywhere") is orders)
+        return [*everywhere, *(each for each in narrowed if each.aps)]
+
+    notices: Notices = (Notice((), ends_s=max((n.ends_s for n in copy.notices + stored.notices), default=0)),)
+    for notice in (Notice(()), *notices_of(stored), *notices_of(copy)):
+        with suppress(UserError):  # Where they no longer all fit, the later stand.
+            notices = with_notice(notices, notice, now_s, mesh)
+    fits = descends_from(copy.goal_in(mesh), in_force_now) and not copy.is_for_another(mesh)
+    applied = source("apply") if fits and not is_modest else stored
+    in_format = stored.format if is_modest else source("format").format
+    return replace(
+        stored,
+        drained=by_name("drain", "drained"),
+        drained_by_restart=by_name("drain", "drained_by_restart")
+        if min(in_format, stored.format) > 1
+        else (),
+        least_mbps=by_point("least_mbps"),
+        withdrawn_mbps=by_point("withdrawn_mbps"),
+        notices=notices,
+        alteration=applied.alteration,
+        addresses=applied.addresses,
+        format=in_format,
+        choice=max(filter(None, (copy.choice, stored.choice)), key=lambda choice: choice[1], default=None),
+    ).intent

@@ -1,0 +1,102 @@
+"""D2403: a late copy of the orders, against a store that went on from an earlier one."""
+
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from lanterncast.model import lost_orders, subjects
+from lanterncast.model.alteration import alteration
+from lanterncast.model.intent import intent_of, steps_to
+from lanterncast.model.notices import in_force
+from lanterncast.model.outbox import Order
+from lanterncast.model.resolving import resolve
+from lanterncast.model.scenario import Event
+from lanterncast.model.standing_orders import Request, StandingOrders
+from lanterncast.model.world import World
+from lanterncast.nodes.controller import rollout
+from tests.simulation.stories import sketch
+from tests.simulation.test_maintenance import document
+
+MESH = sketch("gacd", "gbc")
+LEAP = 1 << 20
+
+
+def some_orders(chance, most):
+    def one():
+        roof = chance.choice("abcd")
+        text = chance.choice([{}, {"en": str(chance.random())}])
+        return chance.choice(
+            [
+                Event(0, chance.choice(["drain", "undrain"]), relays=(roof,)),
+                Event(0, "guarantee", ap=f"at-{roof}", least_mbps=chance.choice([0, 0.8, 1.2])),
+                Event(
+                    0, "notice", text=text, seconds=99, aps=(f"at-{roof}",) if chance.random() < 0.7 else None
+                ),
+            ]
+        )
+
+    return [one() for _ in range(chance.randint(0, most))]
+
+
+def after(stored, events):
+    for event in events:
+        (world := World(MESH)).clock = lambda: 0
+        for step in steps_to(stored, world):
+            world.apply(step)
+        world.apply(resolve(world, event))
+        request = Request(
+            stored.serial, 1, stored.serial, intent_of(world, stored), about=Order(event).subjects
+        )
+        stored = rollout.answered(stored, request, MESH, trusted=None)
+    return stored
+
+
+def leapt(stored):
+    return replace(stored, serial=stored.serial + LEAP)
+
+
+def shown(orders):
+    return (
+        orders.intent.drained,
+        orders.least_mbps_in(MESH),
+        set(in_force(orders.notices, 0)),
+        orders.alteration,
+    )
+
+
+def test_d2403_the_outcome_is_as_if_the_store_had_lost_nothing():
+    for seed in range(400):
+        chance = random.Random(seed)
+        early, lost, since = (some_orders(chance, most) for most in (4, 5, 3))
+        stale = after(StandingOrders(format=2), early)
+        copy, stored = after(stale, lost), after(leapt(stale), since)
+        if lost_orders.is_lost(copy, stored):
+            about = tuple(last.subject for last in lost_orders.missed(copy, stored))
+            request = Request(-1, 1, stored.serial, lost_orders.merged(copy, stored, MESH, 0), about=about)
+            stored = rollout.answered(stored, request, MESH, trusted=None)
+        assert shown(stored) == shown(after(copy, since)), seed
+        assert not lost_orders.is_lost(copy, stored) and not lost_orders.is_lost(stale, stored), seed
+
+
+@pytest.mark.parametrize("kept_subjects", [3, 128])
+def test_no_copy_from_the_stores_own_past_is_taken_for_lost(monkeypatch, kept_subjects):
+    monkeypatch.setattr(subjects, "KEPT_SUBJECTS", kept_subjects)
+    for seed in range(50):
+        chance, past = random.Random(seed), [StandingOrders(format=2)]
+        for _ in range(12):
+            stored = after(leapt(past[-1]) if chance.random() < 0.3 else past[-1], some_orders(chance, 2))
+            if chance.random() < 0.2:
+                request = Request(1, 1, stored.serial, replace(stored.intent, format=3 - stored.format))
+                stored = rollout.answered(stored, request, MESH, trusted=None)
+            assert not any(lost_orders.is_lost(copy, stored) for copy in past), seed
+            past.append(stored)
+
+
+def test_d2403_a_lost_apply_comes_back_unless_there_has_been_another():
+    stale = after(StandingOrders(format=2), [Event(0, "drain", relays=("c",))])
+    without_a, without_b = (Event(0, "apply", mesh=document(MESH, without=roof)) for roof in "ab")
+    copy = after(stale, [without_a])
+    for since, gone in (([], "a"), ([without_b], "b")):
+        mesh = lost_orders.merged(copy, after(leapt(stale), since), MESH, 0).goal_in(MESH)
+        assert alteration(mesh, mesh).retired == {MESH.relay_index[gone]}

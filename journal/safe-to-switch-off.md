@@ -9,6 +9,7 @@ after the order (W1153). Testers then found three more ways round that exist on 
 - *Who must speak.* The relays that could hear what was taken away. Everybody deeper was fed through one of those, and holds "safe" up only by being dark. Asking the whole
   subtree would take up to 30 s in a large city, where accounts are rare, and only the neighbours can tell that an order concerns them.
 - *When.* After the delay, since until then a relay plays what the old path brought.
+- *For how long.* A second, or 10 s on a way that shows strain or has starved somebody ([F2404](bugs/bug-F2404-waiting-drain-is-never-taken-back.md)).
 - *Silence.* A roof that was fed through it within the last minute must come back and speak. One that has been dark for longer was not being fed, and would otherwise block every drain near it for good.
 
 **Keeping the picture.** Proof after the fact does not keep anybody's picture, so there are two guards.
@@ -16,7 +17,7 @@ after the order (W1153). Testers then found three more ways round that exist on 
 1. The leader's trial refuses an order by what is known: links that are down either way, too lossy or too thin, and ways that are slower than the delay (`controller/lateness.py`).
    In the simulator a link throttled to between 0.1 and 0.35 Mbps was first doubted after 1.8 to 4.2 s. So on real roofs, which have no deadline, an `apply` keeps its old paths
    until the new have looked sound for 10 s on end. At 0.3 Mbps the link looked sound again from 8.5 to 10.5 s after the throttle, between reading as lossy and reading as thin. A drain given then passes this guard.
-2. If those behind it get no video for a third of the delay, the command takes its order back, so that the old path returns while viewers still play what they hold.
+2. If those behind it get no video for a third of the delay, the page takes the order back, so that the old path returns while viewers still play what they hold.
    The wait begins after the delays that the file gives for the new path, and does not count while the gateways have no video either.
 
 **Options for the second guard.**
@@ -26,7 +27,8 @@ after the order (W1153). Testers then found three more ways round that exist on 
 | The leader takes the order back | A confirmed order would vanish, which the rest of this round works to end. Under the emulator the record would need a new kind of refusal. |
 | The order is confirmed only after the proof | Every drain would take about 4 s of the 7 that an answer may wait, with other orders queued behind it. |
 | Prove the new path while the old still runs | A relay takes each packet from whoever brings it first, so it cannot tell what the slower path would have done. |
-| The command, or the page's button, undoes its own order (chosen) | It is an ordinary second order. It does not help a drain by a bare `POST /actions`, or a removal whose proof ends after `apply` has exited. Those have the first guard, and are never called safe wrongly. |
+| The command, or the page's button, undoes its own order (chosen first) | It has often gone by then: after an order that had to wait, or a removal whose proof outlasts `apply`. And it made four copies of one rule. |
+| The page that stored the order undoes it, if its giver asked for that (chosen) | It is an ordinary second order, and is listed. It does not help a drain by a bare `POST /actions`, or one whose page stops just then. Those have the first guard. |
 
 An earlier release tried taking a drain back after 3 s *instead of* a trial, and darkened those whom it then named (W890). Here it comes after the trial, and inside the delay.
 

@@ -4,8 +4,10 @@
 
 **Cause.** The [take-back](../safe-to-switch-off.md) is a second `apply`. By then the first was in force, and had ended the guarantees of what it removed.
 
-**Fix.** The command notes the guarantees before it begins. After a take-back it orders again each that its file had ended or replaced, unless somebody has ordered another rate since.
+**Fix.** The page notes the guarantees that the `apply` found. When it [takes the file back](bug-F2404-waiting-drain-is-never-taken-back.md), it orders again each that the file had ended or replaced, unless somebody has ordered another rate since. On real roofs that is one request, so nothing can come between the two.
 
-**Cost.** One more order for each. A command that is killed between the two steps still leaves them ended.
+**A first fix** had the command give them one by one, so a command that was killed in between left them ended.
 
-**Test.** `test_d2402_...` in tests/web/test_detours.py.
+**Cost.** None on real roofs. Under the emulator, whose page is part of the run, it is one more order for each.
+
+**Tests.** `test_d2402_...` in tests/web/test_detours.py and tests/web/test_take_backs.py.

@@ -1,9 +1,17 @@
-# D2403: a restored store takes a stale head-end's orders (open)
+# D2403: a restored store took a stale head-end's orders
 
 **Found by** a tester, a model. One head-end was off while orders were given. Every controller was then restored, and that head-end started 10 s before the other. The later drain, guarantee and withdrawal were lost.
 
-**Cause.** The leader leaps the serial with the orders of the first active head-end. They then outrank the other's later copy, which is overwritten.
+**Cause.** The leader leapt the serial with the orders of the first active head-end. They then outranked the other's later copy, which was overwritten. A standby sends no status, so its copy was never offered at all.
 
-**Not fixed.** No fix was tried before the release. Waiting for both head-ends would keep a show dark while one is broken, and a bounded wait only moves the limit. The orders would have to name the serial that they leapt from, so that a later copy can replace them while no new order has been given. Until then, start first the head-end that was active last.
+**Fix.** A leap changes neither the receipts nor the list of last orders, so those show whether the stored orders descend from a copy (`model/lost_orders.py`). A head-end whose copy they lack keeps it, and asks for it with an ordinary request, as a page would. What has been ordered since the restore stands, thing by thing. If the leader refuses the copy's format or mesh, the rest is asked for without them. No message is new, so it works in format 1.
 
-**Test.** `test_d2403_...` in tests/controller/test_lost_orders.py is expected to fail.
+The list's first entry, which stands for all earlier orders, used to take the leapt serial, and so hid the loss. It now takes that of the last request before it, which is all that a waiting order needs.
+
+**Not chosen.** Waiting for both head-ends would keep a show dark while one is broken, and a bounded wait only moves the limit. Storing the serials that each leap skipped would need format 2, and says no more.
+
+**What is left.** Without a list of last orders, as in format 1, a request that is answered before the second head-end starts hides the loss, since nothing says what it was about. Where both lines have an `apply`, the later stands whole.
+
+**Cost.** One more commit. Until the second head-end starts, the older orders are in force.
+
+**Tests.** `test_d2403_...` in tests/controller/test_lost_orders.py, and tests/model/test_lost_orders.py, which checks 400 random histories against a store that lost nothing. The earlier expected failure had the second head-end send a status, which a standby never does. The script passes with a backup and with `--empty`.

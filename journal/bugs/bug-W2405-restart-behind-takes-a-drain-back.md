@@ -4,10 +4,10 @@
 
 **Cause.** Every roof behind a drain that lost its picture was counted against the way round, even one that had itself gone.
 
-**Fix.** A roof that goes silent is not counted if it never heard the drained roof, has the same feeder as before, and that feeder has video. The drain is still not called safe until those who must speak have done so.
+**Fix.** Taking an order back helps only those whose old path still works. So a roof is not counted while it, or a link or roof on that path, is reported down by a relay that is sure to be heard, nor for the promised 3 s after that. The drained roof still hears its neighbours, so this holds for them too. The drain is not called safe until those who must speak have done so.
 
-**A first fix** looked only at roofs that were believed dead. A real roof with one link is seen only as a cut link, so the script still failed.
+**Earlier fixes.** The first looked only at roofs that were believed dead, but a real roof with one link is seen only as a cut link. The second left out the roofs that change to the new path, so one of those that rebooted still had the drain taken back.
 
-**Cost.** None. A roof that changes to the new path and reboots just then cannot be told from one that the path has failed, so that drain is still taken back.
+**Cost.** None. An `apply` removes the old link, so there nothing can tell a neighbour's reboot from a new path that is dead, and the file is taken back.
 
 **Test.** `test_w2405_...` in tests/web/test_detours.py.

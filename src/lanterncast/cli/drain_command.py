@@ -30,9 +30,12 @@ def run(args: argparse.Namespace) -> int:
 
     is_guarded = bool(undrained(earlier, args.relays)) and not args.anyway
     status = (outcome := after_drain(cluster, args.relays, earlier, is_guarded=is_guarded)).status
-    if outcome.is_taken_back:
-        sequel = "The drain has been taken back; --anyway lets them go dark"
-        raise UserError(f"do not switch {names} off: {outcome.why_not}. {sequel}")
+    if outcome.taking_back and outcome.is_taken_back:
+        left_out = outcome.taking_back["left_out"]
+        why = look_for_paths()[1] or (no_room_words(left_out) if left_out else outcome.why_not)
+        raise UserError(
+            f"do not switch {names} off: {why}. The drain has been taken back; --anyway lets them go dark"
+        )
     if ended := undrained(status, args.relays):
         raise UserError(f"do not switch {names} off: another order has undrained {', '.join(ended)}")
     if not all(each["sends_nothing"] for each in status["drained"] if each["relay"] in args.relays):

@@ -27,6 +27,7 @@ from lanterncast.model.waiting_orders import KEPT_OUTCOMES, STORED_S, in_words
 from lanterncast.model.world import World
 from lanterncast.tools.web.operator.detours import Detour
 from lanterncast.tools.web.operator.monitor import Monitor
+from lanterncast.tools.web.operator.orders import left_out
 
 log = logging.getLogger(__name__)
 
@@ -37,6 +38,8 @@ class TakenBack(Struct, frozen=True):
     relays: tuple[str, ...]
     """Those that are undrained again. An `apply` has none."""
     darkened: list[str]
+    left_out: list[str]
+    """Those for which its plan had no room."""
     is_answered: bool = False
     trouble: str = ""
     """Why the opposite order has not been stored."""
@@ -126,7 +129,9 @@ class TakeBacks:
         else:
             event = Event(0, "undrain", relays=tuple(sorted(given.roofs)))
         opposite = structs.replace(opposite, event=event)
-        entry = TakenBack(in_words(given.event), monitor.frame, event.relays or (), darkened)
+        entry = TakenBack(
+            in_words(given.event), monitor.frame, event.relays or (), darkened, left_out(monitor)
+        )
         log.warning("`%s` is taken back: its way round brings no video to %s", entry.order, named(darkened))
         self.listed = [*self.listed, entry][-KEPT_OUTCOMES:]
         self._tasks.add(task := asyncio.create_task(give()))

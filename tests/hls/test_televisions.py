@@ -94,6 +94,32 @@ def test_e2061_captions_are_in_every_track_of_their_language_or_else_in_the_empt
     assert asyncio.run(story()) == tracks
 
 
+async def lines_shown(server, track):
+    """The last line of each listed segment that has any."""
+    names = re.findall(r".*\.vtt", await get(server, track))
+    return [line for name in names for line in re.findall(r"--> .*\n(.*)\n\n$", await get(server, name))]
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize(
+    ("lines", "shown"),
+    [
+        ([("fr", 0), ("de", 4)], "fr fr fr fr de de"),
+        ([("fr", 0), ("de", 0.5), ("fr", 4), ("de", 4.5)], "fr fr fr fr fr fr"),
+    ],
+    ids=["one after the other", "side by side"],
+)
+def test_e2444_a_television_gets_whichever_late_language_is_spoken(lines, shown, restarts):
+    async def story():
+        track = re.search('URI="(.*?)"', await get(server := lone_server(), "index.m3u8"))[1]
+        close_seconds(server := lone_server() if restarts else server, range(6))
+        for tag, from_s in lines:
+            hear(server, tag, tag, round(1000 * from_s), round(1000 * from_s) + 20_000)
+        return await lines_shown(server, track)
+
+    assert asyncio.run(story()) == shown.split()
+
+
 @pytest.mark.xfail(
     strict=True, reason="E2067: a live caption's end is not known when its first segment is made"
 )

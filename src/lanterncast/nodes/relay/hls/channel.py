@@ -58,8 +58,8 @@ class HlsChannel:
         self._players: OrderedDict[Player, tuple[float, int]] = OrderedDict()
         """When each last asked, the longest ago first, and for how many layers."""
         self._ceilings: dict[Player, Ceiling] = {}
-        self._offered: dict[Player, list[str]] = {}
-        """The languages in the index, for each player that had it from this server."""
+        self._newcomers: set[Player] = set()
+        """The players that had their index from this server."""
         self._takers = Counter[tuple[int, str, int]]()
         """By access point, quality and number, how many players with no token have taken each segment."""
         self._began_s = self._loop.time()
@@ -131,15 +131,12 @@ class HlsChannel:
         if not (file and (file.rendition in self._qualities or playlists.is_subtitles(file.rendition))):
             return _no_such_file()
         if file.number is None:
-            return await self._playlist(
-                None if is_head else _player(request, access_point[0], file.rendition), file.rendition
-            )
+            asker = None if is_head else _player(request, access_point[0], file.rendition)
+            return await self._playlist(asker, file.rendition, request.query.get("viewer", ""))
         if not (second := next((s.second for s in self._window.kept if s.number == file.number), None)):
             return _no_such_file()
         if playlists.is_subtitles(file.rendition):
-            return self._subtitles(
-                second, file, access_point[1], self._offered.get((access_point[0], token), ())
-            )
+            return self._subtitles(second, file, access_point[1], playlists.parse_viewer(token)[1])
         if is_head:
             return pages.response(200, b"", "video/mp2t")
         quality, behind = file.rendition, self._next_number - 1 - second.number
@@ -156,13 +153,12 @@ class HlsChannel:
             self._see((access_point, token), self._most_layers)
             with suppress(TimeoutError):
                 await asyncio.wait_for(self._has_pictures.wait(), LANGUAGES_S)
-        languages = self._texts.languages
         if (access_point, token) in self._players:
-            self._offered[access_point, token] = languages
-        text = playlists.index(self._qualities.values(), languages, token)
+            self._newcomers.add((access_point, token))
+        text = playlists.index(self._qualities.values(), self._texts.languages, token)
         return pages.response(200, text.encode(), playlists.PLAYLIST_TYPE)
 
-    async def _playlist(self, player: Player | None, rendition: str) -> web.Response:
+    async def _playlist(self, player: Player | None, rendition: str, viewer: str) -> web.Response:
         if not (player or self._has_ended):
             return pages.response(200, b"", playlists.PLAYLIST_TYPE)
         if player and not self._has_ended:
@@ -174,12 +170,12 @@ class HlsChannel:
                 await asyncio.wait_for(awaited.wait(), STARTING_S)
         if not (numbers := [segment.number for segment in self._window.listed]):
             return pages.ended() if self._has_ended else _too_busy()
-        text = playlists.live(rendition, numbers, player[1] if player else "", has_ended=self._has_ended)
+        text = playlists.live(rendition, numbers, viewer if player else "", has_ended=self._has_ended)
         return pages.response(200, text.encode(), playlists.PLAYLIST_TYPE)
 
     def _is_returning(self, player: Player) -> bool:
         """It was playing before this roof restarted, so it is running dry, and needs only one segment."""
-        return player not in self._offered and self._loop.time() < self._began_s + GONE_S
+        return player not in self._newcomers and self._loop.time() < self._began_s + GONE_S
 
     def _count_taker(self, access_point: int, quality: str, number: int) -> None:
         """Players that skipped the index have the same addresses, but each takes a segment once."""
@@ -195,7 +191,7 @@ class HlsChannel:
             None if file.rendition == playlists.NOTICES else file.rendition.removeprefix(playlists.TEXT)
         )
         from_ms = second.first_tick * 1000 // PICTURES_PER_S
-        spoken = self._texts.captions_for(language or "", offered)
+        spoken = self._texts.captions_for(language or "", offered, from_ms, from_ms + 1000)
         captions = self._texts.captions_within(spoken, from_ms, from_ms + 1000)
         text = playlists.subtitles(second.number, self._texts.notice_lines(access_point, language), captions)
         return pages.response(200, text.encode(), "text/vtt")
@@ -244,7 +240,7 @@ class HlsChannel:
 
     def _drop(self, player: Player) -> None:
         self._ceilings.pop(player, None)
-        self._offered.pop(player, None)
+        self._newcomers.discard(player)
         self._audience.count(player[0], self._players.pop(player)[1], -1)
 
     def _tend(self) -> None:
@@ -268,8 +264,8 @@ class HlsChannel:
 
 
 def _player(request: web.BaseRequest, access_point: int, rendition: str) -> Player:
-    token = request.query.get("viewer", "")
-    return (access_point, token) if playlists.is_token(token) else _unnamed(access_point, rendition, 1)
+    token, _ = playlists.parse_viewer(request.query.get("viewer", ""))
+    return (access_point, token) if token else _unnamed(access_point, rendition, 1)
 
 
 def _unnamed(access_point: int, rendition: str, count: int) -> Player:

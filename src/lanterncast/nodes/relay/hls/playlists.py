@@ -23,7 +23,11 @@ BUFFER_S = 0.5
 PACKAGING, PADDING_BITS = 1.05, 100_000
 """What MPEG-TS adds to a segment: a share, and packets that are not full."""
 
-_TOKEN = re.compile(r"[0-9a-f]{16}")
+MOST_CARRIED = 32
+"""Of the languages in a subtitle's address."""
+
+_TAG = re.compile(r"[a-z0-9-]{1,40}")
+_VIEWER = re.compile(rf"([0-9a-f]{{16}})((?:_{_TAG.pattern}){{0,{MOST_CARRIED}}})")
 _FILE = re.compile(r"(?:([0-9]{1,12})(?:-([a-z0-9-]+))?\.(ts|vtt))|([a-z0-9-]+)\.m3u8")
 
 
@@ -75,7 +79,13 @@ def parse_file(name: str) -> File | None:
 
 
 def is_token(viewer: str) -> bool:
-    return bool(_TOKEN.fullmatch(viewer))
+    return bool(_VIEWER.fullmatch(viewer))
+
+
+def parse_viewer(viewer: str) -> tuple[str, list[str]]:
+    """Returns a player's token or nothing, and the languages of its index, which its subtitles' addresses
+    carry so that a server's successor knows them too."""
+    return (found[1], found[2].split("_")[1:]) if (found := _VIEWER.fullmatch(viewer)) else ("", [])
 
 
 def is_subtitles(rendition: str) -> bool:
@@ -86,13 +96,14 @@ def segment_name(rendition: str, number: int) -> str:
     return f"{number}{f'-{rendition}' * (rendition != 'live')}.{'vtt' if is_subtitles(rendition) else 'ts'}"
 
 
-def index(offered: Iterable[Quality], languages: Iterable[str], viewer: str) -> str:
+def index(offered: Iterable[Quality], languages: Sequence[str], viewer: str) -> str:
     """Each player gets addresses of its own, by which it is counted. Only checked tags may be given."""
     media = '#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID="text",AUTOSELECT=YES'
     lines = ["#EXTM3U", "#EXT-X-VERSION:3", "#EXT-X-INDEPENDENT-SEGMENTS"]
-    lines.append(f'{media},NAME="Notices",DEFAULT=YES,URI="{NOTICES}.m3u8?viewer={viewer}"')
+    reader = "_".join([viewer, *filter(_TAG.fullmatch, map(str.lower, languages[:MOST_CARRIED]))])
+    lines.append(f'{media},NAME="Notices",DEFAULT=YES,URI="{NOTICES}.m3u8?viewer={reader}"')
     for tag in languages:
-        lines.append(f'{media},NAME="{tag}",LANGUAGE="{tag}",URI="{TEXT}{tag}.m3u8?viewer={viewer}"')
+        lines.append(f'{media},NAME="{tag}",LANGUAGE="{tag}",URI="{TEXT}{tag}.m3u8?viewer={reader}"')
     for name, _, size, bits_per_s in offered:
         peak = round(((1 + BUFFER_S) * bits_per_s + SOUND_BITS_PER_S) * PACKAGING) + PADDING_BITS
         codecs = f'RESOLUTION={size.width}x{size.height},CODECS="avc1.4d401f,' if size else 'CODECS="'

@@ -26,6 +26,8 @@ QUIET_PICTURES, MISSED_TURNS = 2 * PICTURES_PER_S, 3
 absent while no caption comes for so long, or while another is repeated so often."""
 LEAST_SHARE = 0.005
 """Of the base layer. Captions have at least that, so a long one may be followed by a longer quiet."""
+TOGETHER_MS = 3000
+"""Lines in two languages that begin within so long are taken for translations, and not for a change."""
 
 
 class Shown(Struct, frozen=True):
@@ -131,13 +133,21 @@ class Texts:
     def last_captions(self) -> list[Caption]:
         return [captions[-1] for captions in self._captions.values()]
 
-    def captions_for(self, language: str, offered: Collection[str]) -> str:
-        """Returns the language whose captions a track has. Only those `offered` to its player have tracks.
+    def captions_for(self, language: str, offered: Collection[str], from_ms: int, until_ms: int) -> str:
+        """Returns the language whose captions a track has in that span.
 
-        A player cannot learn of more, so a track with no captions of its own has those that it lacks.
+        A player has tracks only for the languages that it was `offered`, and cannot learn of more. So a track
+        with no captions of its own has those of a language that it lacks, and that is being spoken.
         """
-        lacking = (tag for tag in self._captions if offered and not best_language([tag], offered))
-        return best_language([language], self._captions) or next(lacking, "")
+        if own := best_language([language], self._captions):
+            return own
+        began_ms = {
+            tag: max(each.from_ms for each in captions if each.text and each.from_ms < until_ms)
+            for tag, captions in self._captions.items()
+            if offered and any(self.captions_within(tag, from_ms, until_ms))
+            if not best_language([tag], offered)
+        }
+        return next((tag for tag, ms in began_ms.items() if ms >= max(began_ms.values()) - TOGETHER_MS), "")
 
     def captions_within(self, language: str, from_ms: int, until_ms: int) -> Iterator[tuple[int, int, str]]:
         """Gives the part of each that lies in that span, in ms from its start."""

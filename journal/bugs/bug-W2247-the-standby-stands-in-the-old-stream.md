@@ -1,10 +1,13 @@
-# W2247: after a live HLS encoder's early restart, the standby stands still
+# W2247: after a live HLS encoder's early restart, the standby stood still
 
-**Found by** a tester (a model), with `finds/crowds/standby-stuck-after-encoder-restart.py`. **Open.**
+**Found by** a tester (a model), with `finds/crowds/standby-stuck-after-encoder-restart.py`.
 
 A takeover then aired the backup for 4.7 s.
 
-**Cause, by reading.** `FeedSource.follow` looks the new stream's place up among the old connection's segments, which have the
-same numbers. It thinks itself ahead and waits, and `Freezing` takes the waiting picture for a frozen one.
+**Causes.** The standby looked the new stream's place up among the old connection's segments, thought itself ahead, and waited. While it waited it read no further, and so never came to the new stream. It also took its own waiting picture for a frozen camera.
 
-**Test.** tests/test_open_finds.py, expected to fail.
+**Fix.** A standby does not wait for a place that is a second or more behind, if its live connection has ended or the other's segment numbers have fallen away from its own. A picture that it holds while it waits is no evidence of freezing.
+
+**Cost.** A standby that is ahead when a stream ends plays its last second out early.
+
+**Tests.** Those named W2247 in tests/sources/test_new_head_ends.py.

@@ -60,6 +60,14 @@ class Places(NamedTuple):
     ticks_in: tuple[int | None, ...]
 
 
+class LivePlaylist(NamedTuple):
+    """An HLS source that has been seen live. Once it has ended, nothing in it says so."""
+
+    address: int
+    """A checksum, since another source may later be given its position."""
+    has_stopped: bool
+
+
 class SourceState(NamedTuple):
     state: Literal["up", "held", "slate", "none"]
     """It is "none" while the head-end makes no pictures at all."""

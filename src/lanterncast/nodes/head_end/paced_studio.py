@@ -12,7 +12,7 @@ from lanterncast.nodes.head_end.typed_lines import TypedLines
 from lanterncast.protocol.messages.cable import Typed
 from lanterncast.protocol.net.reporting import Sourced, new_choices, tell_conductor
 from lanterncast.protocol.net.request_line import Fate
-from lanterncast.record.shows import MAX_SOURCES, SOURCE_DOWN_S, Lineup, Places
+from lanterncast.record.shows import MAX_SOURCES, SOURCE_DOWN_S, Lineup, LivePlaylist, Places
 from lanterncast.video.encoding.clip import Clip
 from lanterncast.video.encoding.studio import Shot, Video, open_studio
 from lanterncast.video.stream.keyframes import KeyframeRequest
@@ -82,6 +82,20 @@ class PacedStudio:
 
         self._thread.submit(suspect)
 
+    @property
+    def live_playlists(self) -> tuple[LivePlaylist, ...] | None:
+        switcher = self._studio.result().switcher if self._studio.done() else None
+        return switcher.live_playlists if switcher else None
+
+    def recall(self, playlists: tuple[LivePlaylist, ...]) -> None:
+        """As `FeedSource.recall`."""
+
+        def recall() -> None:
+            if switcher := self._studio.result().switcher:
+                switcher.recall(playlists)
+
+        self._thread.submit(recall)
+
     def caption(self, line: Typed, answer: Callable[[Fate], None], now_s: float) -> None:
         self._typed.hear(line, answer, now_s, self._tick * 1000 // PICTURES_PER_S)
 
@@ -100,7 +114,7 @@ class PacedStudio:
                 self._tick = tick_at(self._radio, frame)
                 if places:
                     self._thread.submit(switcher.follow, places)
-                self._idling = self._thread.submit(switcher.moment, self._tick)
+                self._idling = self._thread.submit(self._studio.result().stand_by, self._tick)
 
     async def pictures(self, frame: int, ladder: Ladder | None = None) -> list[EncodedPicture]:
         """Those that leave the encoder in this frame. None is made for frames that were missed."""

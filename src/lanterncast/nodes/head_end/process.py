@@ -214,6 +214,9 @@ class _Shell:
         station.frame_0_s, other = self._clock.frame_0_s(self._mesh.radio), station.active_other(frame)
         self._now_s = station.frame_0_s + frame * self._mesh.radio.frame_ms / 1000
         ladder, is_unaired = station.ladder or station.unaired_ladder, not station.ladder
+        theirs = other.live_playlists if other else ()
+        if playlists := self._frozen.recall(self._now_s, studio.live_playlists, theirs):
+            studio.recall(playlists)
         if self._frozen.follow(
             self._now_s, studio.lineup if ladder else None, other.frozen if other else None
         ):
@@ -223,6 +226,7 @@ class _Shell:
         else:
             studio.idle(frame, other.places if other else None)
         station.places, station.frozen = studio.places, self._frozen.positions
+        station.live_playlists = studio.live_playlists or ()
         mail, self._played_frame = station.tick(frame, () if is_unaired else pictures), frame
         self._lateness.note_feed(frame, self._clock.frame)
         if not self._record or self._record.is_open:  # Under the emulator no packet is sent unrecorded.

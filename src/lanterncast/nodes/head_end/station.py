@@ -47,7 +47,7 @@ from lanterncast.protocol.messages.cadence import feed_every_frames
 from lanterncast.protocol.messages.formats import SECOND, SPOKEN
 from lanterncast.protocol.messages.signing import is_signed, signed
 from lanterncast.protocol.messages.tenure import Arbiters, added_gateways, removed_gateways
-from lanterncast.record.shows import Places
+from lanterncast.record.shows import LivePlaylist, Places
 from lanterncast.video.stream.keyframes import KeyframeRequest
 from lanterncast.video.stream.packets import PictureRow
 from lanterncast.video.stream.picture import PICTURES_PER_S, EncodedPicture, tick_at
@@ -82,7 +82,8 @@ class Station:
         self.places: Places | None = None
         """In its films."""
         self.frozen: tuple[int, ...] = ()
-        """As `Word.frozen`."""
+        self.live_playlists: tuple[LivePlaylist, ...] = ()
+        """Both are as in `Word`."""
         self.has_recording = False
         self.signer: Signer | None = None
         """A simulation has none, since it has no viewers, and its pictures' sizes include the signatures."""
@@ -442,6 +443,7 @@ class PairedStation(Station):
             answered=self._peer.answered(),
             places=self.places if head_end or self._records else None,
             frozen=self.frozen,
+            live_playlists=self.live_playlists,
             records=self._records,
         )
         # One that was away needs the running commit, and no controller may be there to send it.

@@ -14,7 +14,7 @@ from lanterncast.model.reason import Reason
 from lanterncast.model.standing_orders import Request, StandingOrders
 from lanterncast.protocol.messages.accounts import AccountFact
 from lanterncast.protocol.messages.store import Testify, Testimony
-from lanterncast.record.shows import Places
+from lanterncast.record.shows import LivePlaylist, Places
 
 HEAD_END, CONTROLLER, GATEWAY = "head-end", "controller", "gateway"
 """A node's name on the cables is one of these and its number, such as "gateway 17"."""
@@ -464,7 +464,8 @@ class Word(Struct, frozen=True, tag=True):
     """By gateway, the frame of its newest claim that has been answered."""
     places: Places | None = None
     frozen: tuple[int, ...] = ()
-    """The sources that it has seen freeze. This and the next are sent in any format."""
+    """The sources that it has seen freeze. This and the next two are sent in any format."""
+    live_playlists: tuple[LivePlaylist, ...] = ()
     records: bool = False
     """It makes pictures for the recording alone, since no head-end is active."""
 

@@ -89,6 +89,10 @@ class Studio(ABC):
     def shoot(self, tick: int, ladder: Ladder | None = None, behind: int = 0) -> Shot:
         return self.begin(tick, ladder, behind).result()
 
+    def stand_by(self, tick: int) -> None:
+        """In place of `begin`. It reads the sources as that would, so that the next picture follows on."""
+        return
+
     @abstractmethod
     def request_keyframe(self, request: KeyframeRequest) -> None: ...
 
@@ -210,10 +214,17 @@ class _Live(Studio):
         self._look_ahead(tick)
         return shot
 
-    def _look_ahead(self, now: int) -> None:
-        """A hurried encoder drafts only regular keyframes, and only if they need it."""
+    def stand_by(self, tick: int) -> None:
+        self._moment(tick)
+        self._read_ahead(tick)
+
+    def _read_ahead(self, now: int) -> None:
         self._ahead = {tick: self._moment(tick) for tick in range(now + 1, now + 1 + AHEAD_TICKS)}
         self._drafts = {tick: draft for tick, draft in self._drafts.items() if tick > now}
+
+    def _look_ahead(self, now: int) -> None:
+        """A hurried encoder drafts only regular keyframes, and only if they need it."""
+        self._read_ahead(now)
         for tick, until in self._keyframes.foresee(AHEAD_TICKS).items():
             wanted = now >= self._careful_tick or (until == PICTURES_PER_S and self._encoder.needs_drafts)
             if wanted and tick not in self._drafts and tick - now > AHEAD_TICKS / 2:

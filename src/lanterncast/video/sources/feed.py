@@ -3,11 +3,14 @@
 import logging
 import threading
 import time
+import zlib
 from collections import deque
+from collections.abc import Iterable
 
-from lanterncast.record.shows import SOURCE_DOWN_S, Shows
+from lanterncast.record.shows import SOURCE_DOWN_S, LivePlaylist, Shows
 from lanterncast.video.sources.choosing import Notes
 from lanterncast.video.sources.damage import Damage
+from lanterncast.video.sources.hls_places import is_left_behind
 from lanterncast.video.sources.inlets import Inlet, cause_of, name_of
 from lanterncast.video.sources.media import Moment, Source
 from lanterncast.video.sources.pattern import slate
@@ -45,7 +48,13 @@ class FeedSource(Source):
         self._closed = False
         self._last: Moment | None = None
         self._last_tick = self._astray_ticks = 0
-        self._waits = False
+        self._waits = self.has_waited = False
+        """The second says that its last moment was a picture held for another head-end's sake."""
+        self._their_place: int | None = None
+        self._left_behind: Tracks | None = None
+        self._address = zlib.crc32(video.encode(errors="replace"))
+        self._had_stopped = False
+        """Before this head-end began, its live playlist had."""
         self._start: Start | None = None
         """Where it is to connect again."""
         self._is_still = False
@@ -64,16 +73,36 @@ class FeedSource(Source):
         with self._changed:
             return bool(self._playing) and self._playing[0].has_laps
 
+    @property
+    def live_playlist(self) -> LivePlaylist | None:
+        has_stopped = not self.is_up and (self._had_stopped or self._last is not None)
+        return LivePlaylist(self._address, has_stopped) if self._inlet.past.was_live else None
+
+    def recall(self, playlists: Iterable[LivePlaylist]) -> None:
+        """Takes what another head-end has seen, unless this one has seen its playlist grow."""
+        for playlist in playlists:
+            if playlist.address == self._address and not self._inlet.past.has_grown:
+                self._inlet.past.was_live = True
+                self._had_stopped |= playlist.has_stopped
+
     def follow(self, place: int) -> None:
         """Goes toward where another head-end has it. Call before each moment."""
         with self._changed:
+            before, self._their_place = self._their_place, place
             if not self._playing or self._start or (behind := self._playing[0].ticks_to(place)) is None:
                 return
             tracks = self._playing[0]
             is_near = behind in (NEAR_FILM_TICKS if tracks.has_laps else NEAR_LIVE_HLS_TICKS)
             self._astray_ticks = 0 if is_near else self._astray_ticks + 1  # One may end a lap first.
             is_astray = tracks.has_laps and self._astray_ticks > PICTURES_PER_S / 2
-            self._waits = is_near and behind < -1
+            if (
+                before is not None
+                and not tracks.has_laps
+                and is_left_behind(tracks.place or 0, before, place)
+            ):
+                self._left_behind = tracks
+            is_past = not tracks.has_laps and (tracks.timeline.ended or tracks is self._left_behind)
+            self._waits = is_near and behind < -1 and not (is_past and behind <= -PICTURES_PER_S)
             if is_astray and (tracks.can_seek or behind < 0):
                 self._start = Start(place / PICTURES_PER_S) if tracks.can_seek else Start()
                 self._astray_ticks = 0
@@ -85,12 +114,16 @@ class FeedSource(Source):
 
     def moment(self, tick: int) -> Moment:
         waits, self._waits = self._waits, False
+        self.has_waited = waits and self._last is not None
         if self._last and (self._is_still or waits):
             self.is_up, self.is_live = True, not self._is_still
             return Moment(self._last.picture, None, Shows.SLATE if self._is_still else Shows.PACED)
         with self._changed:
             while self._playing and self._playing[0].timeline.is_over:
                 self._playing.popleft()
+            if self._playing and self._has_been_played(self._playing[0]):
+                self._playing.clear()
+                self._start, self._last, self.is_up = Start(), None, False
             came = self._playing[0].timeline.take() if self._playing else None
             self._silent_ticks += 1
             self.is_in_a_gap = False
@@ -114,6 +147,12 @@ class FeedSource(Source):
             self._closed = True
             self._changed.notify()
         self._inlet.close()
+
+    def _has_been_played(self, tracks: Tracks) -> bool:
+        """Whether it was opened in ignorance of what is now recalled. The next connection knows better."""
+        past = self._inlet.past
+        is_stale = self._had_stopped and not past.has_grown
+        return tracks.is_hls and past.was_live and (tracks.has_laps or is_stale)
 
     def _keep_reading(self) -> None:
         notes, has_hung_up, may_be_still = Notes(name_of(self._video)), False, self._is_backup

@@ -17,6 +17,7 @@ from av.container import InputContainer
 
 from lanterncast.video.sources.downloads import Downloads
 from lanterncast.video.sources.hls import Hls, NoPlaylistError
+from lanterncast.video.sources.hls_tracks import Past
 from lanterncast.video.sources.timeline import HELD_S, MAX_SKEW_S
 from lanterncast.video.sources.web_file import Patience, WebFile, is_finite
 
@@ -79,6 +80,7 @@ class Fetcher:
         self._url, self._options, self._timeout_s = url, options, timeout_s
         self._roots = ssl.get_default_verify_paths().cafile or next(filter(os.path.isfile, _ROOTS), None)
         self._hls: Hls | None = None
+        self.past = Past()
         self._film: WebFile | None = None
 
     def open(self, from_s: float = 0) -> InputContainer:
@@ -93,7 +95,7 @@ class Fetcher:
             if container:
                 return container
         is_a_guess = not (self._hls or path.endswith(".m3u8"))
-        self._hls = self._hls or Hls(self._url, self._roots, self._timeout_s)
+        self._hls = self._hls or Hls(self._url, self._roots, self._timeout_s, self.past)
         try:
             return self._hls.open(self._options, from_s)
         except Exception as error:

@@ -26,7 +26,7 @@ from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from lanterncast.video.sources import playlists
 from lanterncast.video.sources.downloads import Downloads, PiecesReader
 from lanterncast.video.sources.hls_places import Offsets, Segment, labelled
-from lanterncast.video.sources.hls_tracks import MISSING, Connection, Live, Track
+from lanterncast.video.sources.hls_tracks import MISSING, Connection, Live, Past, Track
 from lanterncast.video.sources.playlists import Role, edge_of, is_ended, segment_s
 from lanterncast.video.sources.reopening import Opener
 from lanterncast.video.sources.segments import is_media, made_whole
@@ -55,8 +55,11 @@ class NoPlaylistError(ValueError):
 class Hls(Opener):
     """One source's connections, one after another."""
 
-    def __init__(self, url: str, roots: str | None, timeout_s: tuple[float, float]) -> None:
+    def __init__(
+        self, url: str, roots: str | None, timeout_s: tuple[float, float], past: Past | None = None
+    ) -> None:
         """The timeouts are for opening and for reading."""
+        self._past, self._has_ended = past or Past(), False
         self._url, self._timeout_s, self._downloads = url, timeout_s, Downloads(roots, timeout_s[0])
         self._live: dict[int, Live] = {}
         """By place."""
@@ -185,13 +188,16 @@ class Hls(Opener):
             self._now.roles = roles
             return text
         live = self._live.get(track.place)
-        if is_ended(text) and live:
+        if is_ended(text) and (live or (self._past.was_live and not self._live)):
+            self._has_ended = True
             raise ValueError("it has ended")
         if is_ended(text) and playlists.has_steps(text):
             text, track.into_s = playlists.from_time(text, self._now.from_s)
         if is_ended(text):
             return text
         if live is None or edge_of(text) < live.edge:  # Its encoder has begun again.
+            self._past.was_live = True
+            self._past.has_grown |= live is not None or self._has_ended
             first = playlists.number(text, "MEDIA-SEQUENCE")
             live = self._live[track.place] = Live(first + FIRST_SEGMENTS, -1, text, 0)
         live.grew_s, live.is_played = time.monotonic(), False
@@ -218,6 +224,7 @@ class Hls(Opener):
 
     def _note(self, live: Live, text: str) -> None:
         now_s, edge = time.monotonic(), edge_of(text)
+        self._past.has_grown |= edge > live.edge >= 0
         if edge >= live.edge:
             live.grew_s, live.edge, live.text = now_s if edge > live.edge else live.grew_s, edge, text
         patience_s = PATIENT_SEGMENTS * segment_s(live.text)

@@ -128,6 +128,15 @@ class SegmentPlaces:
         return _wrapped(stamp - (self.place(now) or 0), STAMPS)
 
 
+def is_left_behind(ours: int, before: int, now: int) -> bool:
+    """Whether another reader has gone from a stream in which this one still is, to one that began again."""
+
+    def segments(a: int, b: int) -> int:
+        return _wrapped(round((a - b) / STAMPS), NUMBERS)
+
+    return segments(now, before) < -1 and abs(segments(ours, before)) < abs(segments(ours, now))
+
+
 def _wrapped(value: int, span: int) -> int:
     """The nearest to 0 that differs from it by whole spans."""
     return (value + span // 2) % span - span // 2

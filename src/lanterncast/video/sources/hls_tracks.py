@@ -14,6 +14,16 @@ MISSING = "its segments cannot be fetched"
 
 
 @dataclass
+class Past:
+    """What is known of a source's playlists, whichever the connection."""
+
+    was_live: bool = False
+    """This head-end has seen one without an end, or another has."""
+    has_grown: bool = False
+    """This head-end has seen one gain a segment, or begin again."""
+
+
+@dataclass
 class Live:
     """What is known of a playlist that has been seen without an end."""
 

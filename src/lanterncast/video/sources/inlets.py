@@ -73,6 +73,7 @@ class Inlet:
         self._door: Door | None = None
         self._called: Sender | None = None
         self._fetcher = Fetcher(video, _FOLLOW_TRACKS, _TIMEOUTS_S, patience)
+        self.past = self._fetcher.past
 
     @contextlib.contextmanager
     def connection(self, from_s: float = 0) -> Iterator[InputContainer]:

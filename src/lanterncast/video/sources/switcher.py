@@ -8,7 +8,7 @@ encoders never learn of a change, so viewers' streams do not break.
 import logging
 from collections.abc import Container, Sequence
 
-from lanterncast.record.shows import Lineup, Places, Shows, Standing
+from lanterncast.record.shows import Lineup, LivePlaylist, Places, Shows, Standing
 from lanterncast.video.sources.feed import FeedSource
 from lanterncast.video.sources.film import FileSource
 from lanterncast.video.sources.freezing import Freezing
@@ -33,7 +33,8 @@ class _Input:
     def moment(self, tick: int, chosen: bool) -> Moment:
         """The operator's choice is not taken for frozen, since a still picture may be meant."""
         moment, was_up = self.source.moment(tick), self.standing != "down"
-        if self.freezing and moment.shows < Shows.HELD:
+        has_waited = isinstance(self.source, FeedSource) and self.source.has_waited
+        if self.freezing and moment.shows < Shows.HELD and not has_waited:
             self.freezing.see(moment)
         if self.source.is_up:
             self.is_slate = moment.shows == Shows.SLATE and not self.source.is_live
@@ -81,6 +82,7 @@ class Switcher:
     def __init__(self, sources: Sequence[Source], names: Sequence[str]) -> None:
         self.has_sound = any(source.has_sound for source in sources)
         self._inputs = [_Input(source, len(sources) > 1) for source in sources]
+        self._feeds = [source for source in sources if isinstance(source, FeedSource)]
         self.lineup = Lineup(tuple(names), ())
         """It has no standings until the first moment."""
         self.places: Places | None = None
@@ -92,6 +94,14 @@ class Switcher:
         elif chosen != self.lineup.chosen:
             self._inputs[chosen].doubt_ticks = 0
         self.lineup = self.lineup._replace(chosen=chosen)
+
+    @property
+    def live_playlists(self) -> tuple[LivePlaylist, ...]:
+        return tuple(filter(None, (feed.live_playlist for feed in self._feeds)))
+
+    def recall(self, playlists: Sequence[LivePlaylist]) -> None:
+        for feed in self._feeds:
+            feed.recall(playlists)
 
     def suspect(self, frozen: Container[int]) -> None:
         for at, each in enumerate(self._inputs):

@@ -102,21 +102,19 @@ class Tracks:
         for each in left_out(container, choice):
             note(each)
         is_hls = container.format.name == "hls"
-        self._is_feed, self._is_hls = is_feed, is_feed and is_hls
-        waits = self._is_hls or is_finite(container)
+        self._is_feed, self.is_hls = is_feed, is_feed and is_hls
+        waits = self.is_hls or is_finite(container)
         self._is_live = is_feed and not waits
         self._may_hang_up = may_hang_up and self._is_live
         self.is_film = not (self._is_live or is_hls or (container.file and not web_file_of(container)))
         """It can be opened again, and read at another place."""
-        self.has_laps = self.is_film or (self._is_hls and bool(container.duration))
+        self.has_laps = self.is_film or (self.is_hls and bool(container.duration))
         """It is a film, or HLS that had ended when it was opened."""
-        self.can_seek = (
-            film.has_ranges if (film := web_file_of(container)) else self.has_laps and self._is_hls
-        )
+        self.can_seek = film.has_ranges if (film := web_file_of(container)) else self.has_laps and self.is_hls
         self._start, self._first_s = _beginning(container, self._videos, start)
         start = self._start
         self._pictures_put = 0
-        self._segments = SegmentPlaces(segment_of) if self._is_hls and not self.has_laps else None
+        self._segments = SegmentPlaces(segment_of) if self.is_hls and not self.has_laps else None
         self._is_apart = is_hls and len({stream.id for stream in self.streams}) > 1
         is_mp4 = any(video.codec_context.codec_tag in MP4_TAGS for video in self._videos)
         self._in_fragments = is_feed and waits and is_mp4 and bool(self._audios)
@@ -206,7 +204,7 @@ class Tracks:
         with ExitStack() as stack:
             read = self._in_order(stack)
             is_in_segments = self._container.format.name == "hls"
-            if self._container.format.name == "mpegts" or (self._is_hls and not self._container.duration):
+            if self._container.format.name == "mpegts" or (self.is_hls and not self._container.duration):
                 read = with_new_codecs(read, lambda kind: self._barren.get(kind, 0), stack)
             if self._segments:
                 read = self._segments.noting(read)
@@ -237,7 +235,7 @@ class Tracks:
             return backlog.played(sound_first(read, lambda: backlog.fragment_s) if self._audios else read)
         if self._in_fragments:
             return sound_first(fetched(read))
-        return fetched(read) if self._is_hls or self._headway else read  # HLS's requests wait for each other.
+        return fetched(read) if self.is_hls or self._headway else read  # HLS's requests wait for each other.
 
     def _packets(self) -> Packets:
         reader = partial(self._subtitles.sifted, partial(packets, self._container))
@@ -285,7 +283,7 @@ class Tracks:
         if isinstance(packet.stream, VideoStream) and packet.pts is not None:
             stamp_s = seconds(packet, packet.pts)
             self._gap_s, self._fed_s = max(self._gap_s, stamp_s - self._fed_s), stamp_s
-        is_first_owed = not (self.has_had_picture or self._passed or self._is_hls)
+        is_first_owed = not (self.has_had_picture or self._passed or self.is_hls)
         lag_s = math.inf if is_first_owed else LAG_PICTURES * self._gap_s
         lag_s = min(max(lag_s, PICTURE_LAG_S[0]), PICTURE_LAG_S[1])
         self.timeline.picture_lag_s = SCOUTED_LAG_S if self._scout and not self._is_feed else lag_s

@@ -15,8 +15,8 @@ Its own changes to the judges, in [W2036](bugs/bug-W2036-judges-that-passed-a-br
 
 ## Kinder by design, and left so
 
-- On backhaul, video of an old epoch may go on after a switch, which the outside checker used to forbid outright. The contract lets a relay lag that has missed a switch, and `switch-together` still binds backhaul in calm. The new bound grows with the mesh, and so is loose in a large one.
-- The roofs' judge takes "not known" for a dark roof while no controller answers, and for 3 s after. A page with no word cannot know more. Planted: one that says nothing then, and one that says "not known" for longer. Both are caught.
+- On backhaul, video of an old epoch may go on after a switch, which the outside checker used to forbid outright. The contract lets a relay lag that has missed a switch, and `switch-together` still binds backhaul in calm. [W2551](bugs/bug-W2551-lagging-backhaul-passed.md) has since tightened the new bound.
+- The roofs' judge takes "not known" for a dark roof while no controller answers, and for 3 s after. A page with no word cannot know more. Planted: one that says nothing then, and one that says "not known" for longer. Both are caught, and [W2552](bugs/bug-W2552-the-page-excused-itself.md) has two that were not.
 - Beside the emulator, the page names darkness up to 1.5 s later than it did, and no longer takes layers from the plan.
 - Two tests of test_spells.py went with the inference that they tested, and have since been given successors in test_tallies.py: a thin line's layers (W1780), and a second break straight after a first (K1723). Roofs' accounts now give both. While such a roof is silent the page says "not known" for the delay.
 

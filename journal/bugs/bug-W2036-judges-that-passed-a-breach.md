@@ -12,8 +12,10 @@
 
 The other half of fd975626 is sound. The page may list a roof whose viewer has just waited 0.4 s, since that is darkness. A listing after a gap of 0.2 s, or 5 s after the wait, is caught.
 
-**What is still allowed.** A rate of loss explains a loss within 1 s of it. A loss on backhaul is not judged if its frame was nearly full, or its far end was silent for 8 frames around it. Records of version 1 are not asked for causes, and most of the audit's hand-written stages, which plant losses with no event, are such records. The burst check still skips a record's last two frames. The audit does not compare the number of losses with their rate, as the outside checker does. A roof that a refused `apply` switched off breaks the verdict, but its darkness is still not in `longest_outage_s`.
+**What is still allowed.** A rate of loss explains a loss within 1 s of it. A loss on backhaul is not judged if its frame was nearly full, or its far end was silent for 8 frames around it. Records of version 1 are not asked for causes, and most of the audit's hand-written stages, which plant losses with no event, are such records. The burst check still skips a record's last two frames. [W2550](bug-W2550-a-rate-excused-any-loss.md) says how many losses a rate explains. A roof that a refused `apply` switched off breaks the verdict, but its darkness is still not in `longest_outage_s`.
 
-**Cost.** The audit sorts each window's losses once more. That was not timed.
+**Read again** by a model that wrote none of it. The change from `maintenance` to `cut off` excuses nothing more than 0.5.0 did. A roof is reachable exactly while its reason is `outage`, and that is decided before either of the two is. They only say to whom darkness is charged, and a failure now gets what a drain got.
+
+An `apply` that is taken back still passes both judges with no cause, since the contract allows a refusal and a slow machine leaves no event. One that a later `apply` replaced still passes as in W901.
 
 **Tests.** tests/simulation/test_judges_of_causes.py, and those named W2036 in tests/outside.

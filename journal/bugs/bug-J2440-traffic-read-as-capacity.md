@@ -8,6 +8,6 @@ A fibre stated as 1,000 Mbps became 0.2, from its `rx_mbps`.
 
 **Fix.** Beside a whole link's capacity, a heading that names only a direction is not read (`_beside_a_capacity`).
 
-**Cost.** A bare `Downstream` beside `capacity` is listed as unread, as in 0.5.0. With no capacity, `rx_mbps` is still taken for one.
+**Cost.** It hid `Downstream` too, which was [J2601](bug-J2601-a-capacity-hid-other-rows-directions.md). With no capacity, `rx_mbps` is still taken for one.
 
 **Test.** tests/maps/test_backhaul.py. It failed before the fix.

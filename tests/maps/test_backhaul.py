@@ -235,9 +235,21 @@ def test_j2037_the_slower_direction_counts_under_any_usual_heading(imported, hea
     assert mbps_of(imported, headings, "16,2", "3,50") == [2, 3]
 
 
-@pytest.mark.parametrize("headings", ["rx_mbps,tx_mbps", "Uplink,Downlink", "Ingress (Mbps),Egress (Mbps)"])
-def test_j2440_a_bare_direction_yields_to_a_stated_capacity(imported, headings):
-    assert mbps_of(imported, f"capacity,{headings}", "1000,2,3") == [1000]
+@pytest.mark.parametrize(
+    "headings",
+    [
+        "rx_mbps,tx_mbps",
+        "Uplink,Downlink",
+        "Ingress (Mbps),Egress (Mbps)",
+        "in_rate,out_rate",
+        "in_mbps,out_mbps",
+        "Ingress rate,Egress rate",
+        "rx_throughput,tx_throughput",
+    ],
+)
+def test_j2440_j2601_j2602_what_may_be_traffic_yields_to_a_capacity_in_its_own_row(imported, headings):
+    for whole in "capacity", "Rate in Mbps":
+        assert mbps_of(imported, f"{whole},{headings}", "1000,2,3", ",16,1", "-,4,9") == [1000, 1, 4]
 
 
 def test_j2441_a_comma_in_another_column_says_nothing_of_a_point(imported):
@@ -245,8 +257,17 @@ def test_j2441_a_comma_in_another_column_says_nothing_of_a_point(imported):
     assert [(each.mbps, each.delay_ms) for each in imported(SITES, links)[0].backhaul] == [(1.544, 0.617)]
 
 
-@pytest.mark.parametrize("headings", ["Download speed,Upload speed", "tx_rate,rx_rate", "Download,Upload"])
-def test_j2442_the_lowest_of_a_capacity_and_its_two_directions_counts(imported, headings):
+@pytest.mark.parametrize(
+    "headings",
+    [
+        "Download speed,Upload speed",
+        "tx_rate,rx_rate",
+        "Download,Upload",
+        "Downstream,Upstream",
+        "DS (Mbps),US (Mbps)",
+    ],
+)
+def test_j2442_j2601_the_lowest_of_a_capacity_and_its_two_directions_counts(imported, headings):
     assert mbps_of(imported, f"capacity,{headings}", "100,3,40", "100,40,4", "5,40,40") == [3, 4, 5]
 
 

@@ -24,11 +24,11 @@ from lanterncast.tools.maps.importing.headings import (
     Meaning,
     capacity_by_direction,
     is_olsr_quality,
-    is_only_a_direction,
     is_onward,
     is_own_address,
     is_personal,
     is_remark,
+    may_be_traffic,
     meaning_of,
     plain,
     says_percent,
@@ -81,12 +81,14 @@ def read_listing(
 ) -> list[Fields]:
     """`of_format` has the headings that mean something else in this format, or nothing."""
     possible = _meanings(survey, listing, holds, of_format or {})
-    meanings = _beside_a_capacity(_without_needless_guesses(listing, possible))
+    meanings = _without_needless_guesses(listing, possible)
+    outdone = _beside_a_capacity(listing, meanings)
     steps: list[list[Step]] = [[] for _ in listing.rows]
     for heading, (name, _) in sorted(meanings.items(), key=lambda pair: pair[1].rank)[::-1]:
         step = heading, name, _reader(heading, name)
         for number in listing.headings[heading]:
-            steps[number].append(step)
+            if number not in outdone.get(heading, ()):
+                steps[number].append(step)
     listing.holds = holds
     listing.fields = [
         _fields(row, own, listing.read, holds) for row, own in zip(listing.rows, steps, strict=True)
@@ -267,30 +269,29 @@ def _without_needless_guesses(listing: Listing, meanings: dict[str, Meaning]) ->
     return kept
 
 
-def _beside_a_capacity(meanings: dict[str, Meaning]) -> dict[str, Meaning]:
-    """Beside a whole link's, a rate in one direction counts too, if its heading calls it a capacity."""
-    rates = [heading for heading, (name, _) in meanings.items() if name in CAPACITIES]
-    guessed = [heading for heading in rates if meanings[heading].rank >= GUESSED]
-    bare = set(filter(is_only_a_direction, guessed))
-    onward = {heading for heading in guessed if meanings[heading].field == "capacity" and is_onward(heading)}
-    whole = [
-        meanings[heading] for heading in set(rates) - bare - onward if meanings[heading].field == "capacity"
-    ]
-    if not whole:
-        return meanings
-    is_told = any(each.rank == TOLD for each in whole)
-    return {
-        heading: meaning._replace(field="capacity_out") if heading in onward and not is_told else meaning
-        for heading, meaning in meanings.items()
-        if heading not in bare
-    }
+def _beside_a_capacity(listing: Listing, meanings: dict[str, Meaning]) -> dict[str, set[int]]:
+    """Makes a rate in one direction count beside a whole link's, by changing its meaning.
+
+    Returns, for each heading that may count traffic instead, the rows that state a whole link's capacity.
+    """
+    rates = {heading: meaning for heading, meaning in meanings.items() if meaning.field in CAPACITIES}
+    guessed = [heading for heading, meaning in rates.items() if meaning.rank >= GUESSED]
+    doubtful = set(filter(may_be_traffic, guessed))
+    onward = {heading for heading in guessed if rates[heading].field == "capacity" and is_onward(heading)}
+    whole = [heading for heading in rates.keys() - doubtful - onward if rates[heading].field == "capacity"]
+    if whole and all(rates[heading].rank != TOLD for heading in whole):
+        meanings |= {heading: rates[heading]._replace(field="capacity_out") for heading in onward}
+    stated = {n for heading in whole for n in listing.headings[heading] if _says(listing.rows[n][heading])}
+    return dict.fromkeys(doubtful, stated)
 
 
 def _is_used(listing: Listing, heading: str) -> bool:
-    texts = (
-        text_of(value[0] if value and isinstance(value, list) else value) for value in listing.values(heading)
-    )
-    return any(text and text.lower() not in _BLANK for text in texts)
+    return any(map(_says, listing.values(heading)))
+
+
+def _says(value: object) -> bool:
+    text = text_of(value[0] if value and isinstance(value, list) else value)
+    return bool(text) and text.lower() not in _BLANK
 
 
 def _fits(listing: Listing, heading: str, meaning: Meaning) -> bool:

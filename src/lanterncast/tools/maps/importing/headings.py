@@ -113,6 +113,8 @@ _UPWARD = vocabulary("up upstream upload uplink ul us")
 _ONWARD = _DOWNWARD | vocabulary(f"{_THERE} transmit send egress out outbound outgoing")
 _BACKWARD = _UPWARD | vocabulary(f"{_BACK} receive ingress inbound incoming")
 """The two directions of a capacity. Which is which does not matter, since the lower counts."""
+_OF_A_LINE = vocabulary("downstream upstream ds us download upload")
+_OF_TRAFFIC = vocabulary("out ingress egress inbound outbound incoming outgoing")
 AMOUNTS = tuple(_AMOUNTS)
 CAPACITIES = ("capacity", "capacity_out", "capacity_back")
 """The lowest counts."""
@@ -284,13 +286,19 @@ def _measured(heading: str) -> Meaning | None:
 
 def _one_direction(heading: str, words: list[str], unit: str) -> Meaning | None:
     """A capacity's name or unit with a direction, as in `Upstream speed`, `Speed (up)` or `rx_mbps`."""
-    said = {*words, *_all_words_in(heading)}
+    said = {*words, *_all_words_in(heading), *_inward(heading, unit)}
     rest = "".join(word for word in words if word not in _ONWARD | _BACKWARD)
     is_rate = re.fullmatch(r"(?i)[kmg](bit|.*[p/]s)", unit)  # `rx_bytes` counts traffic.
     found = _MEASURED.get(rest or ("rate" if is_rate else ""))
     if not (found and found.field == "capacity" and said & (_ONWARD | _BACKWARD)):
         return None
     return Meaning("capacity" if said & _ONWARD else "capacity_back", len(_MEASURED) + found.rank)
+
+
+def _inward(heading: str, unit: str) -> set[str]:
+    """The direction of `in_rate`, which `Rate in Mbps` does not have."""
+    words = _all_words_in(heading.rsplit(unit, 1)[0] if unit else heading)
+    return {"inbound"} if "in" in words[: -1 if unit and len(words) > 1 else None] else set()
 
 
 def _all_words_in(heading: str) -> list[str]:
@@ -301,11 +309,19 @@ def is_onward(heading: str) -> bool:
     return not _ONWARD.isdisjoint(_all_words_in(heading))
 
 
-def is_only_a_direction(heading: str) -> bool:
-    """Whether it names no capacity, as `rx_mbps` and `Uplink` do not. Those may count traffic, or ports."""
+def may_be_traffic(heading: str) -> bool:
+    """Whether a heading with a direction may count traffic or ports, as `rx_mbps` and `Uplink` may.
+
+    Only a line has a `Downstream`, and radios call their modulation's rate `tx_rate`.
+    """
     unit = unit_named(heading, "capacity")
-    words = set(_all_words_in("".join(heading.rsplit(unit, 1)) if unit else heading)) - _BAGS - _QUALIFIERS
-    return bool(words) and words <= (_ONWARD | _BACKWARD) - {"download", "upload"}
+    said = set(_all_words_in("".join(heading.rsplit(unit, 1)) if unit else heading))
+    said = said - {"in"} | _inward(heading, unit)
+    ways, rest = said & (_ONWARD | _BACKWARD), said - _BAGS - _QUALIFIERS - _ONWARD - _BACKWARD
+    if not rest:
+        return bool(ways) and ways.isdisjoint(_OF_A_LINE)
+    is_flow = rest == {"rate"} and not said.isdisjoint(_OF_TRAFFIC)
+    return bool(ways) and (is_flow or rest == {"throughput"})
 
 
 def capacity_by_direction(heading: str) -> str:

@@ -67,10 +67,11 @@ class ChildProcesses:
         passed: Callable[[int], Iterable[Passed]],
         tell: Callable[[bytes], None],
         on_death: Callable[[int, int, Cause], None],
+        how_to_fork: Callable[[], int] | None = None,
     ) -> None:
         """`main_of` and `on_death` get a node and its life. With no main, it is not started after all."""
         self._title, self._main_of, self._passed = title, main_of, passed
-        self._tell, self._on_death = tell, on_death
+        self._tell, self._on_death, self._how_to_fork = tell, on_death, how_to_fork
         self.children: dict[int, _Child] = {}
         self._unborn: dict[int, int] = {}
         """The life of each node that waits to be forked, in order."""
@@ -126,7 +127,7 @@ class ChildProcesses:
                 self.give_up({node: life}, error)
         for node, (title, run, ours, theirs) in births.items():
             try:
-                pids[node] = fork(title, run, theirs)
+                pids[node] = fork(title, run, theirs, (), self._how_to_fork)
             except OSError as error:
                 ours.close()
                 self.give_up({node: lives[node]}, error)

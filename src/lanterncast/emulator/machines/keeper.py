@@ -58,7 +58,14 @@ log = logging.getLogger(__name__)
 class Keeper:
     """A role gives `main`, and may give its nodes a disk or scripted viewers."""
 
-    def __init__(self, cluster: Cluster, mesh: Mesh, name: str, nodes: Sequence[int]) -> None:
+    def __init__(
+        self,
+        cluster: Cluster,
+        mesh: Mesh,
+        name: str,
+        nodes: Sequence[int],
+        how_to_fork: Callable[[], int] | None = None,
+    ) -> None:
         self.cluster, self.mesh = cluster, mesh
         self.viewer_ports: dict[int, int] = {}
         self.misconfigured: set[int] = set()
@@ -73,6 +80,7 @@ class Keeper:
             passed=lambda node: self._scripted.get(node, {}).values(),
             tell=self._tell,
             on_death=self._hear_of_death,
+            how_to_fork=how_to_fork,
         )
         self._started: set[int] = set()
         self._removed: set[int] = set()

@@ -37,6 +37,7 @@ from lanterncast.protocol.net.processes import first_of, run_loop
 from lanterncast.protocol.net.reporting import Housed
 from lanterncast.protocol.net.ticks import LastTick
 from lanterncast.protocol.net.watermark import Watermark, handed_on
+from lanterncast.system.bare_fork import bare_fork
 from lanterncast.system.garbage import release_free_memory
 from lanterncast.system.hosts import EVERY_HOST
 
@@ -72,7 +73,7 @@ class _RelayKeeper(Keeper):
         from lanterncast.nodes.relay.process import RelayProcess
 
         relays = role.nodes(cluster, mesh)
-        super().__init__(cluster, mesh, str(role), relays)
+        super().__init__(cluster, mesh, str(role), relays, bare_fork)
         self._process = RelayProcess
         self._group, self._place = role.number, cluster.groups[role.number]
         self._hops = mesh.hops()

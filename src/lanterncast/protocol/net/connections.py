@@ -333,32 +333,33 @@ def _connect_far_blocking(found: Sequence[names.Place]) -> socket.socket:
 
 
 def dial_blocking(address: Address, secret: str, name: str, *, near: bool) -> socket.socket:
-    """As `dial`, for a relay: starting an event loop would add a fifth to its memory."""
+    """As `dial`, for a relay. An event loop would add a fifth to its memory, and an `ExitStack` 0.1 MB."""
     while True:
-        wait_s = REDIAL_S
-        with suppress(OSError), ExitStack() as on_failure:
+        connection, wait_s = None, REDIAL_S
+        try:
             found = names.places_blocking(address)
             if near and (connection := _connect_beside(found[0][1], secret)):
-                _tune(on_failure.enter_context(connection))
+                _tune(connection)
             else:
-                far = _connect_far_blocking(found)
-                _tune(on_failure.enter_context(far))
-                far.settimeout(HANDSHAKE_S)
-                secured = on_failure.enter_context(tls.context(secret, server=False).wrap_socket(far))
-                connection = tls.as_plain_socket(secured)
+                _tune(connection := _connect_far_blocking(found))
+                connection.settimeout(HANDSHAKE_S)
+                connection = tls.context(secret, server=False).wrap_socket(connection)
+                connection = tls.as_plain_socket(connection)
             connection.setblocking(True)
             connection.sendall(_opening(name))
             answer = b""
             while part := connection.recv(GREETING_BYTES - len(answer)):
                 if len(answer := answer + part) == GREETING_BYTES or not opens_a_greeting(answer):
-                    try:
+                    if answer != own_release().greeting:
                         check_release(str(address), release_in(answer))
-                    except WrongRelease as refusal:
-                        _warn_once(str(refusal))
-                        wait_s = REFUSED_S
-                        break
-                    on_failure.pop_all()
                     return connection
+        except WrongRelease as refusal:
+            _warn_once(str(refusal))
+            wait_s = REFUSED_S
+        except OSError:
+            pass
+        if connection:
+            connection.close()
         time.sleep(wait_s)
 
 

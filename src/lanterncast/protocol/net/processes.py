@@ -1,5 +1,6 @@
 """Child processes that cannot outlive their parent, and tasks that end together."""
 
+import _signal  # type: ignore[import-not-found]
 import asyncio
 import ctypes
 import gc
@@ -26,7 +27,7 @@ STUCK_S = 2
 DISK_S = 0.25
 """For which a signal's sender waits for a process that is inside a disk, where no signal reaches it."""
 
-_HANDLED = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGCHLD)
+_HANDLED = (_signal.SIGINT, _signal.SIGTERM, _signal.SIGHUP, _signal.SIGCHLD)
 _PR_SET_PDEATHSIG = 1
 _PR_SET_DUMPABLE = 4
 _PR_SET_NAME = 15
@@ -40,7 +41,7 @@ _Sleep = tuple[int, str, tuple[bytes, ...]]
 
 def die_with_parent() -> None:
     """From now on, the end of the thread that started this process kills it, even if it is stopped."""
-    signal_at_parents_end(signal.SIGKILL)
+    signal_at_parents_end(_signal.SIGKILL)
 
 
 def signal_at_parents_end(number: signal.Signals) -> None:
@@ -235,22 +236,27 @@ def _last_words(error: BaseException) -> Failed | None:
 
 
 def fork(
-    name: str, main: Callable[[], object], notes: socket.socket, kept: Collection[socket.socket] = ()
+    name: str,
+    main: Callable[[], object],
+    notes: socket.socket,
+    kept: Collection[socket.socket] = (),
+    how: Callable[[], int] | None = None,
 ) -> int:
     """Runs `main` in a child that leads its own process group, and returns its pid.
 
     Of the open files the child gets the standard three, `kept`, and `notes`, to which `tell_conductor` then
-    writes. Call it from the main thread.
+    writes. Call it from the main thread. `how` stands in for `os.fork`.
     """
     parent = os.getpid()
     _flush_output()
     # Until the child has its own handlers, a signal for it would be passed to its parent's loop.
-    mask, child = signal.pthread_sigmask(signal.SIG_BLOCK, _HANDLED), None
+    # The enumerations that `signal` wraps round `_signal` would cost each child 0.1 MB.
+    mask, child = _signal.pthread_sigmask(_signal.SIG_BLOCK, _HANDLED), None
     try:
-        child = os.fork()
+        child = (how or os.fork)()
     finally:
         if child != 0:
-            signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+            _signal.pthread_sigmask(_signal.SIG_SETMASK, mask)
     if child:
         os.setpgid(child, child)
         return child
@@ -284,8 +290,8 @@ def _leave_parent(name: str, kept_fds: list[int]) -> None:
     name_process(name)
     signal.set_wakeup_fd(-1)
     for number in _HANDLED:
-        signal.signal(number, signal.SIG_DFL)
-    signal.pthread_sigmask(signal.SIG_UNBLOCK, _HANDLED)
-    signal.signal(signal.SIGTTOU, signal.SIG_IGN)
+        _signal.signal(number, _signal.SIG_DFL)
+    _signal.pthread_sigmask(_signal.SIG_UNBLOCK, _HANDLED)
+    _signal.signal(_signal.SIGTTOU, _signal.SIG_IGN)
     for below, above in pairwise([2, *kept_fds, os.sysconf("SC_OPEN_MAX")]):
         os.closerange(below + 1, above)

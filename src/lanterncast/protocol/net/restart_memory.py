@@ -7,7 +7,6 @@ import logging
 import mmap
 import threading
 from contextlib import suppress
-from functools import cached_property
 from pathlib import Path
 from typing import Any, Generic, TypeVar
 
@@ -30,6 +29,7 @@ class RestartMemory(Generic[T]):
         """Make it before the fork. With a `file` it also outlives a reboot, if the disk works."""
         self._decode, self._file = msgspec.msgpack.Decoder(shape).decode, file
         self._places, self._newest = [mmap.mmap(-1, _PLACE_BYTES) for _ in range(2)], mmap.mmap(-1, 1)
+        self._lock, self._is_unwritten, self._is_writing = threading.Lock(), False, False
 
     def save(self, value: T, *, to_disk: bool = True) -> None:
         """Waits for no disk."""
@@ -37,7 +37,7 @@ class RestartMemory(Generic[T]):
             self._places[other := 1 - self._newest[0]][: len(data)] = data
             self._newest[0] = other
             if self._file and to_disk:
-                self._unwritten.set()
+                self._write_soon(self._file)
 
     def load(self) -> T | None:
         found: list[T] = []
@@ -52,17 +52,22 @@ class RestartMemory(Generic[T]):
         (length,) = LENGTH.unpack_from(place := self._places[self._newest[0]])
         return place[LENGTH.size : LENGTH.size + length]
 
-    @cached_property
-    def _unwritten(self) -> threading.Event:
-        def keep_writing() -> None:
-            while self._file and unwritten.wait():
-                unwritten.clear()
-                try:
-                    self._file.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-                    write_durably(self._file, self._saved())
-                except OSError as error:
-                    log.warning("after a reboot this machine would wait for the air's command: %s", error)
+    def _write_soon(self, file: Path) -> None:
+        """Its thread ends when all is written, since a keeper forks more cheaply with none (`bare_fork`)."""
+        with self._lock:
+            was_writing, self._is_writing, self._is_unwritten = self._is_writing, True, True
+        if not was_writing:
+            start_disk_thread(lambda: self._write(file))
 
-        unwritten = threading.Event()
-        start_disk_thread(keep_writing)
-        return unwritten
+    def _write(self, file: Path) -> None:
+        while self._takes_unwritten():
+            try:
+                file.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+                write_durably(file, self._saved())
+            except OSError as error:
+                log.warning("after a reboot this machine would wait for the air's command: %s", error)
+
+    def _takes_unwritten(self) -> bool:
+        with self._lock:
+            self._is_writing, self._is_unwritten = self._is_unwritten, False
+            return self._is_writing

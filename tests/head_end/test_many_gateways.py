@@ -6,14 +6,18 @@ import pytest
 from msgspec import msgpack
 
 from lanterncast.model.mesh import Radio
+from lanterncast.model.plan import Plan
+from lanterncast.model.row import Row
 from lanterncast.nodes.head_end.bundling import Bundling
 from lanterncast.nodes.relay.collector import REPLAY_FRAMES, Collector
 from lanterncast.nodes.relay.feed_timing import FeedTiming
 from lanterncast.nodes.relay.relay import Relay
+from lanterncast.protocol.mac.radio import FLOOD_HEAD
 from lanterncast.protocol.messages import cadence
 from lanterncast.protocol.messages.cable import AskFact, Feed, Stamp
 from lanterncast.protocol.messages.cadence import feed_frames_among
 from tests.head_end.wires import Wires
+from tests.messages.pages import announced, page_of, take
 from tests.simulation.stories import running, sketch
 from tests.simulation.watching import dark, layers_at, longest_break_s
 
@@ -139,3 +143,18 @@ def test_old_facts_are_replayed_slowly_except_for_a_node_that_has_just_connected
     assert replayed(4) < 80
     collector.replay_soon()
     assert replayed(112) == 200
+
+
+def test_t2056_gateways_that_boot_together_are_sent_the_table_once():
+    line = sketch(names := "".join(chr(0x100 + relay) for relay in range(200)), gateways=names[::4])
+    wards = tuple(relay // 4 for relay in range(200))
+    rows = tuple(Row(None, ((relay % 100,),), ((0, 119),)) for relay in range(200))
+    dispatch = announced(line, wards, Plan(1, 1, rows), Plan(3, 1, rows))
+    dispatch.take()
+    for gateway in line.gateways:
+        dispatch.answer(30, gateway, wards[gateway], 0)
+    pieces, tables = dispatch.take(), [page_of(line, gateway, wards[gateway]) for gateway in line.gateways]
+    assert len({piece[FLOOD_HEAD.size :] for piece in pieces}) == len(pieces)
+    for table in tables:
+        take(table, pieces)
+    assert {table.whole_epoch for table in tables} == {3}

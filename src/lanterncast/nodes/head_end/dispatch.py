@@ -7,6 +7,7 @@ two plans, and the fewest links, lead there. A ward that asks is sent what it la
 Invariant: a piece that is lost or goes astray costs only time, since a ward asks until it has its page.
 """
 
+import math
 from collections import Counter, deque
 from collections.abc import Mapping, Sequence, Set
 from functools import reduce
@@ -19,12 +20,15 @@ from lanterncast.protocol.mac.radio import EVERY_WARD, FLOOD_HEAD, FLOOD_POSITIO
 from lanterncast.protocol.messages.amendments import amendments_of
 from lanterncast.protocol.messages.cable import PROMISE_S
 from lanterncast.protocol.messages.formats import FIRST
+from lanterncast.protocol.messages.leases import CABLE_FRAMES
 from lanterncast.protocol.messages.tables import EMPTY_ROW, HEAD, PAGE_KEYS, Entry, chunks_of, pack_row
 from lanterncast.protocol.messages.wards import Wards, assign_wards, pages_of
 
 FEW_PIECES = 8
 """So many may go everywhere for an epoch, and so many more in each lease for the wards that ask."""
 MOST_EPOCHS_BACK = 6
+CROSSING_FRAMES = 2 * CABLE_FRAMES
+"""A want that comes so soon after a chunk has left may have crossed it."""
 
 
 class Dispatch:
@@ -52,6 +56,10 @@ class Dispatch:
         """The gateways that have been sent those again."""
         self._answered: dict[int, tuple[int, int]] = {}
         """By ward: the epoch from which its last answer started, and until when that may be on its way."""
+        self._whole: list[bytes] = []
+        """The newest table's chunks, once a gateway has needed them."""
+        self._whole_sent: dict[bytes, int] = {}
+        """When each of those last went to a gateway that had just booted."""
         self._everywhere: deque[int] = deque()
         """When each of the last lease's answers went there."""
         self._due: list[bytes] = []
@@ -99,6 +107,7 @@ class Dispatch:
         ]
         self._announced += [plan for plan, *_ in self._heard[-1:]]
         self._heard, self._corridors, self._repeated, self._answered = [], [], set(), {}
+        self._whole, self._whole_sent = [], {}
         chunks = self._changes(frame)
         self._position = FLOOD_POSITIONS
         self._flood = self._pieces(frame, chunks, everywhere=len(chunks) <= FEW_PIECES)
@@ -124,7 +133,7 @@ class Dispatch:
             while self._everywhere and self._everywhere[0] <= frame - self._lease_frames:
                 self._everywhere.popleft()
             chunks = (
-                self._chunks_behind(ward)
+                self._chunks_behind(frame, ward)
                 if own and not gateway_held and not held
                 else self._chunks(range(ward, ward + 1), held)
             )
@@ -184,9 +193,15 @@ class Dispatch:
         stretch = self._epoch, wards.start * PAGE_KEYS, wards.stop * PAGE_KEYS
         return chunks_of(self._mesh.radio, entries, stretch, base, self._hops, self._plan_key, self._format)
 
-    def _chunks_behind(self, ward: int) -> list[bytes]:
-        whole = self._chunks(range(len(self._pages)), 0)
-        return [chunk for chunk in whole if self._corridor(chunk) >> ward % WARD_BITS & 1]
+    def _chunks_behind(self, frame: int, ward: int) -> list[bytes]:
+        """Gateways that boot together share them. Every gateway is sent every chunk."""
+        self._whole = self._whole or self._chunks(range(len(self._pages)), 0)
+        stale = (
+            each for each in self._whole if self._whole_sent.get(each, -math.inf) < frame - CROSSING_FRAMES
+        )
+        chunks = [chunk for chunk in stale if self._corridor(chunk) >> ward % WARD_BITS & 1]
+        self._whole_sent |= dict.fromkeys(chunks, frame)
+        return chunks
 
     def _pieces(self, frame: int, chunks: Sequence[bytes], *, everywhere: bool) -> list[bytes]:
         """A flood's serial is about its frame, so it is above any earlier head-end's.

@@ -2,6 +2,7 @@
 
 import threading
 from collections.abc import Collection, Iterator, Mapping
+from itertools import pairwise
 from typing import Any
 
 import numpy as np
@@ -66,18 +67,16 @@ class District:
         self._backhaul = BackhaulEnds(mesh, channel, self.radios, homes) if radios.outlet_count else None
         self._owned = np.flatnonzero(np.isin(relays, owned))
         self._inboxes = new_inboxes(self.radios, channel.frame_ns, self._owned)
-        self._vicinity = new_vicinity(mesh, relays)
-        self._heard_in = {
-            other: mesh.adjacency @ (homes == other)
-            for other in np.setdiff1d(homes[mesh.adjacency[relays].indices], number).tolist()
-        }
+        self._vicinity = new_vicinity(mesh, channel, self.radios)
+        others = np.setdiff1d(homes[mesh.adjacency[relays].indices], number).tolist()
+        self._heard_in = np.array([mesh.adjacency @ (homes == other) for other in others], np.bool_)
+        self._heard_in = self._heard_in.reshape(len(others), len(homes))
         """For each district next to it, and by number: whether a relay has a link into that."""
+        self._told = *others, number, EVERY_DISTRICT
         self._addresses = np.zeros(mesh.radio.frames(state.KEPT_S), np.int64)
         """The first of each recent frame."""
-        self.packets: NDArray[np.void] = np.zeros(0, state.PACKET)
-        """Those sent in the last frame."""
         self._held: Octets = np.zeros(0, np.uint8)
-        """The packets that were still on the air at its end."""
+        """The packets that were still on the air at the end of the last frame."""
         self._rival_keys = np.zeros(0, np.int64)
         self._aired = np.zeros(0, borders.AIRED)
         self._has_borders = len(self._vicinity.numbers) > len(relays)
@@ -151,13 +150,9 @@ class District:
             lost,
         )
         with _IN_TURN:
-            self.packets = packets[begun : begun + sends]
-            self._held = packets[ended : begun + sends].view(np.uint8).copy()
-            told = {}
-            if self._has_borders:
-                told = self._borders(packets[late : begun + sends], ended - late)
-                aired = np.empty(ended * MOST_COVERED, borders.AIRED)
-                self._aired = aired[: borders.list_video(radios, packets[:ended], aired, 0)]
+            records, end = packets.view(np.uint8), begun + sends
+            self._held = records[ended * borders.PACKET_BYTES : end * borders.PACKET_BYTES].copy()
+            told = self._borders(records, packets[:end], late, ended) if self._has_borders else {}
             carried = b""
             if self._backhaul:
                 leaving, carried = self._backhaul.step(
@@ -233,27 +228,23 @@ class District:
     def _take_over(self, crossing: Mapping[int, bytes], room: int) -> tuple[NDArray[np.void], int, int]:
         """The packets left from earlier frames, with room for more: where the late and the held ones end."""
         data = np.frombuffer(crossing.get(self.number, b""), np.uint8)
-        held = len(self._held) // borders.PACKET_BYTES
-        packets = self._room("packets", state.PACKET, len(data) // borders.HEAD_BYTES + held + room)
-        late = borders.read_packets(self.radios, data, packets.view(np.uint8))
-        packets[late : late + held].view(np.uint8)[:] = self._held
+        crossed, held = len(data) // borders.HEAD_BYTES, len(self._held) // borders.PACKET_BYTES
+        packets = self._room("packets", state.PACKET, crossed + held + room)
         contests = np.frombuffer(crossing.get(EVERY_DISTRICT, b""), borders.CONTEST)
-        borders.settle(self._channel, packets[: late + held], contests)
-        aired = np.empty(len(self._aired) + late * MOST_COVERED, borders.AIRED)
-        aired[: len(self._aired)].view(np.uint8)[:] = self._aired.view(np.uint8)
-        borders.spoil_hindsight(self._channel, self.radios, packets[:late], aired, len(self._aired))
+        scratch = self._room("aired since", borders.AIRED, len(self._aired) + crossed * MOST_COVERED)
+        records = packets.view(np.uint8)
+        late = borders.take_in(
+            self._channel, self.radios, data, self._held, contests, self._aired, records, packets, scratch
+        )
         return packets, late, late + held
 
-    def _borders(self, packets: NDArray[np.void], ended: int) -> dict[int, bytes]:
-        out, told = self._room("border", np.uint8, borders.most_bytes(self.radios, ended)), {}
-        senders, records = packets["relay"][:ended].astype(np.int64), packets.view(np.uint8)
-        choices = {other: heard[senders] for other, heard in self._heard_in.items()}
-        for to, chosen in (choices | {self.number: packets["deferred"][:ended].copy()}).items():
-            if size := borders.write_packets(self.radios, records, chosen, out):
-                told[to] = out[:size].tobytes()
-        if len(contested := np.flatnonzero(packets["contested"])):
-            told[EVERY_DISTRICT] = packets[["relay", "start_ns"]][contested].astype(borders.CONTEST).tobytes()
-        return told
+    def _borders(self, records: Octets, packets: NDArray[np.void], late: int, ended: int) -> dict[int, bytes]:
+        out = self._room("border", np.uint8, len(self._told) * borders.most_bytes(self.radios, len(packets)))
+        ends = self._room("border ends", np.int64, len(self._told))
+        aired = self._room("aired", borders.AIRED, ended * MOST_COVERED)
+        count = borders.give_out(self.radios, records, packets, late, ended, self._heard_in, out, ends, aired)
+        self._aired, view, cuts = aired[:count], out.data, pairwise([0, *ends.tolist()])
+        return {to: bytes(view[a:b]) for to, (a, b) in zip(self._told, cuts, strict=False) if a < b}
 
     def _room(self, name: str, kind: type[np.generic] | np.dtype[Any], size: int) -> NDArray[Any]:
         """An array of at least this size, reused from frame to frame."""

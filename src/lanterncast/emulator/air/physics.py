@@ -22,7 +22,7 @@ from lanterncast.protocol.mac.fields import Octets, wide
 from lanterncast.protocol.mac.hearing import RECEPTION, hear
 from lanterncast.protocol.mac.inboxes import Inboxes
 from lanterncast.protocol.mac.sending import fill_packet
-from lanterncast.protocol.mac.state import RADIO, Radios
+from lanterncast.protocol.mac.state import PACKET, Radios
 from lanterncast.record.tables import COVER_LAYERS, MAX_COVERS
 from lanterncast.system.native import native_borrowing
 from lanterncast.system.prefetching import prefetch
@@ -41,13 +41,15 @@ SENT = np.dtype(
     ]
 )
 LOST = np.dtype([("frame", np.int64), ("slot", np.int16), ("relay", np.int32), ("sender", np.int32)])
+HEARER = np.dtype([(name, np.int32) for name in ("place", "number", "relay", "link")])
+"""An edge that ends in the district: its place in the channel, and its receiver's number, row and link."""
 _RELAY_BITS, _PLACE_BITS = 16, 13
 TIME_SHIFT = _RELAY_BITS + _PLACE_BITS
 """A *key* stands for a slot in which a relay may send: its true time, the relay, and the slot's place."""
 _TURN, _RELAY_MASK = (1 << _PLACE_BITS) - 1, (1 << _RELAY_BITS) - 1
 _LINE_BYTES, _AHEAD = 64, 2
 """A cache line, and by how many slots a sender's state is fetched before its turn."""
-_RADIO_TAIL = dict(RADIO.fields or ())["shunned_count"][1]
+_PACKET_BYTES, _PACKET_LINES = PACKET.itemsize, dict(PACKET.fields or ())["notes"][1] // _LINE_BYTES + 2
 
 
 class Vicinity(NamedTuple):
@@ -57,18 +59,30 @@ class Vicinity(NamedTuple):
     """For each of its relays, a bit for each of those, itself included."""
     deferred_frame: NDArray[np.int64]
     """By relay. Its packets are heard in order, so once one has to wait for the next frame, all do."""
+    first_hearer: NDArray[np.int32]
+    hearers: NDArray[np.void]
+    """From `first_hearer[number]` on, for any sender of the city."""
     receptions: NDArray[np.void]
     """Scratch."""
 
 
-def new_vicinity(mesh: Mesh, relays: NDArray[np.int64]) -> Vicinity:
+def new_vicinity(mesh: Mesh, channel: Channel, radios: Radios) -> Vicinity:
+    relays = radios.numbers[: len(radios.numbers) - radios.outlet_count]
     pairs = mesh.interference[relays]
     numbers = np.append(relays, np.setdiff1d(pairs.indices, relays))
     interferes = pairs[:, numbers].toarray() | np.eye(len(relays), len(numbers), dtype=np.bool_)
+    places = np.flatnonzero(radios.rows[channel.edges["receiver"][0]] >= 0)
+    hearers, edges = np.empty(len(places), HEARER), channel.edges[0, places]
+    hearers["place"], hearers["number"] = places, edges["receiver"]
+    hearers["relay"] = radios.rows[edges["receiver"]]
+    ports = edges["back"] - channel.first_edge[edges["receiver"]]
+    hearers["link"] = radios.first_link[hearers["relay"]] + ports
     return Vicinity(
         numbers,
         np.packbits(interferes, axis=1, bitorder="little"),
         np.full(len(relays), -1, np.int64),
+        np.searchsorted(places, channel.first_edge).astype(np.int32),
+        hearers,
         np.zeros(np.diff(mesh.adjacency.indptr).max(), RECEPTION),
     )
 
@@ -132,12 +146,11 @@ def play(
 
     Returns how many were sent, lost and collided, and up to where `packets` have now ended.
     """
-    ended, sends, losses, collisions = 0, 0, 0, 0
+    ended, sends, losses, collisions, rival = 0, 0, 0, 0, 0
     _prefetch_hearers(channel, radios, inboxes)
     for packet in packets[late:begun]:
-        packet["contested"] |= _is_contested(
-            channel, vicinity, rival_keys, radios.rows[packet["relay"]], packet
-        )
+        rivals = rival_keys[np.searchsorted(rival_keys, _first_rival_key(channel, packet)) :]
+        packet["contested"] |= _is_contested(channel, vicinity, rivals, radios.rows[packet["relay"]], packet)
     for position in range(len(keys) + 1):
         last = position == len(keys)
         now_ns = channel.frame_ns + earliest_ns if last else keys[position] >> TIME_SHIFT
@@ -147,12 +160,13 @@ def play(
             packet, relay = packets[ended], radios.rows[packets[ended]["relay"]]
             if ended < late or not _defer(vicinity, relay, packet, frame):
                 collisions += packet["collided"] and relay >= 0
-                losses = _deliver(channel, radios, inboxes, vicinity.receptions, packet, frame, lost, losses)
+                losses = _deliver(channel, radios, inboxes, vicinity, packet, frame, lost, losses)
             ended += 1
         if last:
             break
         _prefetch_sender(radios, keys[min(position + _AHEAD, len(keys) - 1)] >> _PLACE_BITS & _RELAY_MASK)
         packet = packets[begun]
+        _prefetch(packet, _AHEAD * _PACKET_BYTES, _PACKET_LINES)
         relay, place = keys[position] >> _PLACE_BITS & _RELAY_MASK, keys[position] & _TURN
         if place == _TURN:
             packet["slot"], packet["layer"] = radios.each[relay]["order"]["turn_slot"], 0
@@ -168,7 +182,10 @@ def play(
         packet["relay"] = radios.numbers[relay]
         packet["nominal_ns"] = packet["slot"] * channel.frame_ns // radios.slots.shape[1]
         packet["clock_ns"] = clock_reading(channel, radios.numbers[relay], frame, now_ns)
-        packet["contested"] = _is_contested(channel, vicinity, rival_keys, relay, packet)
+        while rival < len(rival_keys) and rival_keys[rival] < _first_rival_key(channel, packet):
+            rival += 1
+        packet["contested"] = _is_contested(channel, vicinity, rival_keys[rival:], relay, packet)
+        _prefetch_links(channel, inboxes, vicinity, packet["relay"])
         for other in packets[ended:begun]:
             overlaps = abs(now_ns - other["start_ns"]) < channel.duration_ns
             if overlaps and _interferes(vicinity, relay, radios.rows[other["relay"]]):
@@ -191,7 +208,6 @@ def _prefetch_hearers(channel: Channel, radios: Radios, inboxes: Inboxes) -> Non
     """Between two frames the relays push a district out of the caches. Many lines load in one's time."""
     for radio in radios.each:
         _prefetch(radio, 0, 3)
-        _prefetch(radio, _RADIO_TAIL, 2)
     for inbox in inboxes.each:
         _prefetch(inbox, 0, 2)
     _prefetch(radios.tracks, 0, radios.tracks.nbytes // _LINE_BYTES)
@@ -201,12 +217,26 @@ def _prefetch_hearers(channel: Channel, radios: Radios, inboxes: Inboxes) -> Non
 
 @native_borrowing
 def _prefetch_sender(radios: Radios, relay: int) -> None:
-    _prefetch(radios.each[relay], 3 * _LINE_BYTES, 5)
+    _prefetch(radios.each[relay], 3 * _LINE_BYTES, 6)
     _prefetch(radios.facts[relay, 0], 0, 1)
     _prefetch(radios.repairs[relay, 0], 0, 1)
     if radios.each[relay]["owes"]:
         for link in range(radios.first_link[relay], radios.first_link[relay + 1]):
             _prefetch(radios.children[link, 1], 0, 2)
+
+
+@native_borrowing
+def _prefetch_links(channel: Channel, inboxes: Inboxes, vicinity: Vicinity, sender: int) -> None:
+    """Its packet is heard two slots later."""
+    for hearer in vicinity.hearers[vicinity.first_hearer[sender] : vicinity.first_hearer[sender + 1]]:
+        _prefetch(inboxes.links[hearer["link"]], 0, 3)
+        _prefetch(channel.edges[0, hearer["place"]], 0, 1)
+
+
+@native_borrowing
+def _first_rival_key(channel: Channel, packet: np.void) -> int:
+    """Returns the least key of a slot that ends after the packet starts."""
+    return wide(packet["start_ns"] - channel.duration_ns + 1 << TIME_SHIFT)
 
 
 @native_borrowing
@@ -218,8 +248,8 @@ def _interferes(vicinity: Vicinity, relay: int, other: int) -> bool:
 def _is_contested(
     channel: Channel, vicinity: Vicinity, rival_keys: NDArray[np.int64], relay: int, packet: np.void
 ) -> bool:
-    first = np.searchsorted(rival_keys, packet["start_ns"] - channel.duration_ns + 1 << TIME_SHIFT)
-    for key in rival_keys[first:]:
+    """`rival_keys` begin at `_first_rival_key`."""
+    for key in rival_keys:
         if key >> TIME_SHIFT >= packet["start_ns"] + channel.duration_ns:
             break
         if _interferes(vicinity, relay, key >> _PLACE_BITS & _RELAY_MASK):
@@ -256,30 +286,27 @@ def _deliver(
     channel: Channel,
     radios: Radios,
     inboxes: Inboxes,
-    receptions: NDArray[np.void],
+    vicinity: Vicinity,
     packet: np.void,
     frame: int,
     lost: NDArray[np.void],
     losses: int,
 ) -> int:
-    sender, count = packet["relay"], 0
+    sender, receptions, count = packet["relay"], vicinity.receptions, 0
     nominal_ns = packet["frame"] * channel.frame_ns + packet["nominal_ns"]
     salt = mix(channel.seed + nominal_ns) >> 1
     edges, live = channel.edges[frame - packet["frame"]], channel.live[frame - packet["frame"]]
-    for place in range(channel.first_edge[sender], channel.first_edge[sender + 1]):
+    for hearer in vicinity.hearers[vicinity.first_hearer[sender] : vicinity.first_hearer[sender + 1]]:
+        place, number = wide(hearer["place"]), wide(hearer["number"])
         edge = edges[place]
-        number = wide(edge["receiver"])
-        relay = radios.rows[number]
-        if relay < 0 or edge["cut"] or not live[number]:
+        if edge["cut"] or not live[number]:
             continue
         # Both rows are written and one is kept, since no processor can predict which.
-        loss, reception, row = lost[losses], receptions[count], inboxes.row[relay]
+        loss, reception = lost[losses], receptions[count]
         loss["frame"], loss["slot"] = packet["frame"], packet["slot"]
         loss["relay"], loss["sender"] = number, sender
-        reception["relay"] = relay
-        reception["link"] = radios.first_link[relay] + edge["back"] - channel.first_edge[number]
-        if row >= 0:
-            _prefetch(inboxes.links[reception["link"]], 0, 3)
+        reception["relay"], reception["link"] = hearer["relay"], hearer["link"]
+        if inboxes.row[hearer["relay"]] >= 0:
             noise_ns = channel.noise_ns[(mix(salt + place) >> 24 & 0xFFFFFF) * len(channel.noise_ns) >> 24]
             reception["arrival_ns"] = clock_reading(channel, number, frame, packet["start_ns"]) + noise_ns
         is_gone = wide(packet["collided"] | is_lost(channel, edge, place, salt, nominal_ns))

@@ -84,6 +84,9 @@ class Replica:
     def name_radios(self) -> None:
         """The conductor does not know which are attached."""
 
+    def about_to_play(self) -> None:
+        """The air is to play a frame at once."""
+
     def played(self) -> None:
         """The air has just played a frame."""
 
@@ -142,6 +145,7 @@ class Replica:
         match message:
             case messages.Advance():
                 if message.frame:
+                    self.about_to_play()
                     self._play(message.batch, message.borders)
                 for command in message.commands:
                     self._apply(command)

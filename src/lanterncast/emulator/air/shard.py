@@ -2,7 +2,8 @@
 
 Each inbox is answered by one order, so an order counts only if it answers the last inbox sent. The shard
 plays the next frame while its relays think. It waits for a relay that is merely slow, but not for one that
-is known to be stopped, nor past `STALL_S`.
+is known to be stopped, nor past `STALL_S`. Being woken costs it more than reading many answers, so it sleeps
+until the next frame if the hub has no use for them sooner.
 
 Its relays stay attached while it is out of touch with the hub. When it has joined again it names them all,
 and the conductor switches their radios on. One that has a machine of its own takes part only while it reaches
@@ -37,6 +38,8 @@ MAX_ORDER_BYTES = 4 << 20
 
 _WATCH_STEP_S = 0.25
 _FEW_ANSWERS, _NAP_S = 3, 0.001
+_LONG_NAP_S = 0.02
+"""The next frame ends it, unless the air stands still."""
 
 log = logging.getLogger(__name__)
 
@@ -100,6 +103,8 @@ class Shard(Replica):
         """The newest for which the relays have been asked."""
         self._gathering = False
         self._awaited: set[int] = set()
+        self._blocked: set[int] = set()
+        """The relays whose lines have had no room for all of an inbox."""
         self._stopped = frozenset[int]()
         self._orders: dict[int, bytes] = {}
         self._loop = asyncio.get_running_loop()
@@ -214,6 +219,10 @@ class Shard(Replica):
         self._awaited.discard(switch.relay)
         self._orders.pop(switch.relay, None)
 
+    def about_to_play(self) -> None:
+        if self._nap:
+            self._read_answers()
+
     def gather(self) -> None:
         """The relays have answered meanwhile, and the next frame may be waiting to be played."""
         if self._in_step and self.reached:
@@ -242,19 +251,33 @@ class Shard(Replica):
                     self._awaited.add(relay)
                     self._send(radio, LENGTH.pack(len(inbox)), inbox)
 
-    def _take_answers(self) -> None:
+    def _read_answers(self) -> None:
         for fd, events in self._poller.poll(0, len(self._radios) + 1):
             if events == select.EPOLLOUT:
                 self._send(self._by_fd[fd])
             else:
                 self._receive(self._by_fd[fd])
         self._move_on()
+
+    def _nap_s(self) -> float:
+        """Returns for how long the answers may lie unread."""
+        if self._awaited and self._next_frame_comes_first():
+            return _LONG_NAP_S
+        return _NAP_S * (len(self._awaited) > _FEW_ANSWERS)
+
+    def _next_frame_comes_first(self) -> bool:
+        """Whether no relay is to be woken before it, and the hub needs the batch only with its borders."""
+        is_ahead = self._asked_frame > self.air.frame + self.lead_frames and not self._blocked
+        return is_ahead and self.district_count > 1 and not self._physics.far
+
+    def _take_answers(self) -> None:
+        self._read_answers()
         if self._nap:
             self._nap.cancel()
-        if len(self._awaited) > _FEW_ANSWERS:  # Waking for each of them would cost more than reading it.
+        if nap_s := self._nap_s():
             if not self._nap:
                 self._bell.modify(self._poller, 0)
-            self._nap = self._loop.call_later(_NAP_S, self._take_answers)
+            self._nap = self._loop.call_later(nap_s, self._take_answers)
         elif self._nap:
             self._nap = None
             self._bell.modify(self._poller, select.EPOLLIN)
@@ -271,6 +294,7 @@ class Shard(Replica):
             return
         radio.unsent = b"" if sent == sum(map(len, pieces)) else b"".join(pieces)[sent:]
         if was_blocked != bool(radio.unsent):
+            self._blocked ^= {radio.relay}
             self._poller.modify(radio.connection, select.EPOLLIN | (select.EPOLLOUT if radio.unsent else 0))
 
     def _receive(self, radio: _Radio) -> None:
@@ -295,6 +319,7 @@ class Shard(Replica):
         del self._radios[radio.relay], self._by_fd[radio.connection.fileno()]
         radio.connection.close()
         self._awaited.discard(radio.relay)
+        self._blocked.discard(radio.relay)
         self._tell(radio, "detached")
 
     def _tell(self, radio: _Radio, news: Literal["attached", "detached", "stalled", "answering"]) -> None:

@@ -93,6 +93,7 @@ def hold_fact(radios: Radios, relay: int, data: Octets, hops: int) -> bool:
         kept["tag"] = tag - tag % FOREMOST + (tag % FOREMOST + hops) % PASSES
     fact["rank"] = rank if is_new else max(rank, wide(fact["rank"]))
     kept["tag"] |= FOREMOST * (fact["rank"] == FIRST)
+    radio["fact_rank"], radio["fact_frame"] = max(radio["fact_rank"], rank), min(radio["fact_frame"], frame)
     return True
 
 
@@ -118,11 +119,18 @@ def gather_facts(radios: Radios, uplink: int) -> None:
 
 @native_borrowing
 def count_due(radios: Radios, relay: int, route: int, frame: int) -> int:
-    """How many wait to be sent, or sent again. One of the first rank is a crowd, and so is worth a slot."""
+    """How many wait to be sent, or sent again, until they make a crowd.
+
+    One of the first rank is a crowd, and so is worth a slot.
+    """
     radio, count = radios.each[relay], 0
+    if route == ALERT and radio["fact_rank"] == ORDINARY:
+        return 0
     for fact in radios.facts[relay, : _sendable(radio)]:
         if (fact["rank"] > ORDINARY) == (route == ALERT) and _is_due(radio, fact, frame):
             count += 1 + FEW_NOTES * (fact["rank"] == FIRST)
+            if count > FEW_NOTES:
+                break
     return count
 
 
@@ -132,7 +140,7 @@ def add_facts(radios: Radios, packet: np.void, route: int, room: int) -> int:
     radio, used = radios.each[packet["relay"]], 0
     _drop_stale(radios, wide(packet["relay"]), wide(packet["frame"]))
     highest, lowest = (FIRST, URGENT) if route == ALERT else (ORDINARY, ORDINARY)
-    for rank in range(highest, lowest - 1, -1):
+    for rank in range(min(highest, radio["fact_rank"]), lowest - 1, -1):
         for fact in radios.facts[packet["relay"], : _sendable(radio)]:
             if fact["rank"] != rank or not _is_due(radio, fact, packet["frame"]):
                 continue
@@ -198,20 +206,27 @@ def acknowledge(radios: Radios, relay: int, packet: np.void, notes: int) -> None
 def hear_ack(radios: Radios, relay: int, sender: int, body: Octets) -> None:
     radio, held, kept = radios.each[relay], radios.facts[relay], 0
     note_answered(radio, sender)
+    asks_everyone, rank = is_unanswered(radio), ORDINARY
     for place in range(radio["facts"]):
         fact = held[place]
-        was_offered = fact["tries"] and (fact["hop"] == sender or is_unanswered(radio))
+        was_offered = fact["tries"] and (fact["hop"] == sender or asks_everyone)
         if not (was_offered and fact["packet"] == body[0] and fact["place"] < body[1]):
-            held[kept] = fact
+            rank = max(rank, wide(fact["rank"]))
+            if kept < place:
+                held[kept] = fact
             kept += 1
-    radio["facts"] = kept
+    radio["facts"], radio["fact_rank"] = kept, rank
 
 
 @native_borrowing
 def _drop_stale(radios: Radios, relay: int, frame: int) -> None:
     radio, held, kept = radios.each[relay], radios.facts[relay], 0
+    if frame - radio["fact_frame"] <= OLDEST_FRAMES:
+        return
+    radio["fact_frame"] = frame
     for place in range(radio["facts"]):
         if frame - held[place]["frame"] <= OLDEST_FRAMES:
+            radio["fact_frame"] = min(radio["fact_frame"], held[place]["frame"])
             if kept < place:
                 held[kept] = held[place]
             kept += 1

@@ -14,8 +14,8 @@ for a few retries that a listener is given.
 import numpy as np
 
 from lanterncast.model.plan import FORWARD_SLOTS
-from lanterncast.protocol.mac.buffer import born_of, give_up_holes, has_place, holds, place_of, reach
-from lanterncast.protocol.mac.fields import ITEM_BYTES, Octets, nearest, wide
+from lanterncast.protocol.mac.buffer import born_of, give_up_holes, holds, place_of, reach
+from lanterncast.protocol.mac.fields import ITEM_BYTES, Octets, lowest_bit, nearest, wide
 from lanterncast.protocol.mac.layout import SEQ_BITS
 from lanterncast.protocol.mac.pool import MOST_RETRIES, RETRY_AGE
 from lanterncast.protocol.mac.radio import (
@@ -84,9 +84,13 @@ def _say(radios: Radios, packet: np.void, layer: int, most_bytes: int) -> int:
     head |= wide(first == hole) << _OPENS_SHIFT | need << _NEED_SHIFT | layer - 1 << _LAYER_SHIFT
     for at in range(size):
         body[at] = head >> 8 * at & 0xFF if at < LACKS_HEAD_BYTES else 0
-    for k in range(count):
-        if not has_place(radios, relay, place_of(radios, layer, first + k)):
-            body[LACKS_HEAD_BYTES + k // 8] |= 1 << k % 8
+    k = 0
+    while k < count:
+        place = place_of(radios, layer, first + k)
+        width = _width(k, place, count)
+        holes = ~radios.has[place // WORD, relay] >> place % WORD & (1 << width) - 1
+        body[LACKS_HEAD_BYTES + k // 8] |= holes << k % 8
+        k += width
     if first == hole:
         track["said_frame"] = packet["frame"]
     track["said_to"] = (first + count) * (first + count < track["top"])
@@ -118,21 +122,30 @@ def hear_lacks(radios: Radios, relay: int, link: int, packet: np.void, body: Oct
     child["end"], child["need"] = max(child["end"], end), need
     # As a last retry, an overheard request is answered once, and after what this radio owes anyway.
     child["frame"], child["retries"] = packet["frame"], MOST_RETRIES * overheard
-    lacked, owed = radios.lacked[link], radios.owed[link]
-    for k in range(end - first):
+    k = 0
+    while k < end - first:
         place = place_of(radios, layer, first + k)
-        word, bit = place // WORD, 1 << place % WORD
-        lacked[word] &= ~bit
-        owed[word] &= ~bit
-        if not body[LACKS_HEAD_BYTES + k // 8] >> k % 8 & 1:
-            continue
-        lacked[word] |= bit
-        if not holds(radios, relay, layer, first + k):
-            if child["need"] != SPARE and not overheard:
-                track["wanted"] = min(track["wanted"], first + k)
-        elif not (radios.unsent[word, relay] & bit or _has_just_sent(radios, radio, packet, place)):
-            owed[word] |= bit
-            child["owed"] = radio["owes"] = True
+        word, shift, width = place // WORD, place % WORD, _width(k, place, end - first)
+        holes = wide(body[LACKS_HEAD_BYTES + k // 8]) >> k % 8 & (1 << width) - 1
+        spoken_of = (1 << width) - 1 << shift
+        radios.lacked[link, word] = radios.lacked[link, word] & ~spoken_of | holes << shift
+        radios.owed[link, word] &= ~spoken_of
+        while holes:
+            step, holes = lowest_bit(holes), holes & holes - 1
+            bit = 1 << shift + step
+            if not holds(radios, relay, layer, first + k + step):
+                if child["need"] != SPARE and not overheard:
+                    track["wanted"] = min(track["wanted"], first + k + step)
+            elif not (radios.unsent[word, relay] & bit or _has_just_sent(radios, radio, packet, place + step)):
+                radios.owed[link, word] |= bit
+                child["owed"] = radio["owes"] = True
+        k += width
+
+
+@native_borrowing
+def _width(k: int, place: int, count: int) -> int:
+    """Returns how many of a note's `count` bits, from the `k`th on, lie in one byte and in one word."""
+    return min(8 - k % 8, WORD - place % WORD, count - k)
 
 
 @native_borrowing

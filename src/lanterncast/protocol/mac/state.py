@@ -52,6 +52,9 @@ RADIO = np.dtype(
         ("stamp_rest", np.int64),
         ("heard_frame", np.int64),  # of the last packet that it read
         ("heard_epoch", np.int64),
+        ("shunned_count", np.int64),
+        ("stamp_frame", np.int64),  # of the last new stamp, or the last shunning
+        ("newest_flood", np.int64),  # its address plus 1
         ("live", np.bool_),
         ("stamp_unsent", np.bool_),
         ("stamp_just_sent", np.bool_),
@@ -64,6 +67,8 @@ RADIO = np.dtype(
         ("yielded_frame", np.int64),  # in which they last took one
         ("base_run", np.int64),  # stream slots in a row that the base layer has wanted
         ("facts", np.int32),  # held
+        ("fact_rank", np.int32),  # none of those has a higher
+        ("fact_frame", np.int64),  # or an earlier
         ("sibling", np.int32),  # how far on the relay's next row is, in a ring
         ("sent_frame", np.int64),
         ("order", ORDER),  # moved on at each frame
@@ -77,7 +82,6 @@ RADIO = np.dtype(
         ("last_slots", np.int64, FORWARD_SLOTS),  # of its last packets with video, and what they covered
         ("last_places", np.int32, (FORWARD_SLOTS, MOST_COVERED)),
         ("piece_frame", np.int64),  # in which it last named the next piece of a flood
-        ("newest_flood", np.int64),  # its address plus 1
         ("child_links", np.int32, MOST_CHILDREN),  # by their bits in `Radios.repairs`
         ("flood_serials", np.int64, FLOODS),
         ("flooded", np.uint8, (FLOODS, FLOOD_POSITIONS // 8)),
@@ -89,8 +93,6 @@ RADIO = np.dtype(
         ("asked_packets", np.int64),
         ("asked_frame", np.int64),
         ("shunned", np.uint16, MOST_SHUNNED),
-        ("shunned_count", np.int64),
-        ("stamp_frame", np.int64),  # of the last new stamp, or the last shunning
         ("far", np.int32),  # an outlet's neighbour, plus `ACROSS`, or 0 on the air
         ("delay_frames", np.int32),  # that its link is said to take
         ("link_bytes", np.int64),  # that its link is said to carry in a frame
@@ -114,6 +116,7 @@ RADIO = np.dtype(
     ],
     align=True,
 )
+"""What every reception needs comes first, so that it shares a few cache lines."""
 _FITTED = ["time_event", "sibling", "far", "delay_frames", "link_bytes"]
 """These follow from the mesh, and outlast a reboot."""
 

@@ -32,6 +32,18 @@ def native_borrowing(function: F) -> F:
     return _compiled(function, _nrt=False, forceinline=True)
 
 
+def native_unsigned(function: F) -> F:
+    """As `native_borrowing`, for a function that computes no negative index. One would read past its array.
+
+    That makes the radios a tenth quicker (journal/cheaper-shards.md).
+    """
+    if not _has_compiler:
+        return function
+    from lanterncast.system.unsigned_indices import Pipeline
+
+    return _compiled(function, _nrt=False, forceinline=True, pipeline_class=Pipeline)
+
+
 def _compiled(function: F, **options: Any) -> F:
     """Numba raises if it can write neither beside the source nor in the home folder."""
     if not _has_compiler:

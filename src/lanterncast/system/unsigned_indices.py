@@ -2,6 +2,7 @@
 
 Python counts a negative index from the end, so compiled code tests each one and loads the array's shape.
 """
+# mypy: allow-untyped-calls
 
 from typing import Any
 
@@ -11,7 +12,7 @@ from numba.extending import intrinsic
 
 @intrinsic
 def _not_negative(context: Any, container: Any, index: Any) -> Any:
-    """Returns the index, of which the optimiser then knows that."""
+    """Tells the optimiser so, of each part of an array's index."""
 
     def build(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         is_tuple = isinstance(index, types.BaseTuple)
@@ -22,6 +23,14 @@ def _not_negative(context: Any, container: Any, index: Any) -> Any:
         return context.get_dummy_value()
 
     return types.none(container, index), build
+
+
+def _indexing(statement: Any) -> tuple[Any, Any] | None:
+    """Returns the container and the index, if the statement has any that is not a constant."""
+    if isinstance(statement, ir.SetItem):
+        return statement.target, statement.index
+    value = getattr(statement, "value", None)
+    return (value.value, value.index) if isinstance(value, ir.Expr) and value.op == "getitem" else None
 
 
 @compiler_machinery.register_pass(mutates_CFG=False, analysis_only=False)
@@ -35,18 +44,11 @@ class _Assume(compiler_machinery.FunctionPass):
         for block in state.func_ir.blocks.values():
             body, block.body = block.body, []
             for statement in body:
-                value = getattr(statement, "value", None)
-                if isinstance(statement, ir.SetItem):
-                    operands = statement.target, statement.index
-                elif isinstance(value, ir.Expr) and value.op == "getitem":
-                    operands = value.value, value.index
-                else:
-                    operands = None
-                if operands:
-                    loc = statement.loc
-                    function, result = (ir.Var(block.scope, ir_utils.mk_unique_var("$index"), loc) for _ in "ab")
-                    block.append(ir.Assign(ir.Global("not_negative", _not_negative, loc), function, loc))
-                    block.append(ir.Assign(ir.Expr.call(function, operands, (), loc), result, loc))
+                if operands := _indexing(statement):
+                    place = statement.loc
+                    function, result = (block.scope.redefine("$index", place) for _ in range(2))
+                    block.append(ir.Assign(ir.Global("not_negative", _not_negative, place), function, place))
+                    block.append(ir.Assign(ir.Expr.call(function, operands, (), place), result, place))
                 block.append(statement)
         state.func_ir._definitions = ir_utils.build_definitions(state.func_ir.blocks)
         return True

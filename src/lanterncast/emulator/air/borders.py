@@ -13,7 +13,7 @@ from lanterncast.emulator.air.channel import Channel, interfere
 from lanterncast.protocol.mac.fields import ITEM, ITEM_BYTES, Octets, copy, record_at, wide
 from lanterncast.protocol.mac.radio import MOST_NOTES, VIDEO
 from lanterncast.protocol.mac.state import OLDEST, PACKET, Radios, item_at, slot_number, store_item
-from lanterncast.system.native import native_borrowing
+from lanterncast.system.native import native_unsigned
 
 PACKET_BYTES, HEAD_BYTES = PACKET.itemsize, dict(PACKET.fields or ())["notes"][1]
 """A packet crosses as its record up to the notes, and then those as items. Every district has the video."""
@@ -28,7 +28,7 @@ def most_bytes(radios: Radios, packets: int) -> int:
     return int(packets * (CONTEST_BYTES + HEAD_BYTES + MOST_NOTES * ITEM_BYTES + radios.slot_bytes))
 
 
-@native_borrowing
+@native_unsigned
 def take_in(
     channel: Channel,
     radios: Radios,
@@ -58,7 +58,7 @@ def take_in(
     return late
 
 
-@native_borrowing
+@native_unsigned
 def give_out(
     radios: Radios,
     records: Octets,
@@ -89,7 +89,7 @@ def give_out(
     return _list_video(radios, packets[:ended], aired, wide(0))
 
 
-@native_borrowing
+@native_unsigned
 def write_packets(radios: Radios, records: Octets, chosen: NDArray[np.bool_], out: Octets) -> int:
     """Returns the length."""
     at = wide(0)
@@ -99,7 +99,7 @@ def write_packets(radios: Radios, records: Octets, chosen: NDArray[np.bool_], ou
     return at
 
 
-@native_borrowing
+@native_unsigned
 def _write_packet(radios: Radios, records: Octets, k: int, out: Octets, at: int) -> int:
     """Returns where it ends."""
     packet = record_at(records, k * PACKET_BYTES, PACKET)
@@ -116,7 +116,7 @@ def _write_packet(radios: Radios, records: Octets, k: int, out: Octets, at: int)
     return at
 
 
-@native_borrowing
+@native_unsigned
 def read_packet(radios: Radios, data: Octets, at: int, into: Octets) -> int:
     """Returns where it ends."""
     copy(into, 0, data, at, HEAD_BYTES)
@@ -129,7 +129,7 @@ def read_packet(radios: Radios, data: Octets, at: int, into: Octets) -> int:
     return at
 
 
-@native_borrowing
+@native_unsigned
 def packet_end(data: Octets, at: int) -> int:
     notes, at = record_at(data, at, PACKET)["note_count"], at + HEAD_BYTES
     for _ in range(notes):
@@ -137,7 +137,7 @@ def packet_end(data: Octets, at: int) -> int:
     return at
 
 
-@native_borrowing
+@native_unsigned
 def _settle(channel: Channel, packets: NDArray[np.void], contests: NDArray[np.void]) -> None:
     """Marks those that collided with any of the contested packets that all districts have sent."""
     for packet in packets:
@@ -146,7 +146,7 @@ def _settle(channel: Channel, packets: NDArray[np.void], contests: NDArray[np.vo
                 packet["collided"] = interfere(channel, wide(packet["relay"]), other["relay"])
 
 
-@native_borrowing
+@native_unsigned
 def _list_video(radios: Radios, packets: NDArray[np.void], aired: NDArray[np.void], count: int) -> int:
     """Adds what these cover to the first `count` of `aired`, and returns how many there are then."""
     for packet in packets:
@@ -161,7 +161,7 @@ def _list_video(radios: Radios, packets: NDArray[np.void], aired: NDArray[np.voi
     return count
 
 
-@native_borrowing
+@native_unsigned
 def _spoil_hindsight(
     channel: Channel, radios: Radios, late: NDArray[np.void], aired: NDArray[np.void], count: int
 ) -> None:
@@ -178,7 +178,7 @@ def _spoil_hindsight(
         count = _list_video(radios, late[k : k + 1], aired, count)
 
 
-@native_borrowing
+@native_unsigned
 def _share_a_hearer(channel: Channel, radios: Radios, relay: int, other: int) -> bool:
     first, edges = channel.first_edge, channel.edges[0]
     for edge in edges[first[relay] : first[relay + 1]]:

@@ -14,7 +14,7 @@ from lanterncast.emulator.air.clocks import Clocks
 from lanterncast.model.mesh import MAX_RELAYS, Mesh, Way
 from lanterncast.protocol.mac.fields import ENVELOPE, ENVELOPE_BYTES, ORDER, SLOT, Octets, copy, record_at
 from lanterncast.protocol.mac.orders import move_on, read_slots
-from lanterncast.system.native import native_borrowing
+from lanterncast.system.native import native_unsigned
 
 EDGE = np.dtype(
     [
@@ -88,7 +88,7 @@ class ChangedEdges:
         self._places.append([])
 
 
-@native_borrowing
+@native_unsigned
 def _age(edges: NDArray[np.void], places: NDArray[np.int64]) -> None:
     for place in places:
         for age in range(FRAMES_KEPT - 1, 0, -1):
@@ -154,7 +154,7 @@ def _edge_keys(channel: Channel) -> NDArray[np.int64]:
     return np.asarray(senders * MAX_RELAYS + channel.edges["receiver"][0])
 
 
-@native_borrowing
+@native_unsigned
 def note_batch(channel: Channel, batch: Octets, taken: Octets) -> int:
     """Fills `taken` with the live relays' orders by number, so that it does not matter who gathered which.
 
@@ -178,7 +178,7 @@ def note_batch(channel: Channel, batch: Octets, taken: Octets) -> int:
     return size
 
 
-@native_borrowing
+@native_unsigned
 def interfere(channel: Channel, relay: int, other: int) -> bool:
     for place in range(channel.first_interferer[relay], channel.first_interferer[relay + 1]):
         if channel.interferers[place] == other:

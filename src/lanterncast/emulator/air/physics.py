@@ -24,7 +24,7 @@ from lanterncast.protocol.mac.inboxes import Inboxes
 from lanterncast.protocol.mac.sending import fill_packet
 from lanterncast.protocol.mac.state import PACKET, Radios
 from lanterncast.record.tables import COVER_LAYERS, MAX_COVERS
-from lanterncast.system.native import native_borrowing
+from lanterncast.system.native import native_unsigned
 from lanterncast.system.prefetching import prefetch
 
 SENT = np.dtype(
@@ -94,7 +94,7 @@ def renumbered(keys: NDArray[np.int64], old: Vicinity, new: Vicinity) -> NDArray
     return np.asarray(keys + (moved - relays << _PLACE_BITS))
 
 
-@native_borrowing
+@native_unsigned
 def list_slots(
     channel: Channel, radios: Radios, vicinity: Vicinity, frame: int, keys: NDArray[np.int64]
 ) -> tuple[int, int, int, int]:
@@ -126,7 +126,7 @@ def list_slots(
     return own, count, receptions, earliest_ns
 
 
-@native_borrowing
+@native_unsigned
 def play(
     channel: Channel,
     radios: Radios,
@@ -197,13 +197,13 @@ def play(
     return sends, losses, collisions, ended
 
 
-@native_borrowing
+@native_unsigned
 def _prefetch(data: np.void | NDArray[Any], at: int, lines: int) -> None:
     for line in range(lines):
         prefetch(data, at + line * _LINE_BYTES)
 
 
-@native_borrowing
+@native_unsigned
 def _prefetch_hearers(channel: Channel, radios: Radios, inboxes: Inboxes) -> None:
     """Between two frames the relays push a district out of the caches. Many lines load in one's time."""
     for radio in radios.each:
@@ -215,7 +215,7 @@ def _prefetch_hearers(channel: Channel, radios: Radios, inboxes: Inboxes) -> Non
     _prefetch(channel.noise_ns, 0, lines * (2 * len(inboxes.links) > lines))  # A small city reads few.
 
 
-@native_borrowing
+@native_unsigned
 def _prefetch_sender(radios: Radios, relay: int) -> None:
     _prefetch(radios.each[relay], 3 * _LINE_BYTES, 6)
     _prefetch(radios.facts[relay, 0], 0, 1)
@@ -225,7 +225,7 @@ def _prefetch_sender(radios: Radios, relay: int) -> None:
             _prefetch(radios.children[link, 1], 0, 2)
 
 
-@native_borrowing
+@native_unsigned
 def _prefetch_links(channel: Channel, inboxes: Inboxes, vicinity: Vicinity, sender: int) -> None:
     """Its packet is heard two slots later."""
     for hearer in vicinity.hearers[vicinity.first_hearer[sender] : vicinity.first_hearer[sender + 1]]:
@@ -233,18 +233,18 @@ def _prefetch_links(channel: Channel, inboxes: Inboxes, vicinity: Vicinity, send
         _prefetch(channel.edges[0, hearer["place"]], 0, 1)
 
 
-@native_borrowing
+@native_unsigned
 def _first_rival_key(channel: Channel, packet: np.void) -> int:
     """Returns the least key of a slot that ends after the packet starts."""
     return wide(packet["start_ns"] - channel.duration_ns + 1 << TIME_SHIFT)
 
 
-@native_borrowing
+@native_unsigned
 def _interferes(vicinity: Vicinity, relay: int, other: int) -> bool:
     return bool(vicinity.interferes[relay, other >> 3] >> (other & 7) & 1)
 
 
-@native_borrowing
+@native_unsigned
 def _is_contested(
     channel: Channel, vicinity: Vicinity, rival_keys: NDArray[np.int64], relay: int, packet: np.void
 ) -> bool:
@@ -257,7 +257,7 @@ def _is_contested(
     return False
 
 
-@native_borrowing
+@native_unsigned
 def _defer(vicinity: Vicinity, relay: int, packet: np.void, frame: int) -> bool:
     """Whether a packet that has ended must wait for word from the other districts (`borders`)."""
     if packet["contested"] and not packet["collided"]:
@@ -266,7 +266,7 @@ def _defer(vicinity: Vicinity, relay: int, packet: np.void, frame: int) -> bool:
     return bool(packet["deferred"])
 
 
-@native_borrowing
+@native_unsigned
 def _log(radios: Radios, packet: np.void, size: int, row: np.void) -> None:
     row["frame"], row["slot"], row["relay"] = packet["frame"], packet["slot"], packet["relay"]
     row["epoch"], row["layer"], row["seq"] = packet["order"]["epoch"], packet["layer"], -1
@@ -281,7 +281,7 @@ def _log(radios: Radios, packet: np.void, size: int, row: np.void) -> None:
             row["covers"][k] = seq * COVER_LAYERS + layer
 
 
-@native_borrowing
+@native_unsigned
 def _deliver(
     channel: Channel,
     radios: Radios,
@@ -315,7 +315,7 @@ def _deliver(
     return losses
 
 
-@native_borrowing
+@native_unsigned
 def is_lost(channel: Channel, edge: np.void, place: int, salt: int, nominal_ns: int) -> bool:
     if edge["burst_ns"]:  # Time is cut into stretches, the same for both directions, and each has one draw.
         link = mix(channel.seed + min(place, edge["back"])) >> 1
@@ -323,14 +323,14 @@ def is_lost(channel: Channel, edge: np.void, place: int, salt: int, nominal_ns: 
     return bool(mix(salt + place) & 0xFFFFFF < edge["loss"] * 0x1000000)
 
 
-@native_borrowing
+@native_unsigned
 def clock_reading(channel: Channel, relay: int, frame: int, true_ns: int) -> int:
     return int(
         frame * channel.frame_ns + round(true_ns * (1 + channel.rate[relay]) + channel.offset_ns[relay])
     )
 
 
-@native_borrowing
+@native_unsigned
 def mix(value: int) -> int:
     """The SplitMix64 finaliser, less its lowest bit."""
     mixed = np.uint64(value)

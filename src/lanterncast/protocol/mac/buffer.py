@@ -26,7 +26,7 @@ from lanterncast.protocol.mac.fields import (
     wide,
 )
 from lanterncast.protocol.mac.state import WORD, Radios, next_row
-from lanterncast.system.native import native_borrowing
+from lanterncast.system.native import native_unsigned
 from lanterncast.video.stream.packets import BEGINS_KEYFRAME, SEQ_GRAIN
 
 BRIDGED_SHARE = 0.75
@@ -42,53 +42,53 @@ SHORT_SHARE = 0.04
 """So short a break is always made good."""
 
 
-@native_borrowing
+@native_unsigned
 def place_of(radios: Radios, layer: int, seq: int) -> int:
     first = radios.first_place[layer]
     return wide(first + (seq & radios.first_place[layer + 1] - first - 1))
 
 
-@native_borrowing
+@native_unsigned
 def reach(radios: Radios, layer: int) -> int:
     """How many of a layer's packets a radio can tell apart."""
     return wide(radios.first_place[layer + 1] - radios.first_place[layer] - WORD)
 
 
-@native_borrowing
+@native_unsigned
 def oldest_seq(radios: Radios, relay: int, layer: int) -> int:
     """That a radio can still speak of."""
     return wide(radios.tracks[relay, layer]["top"] - reach(radios, layer))
 
 
-@native_borrowing
+@native_unsigned
 def has_place(radios: Radios, relay: int, place: int) -> bool:
     return bool(radios.has[place // WORD, relay] >> place % WORD & 1)
 
 
-@native_borrowing
+@native_unsigned
 def holds(radios: Radios, relay: int, layer: int, seq: int) -> bool:
     place = place_of(radios, layer, seq)
     return has_place(radios, relay, place) and radios.video[place]["seq"] == seq
 
 
-@native_borrowing
+@native_unsigned
 def born_of(radios: Radios, layer: int, seq: int) -> int:
     """The frame in which a packet's picture left the encoder."""
     return wide(radios.video[place_of(radios, layer, seq)]["born"])
 
 
-@native_borrowing
+@native_unsigned
 def next_held(radios: Radios, relay: int, layer: int, seq: int) -> int:
     """The first from `seq` on that the radio holds, or its top."""
     return _next_unlike(radios, relay, layer, seq, wide(0))
 
 
-@native_borrowing
+@native_unsigned
 def _next_lacked(radios: Radios, relay: int, layer: int, seq: int) -> int:
     return _next_unlike(radios, relay, layer, seq, wide(-1))
 
 
-@native_borrowing
+@native_unsigned
 def _next_unlike(radios: Radios, relay: int, layer: int, seq: int, word: int) -> int:
     top, seq = wide(radios.tracks[relay, layer]["top"]), max(seq, oldest_seq(radios, relay, layer))
     while seq < top:
@@ -100,7 +100,7 @@ def _next_unlike(radios: Radios, relay: int, layer: int, seq: int, word: int) ->
     return top
 
 
-@native_borrowing
+@native_unsigned
 def inject(radios: Radios, relay: int, data: Octets, frame: int) -> None:
     """A packet that a gateway has from its cable, as an item."""
     place = stock(radios, data, frame)
@@ -108,7 +108,7 @@ def inject(radios: Radios, relay: int, data: Octets, frame: int) -> None:
         take_in_all(radios, relay, place)
 
 
-@native_borrowing
+@native_unsigned
 def take_in_all(radios: Radios, relay: int, place: int) -> None:
     """Each of a relay's rows takes a packet that this one has heard. An outlet does not send it back."""
     row = relay
@@ -122,7 +122,7 @@ def take_in_all(radios: Radios, relay: int, place: int) -> None:
         mark_sent(radios, relay, place)
 
 
-@native_borrowing
+@native_unsigned
 def stock(radios: Radios, data: Octets, frame: int) -> int:
     """Gives a packet its place, or -1. Radios that are shown the same packets in turn agree on all places."""
     item, prefix = record_at(data, 0, ITEM), record_at(data, ITEM_BYTES, PREFIX)
@@ -146,7 +146,7 @@ def stock(radios: Radios, data: Octets, frame: int) -> int:
     return place if packet["true_seq"] == item["target"] else -1
 
 
-@native_borrowing
+@native_unsigned
 def _spliced(splice: np.void, true_seq: int, least_jump: int) -> int:
     """It is negative for a packet that comes only after its seq has been spliced out."""
     first = true_seq - true_seq % SEQ_GRAIN
@@ -160,7 +160,7 @@ def _spliced(splice: np.void, true_seq: int, least_jump: int) -> int:
     return seq if seq < splice["first"] - splice["shift"] - 1 else -1
 
 
-@native_borrowing
+@native_unsigned
 def take(radios: Radios, relay: int, place: int) -> None:
     """A packet that the radio did not have. It is to be passed on if the radio sends its layer.
 
@@ -197,7 +197,7 @@ def take(radios: Radios, relay: int, place: int) -> None:
         mark_unsent(radios, relay, place)
 
 
-@native_borrowing
+@native_unsigned
 def _bridged_frames(radios: Radios, relay: int, layer: int, born: int) -> float:
     """A relay that plays sooner than the delay, as after a restart, bridges less of an upper layer.
 
@@ -218,7 +218,7 @@ def _bridged_frames(radios: Radios, relay: int, layer: int, born: int) -> float:
     return float(min(longest, max(ripeness, SHORT_SHARE * delay) if ripeness else delay))
 
 
-@native_borrowing
+@native_unsigned
 def first_hole(radios: Radios, relay: int, layer: int, frame: int) -> int:
     """The first that could still be played, or the top if there is none."""
     track = radios.tracks[relay, layer]
@@ -231,14 +231,14 @@ def first_hole(radios: Radios, relay: int, layer: int, frame: int) -> int:
     return seq
 
 
-@native_borrowing
+@native_unsigned
 def give_up_holes(radios: Radios, relay: int, layer: int, frame: int) -> int:
     """Wants none below the `first_hole` any longer, and returns that."""
     hole = radios.tracks[relay, layer]["wanted"] = first_hole(radios, relay, layer, frame)
     return hole
 
 
-@native_borrowing
+@native_unsigned
 def first_unsent(radios: Radios, relay: int, layer: int) -> int:
     """The seq of the oldest packet that waits to be passed on. Some packet must be waiting."""
     seq = wide(radios.tracks[relay, layer]["next"])
@@ -250,7 +250,7 @@ def first_unsent(radios: Radios, relay: int, layer: int) -> int:
         seq += WORD - place % WORD
 
 
-@native_borrowing
+@native_unsigned
 def give_up_late(radios: Radios, relay: int, layer: int, frame: int) -> int:
     """Drops the packets that are too late to be passed on. Returns the place of the oldest left, or -1."""
     track = radios.tracks[relay, layer]
@@ -263,7 +263,7 @@ def give_up_late(radios: Radios, relay: int, layer: int, frame: int) -> int:
     return -1
 
 
-@native_borrowing
+@native_unsigned
 def _is_too_late(radios: Radios, relay: int, packet: np.void, frame: int) -> bool:
     """A sender with no slot to spare would stay as late for good, and nothing beyond it would be in time.
 
@@ -285,7 +285,7 @@ def _is_too_late(radios: Radios, relay: int, packet: np.void, frame: int) -> boo
     return bool(age > radios.delay_frames or packet["seq"] < track["skipped"])
 
 
-@native_borrowing
+@native_unsigned
 def mark_unsent(radios: Radios, relay: int, place: int) -> None:
     """It must not be waiting already."""
     seq, track = radios.video[place]["seq"], radios.tracks[relay, radios.video[place]["layer"]]
@@ -294,14 +294,14 @@ def mark_unsent(radios: Radios, relay: int, place: int) -> None:
     track["waiting"] += 1
 
 
-@native_borrowing
+@native_unsigned
 def mark_sent(radios: Radios, relay: int, place: int) -> None:
     if radios.unsent[place // WORD, relay] >> place % WORD & 1:
         radios.unsent[place // WORD, relay] &= ~(1 << place % WORD)
         radios.tracks[relay, radios.video[place]["layer"]]["waiting"] -= 1
 
 
-@native_borrowing
+@native_unsigned
 def drop_unsent(radios: Radios, relay: int, layer: int) -> None:
     if radios.tracks[relay, layer]["waiting"]:
         radios.tracks[relay, layer]["waiting"] = 0
@@ -309,7 +309,7 @@ def drop_unsent(radios: Radios, relay: int, layer: int) -> None:
             radios.unsent[word, relay] = 0
 
 
-@native_borrowing
+@native_unsigned
 def waiting_packets(radios: Radios, relay: int) -> int:
     """To be passed on."""
     waiting = 0
@@ -318,7 +318,7 @@ def waiting_packets(radios: Radios, relay: int) -> int:
     return waiting
 
 
-@native_borrowing
+@native_unsigned
 def _vacate(radios: Radios, place: int) -> None:
     has, unsent, bit = radios.has[place // WORD], radios.unsent[place // WORD], 1 << place % WORD
     for relay in range(len(has)):

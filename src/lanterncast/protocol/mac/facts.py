@@ -51,7 +51,7 @@ from lanterncast.protocol.mac.state import (
     store_item,
 )
 from lanterncast.protocol.mac.transit import trip_frames
-from lanterncast.system.native import native_borrowing
+from lanterncast.system.native import native_unsigned
 
 ORDINARY, URGENT, FIRST = range(3)
 ROOM_PER_RANK = MOST_FACTS // 4
@@ -66,7 +66,7 @@ OLDEST_FRAMES, AHEAD_FRAMES = 0x7000, 0x400
 """How far a fact's date may lie before and after the last frame that a radio has heard."""
 
 
-@native_borrowing
+@native_unsigned
 def hold_fact(radios: Radios, relay: int, data: Octets, hops: int) -> bool:
     """`data` is an item that has come 1 hop, or 0. Says whether the radio now has it, or a later one."""
     radio, held, head = radios.each[relay], radios.facts[relay], record_at(data, ITEM_BYTES, FACT_HEAD)
@@ -97,7 +97,7 @@ def hold_fact(radios: Radios, relay: int, data: Octets, hops: int) -> bool:
     return True
 
 
-@native_borrowing
+@native_unsigned
 def uplink_of(radios: Radios, relay: int) -> int:
     """Returns the one of a relay's rows that leads to its next hop, and so holds its facts. Or else this."""
     row = next_row(radios, relay)
@@ -106,7 +106,7 @@ def uplink_of(radios: Radios, relay: int) -> int:
     return row
 
 
-@native_borrowing
+@native_unsigned
 def gather_facts(radios: Radios, uplink: int) -> None:
     """Moves to this row the facts that the relay's others hold."""
     row = next_row(radios, uplink)
@@ -117,7 +117,7 @@ def gather_facts(radios: Radios, uplink: int) -> None:
         row = next_row(radios, row)
 
 
-@native_borrowing
+@native_unsigned
 def count_due(radios: Radios, relay: int, route: int, frame: int) -> int:
     """How many wait to be sent, or sent again, until they make a crowd.
 
@@ -134,7 +134,7 @@ def count_due(radios: Radios, relay: int, route: int, frame: int) -> int:
     return count
 
 
-@native_borrowing
+@native_unsigned
 def add_facts(radios: Radios, packet: np.void, route: int, room: int) -> int:
     """Returns the bytes that they take."""
     radio, used = radios.each[packet["relay"]], 0
@@ -160,7 +160,7 @@ def add_facts(radios: Radios, packet: np.void, route: int, room: int) -> int:
     return used
 
 
-@native_borrowing
+@native_unsigned
 def is_addressed(radios: Radios, relay: int, packet: np.void) -> bool:
     """Whether a packet's facts are for this radio. Those for everyone are not if it would pass them back."""
     if packet["order"]["next_hop"] != EVERYONE:
@@ -169,7 +169,7 @@ def is_addressed(radios: Radios, relay: int, packet: np.void) -> bool:
     return bool(onward != NOBODY and onward != packet["relay"])
 
 
-@native_borrowing
+@native_unsigned
 def take_fact(radios: Radios, relay: int, sender: int, data: Octets) -> tuple[bool, bool]:
     """Says whether the next hop may acknowledge it, and whether that is a gateway to which it is news.
 
@@ -191,7 +191,7 @@ def take_fact(radios: Radios, relay: int, sender: int, data: Octets) -> tuple[bo
     return True, bool(arrived)
 
 
-@native_borrowing
+@native_unsigned
 def acknowledge(radios: Radios, relay: int, packet: np.void, notes: int) -> None:
     """The facts among so many of the packet's first notes."""
     address = new_item(radios, ACK, 0, wide(packet["relay"]), ACK_BYTES)
@@ -202,7 +202,7 @@ def acknowledge(radios: Radios, relay: int, packet: np.void, notes: int) -> None
     push(radios.queues, radios.each[relay], relay, ACK, address, 1)
 
 
-@native_borrowing
+@native_unsigned
 def hear_ack(radios: Radios, relay: int, sender: int, body: Octets) -> None:
     radio, held, kept = radios.each[relay], radios.facts[relay], 0
     note_answered(radio, sender)
@@ -218,7 +218,7 @@ def hear_ack(radios: Radios, relay: int, sender: int, body: Octets) -> None:
     radio["facts"], radio["fact_rank"] = kept, rank
 
 
-@native_borrowing
+@native_unsigned
 def _drop_stale(radios: Radios, relay: int, frame: int) -> None:
     radio, held, kept = radios.each[relay], radios.facts[relay], 0
     if frame - radio["fact_frame"] <= OLDEST_FRAMES:
@@ -233,23 +233,23 @@ def _drop_stale(radios: Radios, relay: int, frame: int) -> None:
     radio["facts"] = kept
 
 
-@native_borrowing
+@native_unsigned
 def _sendable(radio: np.void) -> int:
     """How many a radio holds, or none while it has no next hop."""
     return wide(radio["facts"] * (radio["order"]["next_hop"] != NOBODY))
 
 
-@native_borrowing
+@native_unsigned
 def _is_due(radio: np.void, fact: np.void, frame: int) -> bool:
     return bool(fact["due_frame"] <= frame or fact["hop"] != radio["order"]["next_hop"])
 
 
-@native_borrowing
+@native_unsigned
 def _wait_frames(fact: np.void) -> int:
     return FIRST_WAIT_FRAMES << wide(fact["tries"])
 
 
-@native_borrowing
+@native_unsigned
 def _mix(digest: int, number: int) -> int:
     """A step of FNV-1a. The sender needs its own, or it would cancel the origin of a fact about itself."""
     return (digest ^ number) * 0x01000193 & 0xFFFFFFFF

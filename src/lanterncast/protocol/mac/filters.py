@@ -4,10 +4,10 @@ import numpy as np
 
 from lanterncast.protocol.mac.fields import FLOOD_HEAD, Octets, record_at
 from lanterncast.protocol.mac.radio import FLOOD_POSITIONS, FLOODS, LONGEST_SPAN, MAX_ORDER_FRAMES, SPAN_SHIFT
-from lanterncast.system.native import native_borrowing
+from lanterncast.system.native import native_unsigned
 
 
-@native_borrowing
+@native_unsigned
 def take_stamp(radio: np.void, stamp: int, rest: int) -> bool:
     """Keeps the greater of the two, and says whether that is the new one."""
     if stamp < radio["stamp"] or (stamp == radio["stamp"] and rest <= radio["stamp_rest"]):
@@ -16,19 +16,19 @@ def take_stamp(radio: np.void, stamp: int, rest: int) -> bool:
     return True
 
 
-@native_borrowing
+@native_unsigned
 def renews(stamp: int, rest: int, lapsed: int) -> bool:
     """Whether a stamp is greater, has the same high bits, and covers any frame."""
     return stamp > lapsed and stamp >> 32 == lapsed >> 32 and rest >> SPAN_SHIFT & LONGEST_SPAN > 0
 
 
-@native_borrowing
+@native_unsigned
 def keeps_outlet_open(stamp: int, age_frames: int, lapsed: int) -> bool:
     """Whether a stamp that came so long ago has the same high bits, and is recent."""
     return stamp >> 32 == lapsed >> 32 and age_frames <= MAX_ORDER_FRAMES
 
 
-@native_borrowing
+@native_unsigned
 def is_new_flood(radio: np.void, data: Octets, at: int) -> bool:
     """Only the last few serial numbers flood, and each of their positions once, so every flood ends."""
     head, serials = record_at(data, at, FLOOD_HEAD), radio["flood_serials"]

@@ -14,27 +14,27 @@ from lanterncast.model.plan import FORWARD_SLOTS
 from lanterncast.protocol.mac.fields import FLOOD_HEAD, ITEM_BYTES, Octets, lowest_bit, record_at, wide
 from lanterncast.protocol.mac.radio import ANY_WARD, FLOOD, FLOOD_POSITIONS
 from lanterncast.protocol.mac.state import KEPT_FLOODS, OLDEST, Radios, push, slot_number
-from lanterncast.system.native import native_borrowing
+from lanterncast.system.native import native_unsigned
 
 FLOODS_AT_ONCE = 4
 """A neighbour names only the first that it lacks, and may have had those after it."""
 _WORD = np.dtype([("bits", "<i8")])
 
 
-@native_borrowing
+@native_unsigned
 def is_for(radio: np.void, piece: Octets) -> bool:
     ward = wide(radio["order"]["ward"])
     return bool(ward == ANY_WARD or record_at(piece, 0, FLOOD_HEAD)["wards"] >> ward & 1)
 
 
-@native_borrowing
+@native_unsigned
 def push_flood(radios: Radios, radio: np.void, relay: int, address: int) -> None:
     push(radios.queues, radio, relay, FLOOD, address, wide(radio["order"]["flood_copies"]))
     radio["floods_kept"][radio["flood_place"]] = radio["newest_flood"] = address + 1
     radio["flood_place"] = (radio["flood_place"] + 1) % KEPT_FLOODS
 
 
-@native_borrowing
+@native_unsigned
 def say_next_piece(radio: np.void, packet: np.void) -> None:
     flood = 0
     for other in range(len(radio["flood_serials"])):
@@ -47,7 +47,7 @@ def say_next_piece(radio: np.void, packet: np.void) -> None:
     radio["piece_frame"] = packet["frame"]
 
 
-@native_borrowing
+@native_unsigned
 def _find_gap(heard: Octets, most: int) -> tuple[int, int]:
     """Counts the gaps, up to so many. Returns the count, and where the last of them begins."""
     gaps, position, before = 0, FLOOD_POSITIONS, 1
@@ -59,7 +59,7 @@ def _find_gap(heard: Octets, most: int) -> tuple[int, int]:
     return gaps, position
 
 
-@native_borrowing
+@native_unsigned
 def hear_next_piece(radios: Radios, relay: int, packet: np.void) -> None:
     """Begins only with one that the neighbour surely lacks, so every answer that arrives moves it on."""
     radio = radios.each[relay]

@@ -27,14 +27,14 @@ from lanterncast.protocol.mac.buffer import (
 from lanterncast.protocol.mac.fields import RUN_BYTES, Octets, copy, record_at, wide
 from lanterncast.protocol.mac.radio import MAX_ORDER_FRAMES, PROMPT, SEEK, VIDEO
 from lanterncast.protocol.mac.state import Radios
-from lanterncast.system.native import native_borrowing
+from lanterncast.system.native import native_unsigned
 
 _OLDEST_AGE = 0x7FFF
 _LOOK_PAST_PICTURES = 15
 """For so long a hole may hold up the notices behind it. Most are mended sooner."""
 
 
-@native_borrowing
+@native_unsigned
 def pass_over_stale(radios: Radios, inbox: np.void, frame: int) -> None:
     """A radio that was deaf or has been restored holds much that is too old to be played."""
     relay, oldest_born = wide(inbox["relay"]), frame - radios.delay_frames - MAX_ORDER_FRAMES
@@ -45,7 +45,7 @@ def pass_over_stale(radios: Radios, inbox: np.void, frame: int) -> None:
             seq = next_held(radios, relay, layer, seq + 1)
 
 
-@native_borrowing
+@native_unsigned
 def most_to_hand(radios: Radios, inbox: np.void) -> int:
     """A bound on the packets in the next inbox."""
     count = 0
@@ -56,7 +56,7 @@ def most_to_hand(radios: Radios, inbox: np.void) -> int:
     return count
 
 
-@native_borrowing
+@native_unsigned
 def describe(radios: Radios, relay: int, layer: int, frame: int, flow: np.void) -> None:
     """Fills in a `FLOW`."""
     track, hole = radios.tracks[relay, layer], first_hole(radios, relay, layer, frame)
@@ -76,7 +76,7 @@ def describe(radios: Radios, relay: int, layer: int, frame: int, flow: np.void) 
         flow["lacking"] = _count_holes(radios, relay, layer, hole) * span // (track["top"] - hole)
 
 
-@native_borrowing
+@native_unsigned
 def hand_over(radios: Radios, inbox: np.void, layer: int, frame: int, out: Octets, at: int) -> int:
     """Writes `RUN`s from `at` on, and returns where they end."""
     relay, seq = wide(inbox["relay"]), wide(inbox["next_seq"][layer])
@@ -95,7 +95,7 @@ def hand_over(radios: Radios, inbox: np.void, layer: int, frame: int, out: Octet
     return at
 
 
-@native_borrowing
+@native_unsigned
 def _write_runs(
     radios: Radios, inbox: np.void, kind: int, ripe_born: int, overdue_born: int, out: Octets, at: int
 ) -> int:
@@ -128,7 +128,7 @@ def _write_runs(
     return at
 
 
-@native_borrowing
+@native_unsigned
 def _count_holes(radios: Radios, relay: int, layer: int, first: int) -> int:
     count = 0
     for seq in range(first, radios.tracks[relay, layer]["top"]):
@@ -136,12 +136,12 @@ def _count_holes(radios: Radios, relay: int, layer: int, first: int) -> int:
     return count
 
 
-@native_borrowing
+@native_unsigned
 def _age(frame: int, born: int) -> int:
     return min(max(frame - born, 0), _OLDEST_AGE)
 
 
-@native_borrowing
+@native_unsigned
 def _last_decodable(radios: Radios, relay: int, hole: int) -> int:
     """When the newest base packet was born that follows a keyframe's first without a hole, past this one."""
     born, follows = 0, False
@@ -152,7 +152,7 @@ def _last_decodable(radios: Radios, relay: int, hole: int) -> int:
     return born
 
 
-@native_borrowing
+@native_unsigned
 def _keyframe_past_hole(radios: Radios, relay: int, layer: int, first: int) -> int:
     """The first packet of the first whole keyframe, if a hole lies before that. Otherwise -1."""
     keyframe, holed = -1, False

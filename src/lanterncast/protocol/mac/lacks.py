@@ -30,7 +30,7 @@ from lanterncast.protocol.mac.radio import (
 )
 from lanterncast.protocol.mac.state import WORD, Radios, new_item, slot_number
 from lanterncast.protocol.mac.transit import trip_frames
-from lanterncast.system.native import native_borrowing
+from lanterncast.system.native import native_unsigned
 
 SAY_EVERY_FRAMES = 2
 """In stream slots. It also speaks in every turn, and once more after its last hole is filled."""
@@ -41,7 +41,7 @@ _SEQ_MASK, _NEED_MASK = (1 << SEQ_BITS) - 1, (1 << NEED_BITS) - 1
 _PADDING_SHIFT, _OPENS_SHIFT, _NEED_SHIFT, _LAYER_SHIFT = SEQ_BITS, SEQ_BITS + 3, SEQ_BITS + 4, SEQ_BITS + 6
 
 
-@native_borrowing
+@native_unsigned
 def add_lacks(radios: Radios, packet: np.void, room: int) -> int:
     """Returns the bytes that they take. Beside video it speaks only of the layers that it passes on."""
     relay, frame, used = wide(packet["relay"]), wide(packet["frame"]), 0
@@ -70,7 +70,7 @@ def add_lacks(radios: Radios, packet: np.void, room: int) -> int:
     return used
 
 
-@native_borrowing
+@native_unsigned
 def _say(radios: Radios, packet: np.void, layer: int, most_bytes: int) -> int:
     relay, order = wide(packet["relay"]), radios.each[packet["relay"]]["order"]
     track, hole = radios.tracks[relay, layer], give_up_holes(radios, relay, layer, packet["frame"])
@@ -99,7 +99,7 @@ def _say(radios: Radios, packet: np.void, layer: int, most_bytes: int) -> int:
     return NOTE_HEADER_BYTES + size
 
 
-@native_borrowing
+@native_unsigned
 def hear_lacks(radios: Radios, relay: int, link: int, packet: np.void, body: Octets, overheard: bool) -> None:
     """A feeder that lacks the same packets wants them too, so a new branch fetches what came before."""
     head = wide(body[0]) | wide(body[1]) << 8 | wide(body[2]) << 16 | wide(body[3]) << 24
@@ -142,13 +142,13 @@ def hear_lacks(radios: Radios, relay: int, link: int, packet: np.void, body: Oct
         k += width
 
 
-@native_borrowing
+@native_unsigned
 def _width(k: int, place: int, count: int) -> int:
     """Returns how many of a note's `count` bits, from the `k`th on, lie in one byte and in one word."""
     return min(8 - k % 8, WORD - place % WORD, count - k)
 
 
-@native_borrowing
+@native_unsigned
 def _is_overdue(radios: Radios, relay: int, layer: int, seq: int, frame: int) -> bool:
     """Whether this radio holds that packet, and its feeder should long have mended it."""
     return (
@@ -157,7 +157,7 @@ def _is_overdue(radios: Radios, relay: int, layer: int, seq: int, frame: int) ->
     )
 
 
-@native_borrowing
+@native_unsigned
 def _has_just_sent(radios: Radios, radio: np.void, packet: np.void, place: int) -> bool:
     """Too late for the neighbour to have heard it when it spoke."""
     for last in range(FORWARD_SLOTS):

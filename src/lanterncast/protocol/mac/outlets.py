@@ -29,13 +29,13 @@ from lanterncast.protocol.mac.radio import EVERYONE, FILL, NO_TURN, NOBODY, PROM
 from lanterncast.protocol.mac.sending import fill_packet
 from lanterncast.protocol.mac.state import Radios, has_links, item_at, next_row, push
 from lanterncast.protocol.mac.transit import renew_echo
-from lanterncast.system.native import native_borrowing
+from lanterncast.system.native import native_unsigned
 
 COPIED_FRAMES = 8
 """Padding repeats so much of the base layer."""
 
 
-@native_borrowing
+@native_unsigned
 def share_packet(radios: Radios, relay: int, packet: np.void) -> None:
     """Gives a relay's other rows what this one has made of a packet, except for its notes."""
     radio, row = radios.each[relay], next_row(radios, relay)
@@ -53,7 +53,7 @@ def share_packet(radios: Radios, relay: int, packet: np.void) -> None:
             take_in_all(radios, relay, place)
 
 
-@native_borrowing
+@native_unsigned
 def pass_flood_on(radios: Radios, relay: int, address: int) -> None:
     """Queues a piece that is new to this row in all of the relay's, except an outlet that it came by."""
     if not radios.each[relay]["far"] and _can_send(radios, relay):
@@ -66,7 +66,7 @@ def pass_flood_on(radios: Radios, relay: int, address: int) -> None:
         row = next_row(radios, row)
 
 
-@native_borrowing
+@native_unsigned
 def push_note(radios: Radios, relay: int, route: int, address: int) -> None:
     """Queues a relay's note in the row that leads to its addressee, or in all if it is for everyone."""
     item, row = item_at(radios.store, address), relay
@@ -80,7 +80,7 @@ def push_note(radios: Radios, relay: int, route: int, address: int) -> None:
             return
 
 
-@native_borrowing
+@native_unsigned
 def narrow_order(radio: np.void, number: int) -> None:
     """Leaves in a row's order only the neighbours that it leads to. `number` is the relay's own."""
     order = radio["order"]
@@ -90,7 +90,7 @@ def narrow_order(radio: np.void, number: int) -> None:
         order["feeders"][place] = _as_known_to(radio, wide(order["feeders"][place]))
 
 
-@native_borrowing
+@native_unsigned
 def open_outlet(radios: Radios, radio: np.void, most_bytes: int) -> None:
     """Makes an outlet's copy of the relay's order its own. It stays silent if it may send no bytes."""
     order = radio["order"]
@@ -101,7 +101,7 @@ def open_outlet(radios: Radios, radio: np.void, most_bytes: int) -> None:
     order["flags"] = order["flags"] & ~(FILL | PROMISE) | PROMISE * (allowed >= radios.slot_bytes)
 
 
-@native_borrowing
+@native_unsigned
 def fill_outlet(radios: Radios, row: int, frame: int, nth: int, packet: np.void) -> int:
     """Fills a frame's next packet, counting from 0. Returns its size, or 0 once the frame has no more."""
     radio = radios.each[row]
@@ -122,14 +122,14 @@ def fill_outlet(radios: Radios, row: int, frame: int, nth: int, packet: np.void)
     return size
 
 
-@native_borrowing
+@native_unsigned
 def _may_stream(radio: np.void, frame: int) -> bool:
     stamp, lapsed = radio["stamp"], radio["order"]["lapsed"]
     is_leased = not lapsed or renews(stamp, radio["stamp_rest"], lapsed)
     return is_leased or keeps_outlet_open(stamp, frame - radio["stamp_frame"], lapsed)
 
 
-@native_borrowing
+@native_unsigned
 def _is_idle(radios: Radios, row: int) -> bool:
     """Whether it has no video to pass on or to mend in this frame."""
     for repair in radios.repairs[row, : radios.each[row]["repair_count"]]:
@@ -138,7 +138,7 @@ def _is_idle(radios: Radios, row: int) -> bool:
     return not waiting_packets(radios, row)
 
 
-@native_borrowing
+@native_unsigned
 def _queue_again(radios: Radios, row: int) -> None:
     """The latest packets of the base layer take turns, so that a burst of loss leaves a copy of each."""
     radio, top = radios.each[row], wide(radios.tracks[row, 1]["top"])
@@ -152,18 +152,18 @@ def _queue_again(radios: Radios, row: int) -> None:
             return
 
 
-@native_borrowing
+@native_unsigned
 def _can_send(radios: Radios, row: int) -> bool:
     """A relay with only backhaul has nobody on the air, and would never empty that row's queues."""
     return has_links(radios, row) or not radios.each[row]["sibling"]
 
 
-@native_borrowing
+@native_unsigned
 def _far(neighbour: int) -> int:
     """Returns the `far` of the row that leads to a neighbour."""
     return neighbour * (ACROSS <= neighbour < NOBODY)
 
 
-@native_borrowing
+@native_unsigned
 def _as_known_to(radio: np.void, neighbour: int) -> int:
     return neighbour - ACROSS * (radio["far"] > 0) if _far(neighbour) == radio["far"] else NOBODY

@@ -34,7 +34,7 @@ from lanterncast.protocol.mac.fields import lowest_bit, wide
 from lanterncast.protocol.mac.layout import MOST_COVERED, XOR_BYTES
 from lanterncast.protocol.mac.radio import MAX_ORDER_FRAMES, PASSED_ON, SPARE, STRAINED, WATCHED
 from lanterncast.protocol.mac.state import MOST_CHILDREN, MOST_REPAIRS, WORD, Radios, slot_number
-from lanterncast.system.native import native_borrowing
+from lanterncast.system.native import native_unsigned
 
 BASE_LEAD, LAYER_LEAD, WATCHED_LAG, SPARE_LAG = 1.0, 0.06, 0.2, 1.0
 """Shares of the delay by which packets count as older or younger."""
@@ -50,7 +50,7 @@ SILENT_CYCLES = 2
 """A child that has not spoken for so many turns is owed only the base layer, since it may be dead."""
 
 
-@native_borrowing
+@native_unsigned
 def choose(radios: Radios, packet: np.void, most_covered: int) -> int:
     """Fills in the places that the packet covers, and returns its size. Nothing is sent until `commit`."""
     relay, frame = wide(packet["relay"]), wide(packet["frame"])
@@ -78,7 +78,7 @@ def choose(radios: Radios, packet: np.void, most_covered: int) -> int:
     return size + XOR_BYTES[wide(packet["cover_count"])]
 
 
-@native_borrowing
+@native_unsigned
 def commit(radios: Radios, packet: np.void) -> None:
     """The packet takes the highest layer that it covers."""
     relay = wide(packet["relay"])
@@ -103,7 +103,7 @@ def commit(radios: Radios, packet: np.void) -> None:
             served &= served - 1
 
 
-@native_borrowing
+@native_unsigned
 def _waits_to_share(radios: Radios, packet: np.void, rival_rank: int) -> bool:
     """Whether the packet's lone repair gives way to new video. It then counts as one of the layer above."""
     relay = wide(packet["relay"])
@@ -115,7 +115,7 @@ def _waits_to_share(radios: Radios, packet: np.void, rival_rank: int) -> bool:
     return bool(rank + LAYER_LEAD * radios.delay_frames >= rival_rank)
 
 
-@native_borrowing
+@native_unsigned
 def _probe(radios: Radios, relay: int, layer: int, frame: int) -> int:
     """The place of a stalled layer's newest packet, or -1."""
     track = radios.tracks[relay, layer]
@@ -123,7 +123,7 @@ def _probe(radios: Radios, relay: int, layer: int, frame: int) -> int:
     return place_of(radios, layer, track["top"] - 1) if due and track["top_sent_frame"] else -1
 
 
-@native_borrowing
+@native_unsigned
 def _rank(radios: Radios, radio: np.void, place: int, need: int, retries: int, frame: int) -> int:
     """The least goes first."""
     packet = radios.video[place]
@@ -142,7 +142,7 @@ def _rank(radios: Radios, radio: np.void, place: int, need: int, retries: int, f
     return wide(packet["born"] + round(lag * radios.delay_frames))
 
 
-@native_borrowing
+@native_unsigned
 def _list_repairs(radios: Radios, relay: int, frame: int) -> None:
     """The oldest that are owed, in order of rank, each with a bit for every child that lacks it."""
     radio, first_link = radios.each[relay], radios.first_link[relay]
@@ -159,7 +159,7 @@ def _list_repairs(radios: Radios, relay: int, frame: int) -> None:
     radio["owes"] = children > 0
 
 
-@native_borrowing
+@native_unsigned
 def _list_owed(radios: Radios, relay: int, link: int, layer: int, number: int, frame: int) -> bool:
     child, owed, found = radios.children[link, layer], radios.owed[link], 0
     radio, seq = radios.each[relay], max(child["first"], radios.tracks[relay, layer]["skipped"])
@@ -186,7 +186,7 @@ def _list_owed(radios: Radios, relay: int, link: int, layer: int, number: int, f
     return bool(child["owed"])
 
 
-@native_borrowing
+@native_unsigned
 def _has_few_turns(radios: Radios, relay: int, layer: int, child: np.void, frame: int) -> bool:
     """Whether a listener might not get to ask again in time."""
     hole = wide(child["first"])
@@ -195,7 +195,7 @@ def _has_few_turns(radios: Radios, relay: int, layer: int, child: np.void, frame
     return bool(child["need"] == STRAINED)
 
 
-@native_borrowing
+@native_unsigned
 def _insert(radios: Radios, relay: int, place: int, rank: int, lacked_by: int) -> None:
     radio, repairs, at = radios.each[relay], radios.repairs[relay], 0
     while at < radio["repair_count"] and repairs[at]["place"] != place:
@@ -214,7 +214,7 @@ def _insert(radios: Radios, relay: int, place: int, rank: int, lacked_by: int) -
     repairs[at]["place"], repairs[at]["rank"], repairs[at]["lacked_by"] = place, rank, lacked_by
 
 
-@native_borrowing
+@native_unsigned
 def _combine(radios: Radios, packet: np.void, repairs: np.ndarray, first: int, most_covered: int) -> None:
     """Others ride with the first repair if they are not known to lack what it already covers."""
     links, oldest, served, count = radios.each[packet["relay"]]["child_links"], 0, 0, 0
@@ -236,7 +236,7 @@ def _combine(radios: Radios, packet: np.void, repairs: np.ndarray, first: int, m
     packet["cover_count"] = packet["repair_count"] = count
 
 
-@native_borrowing
+@native_unsigned
 def _holders(radios: Radios, links: np.ndarray, children: int, place: int, surely: bool) -> int:
     """Those of the children that hold a packet: `surely`, or else as far as is known."""
     packet, holders = radios.video[place], children

@@ -13,7 +13,7 @@ from lanterncast.protocol.mac.fields import wide
 from lanterncast.protocol.mac.filters import take_stamp
 from lanterncast.protocol.mac.state import MOST_SHUNNED
 from lanterncast.protocol.mac.transit import trip_frames
-from lanterncast.system.native import native_borrowing
+from lanterncast.system.native import native_unsigned
 
 DEAF_PACKETS, DEAF_FRAMES = 6, 64
 """Both must pass unanswered, so that neither a usable link's loss nor a burst explains it."""
@@ -21,7 +21,7 @@ ALONE_FRAMES = 12
 """If nobody else brings a stamp for so long, all are forgiven."""
 
 
-@native_borrowing
+@native_unsigned
 def note_asked(radio: np.void, frame: int) -> None:
     """Call as facts go to the next hop."""
     hop = radio["order"]["next_hop"]
@@ -35,7 +35,7 @@ def note_asked(radio: np.void, frame: int) -> None:
         radio["asked_packets"], radio["stamp_frame"] = 0, frame
 
 
-@native_borrowing
+@native_unsigned
 def is_unanswered(radio: np.void) -> bool:
     """Whether its next hop on the air is halfway to being shunned."""
     is_long = radio["heard_frame"] - radio["asked_frame"] >= DEAF_FRAMES // 2
@@ -43,7 +43,7 @@ def is_unanswered(radio: np.void) -> bool:
     return bool(radio["asked_packets"] > DEAF_PACKETS // 2 and is_long and is_same)
 
 
-@native_borrowing
+@native_unsigned
 def note_answered(radio: np.void, sender: int) -> None:
     if sender == radio["asked_hop"]:
         radio["asked_packets"] = 0
@@ -51,7 +51,7 @@ def note_answered(radio: np.void, sender: int) -> None:
         radio["shunned_count"] = 0
 
 
-@native_borrowing
+@native_unsigned
 def hear_stamp(radio: np.void, packet: np.void) -> bool:
     """Says whether the packet has brought a new one."""
     if is_shunned(radio, wide(packet["relay"])) and packet["stamp"] >> 32 == radio["stamp"] >> 32:
@@ -65,7 +65,7 @@ def hear_stamp(radio: np.void, packet: np.void) -> bool:
     return is_new
 
 
-@native_borrowing
+@native_unsigned
 def is_shunned(radio: np.void, sender: int) -> bool:
     found = False
     for place in range(min(radio["shunned_count"], MOST_SHUNNED)):

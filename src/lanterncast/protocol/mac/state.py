@@ -30,7 +30,7 @@ from lanterncast.protocol.mac.radio import (
     UNTIMED,
     VIDEO,
 )
-from lanterncast.system.native import native_borrowing
+from lanterncast.system.native import native_unsigned
 from lanterncast.video.stream.picture import DELAY_S, PICTURES_PER_S
 
 KEPT_S = 1.0
@@ -430,18 +430,18 @@ def _queued(radios: Radios) -> tuple[NDArray[np.int64], ...]:
     return (heads[relays, queues] + behind) % len(radios.queues), queues, relays
 
 
-@native_borrowing
+@native_unsigned
 def next_row(radios: Radios, row: int) -> int:
     """Returns the same relay's next row. They form a ring, which has only one if it has no backhaul."""
     return wide(row + radios.each[row]["sibling"])
 
 
-@native_borrowing
+@native_unsigned
 def has_links(radios: Radios, row: int) -> bool:
     return bool(radios.first_link[row + 1] > radios.first_link[row])
 
 
-@native_borrowing
+@native_unsigned
 def store_item(radios: Radios, data: Octets) -> int:
     """Returns its address."""
     address = _reserve(radios, len(data))
@@ -449,7 +449,7 @@ def store_item(radios: Radios, data: Octets) -> int:
     return address
 
 
-@native_borrowing
+@native_unsigned
 def new_item(radios: Radios, route: int, kind: int, target: int, size: int) -> int:
     """Returns the address of a note of the radio's own, whose body is still to be written."""
     address = _reserve(radios, ITEM_BYTES + size)
@@ -458,7 +458,7 @@ def new_item(radios: Radios, route: int, kind: int, target: int, size: int) -> i
     return address
 
 
-@native_borrowing
+@native_unsigned
 def _reserve(radios: Radios, size: int) -> int:
     span, room = radios.span, len(radios.store)
     if span[TOP] % room + size > room:
@@ -469,18 +469,18 @@ def _reserve(radios: Radios, size: int) -> int:
     return int(address)
 
 
-@native_borrowing
+@native_unsigned
 def item_at(store: Octets, address: int) -> np.void:
     return record_at(store, address % len(store), ITEM)
 
 
-@native_borrowing
+@native_unsigned
 def slot_number(radios: Radios, packet: np.void) -> int:
     """Counted from frame 0."""
     return wide(packet["frame"] * radios.slots.shape[1] + packet["slot"])
 
 
-@native_borrowing
+@native_unsigned
 def push(
     queues: NDArray[np.int64], radio: np.void, relay: int, queue: int, address: int, copies: int
 ) -> None:
@@ -494,7 +494,7 @@ def push(
     radio["notes"] += 1
 
 
-@native_borrowing
+@native_unsigned
 def pop(queues: NDArray[np.int64], radio: np.void, queue: int) -> None:
     state = radio["queues"]
     state[queue, 1] -= 1
@@ -502,7 +502,7 @@ def pop(queues: NDArray[np.int64], radio: np.void, queue: int) -> None:
     radio["notes"] -= 1
 
 
-@native_borrowing
+@native_unsigned
 def peek(queues: NDArray[np.int64], radio: np.void, relay: int, queue: int, oldest: int) -> int:
     """The first entry whose address is still good, or -1. Those before it are dropped."""
     while radio["queues"][queue, 1]:

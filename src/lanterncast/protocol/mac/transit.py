@@ -17,7 +17,7 @@ import numpy as np
 from lanterncast.protocol.mac.fields import nearest, wide
 from lanterncast.protocol.mac.radio import UNKNOWN_TRIP
 from lanterncast.protocol.mac.state import Radios, slot_number
-from lanterncast.system.native import native_borrowing
+from lanterncast.system.native import native_unsigned
 
 TICKS = 8
 """In a frame. All of an outlet's measurements are in these."""
@@ -27,7 +27,7 @@ STEP_TICKS = 5 * TICKS
 """No queue leaves so long a gap between two packets, unless its link is too thin for anything."""
 
 
-@native_borrowing
+@native_unsigned
 def renew_echo(radios: Radios, radio: np.void) -> None:
     """Call once in a frame, before an outlet sends."""
     hold, far_frame = max(0, wide(radio["hold_ticks"])), radio["far_slot"] // radios.slots.shape[1]
@@ -36,7 +36,7 @@ def renew_echo(radios: Radios, radio: np.void) -> None:
     radio["hold_ticks"] = min(radio["hold_ticks"] + TICKS, LONGEST_HOLD_TICKS)
 
 
-@native_borrowing
+@native_unsigned
 def note_arrival(radios: Radios, row: int, packet: np.void, frame: int, early_ticks: int) -> None:
     """Measures a packet that came so long before `frame`, and makes it read as if sent as that began."""
     radio, order, sent_frame = radios.each[row], packet["order"], wide(packet["frame"])
@@ -55,7 +55,7 @@ def note_arrival(radios: Radios, row: int, packet: np.void, frame: int, early_ti
     packet["slot"] = packet["nominal_ns"] = packet["clock_ns"] = 0
 
 
-@native_borrowing
+@native_unsigned
 def trip_frames(radio: np.void) -> int:
     """Returns the latest round trip, or the mesh file's until there is one. It is 0 on the air."""
     if radio["has_trip"]:
@@ -63,13 +63,13 @@ def trip_frames(radio: np.void) -> int:
     return 2 * wide(radio["delay_frames"])
 
 
-@native_borrowing
+@native_unsigned
 def proven_delay_ticks(radio: np.void) -> int:
     """Returns the mesh file's delay, as far as the quickest round trip bears it out."""
     return min(wide(radio["delay_frames"]) * TICKS, wide(radio["least_trip_ticks"]) // 2)
 
 
-@native_borrowing
+@native_unsigned
 def describe_transit(radio: np.void, state: np.void) -> None:
     """Fills in an `OUTLET_STATE`, but for what waits."""
     both_ticks = radio["trip_ticks"] - radio["unqueued_trip_ticks"]
@@ -79,7 +79,7 @@ def describe_transit(radio: np.void, state: np.void) -> None:
     state["queue_in"], state["queue_out"] = in_ticks // TICKS, (both_ticks - in_ticks) // TICKS
 
 
-@native_borrowing
+@native_unsigned
 def _hear_echo(radio: np.void, echo: int, at_ticks: int) -> None:
     if not echo:
         return
@@ -94,7 +94,7 @@ def _hear_echo(radio: np.void, echo: int, at_ticks: int) -> None:
     radio["trip_ticks"], radio["echo_ticks"], radio["has_trip"] = trip_ticks, at_ticks, True
 
 
-@native_borrowing
+@native_unsigned
 def _note_lateness(radio: np.void, at_ticks: int, late_ticks: int, is_same_run: bool) -> None:
     if at_ticks - radio["arrival_ticks"] > STEP_TICKS:
         radio["unqueued_ticks"] += max(0, late_ticks - radio["late_ticks"])

@@ -17,7 +17,7 @@ def _not_negative(context: Any, container: Any, index: Any) -> Any:
     def build(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         is_tuple = isinstance(index, types.BaseTuple)
         for place, kind in enumerate(index if is_tuple else [index]):
-            if isinstance(container, types.Array) and isinstance(kind, types.Integer) and kind.signed:
+            if isinstance(container, types.Array) and kind in types.signed_domain:
                 value = builder.extract_value(arguments[1], place) if is_tuple else arguments[1]
                 builder.assume(builder.icmp_signed(">=", value, value.type(0)))
         return context.get_dummy_value()

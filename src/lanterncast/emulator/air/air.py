@@ -29,13 +29,15 @@ from lanterncast.emulator.air.channel import (
     backhaul_places,
     carry_back,
     carry_over,
+    furthest_stamp,
     new_channel,
     note_batch,
+    set_way_losses,
 )
 from lanterncast.emulator.air.clocks import OSCILLATOR, Clocks
 from lanterncast.emulator.air.district import District
 from lanterncast.emulator.air.growth import Growth
-from lanterncast.emulator.air.losses import WAY_LOSS, edge_places
+from lanterncast.emulator.air.losses import WAY_LOSS
 from lanterncast.emulator.air.physics import LOST, SENT
 from lanterncast.emulator.air.repeats import Repeats
 from lanterncast.model.backhaul import Backhaul, is_backhaul
@@ -160,7 +162,7 @@ class Air:
     @property
     def horizon(self) -> int:
         """The furthest of the stamps that gateways have last given their radios."""
-        return int(self._channel.orders["stamp"].astype(np.uint32).max())
+        return furthest_stamp(self._channel.orders)
 
     @property
     def relay_count(self) -> int:
@@ -218,11 +220,7 @@ class Air:
 
     def oscillators(self, lives: NDArray[np.int64]) -> NDArray[np.void]:
         """Of the relays that have a life in this table."""
-        relays = np.flatnonzero(lives[: len(self._clocks.rate)])
-        rows = np.empty(len(relays), OSCILLATOR)
-        rows["relay"], rows["life"] = relays, lives[relays]
-        rows["offset_ns"], rows["rate"] = self._clocks.offset_ns[relays], self._clocks.rate[relays]
-        return rows
+        return self._clocks.oscillators(lives)
 
     def carry(self, frame: int, oscillators: bytes) -> None:
         """These processes have run until that frame, perhaps in another air. Their clocks go on."""
@@ -321,10 +319,9 @@ class Air:
 
     def set_losses(self, ways: bytes) -> None:
         """Takes rows of `WAY_LOSS`."""
-        rows, edges = np.frombuffer(ways, WAY_LOSS), self._channel.edges[0]
-        places = edge_places(self._mesh, rows["sender"], rows["hearer"])
+        rows = np.frombuffer(ways, WAY_LOSS)
+        set_way_losses(self._channel, rows, places := np.empty(len(rows), np.int64))
         self._changed.note(places.tolist())
-        edges["loss"][places], edges["burst_ns"][places] = rows["loss"], rows["burst_ns"]
 
     def snapshot(self, districts: Iterable[int]) -> bytes:
         """Between two steps: all that another replica needs to play these districts on from here."""
@@ -502,3 +499,5 @@ def warm_up(mesh: Mesh) -> None:
     for _ in range(2):
         list(air.wakes())
         air.step(air.compact([]))
+    air.set_losses(b"")
+    air.oscillators(np.full(1, air.horizon))

@@ -179,6 +179,26 @@ def note_batch(channel: Channel, batch: Octets, taken: Octets) -> int:
 
 
 @native_unsigned
+def furthest_stamp(orders: NDArray[np.void]) -> int:
+    """Returns the greatest horizon, which is a stamp's low half."""
+    furthest = 0
+    for order in orders:
+        furthest = max(furthest, order["stamp"] & 0xFFFFFFFF)
+    return furthest
+
+
+@native_unsigned
+def set_way_losses(channel: Channel, ways: NDArray[np.void], places: NDArray[np.int64]) -> None:
+    """Takes rows of `losses.WAY_LOSS`, and fills `places` with those of their edges."""
+    for k, way in enumerate(ways):
+        places[k] = 0
+        for place in range(channel.first_edge[way["sender"]], channel.first_edge[way["sender"] + 1]):
+            edge = channel.edges[0, place]
+            if edge["receiver"] == way["hearer"]:
+                edge["loss"], edge["burst_ns"], places[k] = way["loss"], way["burst_ns"], place
+
+
+@native_unsigned
 def interfere(channel: Channel, relay: int, other: int) -> bool:
     for place in range(channel.first_interferer[relay], channel.first_interferer[relay + 1]):
         if channel.interferers[place] == other:

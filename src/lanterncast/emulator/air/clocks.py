@@ -66,6 +66,10 @@ class Clocks:
         self.rate[relays] = later
         self._set_the_cabled()
 
+    def oscillators(self, lives: NDArray[np.int64]) -> NDArray[np.void]:
+        rows = np.empty(len(self.rate), OSCILLATOR)
+        return rows[: _list_oscillators(self.offset_ns, self.rate, lives, rows)]
+
     def state(self) -> dict[str, NDArray[Any]]:
         random = np.array(json.dumps(self._random.bit_generator.state))
         return {"offset_ns": self.offset_ns, "rate": self.rate, "random": random}
@@ -90,3 +94,16 @@ def _advance(
     for relay in range(len(rate)):
         offset_ns[relay] += rate[relay] * span_ns
         rate[relay] = min(max(rate[relay] + wander[relay] * root * draws[relay], -most), most)
+
+
+@native_borrowing
+def _list_oscillators(
+    offset_ns: Floats, rate: Floats, lives: NDArray[np.int64], rows: NDArray[np.void]
+) -> int:
+    count = 0
+    for relay in range(min(len(rate), len(lives))):
+        if lives[relay]:
+            row, count = rows[count], count + 1
+            row["relay"], row["life"] = relay, lives[relay]
+            row["offset_ns"], row["rate"] = offset_ns[relay], rate[relay]
+    return count

@@ -1,15 +1,12 @@
 """Many changes of loss as one command. Every replica takes each, and a squall brings thousands in a frame."""
 
 from collections.abc import Iterable
-from functools import lru_cache
 from itertools import groupby
 
 import numpy as np
-from numpy.typing import NDArray
 
 from lanterncast.emulator.air.air_messages import Command, Loss, Losses
 from lanterncast.model.backhaul import is_backhaul
-from lanterncast.model.mesh import MAX_RELAYS, Mesh
 
 WAY_LOSS = np.dtype(
     [("sender", np.int32), ("hearer", np.int32), ("loss", np.float32), ("burst_ns", np.int64)]
@@ -23,17 +20,6 @@ def bundled(commands: Iterable[Command]) -> list[Command]:
         some = list(run)
         found += [_as_one([each for each in some if isinstance(each, Loss)])] if is_plain else some
     return found
-
-
-def edge_places(mesh: Mesh, senders: NDArray[np.int32], hearers: NDArray[np.int32]) -> NDArray[np.intp]:
-    """Returns where the channel has these ways."""
-    return np.searchsorted(_way_keys(mesh), senders.astype(np.int64) * MAX_RELAYS + hearers)
-
-
-@lru_cache(1)
-def _way_keys(mesh: Mesh) -> NDArray[np.int64]:
-    links = mesh.adjacency.tocoo()
-    return np.asarray(links.row.astype(np.int64) * MAX_RELAYS + links.col)
 
 
 def _names_only_the_air(command: Command) -> bool:

@@ -27,13 +27,13 @@ from lanterncast.protocol.mac.radio import (
 )
 from lanterncast.protocol.mac.shunning import hear_stamp
 from lanterncast.protocol.mac.state import OLDEST, Radios, item_at, store_item
-from lanterncast.system.native import native_borrowing
+from lanterncast.system.native import native_unsigned
 
 RECEPTION = np.dtype([("relay", np.int64), ("link", np.int64), ("arrival_ns", np.int64)])
 """Who heard a packet, the sender's place among all radios' links, and the reading of the hearer's clock."""
 
 
-@native_borrowing
+@native_unsigned
 def hear(radios: Radios, inboxes: Inboxes, packet: np.void, receptions: NDArray[np.void]) -> None:
     receptions = receptions[: _keep_readers(radios, packet, receptions)]
     for reception in receptions:
@@ -67,7 +67,7 @@ def hear(radios: Radios, inboxes: Inboxes, packet: np.void, receptions: NDArray[
             share_packet(radios, reception["relay"], packet)
 
 
-@native_borrowing
+@native_unsigned
 def _keep_readers(radios: Radios, packet: np.void, receptions: NDArray[np.void]) -> int:
     """Moves those who know its whole frame and epoch to the front. The others find its tag wrong."""
     frame, epoch, count = wide(packet["frame"]), wide(packet["order"]["epoch"]), 0
@@ -82,7 +82,7 @@ def _keep_readers(radios: Radios, packet: np.void, receptions: NDArray[np.void])
     return count
 
 
-@native_borrowing
+@native_unsigned
 def _hear_video(radios: Radios, packet: np.void, receptions: NDArray[np.void]) -> None:
     """An XOR is of use to a radio that lacks just one of the packets that it covers."""
     covers = packet["covers"][: packet["cover_count"]]
@@ -98,7 +98,7 @@ def _hear_video(radios: Radios, packet: np.void, receptions: NDArray[np.void]) -
             take(radios, reception["relay"], lacked)
 
 
-@native_borrowing
+@native_unsigned
 def _hear_facts(radios: Radios, inboxes: Inboxes, packet: np.void, relay: int) -> None:
     taken, took = 0, True
     for place in range(packet["note_count"]):
@@ -116,7 +116,7 @@ def _hear_facts(radios: Radios, inboxes: Inboxes, packet: np.void, relay: int) -
         acknowledge(radios, relay, packet, taken)
 
 
-@native_borrowing
+@native_unsigned
 def _hear_note(
     radios: Radios, inboxes: Inboxes, packet: np.void, address: int, receptions: NDArray[np.void]
 ) -> None:

@@ -37,7 +37,7 @@ from lanterncast.protocol.mac.radio import (
 from lanterncast.protocol.mac.shunning import is_shunned
 from lanterncast.protocol.mac.state import OLDEST, Radios, item_at, next_row
 from lanterncast.protocol.mac.transit import describe_transit
-from lanterncast.system.native import native_borrowing
+from lanterncast.system.native import native_unsigned
 
 CLOCK_GRAIN_NS = 100_000
 """The reading that comes with a wake is too coarse to take true time from."""
@@ -108,7 +108,7 @@ def start_listening(inboxes: Inboxes, relay: int, *, booted: bool) -> None:
     inboxes.each["events"][row] |= DEAF
 
 
-@native_borrowing
+@native_unsigned
 def keep(inboxes: Inboxes, relay: int, address: int, event: int) -> None:
     row = inboxes.row[relay]
     if row >= 0 and inboxes.each[row]["items"] < inboxes.items.shape[1]:
@@ -118,7 +118,7 @@ def keep(inboxes: Inboxes, relay: int, address: int, event: int) -> None:
         inbox["events"] |= event
 
 
-@native_borrowing
+@native_unsigned
 def keep_news(inbox: np.void, old_stamp: int, old_rest: int) -> None:
     if inbox["events"] & ON_NEWS:
         inbox["overtaken"], inbox["overtaken_rest"] = old_stamp, old_rest
@@ -126,7 +126,7 @@ def keep_news(inbox: np.void, old_stamp: int, old_rest: int) -> None:
     inbox["events"] |= ON_NEWS | ON_TROUBLE
 
 
-@native_borrowing
+@native_unsigned
 def tally(
     inbox: np.void, link: np.void, packet: np.void, arrival_ns: int, first: bool, frame_ns: int
 ) -> None:
@@ -174,14 +174,14 @@ def tally(
         link["rate"], link["rate_bound"] = order["rate"], order["rate_bound"]
 
 
-@native_borrowing
+@native_unsigned
 def tally_stamp(link: np.void, pulse: int, own_pulse: int) -> None:
     """A neighbour's stamp is fresh if it has moved on, or if this radio has no newer one to give it."""
     link["is_stale"], link["pulse"] = link["pulse"] == pulse < own_pulse, pulse
     link["was_fresh"] |= not link["is_stale"]
 
 
-@native_borrowing
+@native_unsigned
 def note_naps(radios: Radios, inboxes: Inboxes, batch: Octets, frame: int) -> None:
     """Takes from a batch for `frame` when each relay wants its next inbox."""
     at = 0
@@ -196,7 +196,7 @@ def note_naps(radios: Radios, inboxes: Inboxes, batch: Octets, frame: int) -> No
         at += fields.ENVELOPE_BYTES + envelope["size"]
 
 
-@native_borrowing
+@native_unsigned
 def list_wakes(
     radios: Radios, inboxes: Inboxes, now: int, frame: int, relays: NDArray[np.int64]
 ) -> tuple[int, int]:
@@ -223,7 +223,7 @@ def list_wakes(
     return count, size
 
 
-@native_borrowing
+@native_unsigned
 def _hears_silence(radios: Radios, inboxes: Inboxes, inbox: np.void, now: int) -> bool:
     """A neighbour's silence is news only as it begins to count, and not if it was seldom heard anyway."""
     row = wide(inbox["relay"])
@@ -240,7 +240,7 @@ def _hears_silence(radios: Radios, inboxes: Inboxes, inbox: np.void, now: int) -
             return bool(now - inbox["stamp_frame"] > inbox["silence"])
 
 
-@native_borrowing
+@native_unsigned
 def write_inboxes(
     radios: Radios,
     inboxes: Inboxes,
@@ -293,7 +293,7 @@ def write_inboxes(
         ends[k] = at
 
 
-@native_borrowing
+@native_unsigned
 def _write_heard(radio: np.void, links: NDArray[np.void], head: np.void, out: Octets, at: int) -> int:
     for link in links:
         if link["packets"]:
@@ -316,7 +316,7 @@ def _write_heard(radio: np.void, links: NDArray[np.void], head: np.void, out: Oc
     return at
 
 
-@native_borrowing
+@native_unsigned
 def _write_outlets(radios: Radios, relay: int, backlog: np.void, out: Octets, at: int) -> int:
     """Says how each is doing. The pieces that wait for a mere turn on the air are not to hold them up."""
     backlog["first"] *= radios.each[relay]["order"]["slot_count"] > 0
@@ -335,7 +335,7 @@ def _write_outlets(radios: Radios, relay: int, backlog: np.void, out: Octets, at
     return at
 
 
-@native_borrowing
+@native_unsigned
 def _first_with_stamps(radios: Radios, inboxes: Inboxes, relay: int) -> int:
     """Returns the outlet that has brought the most new stamps, or else the relay's own row.
 
@@ -350,7 +350,7 @@ def _first_with_stamps(radios: Radios, inboxes: Inboxes, relay: int) -> int:
     return best
 
 
-@native_borrowing
+@native_unsigned
 def _write_reading(links: NDArray[np.void], frame_ns: int, reading: np.void) -> None:
     reading["packets"], least = 0, np.inf
     newest = 0
@@ -378,7 +378,7 @@ def _write_reading(links: NDArray[np.void], frame_ns: int, reading: np.void) -> 
             reading["lean"] = link["lean"] - nominal * link["apart"]
 
 
-@native_borrowing
+@native_unsigned
 def _write_notes(radios: Radios, addresses: NDArray[np.int64], out: Octets, at: int) -> int:
     for address in addresses:
         if address >= radios.span[OLDEST]:

@@ -132,11 +132,11 @@ def hear_lacks(radios: Radios, relay: int, link: int, packet: np.void, body: Oct
         radios.owed[link, word] &= ~spoken_of
         while holes:
             step, holes = lowest_bit(holes), holes & holes - 1
-            bit = 1 << shift + step
-            if not holds(radios, relay, layer, first + k + step):
+            seq, hole, bit = first + k + step, place + step, 1 << shift + step
+            if not holds(radios, relay, layer, seq):
                 if child["need"] != SPARE and not overheard:
-                    track["wanted"] = min(track["wanted"], first + k + step)
-            elif not (radios.unsent[word, relay] & bit or _has_just_sent(radios, radio, packet, place + step)):
+                    track["wanted"] = min(track["wanted"], seq)
+            elif not (radios.unsent[word, relay] & bit or _has_just_sent(radios, radio, packet, hole)):
                 radios.owed[link, word] |= bit
                 child["owed"] = radio["owes"] = True
         k += width

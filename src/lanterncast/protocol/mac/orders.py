@@ -45,10 +45,10 @@ from lanterncast.protocol.mac.radio import (
     VIDEO,
 )
 from lanterncast.protocol.mac.state import Radios, next_row, store_item
-from lanterncast.system.native import native_borrowing
+from lanterncast.system.native import native_unsigned
 
 
-@native_borrowing
+@native_unsigned
 def make_batch(
     radios: Radios, data: Octets, relays: NDArray[np.int64], ends: NDArray[np.int64], batch: Octets
 ) -> int:
@@ -64,7 +64,7 @@ def make_batch(
     return size
 
 
-@native_borrowing
+@native_unsigned
 def take_batch(radios: Radios, batch: Octets, frame: int) -> None:
     """Call at the start of every frame: standing orders move on, and the batch's replace them.
 
@@ -83,7 +83,7 @@ def take_batch(radios: Radios, batch: Octets, frame: int) -> None:
             _take_order(radios, relay, data, frame)
 
 
-@native_borrowing
+@native_unsigned
 def move_on(order: np.void) -> None:
     """By a frame."""
     if order["frames"]:
@@ -96,7 +96,7 @@ def move_on(order: np.void) -> None:
             order["turn_wait"] = (order["turn_wait"] or order["cycle"]) - 1
 
 
-@native_borrowing
+@native_unsigned
 def read_slots(data: Octets, slots: NDArray[np.void]) -> int:
     """Of an order. Returns where its items begin."""
     at = ORDER_BYTES
@@ -106,7 +106,7 @@ def read_slots(data: Octets, slots: NDArray[np.void]) -> int:
     return at
 
 
-@native_borrowing
+@native_unsigned
 def _stock_video(radios: Radios, data: Octets, frame: int) -> None:
     at = ORDER_BYTES + record_at(data, 0, ORDER)["slot_count"] * SLOT_BYTES
     while at < len(data):
@@ -116,7 +116,7 @@ def _stock_video(radios: Radios, data: Octets, frame: int) -> None:
         at += ITEM_BYTES + item["size"]
 
 
-@native_borrowing
+@native_unsigned
 def _take_order(radios: Radios, relay: int, data: Octets, frame: int) -> None:
     at, row = read_slots(data, radios.slots[relay]), relay
     while True:
@@ -140,7 +140,7 @@ def _take_order(radios: Radios, relay: int, data: Octets, frame: int) -> None:
         at += size
 
 
-@native_borrowing
+@native_unsigned
 def _renew(radios: Radios, row: int, data: Octets, at: int, frame: int) -> None:
     """Puts an order in force in one of its relay's rows. Its items begin `at` that place."""
     radio, order = radios.each[row], record_at(data, 0, ORDER)
@@ -161,7 +161,7 @@ def _renew(radios: Radios, row: int, data: Octets, at: int, frame: int) -> None:
         drop_unsent(radios, row, layer)
 
 
-@native_borrowing
+@native_unsigned
 def _allowance(data: Octets, at: int, far: int) -> tuple[int, int]:
     """Returns the layers, and the bytes in a frame, that an order's items allow an outlet."""
     while at < len(data):
@@ -172,7 +172,7 @@ def _allowance(data: Octets, at: int, far: int) -> tuple[int, int]:
     return 0, 0
 
 
-@native_borrowing
+@native_unsigned
 def is_sound(radios: Radios, data: Octets) -> bool:
     if len(data) < ORDER_BYTES:
         return False

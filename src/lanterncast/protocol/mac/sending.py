@@ -49,16 +49,16 @@ from lanterncast.protocol.mac.state import (
     push,
     slot_number,
 )
-from lanterncast.system.native import native_borrowing
+from lanterncast.system.native import native_unsigned
 
 YIELD_TO_NOTES_FRAMES, YIELD_TO_TABLES_FRAMES = 4, 16
 """How much video may wait behind them. A table passes once, and notes may come at every hop at once."""
 SHARE = 8
 """A crowd of facts may always take a slot in so many frames, and from the base alone one slot in so many."""
-_stamp_bytes = native_borrowing(stamp_bytes)
+_stamp_bytes = native_unsigned(stamp_bytes)
 
 
-@native_borrowing
+@native_unsigned
 def fill_packet(radios: Radios, packet: np.void) -> int:
     """Given its relay, frame and slot's layer. Returns its size, or 0 if the radio stays silent."""
     relay, layer = wide(packet["relay"]), wide(packet["layer"])
@@ -105,7 +105,7 @@ def fill_packet(radios: Radios, packet: np.void) -> int:
     return int(radios.slot_bytes - room)
 
 
-@native_borrowing
+@native_unsigned
 def _is_backed_up(radios: Radios, packet: np.void) -> bool:
     """Whether the next note has many behind it. Only idle slots can clear those.
 
@@ -119,7 +119,7 @@ def _is_backed_up(radios: Radios, packet: np.void) -> bool:
     return False
 
 
-@native_borrowing
+@native_unsigned
 def _add_payload(
     radios: Radios, radio: np.void, relay: int, packet: np.void, room: int, most_covered: int
 ) -> int:
@@ -150,14 +150,14 @@ def _add_payload(
     return size
 
 
-@native_borrowing
+@native_unsigned
 def _is_bulky(radios: Radios, packet: np.void, queue: int, room: int) -> bool:
     """Whether a queue's next note is too long for the room, or too many wait."""
     size, waiting = _next_note(radios, packet, queue)
     return waiting > 0 and (NOTE_HEADER_BYTES + size > room or waiting > FEW_NOTES)
 
 
-@native_borrowing
+@native_unsigned
 def _notes_need_the_slot(radios: Radios, packet: np.void, room: int, can_wait: bool) -> bool:
     """Video that waits for another reason does not count. After a break, notes are needed most."""
     radio = radios.each[packet["relay"]]
@@ -172,7 +172,7 @@ def _notes_need_the_slot(radios: Radios, packet: np.void, room: int, can_wait: b
     return False
 
 
-@native_borrowing
+@native_unsigned
 def _add_notes(radios: Radios, radio: np.void, relay: int, packet: np.void, room: int) -> int:
     """In a turn floods go last. A listener has no other slot, and a new table would fill it for seconds."""
     used = 0
@@ -201,13 +201,13 @@ def _add_notes(radios: Radios, radio: np.void, relay: int, packet: np.void, room
     return used
 
 
-@native_borrowing
+@native_unsigned
 def _is_base_behind(radios: Radios, relay: int) -> bool:
     """Whether more of the base layer waits than the radio's slots carry in a frame."""
     return bool(radios.tracks[relay, 1]["waiting"] > radios.each[relay]["order"]["slot_count"])
 
 
-@native_borrowing
+@native_unsigned
 def _next_note(radios: Radios, packet: np.void, queue: int) -> tuple[int, int]:
     """The size of the next on a route, and how many wait."""
     relay, radio = wide(packet["relay"]), radios.each[packet["relay"]]

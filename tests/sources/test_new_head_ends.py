@@ -1,6 +1,7 @@
 """A head-end that starts or takes over neither repeats nor skips what the other has aired."""
 
 import copy
+import socket
 from contextlib import ExitStack, closing
 from itertools import count
 from types import SimpleNamespace
@@ -17,11 +18,13 @@ from lanterncast.video.sources.sources import open_source
 from lanterncast.video.sources.switcher import Switcher
 from lanterncast.video.stream.picture import tick_at
 from tests.cluster.rig import eventually
+from tests.encoding.clips import free_port
 from tests.encoding.test_head_end_pace import MESH
-from tests.sources.test_feeds import needs_ffmpeg
+from tests.sources.test_feeds import ffmpeg, needs_ffmpeg
 from tests.sources.test_films_go_on import next_picture
 from tests.sources.test_hls import END, site
 from tests.sources.test_hls_places import SEGMENTS, clips
+from tests.sources.test_ingest import listening
 from tests.sources.test_sources import SIZE
 from tests.sources.test_switcher import Feed
 
@@ -166,3 +169,29 @@ def test_d2246_a_standby_holds_as_much_of_a_pushed_feed_as_the_active_head_end(m
         standby.idle(frame)
         standby._idling.result()
     assert asked == list(range(tick_at(MESH.radio, 99) + 1 + studio.AHEAD_TICKS))
+
+
+@pytest.mark.parametrize("ahead_ticks", [12, -12])
+@pytest.mark.parametrize("muxer", ["flv", "mpegts"])
+def test_d2246_and_it_plays_the_same_picture_of_it_whatever_its_own_stamps(tmp_path, muxer, ahead_ticks):
+    ffmpeg(
+        "-f lavfi -i testsrc2=160x90:30:d=2.5 -c:v libx264 -tune zerolatency -g 15", tmp_path / "camera.mp4"
+    )
+    with ExitStack() as stack:
+        feeds, ticks = [], count()
+        for offset_s, played_ticks in ((0, 20), (100, 20 + ahead_ticks)):
+            sent = tmp_path / f"{offset_s}.{muxer}"
+            ffmpeg("-i", tmp_path / "camera.mp4", f"-c copy -output_ts_offset {offset_s} -f {muxer}", sent)
+            feed = stack.enter_context(listening(f"tcp://127.0.0.1:{(port := free_port())}"))
+            stack.enter_context(socket.create_connection(("127.0.0.1", port))).sendall(sent.read_bytes())
+            eventually(lambda it=feed: it._playing and it._playing[0].timeline.holds(60), "its pictures")
+            for _ in range(played_ticks):
+                feed.moment(next(ticks))
+            feeds.append(feed)
+        active, standby = feeds
+        same = []
+        for tick in range(20):
+            if (place := active.place) is not None:
+                standby.follow(place)
+            same.append((active.moment(tick).picture == standby.moment(tick).picture).all())
+    assert all(same[12:])

@@ -16,6 +16,7 @@ from lanterncast.video.sources.media import Moment, Source
 from lanterncast.video.sources.pattern import slate
 from lanterncast.video.sources.reopening import NewTracksError
 from lanterncast.video.sources.seeking import Start
+from lanterncast.video.sources.timeline import CUSHION_S
 from lanterncast.video.sources.tracks import FILM_AHEAD_TICKS, Tracks
 from lanterncast.video.stream.picture import PICTURES_PER_S
 from lanterncast.video.stream.sizes import Size
@@ -24,8 +25,10 @@ RETRY_S = 0.2
 DOWN_AFTER_TICKS = round(SOURCE_DOWN_S * PICTURES_PER_S)
 SLATE_AFTER_TICKS = PICTURES_PER_S
 NEAR_FILM_TICKS = range(-2 * PICTURES_PER_S, 10 * PICTURES_PER_S)
+NEAR_LIVE_TICKS = range(-2 * PICTURES_PER_S, 2 * PICTURES_PER_S)
 NEAR_LIVE_HLS_TICKS = range(-60 * PICTURES_PER_S, 3600 * PICTURES_PER_S)
 """A standby that is so far behind the active head-end waits or reads on. In a film it otherwise seeks."""
+CUSHION_TICKS = round(CUSHION_S * PICTURES_PER_S)
 
 log = logging.getLogger(__name__)
 
@@ -63,7 +66,7 @@ class FeedSource(Source):
 
     @property
     def place(self) -> int | None:
-        """Of its next moment, in ticks, if it is a source that can wait."""
+        """Of its next moment, in ticks."""
         with self._changed:
             return self._playing[0].place if self._playing else None
 
@@ -91,26 +94,36 @@ class FeedSource(Source):
             before, self._their_place = self._their_place, place
             if not self._playing or self._start or (behind := self._playing[0].ticks_to(place)) is None:
                 return
-            tracks = self._playing[0]
-            is_near = behind in (NEAR_FILM_TICKS if tracks.has_laps else NEAR_LIVE_HLS_TICKS)
-            self._astray_ticks = 0 if is_near else self._astray_ticks + 1  # One may end a lap first.
-            is_astray = tracks.has_laps and self._astray_ticks > PICTURES_PER_S / 2
-            if (
-                before is not None
-                and not tracks.has_laps
-                and is_left_behind(tracks.place or 0, before, place)
-            ):
-                self._left_behind = tracks
-            is_past = not tracks.has_laps and (tracks.timeline.ended or tracks is self._left_behind)
-            self._waits = is_near and behind < -1 and not (is_past and behind <= -PICTURES_PER_S)
-            if is_astray and (tracks.can_seek or behind < 0):
-                self._start = Start(place / PICTURES_PER_S) if tracks.can_seek else Start()
-                self._astray_ticks = 0
-                self._playing.clear()
-            elif is_near or is_astray:
-                while behind > 1 and tracks.timeline.take() is not None:
-                    behind -= 1
+            if (tracks := self._playing[0]).has_laps:
+                self._follow_film(tracks, place, behind)
+            elif not tracks.traits.is_live and behind in NEAR_LIVE_HLS_TICKS:
+                if before is not None and is_left_behind(tracks.place or 0, before, place):
+                    self._left_behind = tracks
+                is_past = tracks.timeline.ended or tracks is self._left_behind
+                if not (is_past and behind <= -PICTURES_PER_S):  # The other is in a stream that began again.
+                    self._wait_or_skip(tracks, behind)
+            elif tracks.traits.is_live and behind in NEAR_LIVE_TICKS:
+                self._waits = behind < 0
+                for _ in range(behind):
+                    if tracks.timeline.holds(CUSHION_TICKS):  # Its feed may come later than the other's.
+                        tracks.timeline.take()
             self._changed.notify()
+
+    def _follow_film(self, tracks: Tracks, place: int, behind: int) -> None:
+        is_near = behind in NEAR_FILM_TICKS
+        self._astray_ticks = 0 if is_near else self._astray_ticks + 1  # One may end a lap first.
+        is_astray = self._astray_ticks > PICTURES_PER_S / 2
+        if is_astray and (tracks.can_seek or behind < 0):
+            self._start = Start(place / PICTURES_PER_S) if tracks.can_seek else Start()
+            self._astray_ticks = 0
+            self._playing.clear()
+        elif is_near or is_astray:
+            self._wait_or_skip(tracks, behind)
+
+    def _wait_or_skip(self, tracks: Tracks, behind: int) -> None:
+        self._waits = behind < -1
+        while behind > 1 and tracks.timeline.take() is not None:
+            behind -= 1
 
     def moment(self, tick: int) -> Moment:
         waits, self._waits = self._waits, False

@@ -23,6 +23,7 @@ from lanterncast.video.sources.hls_places import SegmentPlaces
 from lanterncast.video.sources.inlets import Packets, packets, seconds
 from lanterncast.video.sources.interleaving import Backlog, Headway, read_ahead, sound_first
 from lanterncast.video.sources.late_tracks import with_late_track
+from lanterncast.video.sources.live_places import KeyframePlaces
 from lanterncast.video.sources.media import Moment, Sound
 from lanterncast.video.sources.new_codecs import BARREN_PACKETS, with_new_codecs
 from lanterncast.video.sources.scouting import Scout, uses_alpha
@@ -114,7 +115,9 @@ class Tracks:
         self._start, self._first_s = _beginning(container, self._videos, start)
         start = self._start
         self._pictures_put = 0
-        self._segments = SegmentPlaces(segment_of) if self.is_hls and not self.has_laps else None
+        self._places: SegmentPlaces | KeyframePlaces | None = None
+        if self._is_live or (self.is_hls and not self.has_laps):
+            self._places = KeyframePlaces() if self._is_live else SegmentPlaces(segment_of)
         self._is_apart = is_hls and len({stream.id for stream in self.streams}) > 1
         is_mp4 = any(video.codec_context.codec_tag in MP4_TAGS for video in self._videos)
         self._in_fragments = is_feed and waits and is_mp4 and bool(self._audios)
@@ -172,18 +175,18 @@ class Tracks:
 
     @property
     def place(self) -> int | None:
-        """Of the next tick, in ticks, as any reader of a source that waits would count it."""
-        if self._is_live or not self.has_had_picture:
+        """Of the next tick, in ticks, as any reader of its source would count it."""
+        if not self.has_had_picture:
             return None
-        if self._segments:
-            return self._segments.place(self.timeline.next_tick)
+        if self._places:
+            return self._places.place(self.timeline.next_tick)
         return round(self.timeline.next_stamp_s(self._first_s) * PICTURES_PER_S)
 
     def ticks_to(self, place: int) -> int | None:
         """How far another reader's place is ahead of its own, if it has one."""
         if (ours := self.place) is None:
             return None
-        return self._segments.ticks_to(place, self.timeline.next_tick) if self._segments else place - ours
+        return self._places.ticks_to(place, self.timeline.next_tick) if self._places else place - ours
 
     @property
     def is_still(self) -> bool:
@@ -206,8 +209,8 @@ class Tracks:
             is_in_segments = self._container.format.name == "hls"
             if self._container.format.name == "mpegts" or (self.is_hls and not self._container.duration):
                 read = with_new_codecs(read, lambda kind: self._barren.get(kind, 0), stack)
-            if self._segments:
-                read = self._segments.noting(read)
+            if self._places:
+                read = self._places.noting(read)
             if self._is_live:
                 read = within_means(read, self._leave_out, has_stamps=not self._by_arrival)
             yield from self._decode(with_overlaps(read) if is_in_segments else read, stack)
@@ -335,8 +338,8 @@ class Tracks:
     def _put_picture(self, picture: Decoded, stamp_s: float | None, length_s: float) -> None:
         with self._lock:
             tick = self.timeline.place_picture(stamp_s, length_s, picture.is_overdue)
-            if self._segments and stamp_s is not None:
-                self._segments.see_picture(stamp_s, self.timeline.newest_picture_s)
+            if self._places and stamp_s is not None:
+                self._places.see_picture(stamp_s, self.timeline.newest_picture_s)
         if tick is not None:
             self._fitter = self._fitter or Fitter(self._size, means_alpha=self._means_alpha(picture.frame))
             fitted = self._fitter.fit(picture.frame, picture.pixel_shape)

@@ -140,22 +140,42 @@ def test_a_relay_that_sleeps_through_news_is_woken_with_it_when_more_overtakes_i
     assert (inbox.overtaken, inbox.stamp) == (first, second)
 
 
-@pytest.mark.parametrize("trouble", [None, "gap", "note", "silence", "no stamps"])
+@pytest.mark.parametrize("trouble", [None, "gap", "note", "piece", "news", "silence", "no stamps"])
 def test_trouble_cuts_a_long_order_short_but_never_to_less_than_a_short_one(trouble):
-    """A gap in the video is none, since the radio mends it."""
+    """A gap in the video is none, since the radio mends it. With long naps, nor is a `piece` of a flood."""
     air, woken = line(), []
     for frame in range(12):
         seq = frame + (trouble == "gap" and frame > 0)
         note = item(mac.FLOOD, 0, EVERYONE, FLOOD_HEAD.pack(1, frame, mac.EVERY_WARD))
-        items = [video(seq, b"picture"), *[note] * (trouble == "note")]
-        orders = {2: order(air, [3], *items, stamp=1 + frame * (trouble != "no stamps"))}
+        items = [video(seq, b"picture"), *[note] * (trouble in ("note", "piece"))]
+        stamp = 1 + frame * (trouble != "no stamps") + ((trouble == "news") << 32)
+        orders = {2: order(air, [3], *items, stamp=stamp)}
         if not (frame and trouble == "silence"):
             orders[4] = order(air, [9], lease=20, flags=mac.PROMISE)
         if not frame:
-            orders[3] = order(air, [], frames=16, wake_on=mac.ON_TROUBLE, next_hop=2)
+            flags = mac.LONG_NAPS * (trouble == "piece")
+            orders[3] = order(air, [], frames=16, wake_on=mac.ON_TROUBLE, next_hop=2, flags=flags)
         if 3 in play(air, orders):
             woken.append(air.frame + 1)
-    assert woken[:1] == {None: [], "gap": [], "note": [4], "silence": [6], "no stamps": [6]}[trouble]
+    assert woken[:1] == {"note": [4], "news": [4], "silence": [6], "no stamps": [6]}.get(trouble, [])
+
+
+@pytest.mark.parametrize("trouble", [None, "news", "silence", "no video", "no lease"])
+def test_a_relay_sleeps_past_its_check_only_if_the_radio_finds_all_calm(trouble):
+    air, woken = line(), []
+    for frame in range(34):
+        is_late = frame > 7
+        horizon = 10 if trouble == "no lease" else frame + 20
+        stamp = horizon + ((trouble == "news" and is_late) << 32)
+        items = [] if trouble == "no video" and is_late else [video(frame, b"picture")]
+        orders = {2: order(air, [3], *items, stamp=stamp, stamp_rest=frame)}
+        if not (is_late and trouble == "silence"):
+            orders[4] = order(air, [9], lease=20, flags=mac.PROMISE)
+        if not frame:
+            orders[3] = order(air, [], frames=32, check_frames=16, next_hop=2)
+        if 3 in play(air, orders):
+            woken.append(air.frame + 1)
+    assert woken[0] == (16 if trouble else 32)
 
 
 @settings(max_examples=400, deadline=None)

@@ -16,7 +16,7 @@ from lanterncast.emulator.machines.heartbeat import keep_heartbeat
 from lanterncast.emulator.machines.keeper import Keeper
 from lanterncast.emulator.machines.keeper_messages import Added, Welcome
 from lanterncast.emulator.machines.misconfiguring import misconfigured
-from lanterncast.emulator.machines.priority import go_first
+from lanterncast.emulator.machines.priority import go_first, is_crowded
 from lanterncast.emulator.machines.rehousing import as_installed, rehoused
 from lanterncast.model.errors import Unavailable, UserError
 from lanterncast.model.lineage import revised
@@ -76,7 +76,7 @@ class _RelayKeeper(Keeper):
         super().__init__(cluster, mesh, str(role), relays, bare_fork)
         self._process = RelayProcess
         self._group, self._place = role.number, cluster.groups[role.number]
-        self._hops = mesh.hops()
+        self._hops, self._is_crowded = mesh.hops(), is_crowded(mesh)
         self._wanted_at: dict[int, float] = {}
         """When each relay was last to be started."""
         self._viewers_at = dict(viewers_at)
@@ -148,7 +148,10 @@ class _RelayKeeper(Keeper):
         discipline, waited_s = self.cluster.settings.discipline, time.monotonic() - self._wanted_at[node]
         config = RelayConfig.of(mesh, site, delay_s=welcome.delay_s, discipline=discipline, waited_s=waited_s)
         kind = shell_class(len(self.mesh.relays))
-        return self._process(self.cluster, config, life, self._place, self._viewers_at[node], kind).run
+        process = self._process(self.cluster, config, life, self._place, self._viewers_at[node], kind)
+        if self._is_crowded:
+            process.relay.take_long_naps()
+        return process.run
 
 
 class _HeadEndKeeper(Keeper):

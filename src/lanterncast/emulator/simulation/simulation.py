@@ -16,6 +16,7 @@ from lanterncast.emulator.air.air import Air
 from lanterncast.emulator.faults.installer import Installer
 from lanterncast.emulator.faults.order_client import OrderClient
 from lanterncast.emulator.machines.misconfiguring import misconfigured
+from lanterncast.emulator.machines.priority import is_crowded
 from lanterncast.emulator.simulation import costs
 from lanterncast.emulator.simulation.agenda import Agenda, Process
 from lanterncast.emulator.simulation.commit_log import CommitLog
@@ -65,6 +66,8 @@ class Options(Struct, frozen=True, kw_only=True):
     """So many may plan while the simulation goes on. The record is the same."""
     compiled: bool = False
     """On one core too, use the compiled relay if it has been made. Tests cannot look inside or patch it."""
+    long_naps: bool | None = None
+    """Whether relays take them (`relay.stands`). By default they do in a crowded city, as in a run."""
 
 
 class _RelayNode(Process):
@@ -106,6 +109,7 @@ class Simulation:
         how = self._options
         self._roofs = Rooftops(mesh, scenario, record, how.delay_s, how.cores, how.compiled, how.helpers)
         self.misconfigured = self._roofs.misconfigured
+        self._has_long_naps = is_crowded(mesh) if how.long_naps is None else how.long_naps
         self._starts: list[int] = []
         """The ticks at which restarting relays will be up."""
         self._relays = [_RelayNode() for _ in mesh.relays]
@@ -383,6 +387,8 @@ class Simulation:
             mesh, site, delay_s=options.delay_s, discipline=options.discipline, waited_s=waited_s
         )
         self._roofs.boot(index, config)
+        if self._has_long_naps:
+            self._roofs.on_relay(index, "take_long_naps")
         node.gateway = Gateway(self._roofs.relay(index)) if config.gateway else None
         self._place_viewers(index)
 

@@ -90,8 +90,11 @@ class Clock:
         """The bound as `frame` starts."""
         return 0 if self.exact else self._bound_at(frame * self._frame_ns) / self._step_ns
 
-    def hear(self, true_ns: int, local_ns: float, own_ns: float, bound_steps: int) -> None:
-        """A neighbour's packets: their mean nominal and mean local arrival times, and the latter's noise."""
+    def hear(self, true_ns: int, local_ns: float, own_ns: float, bound_steps: float) -> None:
+        """A neighbour's packets: their mean nominal and mean local arrival times, and the latter's noise.
+
+        The error of a mean is within the mean of the bounds, so that will do for `bound_steps`.
+        """
         copied_ns = bound_steps * self._step_ns + self._bias_ns
         if (bound_ns := in_quadrature(copied_ns, own_ns)) >= self._bound_at(true_ns):
             return

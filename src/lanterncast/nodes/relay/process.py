@@ -36,7 +36,8 @@ class RelayProcess:
         self._names = [cluster.caller_name(f"relay {config.index} {life}{end}") for end in ("", WOKEN)]
         dial_viewers = partial(connect_near, viewers_at, cluster.secret)
         # A shell has cycles, so its keeper could never free a compiled one.
-        self._make_shell = partial(kind, config, cluster.run_id, dial_viewers, relay=kind.new_relay(config))
+        self.relay = kind.new_relay(config)
+        self._make_shell = partial(kind, config, cluster.run_id, dial_viewers, relay=self.relay)
 
     def run(self, line: socket.socket) -> None:
         """Until killed. `line` brings the scripted viewers of its access points."""

@@ -8,7 +8,6 @@ its clock is within half the guard (`clock`) and its epoch cannot have fallen (`
 only under a lease on an epoch whose row it holds. An order stands no longer than all of that is sure to last.
 """
 
-import math
 from collections import deque
 from collections.abc import Sequence
 from typing import Literal
@@ -17,7 +16,6 @@ from msgspec.structs import replace
 
 from lanterncast.model.backhaul import ACROSS
 from lanterncast.nodes.relay.account import Account, Totals
-from lanterncast.nodes.relay.clock import BOUND_STEPS
 from lanterncast.nodes.relay.clock_rate import pack_rate
 from lanterncast.nodes.relay.collector import Collector
 from lanterncast.nodes.relay.config import RelayConfig
@@ -26,6 +24,7 @@ from lanterncast.nodes.relay.neighbours import JOIN_FRAMES, Neighbours
 from lanterncast.nodes.relay.outlets import Outlets
 from lanterncast.nodes.relay.reports import Reports
 from lanterncast.nodes.relay.shedding import CLEAN_LOSS
+from lanterncast.nodes.relay.stands import Stands
 from lanterncast.nodes.relay.streams import Flow, Streams
 from lanterncast.nodes.relay.table_sync import TableSync
 from lanterncast.nodes.relay.timekeeping import Timekeeping
@@ -79,13 +78,6 @@ LAUNCH_FRAMES = 4
 """A relay that boots by this frame is part of the launch."""
 
 
-class _Stand:
-    """For how many frames an order stands, how, and the clock's bound as it last sends."""
-
-    def __init__(self, frames: int, steps: float, flags: int = 0, wake_on: int = 0) -> None:
-        self.frames, self.steps, self.flags, self.wake_on = frames, steps, flags, wake_on
-
-
 def _collector_for(config: RelayConfig) -> Collector:
     return Collector(config.index, len(config.layers), config.radio.frames(config.delay_s))
 
@@ -119,6 +111,14 @@ class Relay:
         """Only a real roof is given one. The emulator has its record."""
         self._streams = Streams(config, self._outbox, self._reports.asks)
         self.pictures, self._naps = self._streams.pictures, self._streams.naps
+        self._stands = Stands(
+            config.site.cycle_frames,
+            self._streams,
+            self._neighbours,
+            self._timetable,
+            self._sync,
+            self._reports,
+        )
         self._collector = _collector_for(config) if config.gateway else None
         self._has_uplink = config.gateway
         self._layer_count = layer_count
@@ -157,6 +157,10 @@ class Relay:
         """Has it say so among its facts from now on, and read no other formats."""
         self._table.spoken = range(release.oldest_format, release.newest_format + 1)
         self._reports.release, self._key_serial = release, key_serial
+
+    def take_long_naps(self) -> None:
+        """For one of thousands on a machine (`stands`)."""
+        self._stands.has_long_naps = True
 
     def take_served(self) -> list[tuple[int, int, int]]:
         """Returns the changes in what its viewers get, as `Reassembler.served` has them, and reports them."""
@@ -384,9 +388,15 @@ class Relay:
             )
             self._stamp_frame = self.frame
         self._speak(streaming=streaming, soon=streaming or is_wired or not turn_wait, backlogs=backlogs)
-        stand = (self._send if slots or is_wired else self._listen)(due, leases, lease_left, turn_wait)
+        if slots or is_wired:
+            is_young = due < self._join_frame + self._youth_frames
+            stand = self._stands.send(self.frame, due, clock, leases, lease_left, turn_wait, is_young)
+        else:
+            stand = self._stands.listen(self.frame, due, clock, leases, lease_left, turn_wait)
         if self._collector:
-            stand.frames = min(stand.frames, self._collector.feed_timing.nap_frames(self.frame))
+            fed_frames = self._collector.feed_timing.nap_frames(self.frame)
+            stand.frames = min(stand.check_frames or stand.frames, fed_frames)
+            stand.check_frames = 0
         may_stream = self._joined and not (self._has_drains and timetable.may_be_drained)
         may_stream &= not self._table.unread_format
         if is_wired:
@@ -396,6 +406,7 @@ class Relay:
             self._choose_feeders()
         self._wake_frame = due + stand.frames
         (start_ns, length_ns), (rate, rate_bound) = clock.timing(due), pack_rate(clock)
+        long_naps = mac.LONG_NAPS * self._stands.has_long_naps
         head = ORDER.pack(
             *Order(
                 frames=stand.frames,
@@ -407,8 +418,8 @@ class Relay:
                 frame=due & 0xFFFF,
                 epoch=leases.epoch,
                 lease=min(lease_left, 0x7F),
-                flags=stand.flags | self._prompt | mac.SEEK * self.pictures.is_seeking,
-                bound=math.ceil(stand.steps),
+                flags=stand.flags | self._prompt | mac.SEEK * self.pictures.is_seeking | long_naps,
+                bound=stand.bound,
                 rate=rate,
                 rate_bound=rate_bound,
                 turn_slot=0 if turn is None else turn[1],
@@ -425,6 +436,9 @@ class Relay:
                 stamp=stamp[0],
                 stamp_rest=stamp[1],
                 lapsed=0 if lease_left else pack_horizon(leases.epoch, due),
+                bound_parts=stand.bound_parts,
+                bound_growth=stand.bound_growth,
+                check_frames=stand.check_frames,
             )
         )
         return head + slots
@@ -441,57 +455,6 @@ class Relay:
                 ripeness=self.pictures.ripeness,
                 patience=self.pictures.patience,
             )
-        )
-
-    def _listen(self, due: int, leases: Leases, lease_left: int, turn_wait: int) -> _Stand:
-        """A listener's turn falls only in an order's first frame. One that is to send wakes in time.
-
-        No epoch starts within the lease, so news of one can wait for an order that ends there. Otherwise all
-        the city's listeners would think in the same few frames.
-        """
-        nap_frames = self._streams.longest_nap_frames(self.frame)
-        if self.pictures.is_seeking:
-            nap_frames = max(1, nap_frames // 2)
-        frames = min(turn_wait or self._site.cycle_frames, nap_frames)
-        switching = self._streams.kept and leases.stamp.epoch > leases.epoch
-        if switching:
-            frames = min(frames, lease_left or max(1, leases.stamp.start - due))
-        wake_on = mac.ON_STAMP if self._streams.kept and not switching else 0
-        wake_on |= mac.ON_NEWS * (frames > lease_left)
-        return _Stand(frames, self.clock.steps_before(due + 1), wake_on=wake_on)
-
-    def _send(self, due: int, leases: Leases, lease_left: int, turn_wait: int) -> _Stand:
-        """An order ages the time that it passes on, so a poor clock or a deep city makes for short ones.
-
-        A calm sender's stands for as long as it safely can, since its radio cuts it short at any trouble.
-        One whose lease has lapsed wakes for its turn, like a listener.
-        """
-        clock, flags = self.clock, 0
-        frames = min(self._naps.troubled, lease_left or turn_wait or 1)
-        if not lease_left and leases.stamp.epoch > leases.epoch:  # Its outlets are to switch on time.
-            frames = min(frames, max(1, leases.stamp.start - due))
-        spare, growth = BOUND_STEPS - clock.steps_before(due + 1), clock.steps_per_frame
-        share = spare / (3 * self._timetable.hops)
-        by_clock = int(min(share / growth if growth else math.inf, mac.MAX_ORDER_FRAMES))
-        if due < self._join_frame + self._youth_frames:
-            frames, flags = 1, mac.FILL
-        elif by_clock < frames:
-            frames, flags = max(1, by_clock), mac.FILL
-        elif frames == self._naps.troubled and self._is_calm():
-            promised = 0 if leases.stamp.epoch > leases.epoch else SILENT_BEATS
-            by_duties = min(
-                self._streams.longest_nap_frames(self.frame), self._reports.due_frame - self.frame
-            )
-            frames = max(frames, min(lease_left - promised, by_clock, by_duties))
-        lasts = spare > (frames + 3 * SILENT_BEATS) * growth
-        wake_on = mac.ON_NEWS | mac.ON_TROUBLE
-        return _Stand(frames, clock.steps_before(due + frames), flags | mac.PROMISE * lasts, wake_on)
-
-    def _is_calm(self) -> bool:
-        """Whether a sender has nothing to do but renew its order, unless its radio sees trouble."""
-        neighbours = self._neighbours
-        return not (
-            neighbours.silent or neighbours.idle or self._timetable.lacking or self.pictures.is_seeking
         )
 
     def _speak(self, *, streaming: bool, soon: bool, backlogs: tuple[int, int]) -> None:

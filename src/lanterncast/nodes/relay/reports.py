@@ -39,6 +39,8 @@ REFRESH_S = 10
 STRAIN_EVERY_S, STRAIN_ALERTS = 1.0, 2
 """A strained relay says so afresh this often, and so many times as an alert."""
 
+_NEVER = 1 << 60
+
 
 @dataclass(slots=True)
 class _Subject:
@@ -86,6 +88,16 @@ class Reports:
     @property
     def is_overdue(self) -> bool:
         return self._light is Light.OVERDUE
+
+    @property
+    def alert_frame(self) -> int:
+        """When something urgent is next due. The rest can wait for a wake."""
+        frame = _NEVER
+        for subject in self._subjects:
+            frame = min(frame, subject.due_frame) if subject.alerts else frame
+        for subject in self._findings.values():
+            frame = min(frame, subject.due_frame) if subject.alerts else frame
+        return frame
 
     def set_access_points(self, asks: Sequence[int]) -> None:
         self.asks[:], self._default_asks, self._viewers = asks, tuple(asks), [0] * len(asks)

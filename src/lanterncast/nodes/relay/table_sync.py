@@ -113,6 +113,10 @@ class TableSync:
             self._outbox.append(item(CALL, WANT_ROWS, neighbour, want))
         return tuple(wants.items())
 
+    def has_rows_for(self, relays: list[int]) -> bool:
+        """Whether any of these neighbours has a row that is not empty, and so could be offered it."""
+        return any(relay % ACROSS in self._table.listed_since for relay in relays)
+
     def offer(self, route: int, relays: Sequence[int], frame: int = 0) -> None:
         """Gives the next few of these neighbours their rows. A `CALL` costs video, and has only the news."""
         takers: dict[Name, int] = {}

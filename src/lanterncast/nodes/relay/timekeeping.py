@@ -63,7 +63,7 @@ class Timekeeping:
         true_ns = nearest(low_bits, near) * self._frame_ns + round(nominal_ns)
         if isinstance(clock, FrameClock):
             if packets:
-                clock.read(sender, true_ns, arrival_ns, bound)
+                clock.read(sender, true_ns, arrival_ns, round(bound))
                 self.has_leapt = clock.frame_at(local_ns) > near + 1
             return
         noise_ns = clock.noise_ns / math.sqrt(packets)

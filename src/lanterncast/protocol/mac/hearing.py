@@ -20,6 +20,7 @@ from lanterncast.protocol.mac.radio import (
     FACT,
     FLOOD,
     LACKS,
+    LONG_NAPS,
     ON_CALL,
     ON_STAMP,
     ON_TABLE,
@@ -140,7 +141,7 @@ def _hear_note(
                 if fresh < 0:  # A hearer cannot know for how long the piece has been on its way.
                     fresh = store_item(radios, radios.store[at - ITEM_BYTES : at + len(body)])
                 pass_flood_on(radios, relay, fresh)
-                keep(inboxes, relay, fresh, ON_TABLE | ON_TROUBLE)
+                keep(inboxes, relay, fresh, ON_TABLE | ON_TROUBLE * (not radio["order"]["flags"] & LONG_NAPS))
         elif route == CALL:
             keep(inboxes, relay, address, ON_CALL)
         elif row >= 0 and inboxes.each[row]["wake_on"] & ON_TABLE:

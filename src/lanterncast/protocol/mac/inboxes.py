@@ -20,6 +20,8 @@ from lanterncast.protocol.mac.layout import OSCILLATOR_BITS
 from lanterncast.protocol.mac.radio import (
     DEAF,
     FLOOD,
+    LONG_NAPS,
+    MAX_ORDER_FRAMES,
     OFFER,
     ON_CALL,
     ON_NEWS,
@@ -47,6 +49,8 @@ MOST_NOTES, MOST_OVERTAKEN = 1024, 256
 ALWAYS = 0xFF
 """An outlet promises a packet in every frame, whatever its lease."""
 
+_LATELY_FRAMES = 2 * MAX_ORDER_FRAMES
+
 
 def _named(kind: type, names: str) -> list[tuple[str, type]]:
     return [(name, kind) for name in names.split()]
@@ -54,14 +58,14 @@ def _named(kind: type, names: str) -> list[tuple[str, type]]:
 
 INBOX = np.dtype(
     _named(np.int64, "relay due_frame wake_on events items epoch frame lease overtaken overtaken_rest")
-    + _named(np.int64, "wary_frame stamp_frame silence")
+    + _named(np.int64, "wary_frame stamp_frame silence check_frame base_top base_frame")
     + [("next_seq", np.int64, MAX_LAYERS + 1)]
 )
 LINK = np.dtype(
     _named(
         np.int64, "packets missed firsts frame first_frame first_arrival_ns first_apart_ns offset_ns pulse"
     )
-    + _named(np.float64, "nominal arrival apart spread lean")
+    + _named(np.float64, "nominal arrival apart spread lean bounds")
     + _named(np.int16, "sender count boot promised bound rate rate_bound runs run_frames patchy overtaken")
     + _named(np.bool_, "is_stale was_fresh"),
     align=True,
@@ -144,7 +148,7 @@ def tally(
         link["packets"] = link["missed"] = link["firsts"] = link["bound"] = 0
         link["runs"] = link["run_frames"] = 0
         link["rate"], link["rate_bound"] = 0, UNKNOWN_RATE
-        link["nominal"] = link["arrival"] = link["apart"] = link["spread"] = link["lean"] = 0
+        link["nominal"] = link["arrival"] = link["apart"] = link["spread"] = link["lean"] = link["bounds"] = 0
         link["first_frame"], link["first_arrival_ns"], link["first_apart_ns"] = frame, arrival_ns, apart_ns
     count = link["count"] if packet["overtaken"] else packet["count"]
     if packet["overtaken"]:  # It has been counted as missed, perhaps in an earlier inbox.
@@ -170,6 +174,7 @@ def tally(
     link["sender"] = packet["relay"]
     link["promised"] = (ALWAYS if packet["backhaul"] else order["lease"]) if order["flags"] & PROMISE else 0
     link["bound"] = max(link["bound"], order["bound"])
+    link["bounds"] += order["bound"]
     if packet["stamped"]:
         link["rate"], link["rate_bound"] = order["rate"], order["rate_bound"]
 
@@ -193,6 +198,7 @@ def note_naps(radios: Radios, inboxes: Inboxes, batch: Octets, frame: int) -> No
             inbox = inboxes.each[inboxes.row[relay]]
             inbox["due_frame"], inbox["wake_on"] = frame + order["frames"], order["wake_on"]
             inbox["wary_frame"], inbox["silence"] = frame + TROUBLE_FRAMES, order["silence"]
+            inbox["check_frame"] = frame + order["check_frames"] if order["check_frames"] else 0
         at += fields.ENVELOPE_BYTES + envelope["size"]
 
 
@@ -205,8 +211,10 @@ def list_wakes(
     for inbox in inboxes.each:
         relay, half_full = inbox["relay"], 2 * inbox["items"] > inboxes.items.shape[1]
         wake_on = inbox["wake_on"] & ~(ON_TROUBLE * (frame < inbox["wary_frame"]))
-        if wake_on & ON_TROUBLE and _hears_silence(radios, inboxes, inbox, now):
+        if wake_on & ON_TROUBLE and _hears_silence(radios, inboxes, inbox, now, TROUBLE_FRAMES):
             inbox["events"] |= ON_TROUBLE
+        if inbox["check_frame"]:
+            _check_calm(radios, inboxes, inbox, now, frame)
         roused = inbox["due_frame"] <= frame or inbox["events"] & wake_on or half_full
         if roused and radios.each[relay]["live"]:
             pass_over_stale(radios, inbox, now)
@@ -224,15 +232,32 @@ def list_wakes(
 
 
 @native_unsigned
-def _hears_silence(radios: Radios, inboxes: Inboxes, inbox: np.void, now: int) -> bool:
-    """A neighbour's silence is news only as it begins to count, and not if it was seldom heard anyway."""
+def _check_calm(radios: Radios, inboxes: Inboxes, inbox: np.void, now: int, frame: int) -> None:
+    """Ends the nap at its `check_frame`, unless the relay would only renew its order."""
+    radio, top = radios.each[inbox["relay"]], radios.tracks[inbox["relay"], 1]["top"]
+    if top != inbox["base_top"]:
+        inbox["base_top"], inbox["base_frame"] = top, now
+    if frame < inbox["check_frame"]:
+        return
+    horizon, inbox["check_frame"] = nearest(radio["stamp"] & 0xFFFF, frame, 16), 0
+    is_stopped = horizon <= frame or now - inbox["base_frame"] > inbox["silence"]
+    is_silent = _hears_silence(radios, inboxes, inbox, now, _LATELY_FRAMES)
+    if is_stopped or is_silent or inbox["events"] & ON_TROUBLE:
+        inbox["due_frame"] = frame
+    elif horizon < inbox["due_frame"]:  # Another epoch could start before the next turn.
+        inbox["wake_on"] |= ON_NEWS
+
+
+@native_unsigned
+def _hears_silence(radios: Radios, inboxes: Inboxes, inbox: np.void, now: int, frames: int) -> bool:
+    """A neighbour's silence is news for the first `frames` that it counts, unless it was seldom heard."""
     row = wide(inbox["relay"])
     while True:
         for link in inboxes.links[inboxes.first_link[row] : inboxes.first_link[row + 1]]:
             if (
                 link["promised"]
                 and not link["patchy"]
-                and 0 < now - link["frame"] - inbox["silence"] <= TROUBLE_FRAMES
+                and 0 < now - link["frame"] - inbox["silence"] <= frames
             ):
                 return True
         row = next_row(radios, row)
@@ -270,7 +295,8 @@ def write_inboxes(
         out[at : at + fields.READING_BYTES].fill(0)
         timekeeper = _first_with_stamps(radios, inboxes, relay) if radio["time_event"] == UNTIMED else relay
         links = inboxes.links[first[timekeeper] : first[timekeeper + 1]]
-        _write_reading(links, inboxes.frame_ns, record_at(out, at, fields.READING))
+        takes_mean = timekeeper == relay and radio["order"]["flags"] & LONG_NAPS != 0
+        _write_reading(links, inboxes.frame_ns, takes_mean, record_at(out, at, fields.READING))
         at += fields.READING_BYTES
         backlog, waiting = record_at(out, at, fields.BACKLOG), radio["queues"]
         backlog["first"], backlog["second"] = waiting[FLOOD, 1] + waiting[TABLE, 1], waiting[OFFER, 1]
@@ -290,6 +316,7 @@ def write_inboxes(
             at = hand_over(radios, inbox, layer, now, out, at)
         at = _write_notes(radios, inboxes.items[row, : inbox["items"]], out, at)
         inbox["items"] = inbox["events"] = inbox["epoch"] = inbox["lease"] = inbox["due_frame"] = 0
+        inbox["check_frame"] = 0
         ends[k] = at
 
 
@@ -351,7 +378,7 @@ def _first_with_stamps(radios: Radios, inboxes: Inboxes, relay: int) -> int:
 
 
 @native_unsigned
-def _write_reading(links: NDArray[np.void], frame_ns: int, reading: np.void) -> None:
+def _write_reading(links: NDArray[np.void], frame_ns: int, takes_mean: bool, reading: np.void) -> None:
     reading["packets"], least = 0, np.inf
     newest = 0
     for link in links:
@@ -362,15 +389,12 @@ def _write_reading(links: NDArray[np.void], frame_ns: int, reading: np.void) -> 
             continue
         nominal, apart = link["nominal"] / count, link["apart"] / count
         age_frames = newest - link["first_frame"] - nominal / frame_ns
-        doubt = np.sqrt(link["bound"] ** 2.0 + ONE_READING_STEPS**2 / count) + age_frames / 2
+        bound = link["bounds"] / count if takes_mean else float(link["bound"])
+        doubt = np.sqrt(bound**2 + ONE_READING_STEPS**2 / count) + age_frames / 2
         if doubt < least:
             least = doubt
             reading["sender"], reading["boot"], reading["packets"] = link["sender"], link["boot"], count
-            reading["bound"], reading["rate"], reading["rate_bound"] = (
-                link["bound"],
-                link["rate"],
-                link["rate_bound"],
-            )
+            reading["bound"], reading["rate"], reading["rate_bound"] = bound, link["rate"], link["rate_bound"]
             reading["frame"], reading["nominal_ns"] = link["first_frame"], nominal
             reading["arrival_ns"] = link["first_arrival_ns"] + link["arrival"] / count
             reading["apart_ns"] = link["first_apart_ns"] + apart

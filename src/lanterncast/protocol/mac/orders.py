@@ -28,6 +28,7 @@ from lanterncast.protocol.mac.filters import is_new_flood, take_stamp
 from lanterncast.protocol.mac.outlets import narrow_order, open_outlet, pass_flood_on, push_note
 from lanterncast.protocol.mac.radio import (
     ALERT,
+    BOUND_PARTS,
     CALL,
     FACT,
     FLOOD,
@@ -92,6 +93,9 @@ def move_on(order: np.void) -> None:
         order["frame"] += 1
         order["lease"] -= order["lease"] > 0
         order["lapsed"] += order["lapsed"] > 0
+        parts = wide(order["bound_parts"]) + order["bound_growth"]
+        order["bound"] = min(order["bound"] + parts // BOUND_PARTS, 0xFF)
+        order["bound_parts"] = parts % BOUND_PARTS
         if order["turn_wait"] != NO_TURN:
             order["turn_wait"] = (order["turn_wait"] or order["cycle"]) - 1
 
@@ -180,7 +184,9 @@ def is_sound(radios: Radios, data: Octets) -> bool:
     at = ORDER_BYTES + order["slot_count"] * SLOT_BYTES
     if at > len(data) or order["slot_count"] > frame_slots or order["turn_slot"] >= frame_slots:
         return False
-    if order["frames"] > MAX_ORDER_FRAMES or order["layers"] > radios.layer_count:
+    if max(order["frames"] - wide(order["check_frames"]), wide(order["check_frames"])) > MAX_ORDER_FRAMES:
+        return False
+    if order["layers"] > radios.layer_count:
         return False
     for place in range(order["slot_count"]):
         slot = record_at(data, ORDER_BYTES + place * SLOT_BYTES, SLOT)

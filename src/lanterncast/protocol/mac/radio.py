@@ -90,6 +90,8 @@ differences between seqs matters, so the model spares itself the counting and ke
 
 NO_TURN = 0xFF
 MAX_ORDER_FRAMES = 16
+"""An order may stand for twice as long if the radio is to check halfway that all is calm."""
+BOUND_PARTS = 256
 PASSED_ON, WATCHED, SPARE, STRAINED = range(4)
 """How much a relay needs a layer: others wait for it, only its own viewers do, or nobody is owed it. The last
 is over a bad link: only the base is owed, after everybody else's, and repairs are sent again unasked."""
@@ -139,9 +141,15 @@ class Order(NamedTuple):
     stamp_rest: int = 0
     lapsed: int = 0
     """If not 0, the stream slots wait for a stamp that `renews` this. It rises by one in each frame."""
+    bound_parts: int = 0
+    bound_growth: int = 0
+    """In `BOUND_PARTS`: the fraction that goes with `bound`, and what each frame adds to it."""
+    check_frames: int = 0
+    """If not 0, the relay is woken after so many frames, unless its epoch is confirmed, the base layer is
+    coming, and there has been no trouble."""
 
 
-ORDER = Struct(f"<BBBHqiHIBBBhHHBBHBB{FEEDERS.size}sIHHBqqq")
+ORDER = Struct(f"<BBBHqiHIBBBhHHBBHBB{FEEDERS.size}sIHHBqqqBHB")
 SPAN_SHIFT, LONGEST_SPAN = 21, (1 << 10) - 1
 """Where a stamp's second number says how many frames the stamp covers."""
 SLOT = Struct("<HB")
@@ -157,6 +165,8 @@ PROMPT = 4
 """Hand the base layer over as it comes, whatever the `ripeness`."""
 SEEK = 8
 """The relay is dark, and wants the first whole keyframe (`handing`)."""
+LONG_NAPS = 16
+"""A piece of a flood is no trouble, and a `READING` has the mean of its bounds in place of the greatest."""
 ON_CALL, ON_PACKET, ON_STAMP, ON_TABLE, ON_NEWS = 1, 2, 4, 8, 16
 """News is a stamp whose first number has new high bits. News that overtakes unread news counts as a CALL."""
 ON_TROUBLE, TROUBLE_FRAMES = 32, 4
@@ -177,7 +187,7 @@ INBOX = Struct("<qHqqIHBBHqq")
 bits) and lease of the packet whose lease reaches furthest. How many frames the relay has to think, which is
 at least one. The events since the last inbox. The stamp that was overtaken, or zeros. Then come a `READING`,
 a `BACKLOG`, a `FLOW` for each layer, the `HEARD` records, and `RUN`s to the end."""
-READING = Struct("<HBHBhHHddddd")
+READING = Struct("<HBHdhHHddddd")
 """The neighbour with the best time: its number, its boot, how many packets, and its clock
 bound, rate and rate bound. The low bits of a frame and, from its start, the packets' mean nominal time. Their
 mean arrival time. The mean of this oscillator less the sender's. The sums of squares, about their means, of

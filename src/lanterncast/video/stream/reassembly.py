@@ -79,6 +79,8 @@ class Reassembler:
         self.served: list[tuple[int, int, int]] = []
         """For each change: when it is due, the layers, and its first picture or -1. The caller drains it."""
         self.on_picture: Callable[[WholePicture], None] | None = None
+        self.extra_lead_frames = 0
+        """While nobody takes the pictures, the caller may poll so much less often."""
         self.playout = Playout(radio, delay_s)
         most_records = math.ceil((delay_s + 1) * PICTURES_PER_S)
         self._scanners = [Scanner(radio.payload_bytes, most_records) for _ in range(layer_count)]
@@ -89,7 +91,7 @@ class Reassembler:
         self._shown: list[Record] = []
         """The base of the last keyframe that was handed over, and of each picture since."""
         self.payload_bytes, self._frame_ms, self._lag_ms = radio.payload_bytes, radio.frame_ms, 0
-        self._lead_frames, self._prompt_frames = nap_frames + SLACK_FRAMES, prompt_frames + SLACK_FRAMES
+        self._least_lead_frames, self._prompt_frames = nap_frames + SLACK_FRAMES, prompt_frames + SLACK_FRAMES
         self._interval_frames = math.ceil(1000 / PICTURES_PER_S / radio.frame_ms)
         self._gap_frames = radio.frames(GAP_S) + self._interval_frames
         self._base_margin, self._upper_margin = radio.frames(BASE_MARGIN_S), radio.frames(UPPER_MARGIN_S)
@@ -112,6 +114,11 @@ class Reassembler:
             return -_NEVER
         encoded_frame = self._base[0].frame if self._base else self._encoded_frame + 1
         return self.playout.due(encoded_frame) - self._prompt_frames
+
+    @property
+    def _lead_frames(self) -> int:
+        extra_frames = self.extra_lead_frames
+        return self._least_lead_frames + (extra_frames if extra_frames and self.on_picture is None else 0)
 
     @property
     def _lag_frames(self) -> int:

@@ -54,7 +54,7 @@ def test_a_relay_that_cannot_read_the_format_says_so_and_sends_no_video_until_th
         return [bool(s and s.loss == 1) for s in links]
 
     street = ip_street.IpStreet(tmp_path, monkeypatch)
-    street.roofs[2].relay._table.spoken = range(1, 2)
+    street.roofs[2].relay._table.spoken = 1, 1
     street.wait(4)
     stated = {f.origin: f.version for r in street.reports for f in r.facts if isinstance(f, ReleaseFact)}
     assert stated == dict.fromkeys(range(4), own_release().version)

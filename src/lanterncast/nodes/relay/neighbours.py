@@ -143,8 +143,11 @@ class Neighbours:
 
     def heard(self) -> list[int]:
         """Without those whose stamps are so stale that they can have no video to give."""
-        links = zip(self.relays, self._links, strict=True)
-        return [relay for relay, link in links if link.up and self._stale_frames(link, 0) < DEAF_BEATS]
+        return [
+            self.relays[place]
+            for place, link in enumerate(self._links)
+            if link.up and self._stale_frames(link, 0) < DEAF_BEATS
+        ]
 
     def loss_of(self, relay: int) -> float:
         return self._links[self._places[relay]].loss
@@ -159,9 +162,10 @@ class Neighbours:
         return [(place, loss) for _, place, loss in sorted(found, reverse=True)]
 
     def choppy(self, frame: int) -> list[int]:
-        links = zip(self.relays, self._links, strict=True)
         return [
-            relay for relay, link in links if link.gaps > MANY_GAPS and self._gaps(link, frame) > MANY_GAPS
+            self.relays[place]
+            for place, link in enumerate(self._links)
+            if link.gaps > MANY_GAPS and self._gaps(link, frame) > MANY_GAPS
         ]
 
     def _gaps(self, link: _Link, frame: int) -> float:
@@ -288,11 +292,13 @@ class Neighbours:
     def _review(self, frame: int) -> None:
         frames, self._review_frame = frame - self._review_frame, frame
         self._silence_frames *= frame - self._burst_frame < self._patience_frames
+        worst = 0.0
         for place, link in enumerate(self._links):
             if link.review(frames) and link.up:
                 link.state, self.changes[place] = link.report(), self.changes.get(place, False)
-        losses = [link.loss for link in self._links if link.up and link.loss <= WORST_SERVED_LOSS]
-        worst = self.worst_loss = max(losses, default=0.0)
+            if link.up and worst < link.loss <= WORST_SERVED_LOSS:
+                worst = link.loss
+        self.worst_loss = worst
         self._worst_beats, self.flood_copies = beats_at(worst), _copies(worst)
 
 

@@ -49,7 +49,6 @@ from lanterncast.protocol.messages.cable import (
     Feed,
     ReleaseFact,
     Report,
-    Stamp,
     is_rescue,
 )
 from lanterncast.protocol.messages.formats import FIRST, SECOND
@@ -57,6 +56,7 @@ from lanterncast.protocol.messages.leases import Leases
 from lanterncast.protocol.messages.notes import CARRIED, CHUNK, PROBE, WANT_ROWS
 from lanterncast.protocol.messages.stamps import (
     UNKNOWN,
+    HeardStamp,
     advisory_in,
     clears,
     has_drains,
@@ -85,7 +85,10 @@ def _collector_for(config: RelayConfig) -> Collector:
 class Relay:
     def __init__(self, config: RelayConfig) -> None:
         radio, layer_count = config.radio, len(config.layers)
-        self.config, self._site, self.is_gateway = config, config.site, config.gateway
+        self.config, self.is_gateway = config, config.gateway
+        self._was_gateway, self._number = config.gateway, config.index
+        self._cycle_frames, self._ward_bit = config.site.cycle_frames, config.site.ward % mac.WARD_BITS
+        """Of the configuration, whose own fields compiled code would look up by name at every wake."""
         self.frame = 0
         """All before this has been heard."""
         self.wall_ahead_frames = 0
@@ -101,7 +104,7 @@ class Relay:
         self._leases: Leases | None = None
         """Made in the first frame whose number is sure, which stands for the frame of the boot."""
         self._timetable = Timetable(config)
-        self._table = self._timetable.table
+        self._table, self._layers_of = self._timetable.table, self._timetable.layers_of
         self._sync = TableSync(self._table, self._outbox, gateway=config.gateway)
         self._neighbours = Neighbours(radio, config.neighbours)
         self._outlets = Outlets(config, self._outbox)
@@ -112,12 +115,7 @@ class Relay:
         self._streams = Streams(config, self._outbox, self._reports.asks)
         self.pictures, self._naps = self._streams.pictures, self._streams.naps
         self._stands = Stands(
-            config.site.cycle_frames,
-            self._streams,
-            self._neighbours,
-            self._timetable,
-            self._sync,
-            self._reports,
+            self._cycle_frames, self._streams, self._neighbours, self._timetable, self._sync, self._reports
         )
         self._collector = _collector_for(config) if config.gateway else None
         self._has_uplink = config.gateway
@@ -155,7 +153,7 @@ class Relay:
 
     def state_release(self, release: ReleaseFact, key_serial: int = 0) -> None:
         """Has it say so among its facts from now on, and read no other formats."""
-        self._table.spoken = range(release.oldest_format, release.newest_format + 1)
+        self._table.spoken = release.oldest_format, release.newest_format
         self._reports.release, self._key_serial = release, key_serial
 
     def take_long_naps(self) -> None:
@@ -192,7 +190,7 @@ class Relay:
             flows.append(Flow(waiting, waiting_age, newest, whole_age, whole, lacking))
             at += mac.FLOW.size
         heard = inbox[at : at + heard_count * HEARD.size]
-        if self.is_gateway != (self.config.gateway != bool(events & mac.RECABLED)):
+        if self.is_gateway != (self._was_gateway != bool(events & mac.RECABLED)):
             self._change_cable()
         if self._time_event != events & (mac.TIMED | mac.UNTIMED):
             self._time_event = events & (mac.TIMED | mac.UNTIMED)
@@ -218,7 +216,7 @@ class Relay:
         if running > leases.epoch or not self._leased:
             start = nearest(running_low_bits, frame)
             leases.hear_running(running, start, start + running_left)
-        while self._feeds:
+        while self.is_gateway and self._feeds:
             self._take_feed(self._feeds.popleft(), leases)
         if self._collector is not None and self._has_uplink != self._collector.has_uplink(
             leases.stamp.horizon
@@ -253,7 +251,7 @@ class Relay:
         return "waiting" if recent or not self.pictures.layers else "refused"
 
     def feed(self, feed: Feed) -> None:
-        self.misconfigured |= feed.site_fingerprint != self._site.fingerprint
+        self.misconfigured |= feed.site_fingerprint != self.config.site.fingerprint
         if self.is_gateway:
             self._feeds.append(feed)
 
@@ -313,21 +311,21 @@ class Relay:
                 self.pictures.playout.launch()
         return self._leases
 
-    def _hear_stamp(self, stamp: Stamp, rest: int, leases: Leases) -> None:
+    def _hear_stamp(self, stamp: HeardStamp, rest: int, leases: Leases) -> None:
         leases.hear_stamp(stamp)
         if stamp.epoch == leases.stamp.epoch:
             self._has_drains = has_drains(rest)
-        if advisory := advisory_in(stamp, rest):
+        if (advisory := advisory_in(stamp, rest)) is not None:
             self._streams.steadiness.advisory = advisory
-        if advisory and not is_rescue(stamp.epoch):  # A rescue's stamps have no room to speak of notices.
-            self._prompt = mac.PROMPT * advisory.has_notices
-            if not advisory.has_notices:
-                self.pictures.end_notices(pulse_of(rest))
-        if self._has_drains and clears(stamp, rest, self.config.index):
+            if not is_rescue(stamp.epoch):  # A rescue's stamps have no room to speak of notices.
+                self._prompt = mac.PROMPT * self._streams.steadiness.has_notices
+                if not self._prompt:
+                    self.pictures.end_notices(pulse_of(rest))
+        if self._has_drains and clears(stamp, rest, self._number):
             self._timetable.cleared = stamp.epoch
 
     def _take_feed(self, feed: Feed, leases: Leases) -> None:
-        leases.hear_stamp(feed.stamp)
+        leases.hear_stamp(HeardStamp.of(feed.stamp))
         if feed.stamp.epoch == leases.stamp.epoch:
             self._fed_epoch, self._advisory = feed.stamp.epoch, feed.advisory
             self._has_drains = bool(feed.advisory and feed.advisory.drained)
@@ -340,7 +338,7 @@ class Relay:
                 self._fed_frame = self.frame
 
     def _read_runs(self, inbox: bytes, at: int) -> None:
-        asked: set[bytes] = set()
+        asked: set[bytes] | None = None
         while at < len(inbox):
             route, kind, seq, size = RUN.unpack_from(inbox, at)
             start, at = at + RUN.size, at + RUN.size + size
@@ -356,12 +354,12 @@ class Relay:
                 self._sync.hear_chunk(route, inbox[start:at])
                 self._row_is_stale = True
             elif kind == WANT_ROWS:
-                self._sync.hear_want(self.frame, inbox[start:at], asked)
+                self._sync.hear_want(self.frame, inbox[start:at], asked := asked or set())
             elif self._collector:
                 self._collector.hear(kind, inbox[start:at], self.frame, route == mac.ALERT)
 
     def _order(self, due: int, leases: Leases, backlogs: tuple[int, int]) -> bytes:
-        clock, streams, neighbours, site = self.clock, self._streams, self._neighbours, self._site
+        clock, streams, neighbours = self.clock, self._streams, self._neighbours
         timetable, gateway, lease_left = self._timetable, self._has_uplink, leases.frames_left(due)
         self._leased = lease_left > 0
         if self._row_is_stale or leases.epoch != timetable.epoch or leases.stamp.epoch != timetable.coming:
@@ -378,7 +376,7 @@ class Relay:
             self._joined = timetable.rescuing or not self._sync.sending or due >= self._join_frame
         slots = timetable.packed_slots if lease_left or leases.stamp.epoch == leases.epoch else b""
         streaming = bool(slots and lease_left)
-        turn_wait = mac.NO_TURN if turn is None else (turn[0] - due) % site.cycle_frames
+        turn_wait = mac.NO_TURN if turn is None else (turn[0] - due) % self._cycle_frames
         stamp = (0, 0)
         if gateway and self._collector:
             pulse = self._collector.feed_timing.pulse(self.frame, due)
@@ -412,7 +410,7 @@ class Relay:
                 frames=stand.frames,
                 wake_on=stand.wake_on | mac.ON_CALL | mac.ON_TABLE * bool(timetable.lacking),
                 layers=streams.sent * may_stream,
-                next_hop=site.relay if gateway else neighbours.next_hop,
+                next_hop=self._number if gateway else neighbours.next_hop,
                 start_ns=start_ns,
                 length_ns=length_ns,
                 frame=due & 0xFFFF,
@@ -424,10 +422,10 @@ class Relay:
                 rate_bound=rate_bound,
                 turn_slot=0 if turn is None else turn[1],
                 turn_wait=turn_wait,
-                cycle=site.cycle_frames,
+                cycle=self._cycle_frames,
                 slot_count=len(slots) // SLOT.size,
                 flood_copies=neighbours.flood_copies,
-                ward=site.ward % mac.WARD_BITS,
+                ward=self._ward_bit,
                 feeders=streams.feeders,
                 needs=streams.needs,
                 ripeness=self.pictures.ripeness,
@@ -447,11 +445,11 @@ class Relay:
         """An order to send nothing, and to wake at any packet."""
         wake_on = 0 if self.misconfigured else mac.ON_PACKET | mac.ON_TABLE * bool(self._timetable.lacking)
         layers = self._streams.sent * (self._joined or self._timetable.rescuing)
-        next_hop = self.config.index if self._has_uplink else mac.NOBODY
+        next_hop = self._number if self._has_uplink else mac.NOBODY
         order = Order(frames, wake_on, layers, next_hop, flags=mac.SEEK * self.pictures.is_seeking)
         return ORDER.pack(
             *order._replace(
-                ward=self._site.ward % mac.WARD_BITS,
+                ward=self._ward_bit,
                 ripeness=self.pictures.ripeness,
                 patience=self.pictures.patience,
             )
@@ -460,10 +458,10 @@ class Relay:
     def _speak(self, *, streaming: bool, soon: bool, backlogs: tuple[int, int]) -> None:
         """Fills the outbox. `soon`: this order sends something."""
         frame, neighbours, timetable = self.frame, self._neighbours, self._timetable
-        if frame - self._stamp_frame > 3 * self._site.cycle_frames + mac.MAX_ORDER_FRAMES:
+        if frame - self._stamp_frame > 3 * self._cycle_frames + mac.MAX_ORDER_FRAMES:
             self._lose_touch()
         else:
-            neighbours.judge(frame, self._site.cycle_frames, streaming, timetable.layers_of)
+            neighbours.judge(frame, self._cycle_frames, streaming, self._layers_of)
             self._report(soon)
         if soon and timetable.lacking and neighbours.next_hop != mac.NOBODY:
             self._sync.want(frame, timetable.lacking, neighbours.next_hop)
@@ -521,7 +519,7 @@ class Relay:
             is_news = self._table.amended_epoch > self._table.first_epoch  # And not just lost in a reboot.
             due_frame = self.frame + self.config.radio.frames(PROMISE_S) * is_news
             self._neighbours.add(
-                timetable.amendment.neighbours, due_frame + SILENT_BEATS * self.config.site.cycle_frames
+                timetable.amendment.neighbours, due_frame + SILENT_BEATS * self._cycle_frames
             )
             self._reports.note_neighbours()
             self._outlets.add(timetable.amendment.neighbours)

@@ -6,8 +6,6 @@ delay, where it takes every spare slot and reaches nobody in time. Stopping it d
 Invariant: it stops only one layer, never the base, and never for a delay that arose further up.
 """
 
-from collections.abc import Sequence
-
 from lanterncast.model.mesh import MAX_LAYERS, Radio
 from lanterncast.video.stream.picture import DELAY_S
 
@@ -24,6 +22,11 @@ CLEAN_LOSS = 0.05
 STOP_S, LONGEST_STOP_S, RECURS_S = 2.0, 32.0, 9.0
 """A stop is twice as long as the last if it comes so soon after that has ended. A shorter one would leave a
 gap that the children ask to have mended."""
+
+
+def _total(counts: list[int]) -> int:
+    """mypyc makes machine code of this form of `sum`, and of no other."""
+    return sum(count for count in counts)
 
 
 class Shedding:
@@ -43,22 +46,19 @@ class Shedding:
         """When the base layer's queue was last short. One that stands is skipped before it grows old."""
 
     def bear(
-        self,
-        frame: int,
-        waiting: Sequence[int],
-        ages: Sequence[int],
-        slots: Sequence[int],
-        lossy: bool = True,
+        self, frame: int, waiting: list[int], ages: list[int], slots: list[int], lossy: bool = True
     ) -> None:
         """Takes each layer's packets that wait to be passed on, the age of its oldest, and its slots.
 
         With no `lossy` link, a queue is probably what a break has left, and drains by itself.
         """
-        if sum(slots) > self._slots:  # The plan has answered.
+        slot_count = _total(slots)
+        if slot_count > self._slots:  # The plan has answered.
             self._until, self._drained_frame = frame - self._recurs_frames, frame
-        self._slots, recurs = sum(slots), frame < self._until + self._recurs_frames
-        age = strained_age = max(ages) if sum(waiting) > self._queued_frames * self._slots > 0 else 0
-        for count, oldest, held in zip(waiting, ages, slots, strict=False):
+        self._slots, recurs = slot_count, frame < self._until + self._recurs_frames
+        age = strained_age = max(ages) if _total(waiting) > self._queued_frames * self._slots > 0 else 0
+        for layer in range(min(len(waiting), len(slots))):
+            count, oldest, held = waiting[layer], ages[layer], slots[layer]
             if count > self._layer_strained_frames * held > 0:
                 strained_age = max(strained_age, oldest)
                 age = max(age, oldest) if count > self._layer_queued_frames * held else age

@@ -134,7 +134,7 @@ class Stands:
     def _is_at_ease(self, frame: int) -> bool:
         """Whether a listener has nothing to do for two cycles. Viewers and notices cannot wait so long."""
         streams, pictures, end = self._streams, self._streams.pictures, frame + 2 * self._cycle_frames
-        if pictures.on_picture is not None or streams.steadiness.advisory.has_notices:
+        if pictures.on_picture is not None or streams.steadiness.has_notices:
             return False
         if self._timetable.rescuing or streams.kept or streams.is_strained or streams.is_dark(frame):
             return False

@@ -22,7 +22,9 @@ class Steadiness:
         """The layers to which its viewers may rise."""
         self.allowed = MAX_LAYERS
         """The layers that they may keep."""
-        self.advisory, self.guaranteed_layers = Advisory(), 0
+        self._advisory, self.guaranteed_layers = Advisory(), 0
+        self.has_notices = self._is_advised_troubled = self._is_rationed = False
+        """Of the advisory. They are read at every wake, which a message's fields are too slow for."""
         self._span_frames = radio.frames(STEADY_S + delay_s)
         self._changes = deque([-self._span_frames] * 3, maxlen=3)
         self._layers = self._best = self._stepping_until = self._broken_until = 0
@@ -31,12 +33,22 @@ class Steadiness:
         self._shown, self._shown_changes = 0, deque([-self._span_frames] * 3, maxlen=3)
         self._rise_frame, self._flickers_until = -self._span_frames, 0
 
+    @property
+    def advisory(self) -> Advisory:
+        return self._advisory
+
+    @advisory.setter
+    def advisory(self, advisory: Advisory) -> None:
+        if advisory is not self._advisory:
+            self._advisory, self.has_notices = advisory, advisory.has_notices
+            self._is_advised_troubled, self._is_rationed = advisory.is_troubled, advisory.is_rationed
+
     def note_break(self, frame: int) -> None:
         """Its best sender has fallen silent. The stamps tell of that late, or never if it is soon over."""
         self._broken_until = frame + self._repair_frames
 
     def _is_troubled(self, frame: int) -> bool:
-        return self.advisory.is_troubled or frame < self._broken_until
+        return self._is_advised_troubled or frame < self._broken_until
 
     def quota(self, frame: int, shown: int) -> int:
         """Call at every wake. As `most`, but a rationed rise must also leave room for the next fall."""
@@ -47,7 +59,7 @@ class Steadiness:
         elif shown < self._shown and frame < self._rise_frame + self._step_frames:
             self._flickers_until = frame + self._span_frames
         self._shown = shown
-        if self.advisory.is_rationed and frame < self._shown_changes[0] + self._span_frames:
+        if self._is_rationed and frame < self._shown_changes[0] + self._span_frames:
             return min(self.most, max(1, shown, self.guaranteed_layers))
         return self.most
 

@@ -56,6 +56,13 @@ class _Sender:
         self.relay, self.layers, self.loss = relay, layers, loss
 
 
+def _first_with(senders: list[_Sender], layer: int) -> _Sender | None:
+    for sender in senders:
+        if sender.layers >= layer:
+            return sender
+    return None
+
+
 class Streams:
     def __init__(self, config: RelayConfig, outbox: list[bytes], asks: Sequence[int]) -> None:
         radio, self._layer_count = config.radio, len(config.layers)
@@ -70,6 +77,7 @@ class Streams:
         """The most that it sends on any backhaul link."""
         self.feeders, self.needs = FEEDERS.pack(*[NOBODY] * MAX_LAYERS), 0
         """As in an `Order`."""
+        self._feeders = [NOBODY] * MAX_LAYERS
         self._shedding = Shedding(radio, config.delay_s)
         self.steadiness = Steadiness(radio, config.delay_s)
         self._outbox, self._asks, self._payload_bytes = outbox, asks, radio.payload_bytes
@@ -119,7 +127,7 @@ class Streams:
         offered, self.pictures.expected, self._bad_feeders = self.pictures.expected, 0, []
         for layer in range(1, self._layer_count + 1):
             passed_on = layer <= max(self._layers, self.across)
-            best = next((each for each in (above if passed_on else by_loss) if each.layers >= layer), None)
+            best = _first_with(above if passed_on else by_loss, layer)
             if best is not None:
                 is_owed = best.loss <= OWED_LOSS and best.relay not in choppy
                 own = WATCHED if is_owed else STRAINED if best.loss <= HOPELESS_LOSS else SPARE
@@ -132,10 +140,11 @@ class Streams:
                     self._bad_feeders.append((layer, best.relay))
                 feeders[layer - 1], self.pictures.expected = best.relay, layer
                 self.needs |= need << NEED_BITS * (layer - 1)
-        former = FEEDERS.unpack(self.feeders)[offered - 1] if self.pictures.expected < offered else NOBODY
+        former = self._feeders[offered - 1] if self.pictures.expected < offered else NOBODY
         if former != NOBODY and former not in senders:
             self.steadiness.note_break(self._flowing_frame)
-        self.feeders = FEEDERS.pack(*feeders)
+        if feeders != self._feeders:
+            self._feeders, self.feeders = feeders, FEEDERS.pack(*feeders)
         self._late_frames = self._delay_frames if ACROSS <= feeders[0] < NOBODY else self._timely_frames
         if (
             self._is_replanned

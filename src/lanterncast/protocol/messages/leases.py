@@ -20,6 +20,7 @@ knows the epoch of some frame since.
 
 from lanterncast.protocol.mac.radio import TROUBLE_FRAMES
 from lanterncast.protocol.messages.cable import Stamp
+from lanterncast.protocol.messages.stamps import HeardStamp
 
 SENDER_ORDER_FRAMES = TROUBLE_FRAMES
 """A sender in trouble thinks this often, so a lease must reach it with this much to spare."""
@@ -66,19 +67,19 @@ class Leases:
     """A relay's side."""
 
     def __init__(self, boot_frame: int) -> None:
-        self.stamp = Stamp(0, 0, 0, 0)
+        self.stamp = HeardStamp(0, 0, 0, 0)
         """The newest heard, to pass on."""
         self.epoch = 0
         """The newest known to have started, which the relay's packets carry. While 0, it is silent."""
         self._boot_frame = boot_frame
         self._spans: dict[int, tuple[int, int]] = {}
 
-    def hear_stamp(self, stamp: Stamp) -> None:
+    def hear_stamp(self, stamp: HeardStamp) -> None:
         newest = self.stamp
         if stamp.epoch > newest.epoch or (stamp.epoch == newest.epoch and stamp.horizon > newest.horizon):
             self.stamp = stamp
         self.hear_running(stamp.epoch, stamp.start, stamp.horizon)
-        if stamp.previous in self._spans:
+        if stamp.previous and stamp.previous in self._spans:
             self.hear_running(stamp.previous, self._spans[stamp.previous][0], stamp.start)
 
     def hear_running(self, epoch: int, start: int, end: int) -> None:
@@ -91,7 +92,9 @@ class Leases:
         """Moves `epoch` on to this frame, and says for how many frames from here it is known to run."""
         spans = self._spans
         if len(spans) > 1 or not self.epoch:
-            self.epoch = max((epoch for epoch, span in spans.items() if span[0] <= frame), default=self.epoch)
+            for epoch, span in spans.items():
+                if epoch > self.epoch and span[0] <= frame:
+                    self.epoch = epoch
             for epoch in [epoch for epoch in spans if epoch < self.epoch]:
                 del spans[epoch]
         return max(0, spans[self.epoch][1] - frame) if self.epoch else 0

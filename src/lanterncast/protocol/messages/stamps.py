@@ -13,6 +13,7 @@ and any other is within a few stamps.
 """
 
 from hashlib import blake2s
+from typing import Final
 
 from lanterncast.protocol.mac.layout import PULSE_SHIFT
 from lanterncast.protocol.mac.radio import LONGEST_SPAN, SPAN_SHIFT
@@ -26,11 +27,23 @@ _DEALS = 5
 FURTHEST_BELOW = (1 << _CELLS) - 1
 UNKNOWN = Advisory(frozenset({-1}), is_troubled=True)
 """Some relay is drained, but the gateway has not been told which. It clears nobody."""
-_ADVISORIES = [Advisory(frozenset(), *(bool(bits >> at & 1) for at in range(4))) for bits in range(16)]
+_ADVISORIES: Final = [Advisory(frozenset(), *(bool(bits >> at & 1) for at in range(4))) for bits in range(16)]
+_IN_A_RESCUE: Final = Advisory(is_troubled=True)
+
+
+class HeardStamp:
+    """A `Stamp` as a relay holds it. Compiled code would look each field of a message up by its name."""
+
+    def __init__(self, epoch: int, start: int, horizon: int, previous: int) -> None:
+        self.epoch, self.start, self.horizon, self.previous = epoch, start, horizon, previous
+
+    @staticmethod
+    def of(stamp: Stamp) -> "HeardStamp":
+        return HeardStamp(stamp.epoch, stamp.start, stamp.horizon, stamp.previous)
 
 
 def pack_stamp(
-    stamp: Stamp, pulse: int, fingerprint: int, advisory: Advisory | None = None
+    stamp: Stamp | HeardStamp, pulse: int, fingerprint: int, advisory: Advisory | None = None
 ) -> tuple[int, int]:
     """What does not fit is left out, which only makes the stamp say less."""
     span, below = stamp.horizon - stamp.start, stamp.epoch - stamp.previous
@@ -46,17 +59,17 @@ def pack_horizon(epoch: int, horizon: int) -> int:
     return epoch << 32 | horizon
 
 
-def unpack_stamp(first: int, rest: int) -> Stamp:
+def unpack_stamp(first: int, rest: int) -> HeardStamp:
     epoch, horizon, below = first >> 32, first & 0xFFFFFFFF, rest >> _SEAL_BITS & FURTHEST_BELOW
     span = rest >> SPAN_SHIFT & LONGEST_SPAN
     start = horizon - span
-    return Stamp(epoch, start, horizon, epoch - below if below and pulse_of(rest) < start else 0)
+    return HeardStamp(epoch, start, horizon, epoch - below if below and pulse_of(rest) < start else 0)
 
 
-def advisory_in(stamp: Stamp, rest: int) -> Advisory | None:
+def advisory_in(stamp: HeardStamp, rest: int) -> Advisory | None:
     """Without who is drained. None until an ordinary epoch has started."""
     if is_rescue(stamp.epoch):
-        return Advisory(is_troubled=True)
+        return _IN_A_RESCUE
     if pulse_of(rest) < stamp.start:
         return None
     bits = rest >> _SEAL_BITS
@@ -68,7 +81,7 @@ def has_drains(rest: int) -> bool:
     return bool(rest & _ANY_DRAINED)
 
 
-def clears(stamp: Stamp, rest: int, relay: int) -> bool:
+def clears(stamp: HeardStamp, rest: int, relay: int) -> bool:
     """Whether it is a rescue's, and shows that this relay is not drained in it."""
     if not is_rescue(stamp.epoch) or pulse_of(rest) < stamp.start:
         return False

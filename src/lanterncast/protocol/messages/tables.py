@@ -127,8 +127,8 @@ class Table:
         self.refused = 0
         """How many chunks were not the head-end's."""
         self._plan_key = plan_key
-        self.spoken = SPOKEN
-        """The formats that it reads."""
+        self.spoken = SPOKEN[0], SPOKEN[-1]
+        """The oldest and the newest format that it reads."""
         self.format, self._format_epoch = FIRST, 0
         """That of the newest epoch of which a chunk has come."""
         self.whole_epoch = 0
@@ -166,7 +166,7 @@ class Table:
 
     @property
     def unread_format(self) -> int:
-        return 0 if not self._format_epoch or self.format in self.spoken else self.format
+        return 0 if not self._format_epoch or self._speaks(self.format) else self.format
 
     @property
     def first_epoch(self) -> int:
@@ -178,7 +178,10 @@ class Table:
 
     def own_row(self, epoch: int) -> TableRow:
         """An empty one for an epoch whose row is unknown."""
-        return next((row for first, last, row in self._own if first <= epoch <= last), TableRow())
+        for first, last, row in self._own:
+            if first <= epoch <= last:
+                return row
+        return TableRow()
 
     def most_own_layers(self, since_epoch: int) -> int:
         return max((len(row.slots) for _, last, row in self._own if last >= since_epoch), default=0)
@@ -217,7 +220,7 @@ class Table:
         in_format = body[0] if body and body[0] < 0x80 else FIRST
         if epoch >= self._format_epoch:
             self.format, self._format_epoch = in_format, epoch
-        if in_format not in self.spoken:
+        if not self._speaks(in_format):
             return False
         try:
             steps, rows = _decode_body(body[in_format != FIRST :])
@@ -242,6 +245,9 @@ class Table:
         if not base or self._is_elsewhere(low, high):
             return False
         return any(held < base < epoch for held, _, _ in self._within(low, high))
+
+    def _speaks(self, in_format: int) -> bool:
+        return self.spoken[0] <= in_format <= self.spoken[1]
 
     def _is_elsewhere(self, low: int, high: int) -> bool:
         """Most chunks that a large city's relay hears are for other wards."""

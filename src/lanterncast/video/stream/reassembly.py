@@ -234,9 +234,11 @@ class Reassembler:
             self._shown.pop(0)
         self._shown.append(base)
         self._lag_ms = round((due - encoded_frame) * self._frame_ms)
-        records = [self._scanners[layer].whole.pop(0) for layer in range(count)]
-        if (on_picture := self.on_picture) is not None and records:
+        if (on_picture := self.on_picture) is not None and count:
+            records = [self._scanners[layer].whole[0] for layer in range(count)]
             on_picture(WholePicture(records, self.payload_bytes, self._lag_ms))
+        for layer in range(count):
+            self._scanners[layer].whole.pop(0)
         self._number, self._encoded_frame, self._decodable = number, encoded_frame, count
         return True
 

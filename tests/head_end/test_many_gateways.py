@@ -62,7 +62,7 @@ def test_t2056_a_gateway_among_many_costs_a_quarter_of_the_feeds_and_wakes(crowd
         city.wait(4)
         assert all(layers_at(city, name) >= 3 for name in "abcdef")
         for gateway in CITY.gateways:
-            assert feeds[gateway] == 100 and wakes[gateway] < 130 and reports[gateway] < 60
+            assert feeds[gateway] == 100 and wakes[gateway] < 130 and reports[gateway] < 45
 
 
 @pytest.mark.parametrize(
@@ -137,12 +137,12 @@ def test_old_facts_are_replayed_slowly_except_for_a_node_that_has_just_connected
     collector.note_feed(feed_of(0, 4), 0, 0)
 
     def replayed(first):
-        reports = (collector.report(frame, frame) for frame in range(first, first + REPLAY_FRAMES + 8, 4))
+        reports = (collector.report(frame, frame) for frame in range(first, first + REPLAY_FRAMES + 24, 4))
         return len({fact.origin for report in reports if report for fact in report.facts})
 
     assert replayed(4) < 80
     collector.replay_soon()
-    assert replayed(112) == 200
+    assert replayed(128) == 200
 
 
 def test_t2056_gateways_that_boot_together_are_sent_the_table_once():

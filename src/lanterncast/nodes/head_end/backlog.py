@@ -68,7 +68,7 @@ class Backlog:
         self._report_frame = report_frame
         while self._sent and self._sent[0][0] <= intake.newest:
             frame, packets = self._sent.popleft()
-            if any(after < frame < before for after, before in intake.gaps):
+            if intake.gaps and any(after < frame < before for after, before in intake.gaps):
                 self._owe(frame, packets)
             else:
                 self._arrived[-1] += len(packets)

@@ -23,18 +23,19 @@ class LineWatch:
         """Those that have shown some sign since they were last found well."""
 
     def hear(self, message: Message) -> None:
-        match message:
-            case Committed(commit):
-                for gateway in commit.orders.mesh_in(self._mesh).gateways:
-                    if (name := f"{GATEWAY} {gateway}") not in self._lines:
-                        self._lines[name] = _Line(self._mesh, gateway)
-            case Grant(arbiter, self._head_end_index) if line := self._lines.get(arbiter):
+        if isinstance(message, Report):
+            lag, line = message.feed_lag, self._lines.get(f"{GATEWAY} {message.gateway}")
+            if line and lag is not None and self._active:
+                line.hear_feed(self._frame, lag, is_cut_down=message.feed_cap is not None)
+                self._note(line)
+        elif isinstance(message, Grant):
+            if message.head_end_index == self._head_end_index and (line := self._lines.get(message.arbiter)):
                 line.hear_grant(self._frame, self._frame - message.frame)
                 self._note(line)
-            case Report(gateway, feed_lag=int(lag), feed_cap=cap) if self._active:
-                if line := self._lines.get(f"{GATEWAY} {gateway}"):
-                    line.hear_feed(self._frame, lag, is_cut_down=cap is not None)
-                    self._note(line)
+        elif isinstance(message, Committed):
+            for gateway in message.commit.orders.mesh_in(self._mesh).gateways:
+                if (name := f"{GATEWAY} {gateway}") not in self._lines:
+                    self._lines[name] = _Line(self._mesh, gateway)
 
     def _note(self, line: "_Line") -> None:
         if line.has_sign(self._frame):

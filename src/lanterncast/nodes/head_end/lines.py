@@ -162,7 +162,8 @@ class _Line:
         self.backlog, self.limiter = Backlog(mesh), RateLimiter(mesh)
         self.batch: list[Packet] = []
         self._changed_at = self._prompt_since = self._sent_at = self._fell_at = 0
-        self._fed_at = -math.inf
+        self._fed_at, self._every_frames = -math.inf, 1
+        self._step_frames, self._proof_frames = self._frames(STEP_S), self._frames(PROOF_S)
 
     @property
     def likely_lag(self) -> int:
@@ -195,18 +196,18 @@ class _Line:
     def hear(self, report: Report) -> bool:
         """As `Lines.hear`."""
         frame, lag, was_full = report.frame, report.feed_lag, self.limiter.is_full
-        if 0 <= self.measured_at - frame < self._frames(PROOF_S):  # It has come again, by a detour.
+        if 0 <= self.measured_at - frame < self._proof_frames:  # It has come again, by a detour.
             return False
         if report.intake:
             self.backlog.hear(frame, report.intake)
         if lag is not None:
             self.lag, self.measured_at = lag, frame
-        if self._is_unknown or frame > self._fed_at + self._frames(STEP_S):
+        if self._is_unknown or frame > self._fed_at + self._step_frames:
             self._follow(report)
         elif lag is not None:
             self._measure(frame, lag)
         elif report.intake:
-            self.limiter.hear_silence(frame - report.intake.newest)
+            self.limiter.hear_silence(frame - report.intake.newest - self._every_frames + 1)
         resumes = self.limiter.is_opening or (was_full and not self.limiter.is_full)
         if stale := self.backlog.stale_layers(frame, report.delay_frames) if resumes else set():
             self._fall_to_the_base(frame)
@@ -217,6 +218,7 @@ class _Line:
 
     def fit(self, feed: Feed) -> Feed | None:
         frame, self._fed_at, limiter = feed.frame, feed.frame, self.limiter
+        self._every_frames = feed.every_frames
         if self._takes_all(frame) and self.backlog.pass_on(frame, feed.packets):
             self._sent_at = frame
             return feed
@@ -266,7 +268,8 @@ class _Line:
                 self._fall_to_the_base(frame)
                 if (carried := self.backlog.layers_carried) > 1:
                     self._borne = min(LEAN + carried, self._too_high - 1)
-        if self.limiter.is_full or self.backlog.waited_frames(frame) > self._frames(STANDING_S):
+        waited_frames = self.backlog.waited_frames(frame)
+        if self.limiter.is_full or (waited_frames and waited_frames > self._frames(STANDING_S)):
             self._prompt_since = frame
         elif self.limiter.is_prompt:
             self._climb(frame)
@@ -275,7 +278,7 @@ class _Line:
         if self.limiter.lag.explains(self.limiter.worst_lag):  # That was no queue after all.
             self._borne, self._too_high = max(self._borne, self._too_high), 0
         prompt_frames = frame - self._prompt_since
-        if prompt_frames >= self._frames(PROOF_S):
+        if prompt_frames >= self._proof_frames:
             self.offering.rise(self._sent_at, self._layers, is_guaranteed=self.is_guaranteed)
             if self.step + 1 == self._whole:  # The last step adds nothing to what the line has borne.
                 self._too_high = 0

@@ -43,8 +43,10 @@ class Offering:
         self._changes += [frame, frame]
 
     def rise(self, frame: int, layers: int, *, is_guaranteed: bool = False) -> None:
+        if layers <= self.layers:
+            return
         has_room = self._room(frame) >= 1 + (self._risen_at > frame - self._span_frames)
-        if layers > self.layers and (has_room or is_guaranteed):
+        if has_room or is_guaranteed:
             if not has_room:
                 self.rationed_until = frame + self._span_frames
             self._risen_from, self.layers, self._risen_at = self.layers, layers, frame

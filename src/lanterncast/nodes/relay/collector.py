@@ -133,11 +133,13 @@ class Collector:
     def report(self, frame: int, fed_frame: int, epoch: int = 0, in_format: int = FIRST) -> Report | None:
         feed_frames, since = self.feed_timing.every_frames, frame - self._report_frame
         every = report_every_frames(feed_frames)
+        if feed_frames > 1 and self.feed_timing.is_late(frame):
+            every = REPORT_EVERY_FRAMES
         is_due = since >= every - feed_frames // 2  # Its wakes are not evenly spaced.
         if not (is_due or (self._news and feed_frames == 1) or (self.is_urgent and feed_frames > 1)):
             return None
         facts, self._news, self.is_urgent, feed_lag = self._news, [], False, None
-        if since > 2 * every:
+        if since > 2 * report_every_frames(feed_frames):
             self._awake_since = frame
         if is_due:
             self._report_frame, feed_lag, self._feed_lag = frame, self._feed_lag, None

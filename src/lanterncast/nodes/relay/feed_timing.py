@@ -8,12 +8,13 @@ from lanterncast.protocol.messages.cable import Feed
 
 LATER, EARLIER = 1 / 4, 1 / 32
 """In frames. About one feed in nine is then not there yet."""
+LATELY_FEEDS = 6
 
 
 class FeedTiming:
     def __init__(self) -> None:
         self.every_frames = 1
-        self._newest = 0
+        self._newest = self._late_until = 0
         self._lag = 0.0
 
     def note(self, feed: Feed, frame: int) -> None:
@@ -31,6 +32,12 @@ class FeedTiming:
         every = self.every_frames
         late = frame - self._newest - every - int(self._lag)
         return 1 if 0 <= late < every else every - late % every
+
+    def is_late(self, frame: int) -> bool:
+        """Whether a feed has lately failed to come within a nap of its time. Its line may be filling."""
+        if 0 <= frame - self._newest - 2 * self.every_frames - int(self._lag) < self.every_frames:
+            self._late_until = frame + LATELY_FEEDS * self.every_frames
+        return frame < self._late_until
 
     def pulse(self, frame: int, due: int) -> int:
         """For the stamp of an order that starts in `due`. All gateways give one feed's stamp the same.

@@ -11,6 +11,8 @@ from lanterncast.protocol.messages.leases import SENDER_ORDER_FRAMES
 
 FEEDS_A_FRAME = 16
 """A head-end sends no more, until feeds are as far apart as they may be."""
+FEEDS_A_REPORT = 3
+"""While its feeds are in time, and it has no alert."""
 
 
 def feed_every_frames(mesh: Mesh) -> int:
@@ -25,4 +27,4 @@ def feed_frames_among(gateways: int, radio: Radio) -> int:
 
 def report_every_frames(feed_frames: int) -> int:
     """For a gateway that is fed every `feed_frames`. A report may be later by a frame less than those."""
-    return max(REPORT_EVERY_FRAMES, 2 * feed_frames)
+    return max(REPORT_EVERY_FRAMES, FEEDS_A_REPORT * feed_frames)

@@ -15,6 +15,7 @@ from collections.abc import Awaitable, Callable, Mapping
 from contextlib import suppress
 from functools import partial
 from itertools import takewhile
+from zlib import crc32
 
 from lanterncast.model.standing_orders import Request
 from lanterncast.protocol.messages.cable import (
@@ -51,8 +52,8 @@ MAX_BACKLOG_BYTES = 256 << 10
 ROUTED = (Report, HeadEndStatus, Committed, Alarm, Heartbeat, Rise)
 KEPT_S = 3 * MISSED_BEATS * BEAT_S
 """What was sent before a cut was noticed, and news of it had spread, goes again by the new route."""
-PATIENCE_S = 1.0
-"""A gateway with nothing to stir it beats, and redials, at least so often."""
+PATIENCE_S, REDIAL_ROUND_S = 1.0, 3.0
+"""One of many gateways, with nothing to stir it, beats and redials so often."""
 
 Carried = Message | Beat | Routed | Statement
 
@@ -95,6 +96,9 @@ class Cables:
         self._kept: deque[tuple[float, str, Message]] = deque()
         self._last_packed: tuple[Message | None, bytes] = None, b""
         self._routes_changed = asyncio.Event()
+        self._turn_s = REDIAL_ROUND_S * crc32(self._name.encode()) / (1 << 32)
+        self._is_resting = False
+        self._busy_dials: set[str] = set()
 
     async def run(self) -> None:
         """Keeps every cable of this node connected, until cancelled."""
@@ -115,6 +119,13 @@ class Cables:
     def reached(self) -> frozenset[str]:
         """As `Routes.reached`."""
         return self._routes.reached
+
+    @property
+    def is_idle(self) -> bool:
+        """Whether a gateway whose cables are polled may keep the event loop waiting for a while."""
+        return (
+            self._is_resting and self.poller is not None and not (self._stirred.is_set() or self._busy_dials)
+        )
 
     def poll_from_now_on(self) -> None:
         """For a gateway that is one of many, and wakes every few frames anyway."""
@@ -190,9 +201,11 @@ class Cables:
             self.beat()
             await asyncio.sleep(BEAT_S)
             if self._name.startswith(GATEWAY) and self._routes.is_at_rest:
+                self._is_resting = True
                 with suppress(TimeoutError):
                     async with asyncio.timeout(PATIENCE_S):
                         await self._stirred.wait()
+                self._is_resting = False
 
     def beat(self) -> None:
         """`run` calls this every `BEAT_S`."""
@@ -214,24 +227,23 @@ class Cables:
         own_name, refused = self._cluster.caller_name(self._name), partial(self._note_refusal, name=name)
         secret, pause = self._cluster.secret, partial(self._wait_to_redial, name)
         while True:
-            await self._carry(
-                name, await dial(address, secret, own_name, on_wrong_release=refused, pause=pause)
-            )
+            self._busy_dials.add(name)
+            connection = await dial(address, secret, own_name, on_wrong_release=refused, pause=pause)
+            self._busy_dials.discard(name)
+            await self._carry(name, connection)
             await asyncio.sleep(REDIAL_S)  # A dying peer's port can outlast its connections.
 
     async def _wait_to_redial(self, name: str) -> None:
-        """One of many gateways lets its other peers watch for that node's return."""
+        """Many gateways take turns. They learn of the node's return from whoever has found it first."""
         await asyncio.sleep(REDIAL_S)
-        with suppress(TimeoutError):
-            async with asyncio.timeout(PATIENCE_S):
-                while (
-                    self.poller
-                    and self._name.startswith(GATEWAY)
-                    and self._peers
-                    and name not in self._detours
-                ):
-                    self._routes_changed.clear()
-                    await self._routes_changed.wait()
+        if self.poller and self._name.startswith(GATEWAY):
+            self._busy_dials.discard(name)
+            with suppress(TimeoutError):
+                async with asyncio.timeout((self._turn_s - time.monotonic()) % REDIAL_ROUND_S):
+                    while self._peers and name not in self._detours:
+                        self._routes_changed.clear()
+                        await self._routes_changed.wait()
+            self._busy_dials.add(name)
 
     async def _admit(self, caller_name: str, connection: socket.socket) -> None:
         if (name := self._cluster.name_in_run(caller_name)) == OPERATOR:

@@ -76,7 +76,8 @@ class Policy:
         self._settled: tuple[int, _Links] | None = None
         """An epoch, and the links for which it needs no repair."""
         self._broken = beliefs.links.broken
-        self._repair_at = self._retry_at = self._returned_by = self._cable_frames = 0
+        self._repair_at = self._retry_at = self._returned_by = 0
+        self._cable_frames = beliefs.cable_frames
         self._received: tuple[int, ...] = ()
         self._patched: PlanJob | None = None
         """The last repair, if it was to be patched."""

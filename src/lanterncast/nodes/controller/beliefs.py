@@ -124,7 +124,8 @@ class Beliefs:
             if origin in self._on_air_at and origin != report.gateway:
                 self._on_air_at[origin] = max(self._on_air_at[origin], fact.frame)
             if isinstance(fact, LinksFact):
-                if fact.first >= 0 and self.links.hear(fact):
+                if fact.first >= 0:
+                    self.links.hear(fact)
                     self._hear_light(frame, fact)
             elif isinstance(fact, AskFact):
                 if origin not in self._asked or fact.frame > self._asked[origin].frame:

@@ -136,11 +136,10 @@ class Links:
         """The same, for as long as the loss is heavy."""
         return self._burst_frames * (self.losses.weather >= HEAVY_LOSS)
 
-    def hear(self, fact: LinksFact) -> bool:
-        """Returns whether it is new. Most facts are a gateway's replay."""
+    def hear(self, fact: LinksFact) -> None:
         listener, frame, page = fact.origin, fact.frame, (fact.origin, fact.first)
-        if frame <= self._page_at.get(page, -1):
-            return False
+        if frame <= self._page_at.get(page, -1):  # Most facts are a gateway's replay.
+            return
         self._page_at[page], said = frame, self._said
         for speaker, state in zip(self._listed[listener][fact.first :], fact.links, strict=False):
             said_at, before = said.get(hearing := (listener, speaker), _UNSAID)
@@ -152,7 +151,6 @@ class Links:
             pair = link_to(listener, speaker)
             if pair in self._said_down or pair in self._reported_down or pair in self._inherited:
                 self._weigh(pair)
-        return True
 
     def _hear_state(
         self, hearing: tuple[int, int], state: LinkState | None, before: LinkState | None, frame: int

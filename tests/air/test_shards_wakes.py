@@ -2,7 +2,6 @@
 
 import asyncio
 import socket
-import zlib
 from contextlib import ExitStack
 
 import pytest
@@ -24,7 +23,7 @@ from lanterncast.protocol.net.transport import framed
 def test_answers_wait_for_the_next_frame_if_nobody_needs_them(ladder, monkeypatch, far, lead_frames, sleeps):
     monkeypatch.setattr(districts, "DISTRICT_RELAYS", 3)
     monkeypatch.setattr("lanterncast.emulator.air.shard._LONG_NAP_S", 3600)
-    mesh, told, batch = load_mesh(ladder), [], zlib.compress(b"") if far else b""
+    mesh, told = load_mesh(ladder), []
 
     def batches():
         return [message.frame for message in told if isinstance(message, air.Batch)]
@@ -40,7 +39,7 @@ def test_answers_wait_for_the_next_frame_if_nobody_needs_them(ladder, monkeypatc
             await shard.attach(f"relay {relay} 1@run", ours)
         shard._hear(air.Advance(0, b"", []))
         shard._hear(air.Lead(lead_frames))
-        shard._hear(air.Advance(1, batch, [air.Switch(relay, "boot", 1) for relay in relays]))
+        shard._hear(air.Advance(1, b"", [air.Switch(relay, "boot", 1) for relay in relays]))
         for _, theirs in lines:
             assert theirs.recv(1 << 16, socket.MSG_DONTWAIT)
             theirs.send(framed(b"no order"))

@@ -103,7 +103,7 @@ class Physics(_Message, frozen=True):
     recorders_districts: Sequence[int] = ()
     """The recorder has the rows of these, and is sent those of the rest."""
     far: bool = False
-    """Batches then travel deflated."""
+    """Batches then travel packed."""
     packs_borders: bool = False
     """All replicas do if any is far, so that the hub only passes them on."""
     agreement: str = ""

@@ -19,7 +19,6 @@ import math
 import os
 import socket
 import time
-import zlib
 from collections.abc import Iterator
 from functools import lru_cache
 
@@ -34,6 +33,7 @@ from lanterncast.emulator.air.exchange import Exchange, is_far, recorders_distri
 from lanterncast.emulator.air.feeds import Feed
 from lanterncast.emulator.air.followers import STALL_S, Followers
 from lanterncast.emulator.air.metronome import MAX_DEBT_S, Metronome
+from lanterncast.emulator.air.packing import pack
 from lanterncast.emulator.air.record_line import RecordLine
 from lanterncast.emulator.air.shard_line import ShardLine
 from lanterncast.emulator.air.takeover import Handout, Takeover
@@ -60,7 +60,7 @@ LEAP_S = 1
 _DEPUTY_BEATS = 3 * (LOST_BEATS + 1)
 """For the hub to give up on its command, for the voters to miss the hub, and for a deputy to take over."""
 
-_deflate = lru_cache(1)(zlib.compress)
+_pack_once = lru_cache(1)(pack)
 
 log = logging.getLogger(__name__)
 
@@ -154,7 +154,7 @@ class Hub:
                 self._leap(furthest)
                 if self._halting:
                     break
-            self._deflate_ahead(self._frame)
+            self._pack_ahead(self._frame)
             await asyncio.sleep(metronome.next_after(began_s) - time.monotonic())
             behind = metronome.is_behind(time.monotonic())
             for shard in self._shards.values():
@@ -313,7 +313,7 @@ class Hub:
     def _advance(self, feed: Feed, handout: Handout, *, far: bool = False) -> None:
         batch, borders = handout.advance.batch, handout.borders(feed.districts)
         if far:
-            batch = _deflate(batch, 1)
+            batch = _pack_once(batch)
         feed.send_frame(packed(replace(handout.advance, batch=batch, borders=borders)))
 
     def _advance_recorder(self, handout: Handout) -> None:
@@ -337,14 +337,14 @@ class Hub:
                 self._leave(number, stalled=True)
         return b"".join(self._shards[number].batches.pop(self._frame, b"") for number in sorted(self._shards))
 
-    def _deflate_ahead(self, frame: int) -> None:
+    def _pack_ahead(self, frame: int) -> None:
         """A deputy has the whole batch while the borders are still on their way."""
         if (
             self._candidate.number
             and frame == self._frame
             and all(s.answered >= frame for s in self._shards.values())
         ):
-            _deflate(b"".join(self._shards[n].batches.get(frame, b"") for n in sorted(self._shards)), 1)
+            _pack_once(b"".join(self._shards[n].batches.get(frame, b"") for n in sorted(self._shards)))
 
     def _awaits(self, shard: ShardLine) -> bool:
         owes_borders = shard.answered < math.inf and not self._exchange.missing.isdisjoint(
@@ -468,7 +468,7 @@ class Hub:
                 shard.answered = frame
                 if frame >= self._frame:
                     shard.batches[frame] = orders
-                    self._deflate_ahead(frame)
+                    self._pack_ahead(frame)
                     self._waits.look_again()
             case air.Played():
                 shard.told_first = self._frame if self._exchange.awaits(message) else shard.told_first

@@ -1,6 +1,6 @@
-"""How borders and snapshots are made small between machines.
+"""How batches, borders and snapshots are made small between machines.
 
-It is zstd, which takes a third of zlib's time for borders, and a thirteenth for snapshots.
+It is zstd, which takes a quarter of zlib's time for batches, a third for borders, and a thirteenth for snapshots.
 """
 
 import struct

@@ -1,7 +1,6 @@
 """A copy of some districts' air, kept in step by the hub. Shards and the recorder are built on it."""
 
 import asyncio
-import zlib
 from collections import defaultdict, deque
 from collections.abc import Sequence
 
@@ -126,7 +125,7 @@ class Replica:
     def _play(self, batch: bytes, borders: dict[int, bytes]) -> None:
         """The hub is told before any relay is, so no relay knows of a frame that the record lacks."""
         physics = self._physics
-        batch = zlib.decompress(batch) if physics.far else batch
+        batch = unpack(batch) if physics.far else batch
         if physics.packs_borders:
             borders = {to: unpack(data) for to, data in borders.items()}
         self.air.step(batch, borders)

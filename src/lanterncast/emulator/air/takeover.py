@@ -8,7 +8,6 @@ Invariant: whatever any replica that goes on was given for a district, the other
 """
 
 import asyncio
-import zlib
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
@@ -19,6 +18,7 @@ from msgspec.structs import replace
 from lanterncast.emulator.air import air_messages as air
 from lanterncast.emulator.air.election import HubCandidate
 from lanterncast.emulator.air.feeds import Feed
+from lanterncast.emulator.air.packing import unpack
 from lanterncast.model.errors import UserError
 
 PATIENCE_S = 1.0
@@ -94,7 +94,7 @@ class Takeover:
         elif known := self._advances.get(message.frame):
             known.borders.update(message.borders)
         else:
-            batch = zlib.decompress(message.batch) if far else message.batch
+            batch = unpack(message.batch) if far else message.batch
             self._advances[message.frame] = replace(message, batch=batch)
 
     async def decide(

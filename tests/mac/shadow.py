@@ -5,9 +5,11 @@ They are told what the air lost and nothing else of it, and must send and hand o
 
 from collections import Counter, defaultdict
 
+import numpy as np
 import pytest
 
 from lanterncast.emulator.air.air import Air
+from lanterncast.emulator.air.repeats import Repeats
 from lanterncast.nodes.controller.installation import install
 from lanterncast.nodes.relay.config import RelayConfig
 from lanterncast.protocol.mac.layout import SEQ_BITS, TAG_BYTES
@@ -77,7 +79,8 @@ class Shadow:
         return self._inboxes.items()
 
     def _step(self, air, _, batch, borders=None):
-        orders, at = {}, 0
+        orders, at, everybody = {}, 0, np.ones(air.relay_count, np.bool_)
+        batch = Repeats().restore(np.frombuffer(batch, np.uint8), everybody, everybody).tobytes()
         while at < len(batch):
             relay, size = ENVELOPE.unpack_from(batch, at)
             at += ENVELOPE.size + size

@@ -1,6 +1,6 @@
 """How batches, borders and snapshots are made small between machines.
 
-It is zstd, which takes a quarter of zlib's time for batches, a third for borders, and a thirteenth for snapshots.
+It is zstd. It takes a quarter of zlib's time for batches and borders, and a thirteenth for snapshots.
 """
 
 import struct

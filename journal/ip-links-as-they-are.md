@@ -27,7 +27,7 @@ Nothing can collide there. My first version therefore dropped the lease altogeth
 
 This lets video on backhaul lag a switch by as long as the stamps take, which promise 1 allows a relay that missed one. The outside checker forbade lagging video anywhere. It now forbids it on the air, and on backhaul unless the sender was hearing that epoch and no newer one.
 
-Radios behind slow backhaul do need a longer lease. So senders report a link's real delay, and the leader adds what the quickest way to a radio takes beyond the file, up to 1.6 s (`controller/late_stamps.py`). Trials of a `drain` or `apply` still go by the file's delays, and the order is taken back if the way round then brings no video. [An untested patch](paths/trials-by-measured-delays.patch) gives them the same figures.
+Radios behind slow backhaul do need a longer lease. So senders report a link's real delay, and the leader adds what the quickest way to a radio takes beyond the file, up to 1.6 s (`controller/late_stamps.py`). Trials of a `drain` or `apply` go by the same figures, which reach them in the plan's conditions (`controller/lateness.py`).
 
 ## Backing off
 

@@ -33,7 +33,6 @@ SHOWS, CANNOT_JUDGE = 1, 2
             "F2420": "second-links/gateway-restarts-after-a-step.py",
             "W2421": "second-links/playing-roof-reads-dark.py",
             "E2444": "second-viewers/television-loses-late-captions.py",
-            "W2447": "second-viewers/sound-slow-link-is-refused-back.py",
         }.items()
     ],
 )

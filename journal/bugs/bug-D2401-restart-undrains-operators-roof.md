@@ -4,8 +4,10 @@
 
 **Cause.** The page knew that the drain had become the operator's, but looked at owners before `restart`'s undrain only in format 2.
 
-**Fix.** In format 1 the page remembers the drains that an operator has given, and leaves those out of that undrain. Ending only the drains known to be `restart`'s was not chosen, since a page that restarts during an upgrade would then leave a roof drained.
+**Fix.** The store says which drains are `restart`'s in format 1 too. It has no field for that, so each is listed once more among the drained, under a name that no mesh has. Release 0.5.0 keeps such names, since drains outlive a change of the mesh, and otherwise ignores them.
 
-**Cost.** None. In format 1 a drain that was given on another page, or before this page's restart, is still not seen.
+**A first fix** had the page remember the drains that an operator had given. It missed those given on another page, or before the page's restart. That memory is gone.
+
+**Cost.** In format 1, a repair that changes nothing when an operator takes a drain over. A page of 0.5.0 leaves the mark as it is, so a drain that is given there is not seen.
 
 **Test.** `test_d2401_...` in tests/web/test_waiting_orders.py.

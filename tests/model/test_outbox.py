@@ -11,7 +11,7 @@ from msgspec.structs import astuple, replace
 from lanterncast.model import outbox, subjects
 from lanterncast.model.outbox import Order, Pending, outcome
 from lanterncast.model.scenario import Event
-from lanterncast.model.standing_orders import Request, StandingOrders
+from lanterncast.model.standing_orders import Request, StandingOrders, dated_number
 from lanterncast.model.subjects import Subject
 from lanterncast.nodes.controller import rollout
 from tests.simulation.stories import sketch
@@ -35,7 +35,7 @@ class State(NamedTuple):
 
 def answered(stored, sender, about, given_frame=0):
     about = about if stored.format > 1 else ()
-    request = Request(sender, 1, stored.serial, stored.intent, about=about, given_frame=given_frame)
+    request = Request(sender, dated_number(1, given_frame), stored.serial, stored.intent, about=about)
     return rollout.answered(stored, request, MESH, trusted=MESH)
 
 

@@ -244,7 +244,7 @@ async def test_d2003_restart_ends_only_its_own_drains():
 
 
 @story
-async def test_d2401_so_it_does_in_format_1_where_only_the_page_knows(monkeypatch):
+async def test_d2401_so_it_does_in_format_1(monkeypatch):
     [page] = (network := Network()).pages
     monkeypatch.setattr(Releases, "objection", lambda *_: "")
     await confirmed(network, page.ordering.use_format(1))
@@ -264,10 +264,31 @@ async def test_d2401_so_it_does_in_format_1_where_only_the_page_knows(monkeypatc
     assert not await restart(undrain("a"))
 
 
+@pytest.mark.parametrize("formats", [(1,), (1, 2), (2, 1)])
+@story
+async def test_d2401_every_page_knows_whose_a_drain_is_in_either_format(monkeypatch, formats):
+    one, other = (network := Network(pages=2)).pages
+    monkeypatch.setattr(Releases, "objection", lambda *_: "")
+    await confirmed(network, one.ordering.use_format(formats[0]))
+    await confirmed(network, *(one.ordering.give(drain(roof), is_by_restart=True) for roof in "ad"))
+    await confirmed(network, other.ordering.use_format(formats[-1]), other.perform(drain("a")))
+    assert not (formats[-1] == 1 and network.room.newest.orders.drained_by_restart)
+    (page := network.new_page()).hear_commit(network.room.newest)
+    network.pages.append(page)
+    assert page.ordering.status()["drained_by_restart"] == ["d"]
+    await confirmed(network, *(page.ordering.give(undrain(roof), is_by_restart=True) for roof in "ad"))
+    assert network.room.newest.orders.drained == ("a",)
+
+
+@pytest.mark.parametrize("in_format", [1, 2])
 @pytest.mark.parametrize("first_back", [0, 1])
 @story
-async def test_d2400_of_two_pages_waiting_orders_the_one_that_was_given_later_stands(first_back):
+async def test_d2400_of_two_pages_waiting_orders_the_one_that_was_given_later_stands(
+    monkeypatch, first_back, in_format
+):
     one, other = pages = (network := Network(pages=2)).pages
+    monkeypatch.setattr(Releases, "objection", lambda *_: "")
+    await confirmed(network, one.ordering.use_format(in_format))
     await confirmed(network, one.perform(guarantee("at-c", 0.8)))
     network.deaf = network.mute = set(pages)
     for page, order in (one, drain("a")), (other, undrain("a")):

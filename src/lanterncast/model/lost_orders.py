@@ -7,6 +7,7 @@ Invariant: a copy that the stored orders descend from brings nothing back, and n
 was stored after it.
 """
 
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 
 from msgspec.structs import replace
@@ -48,8 +49,10 @@ def merged(
     def source(kind: str, name: str = "") -> StandingOrders:
         return stored if any(map(Subject(kind, name).overlaps, later)) else copy
 
-    def by_name(kind: str, field: str) -> tuple[str, ...]:
-        return tuple(n for it in (copy, stored) for n in getattr(it, field) if source(kind, n) is it)
+    def drains(names_in: Callable[[StandingOrders], Iterable[str]]) -> frozenset[str]:
+        return frozenset(
+            name for it in (copy, stored) for name in names_in(it) if source("drain", name) is it
+        )
 
     def by_point(field: str) -> tuple[tuple[str, float], ...]:
         return tuple(
@@ -71,18 +74,14 @@ def merged(
             notices = with_notice(notices, notice, now_s, mesh)
     fits = descends_from(copy.goal_in(mesh), in_force_now) and not copy.is_for_another(mesh)
     applied = source("apply") if fits and not is_modest else stored
-    in_format = stored.format if is_modest else source("format").format
-    return replace(
+    wanted = replace(
         stored,
-        drained=by_name("drain", "drained"),
-        drained_by_restart=by_name("drain", "drained_by_restart")
-        if min(in_format, stored.format) > 1
-        else (),
+        drained=tuple(drains(lambda orders: orders.drained)),
         least_mbps=by_point("least_mbps"),
         withdrawn_mbps=by_point("withdrawn_mbps"),
         notices=notices,
         alteration=applied.alteration,
         addresses=applied.addresses,
-        format=in_format,
         choice=max(filter(None, (copy.choice, stored.choice)), key=lambda choice: choice[1], default=None),
-    ).intent
+    ).with_restart_drains(drains(lambda orders: orders.restart_drains))
+    return wanted.in_format(stored.format if is_modest else source("format").format).intent

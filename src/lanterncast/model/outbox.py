@@ -116,9 +116,10 @@ def _has_all_receipts(stored: StandingOrders, since: int) -> bool:
 
 
 def _overtaken(pending: Pending, stored: StandingOrders, earlier: Container[int]) -> str:
-    """Format 1 lists no last orders, so there any other order may have overtaken it."""
+    """Format 1 lists no last orders, so there any later order may have overtaken it."""
     if not stored.last_orders:
-        others = (r for r in stored.receipts if r.follows >= pending.against and r.sender not in earlier)
+        since = (r for r in stored.receipts if r.follows >= pending.against and r.sender not in earlier)
+        others = (r for r in since if not 0 < r.given_frame < pending.given_frame)
         return MAYBE_OVERTAKEN * (any(others) or not _has_all_receipts(stored, pending.against))
     rivals = {
         last.subject

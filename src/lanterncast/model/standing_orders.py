@@ -11,6 +11,7 @@ follows. The leader answers it with a `Receipt` in the next set, even if it refu
 at most once, and one that another has overtaken can never be carried out, however often it is sent.
 """
 
+from collections.abc import Set
 from enum import Enum
 
 from msgspec import Struct, structs
@@ -25,6 +26,8 @@ KEPT_RECEIPTS = 4
 """The last of each of so many senders."""
 NO_ROOM = "the plan for this would leave"
 """So begins the refusal of an order whose plan would darken somebody."""
+_BY_RESTART = "\0restart "
+_NUMBERS_PER_FRAME = 1 << 24
 
 Addresses = tuple[tuple[str, str, int], ...]
 """Each is a relay's id, a host and a port."""
@@ -40,12 +43,24 @@ class Phase(Enum):
     DONE = "done"
 
 
+def dated_number(count: int, given_frame: int) -> int:
+    """Returns a request's number, which says when its order was given, or 0 if that is not known.
+
+    Every release repeats it in the receipt, and 0.5.0's own numbers are too small to say anything.
+    """
+    return given_frame * _NUMBERS_PER_FRAME + count
+
+
 class Receipt(Struct, frozen=True, array_like=True):
     sender: int
     number: int
     follows: int
     """These three are the request's."""
     refusal: str = ""
+
+    @property
+    def given_frame(self) -> int:
+        return self.number // _NUMBERS_PER_FRAME
 
 
 class StandingOrders(Struct, frozen=True, omit_defaults=True):
@@ -79,7 +94,7 @@ class StandingOrders(Struct, frozen=True, omit_defaults=True):
     last_orders: tuple[LastOrder, ...] = ()
     """Only in format 2, and only those of requests that said what they were about."""
     drained_by_restart: tuple[str, ...] = ()
-    """Only in format 2. Those of `drained` that `lanterncast restart` is to undrain again."""
+    """Only in format 2. Read it as `restart_drains`."""
 
     def __post_init__(self) -> None:
         if self.goal:  # Stores from before 0.5.0 have no phase.
@@ -113,6 +128,26 @@ class StandingOrders(Struct, frozen=True, omit_defaults=True):
     def last_followed(self) -> int:
         """The serial that the last request followed, or -1. Unlike their own, it does not leap."""
         return self.receipts[-1].follows if self.receipts else -1
+
+    @property
+    def restart_drains(self) -> frozenset[str]:
+        """Those of `drained` that `lanterncast restart` is to undrain again."""
+        marked = (name.removeprefix(_BY_RESTART) for name in self.drained if name.startswith(_BY_RESTART))
+        return frozenset((*self.drained_by_restart, *marked)).intersection(self.drained)
+
+    def with_restart_drains(self, roofs: Set[str]) -> "StandingOrders":
+        """Format 1 has no field for them. But 0.5.0 keeps, and ignores, drains of roofs that a mesh lacks."""
+        drained = [name for name in self.drained if not name.startswith(_BY_RESTART)]
+        own = tuple(sorted(roofs & set(drained)))
+        marks = [_BY_RESTART + name for name in own if self.format == 1]
+        return structs.replace(
+            self, drained=tuple(sorted(drained + marks)), drained_by_restart=() if marks else own
+        )
+
+    def in_format(self, number: int) -> "StandingOrders":
+        """As a request may ask for them while their own format is still in use."""
+        lower = structs.replace(self, format=min(self.format, number))
+        return structs.replace(lower.with_restart_drains(self.restart_drains), format=number)
 
     def keeps_plan(self, stored: "StandingOrders", mesh: Mesh) -> bool:
         """Whether a plan for the stored orders would do for these as well."""
@@ -178,7 +213,7 @@ class Request(Struct, frozen=True, tag=True, omit_defaults=True):
 
     sender: int
     number: int
-    """A sender's request replaces those with lower numbers."""
+    """A sender's request replaces those with lower numbers. A page's is a `dated_number`."""
     follows: int
     orders: StandingOrders | None = None
     """The `intent` that is to stand. With none, its receipt only shows that no other request can follow."""
@@ -189,5 +224,3 @@ class Request(Struct, frozen=True, tag=True, omit_defaults=True):
     signature: bytes = b""
     about: tuple[Subject, ...] = ()
     """Only in format 2. If it is carried out, it is listed as the last order about these."""
-    given_frame: int = 0
-    """Only in format 2. When the operator gave it, if its sender knew the air time."""

@@ -33,17 +33,17 @@ def answered(
     frame: int = 0,
 ) -> StandingOrders:
     """`trusted` is a mesh whose paths are known to work. With none, there is no video to keep going."""
+    receipt = Receipt(request.sender, request.number, request.follows, refusal)
     changes = request.orders is not None and not (refusal or request.is_dry_run)
     after = adopted(stored, request.orders, mesh, trusted) if request.orders and changes else _next(stored)
     if changes and request.about and after.format >= SECOND:
         earlier = stored.last_orders or [LastOrder(Subject(), stored.last_followed + 1, frame)]
         latest = (
-            LastOrder(subject, after.serial, frame, request.sender, request.given_frame)
+            LastOrder(subject, after.serial, frame, request.sender, receipt.given_frame)
             for subject in request.about
         )
         after = structs.replace(after, last_orders=with_latest(earlier, latest))
     others = (receipt for receipt in stored.receipts if receipt.sender != request.sender)
-    receipt = Receipt(request.sender, request.number, request.follows, refusal)
     return structs.replace(after, receipts=(*others, receipt)[-KEPT_RECEIPTS:])
 
 

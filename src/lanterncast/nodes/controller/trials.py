@@ -96,7 +96,8 @@ def of_rollout(frame: int, commit: Commit, beliefs: Beliefs, believed: Condition
     can_wait = beliefs.is_fed(frame) or not orders.fallback  # With no video nothing is proven by a deadline.
     if can_wait and _may_need_the_old(orders, beliefs, untried | links.reported | unproven):
         return None
-    return _trial(orders, commit, beliefs, believed, believed.down_links | thin | unproven, owed)
+    excused = links.flapping if orders.fallback else set()  # Such a doubt outlasts the deadline.
+    return _trial(orders, commit, beliefs, believed, (believed.down_links - excused) | thin | unproven, owed)
 
 
 def _may_need_the_old(orders: StandingOrders, beliefs: Beliefs, doubtful: Set[Link]) -> bool:

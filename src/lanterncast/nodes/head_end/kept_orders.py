@@ -21,7 +21,7 @@ from msgspec.structs import replace
 
 from lanterncast.model import lost_orders
 from lanterncast.model.mesh import Mesh
-from lanterncast.model.standing_orders import Request, StandingOrders
+from lanterncast.model.standing_orders import Request, StandingOrders, dated_number
 from lanterncast.protocol.messages.cable import CONTROLLER, Commit, HeadEndStatus, Heartbeat
 from lanterncast.protocol.messages.formats import SECOND
 from lanterncast.protocol.net.releases import STATED_EVERY_S, Release
@@ -86,11 +86,13 @@ class KeptOrders:
             own, self._sender = self._kept.orders, self._sender or secrets.randbits(62)
             wanted = lost_orders.merged(own, stored, mesh, now_s, is_modest=bool(self._refusals))
             missed = lost_orders.missed(own, stored) if stored.format >= SECOND else []
-            about, stored_at = tuple(e.subject for e in missed), max((e.frame for e in missed), default=0)
-            self._number += 1
-            self._request = Request(
-                self._sender, self._number, stored.serial, wanted, about=about, given_frame=stored_at
+            about, stored_at = (
+                tuple(e.subject for e in missed),
+                max((e.frame for e in own.last_orders), default=0),
             )
+            self._number += 1
+            number = dated_number(self._number, stored_at)
+            self._request = Request(self._sender, number, stored.serial, wanted, about=about)
         return self._request
 
     def hear_choice(self, source: int | None, at_ns: int) -> None:

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from lanterncast.model.errors import UserError
 from lanterncast.model.outbox import Order, Pending, outcome
-from lanterncast.model.standing_orders import Request, StandingOrders
+from lanterncast.model.standing_orders import Request, StandingOrders, dated_number
 from lanterncast.model.waiting_orders import NOT_STORED_YET, STORED_S, Outcome, WaitingOrders
 from lanterncast.protocol.messages.formats import SECOND
 from lanterncast.system.disk_threads import DiskQueue
@@ -147,11 +147,12 @@ class OrderLine:
     def _ask(self) -> None:
         while (stored := self.stored) and self._line and self._asked != (self._line[0].sender, stored.serial):
             pending, self._number = self._line[0], self._number + 1
+            number = dated_number(self._number, pending.given_frame)
             try:
                 orders, may_darken = self._wish(pending, stored)
-                request = Request(pending.sender, self._number, stored.serial, orders, may_darken)
+                request = Request(pending.sender, number, stored.serial, orders, may_darken)
                 if stored.format >= SECOND:
-                    request = replace(request, about=pending.order.subjects, given_frame=pending.given_frame)
+                    request = replace(request, about=pending.order.subjects)
                 pending.is_sent = True
             except Exception as error:  # A fault of the page's must not hold up the line for ever.
                 if not isinstance(error, UserError):
@@ -160,7 +161,7 @@ class OrderLine:
                 if not pending.is_told_to_wait or any(each.sender == probe for each in stored.receipts):
                     self._end(pending, str(error) or repr(error))
                     continue
-                request = Request(probe, self._number, stored.serial)
+                request = Request(probe, number, stored.serial)
             self._asked = pending.sender, stored.serial
             self._send(request)
 

@@ -25,7 +25,7 @@ from lanterncast.model.waiting_orders import STORED_S
 from lanterncast.model.world import Action, State, World
 from lanterncast.nodes.controller.installation import install
 from lanterncast.protocol.messages.cable import Choice, Typed
-from lanterncast.protocol.messages.formats import SECOND, SPOKEN
+from lanterncast.protocol.messages.formats import SPOKEN
 from lanterncast.protocol.messages.signing import signed, signing_key
 from lanterncast.protocol.net.config import Cluster
 from lanterncast.protocol.net.processes import first_of
@@ -59,10 +59,6 @@ class Ordering:
         self._cluster, self._key = cluster, signing_key(cluster.plan_key, mesh)
         self.line = OrderLine(self._wish, self._send)
         self._plan: Plan | None = None
-        self._by_restart: frozenset[str] = frozenset()
-        """Format 1 cannot store `drained_by_restart`, so there only this page knows."""
-        self._taken_over: frozenset[str] = frozenset()
-        """In format 1, the drains that an operator has given here since `restart` last gave them."""
         self._actions: dict[int, Action] = {}
         """By the `id` of each order that awaits its answer, what it last stood for."""
         self.carried_out: deque[Given] = deque(maxlen=MOST_WAITING)
@@ -89,24 +85,13 @@ class Ordering:
 
     def hear_commit(self, orders: StandingOrders, plan: Plan) -> None:
         """Call once the world shows these orders."""
-        if last := self.line.stored:
-            ended = set(last.drained).difference(orders.drained)
-            self._by_restart, self._taken_over = self._by_restart - ended, self._taken_over - ended
         self._plan = plan
         self.line.hear(orders)
 
     def status(self) -> dict[str, Any]:
         """Returns what `/status` has only on real roofs. Any thread may ask."""
         stored = self.line.stored
-        return {"drained_by_restart": sorted(self._drained_by_restart(stored)) if stored else []}
-
-    def _drained_by_restart(self, stored: StandingOrders) -> frozenset[str]:
-        known = frozenset(stored.drained_by_restart) if stored.format >= SECOND else self._by_restart
-        return known.intersection(stored.drained)
-
-    def _may_restart_end(self, roof: str, stored: StandingOrders) -> bool:
-        """In format 1 a page that has restarted knows no owners, and takes the command's word."""
-        return roof in stored.drained_by_restart if stored.format >= SECOND else roof not in self._taken_over
+        return {"drained_by_restart": sorted(stored.restart_drains) if stored else []}
 
     async def choose_source(self, source: int | None) -> None:
         """Returns once it is stored.
@@ -170,8 +155,7 @@ class Ordering:
             if stored.choice and stored.choice[1] > order.choice[1]:
                 raise UserError(OVERTAKEN)
             return replace(stored.intent, choice=order.choice), None
-        marked = stored.drained_by_restart if order.format >= SECOND else ()
-        return replace(stored.intent, format=order.format, drained_by_restart=marked), None
+        return stored.intent.in_format(order.format), None
 
     def _wish_for(self, order: Order, event: Event, stored: StandingOrders, world: World) -> Wish:
         is_proving = stored.phase is Phase.PROVING
@@ -179,7 +163,7 @@ class Ordering:
             raise UserError("its time was over before it could be stored")
         check_compared(event, stored.goal_in(world.mesh))
         if order.is_by_restart and event.do == "undrain":
-            own = tuple(roof for roof in event.relays or () if self._may_restart_end(roof, stored))
+            own = tuple(roof for roof in event.relays or () if roof in stored.restart_drains)
             event = replace(event, relays=own)
         if refusal := (action := resolve(world, replace(event, compared_with=None), self._plan)).refusal:
             raise UserError(refusal[1])
@@ -204,18 +188,13 @@ class Ordering:
         self, is_by_restart: bool, event: Event, stored: StandingOrders, wanted: StandingOrders
     ) -> StandingOrders:
         """A drain that an operator gives as well is the operator's from then on."""
-        marked, names = self._drained_by_restart(stored), event.relays or ()
+        marked, names = stored.restart_drains, event.relays or ()
         if is_by_restart:
-            added = set(wanted.drained).difference(stored.drained)
-            marked, self._taken_over = marked | added, self._taken_over - added
+            marked |= set(wanted.drained).difference(stored.drained)
         elif event.do == "drain":
             is_all = "all" in names and "all" not in self._world.mesh.relay_index
-            given = frozenset(wanted.drained if is_all else names)
-            marked, self._taken_over = marked - given, self._taken_over | given
-        if stored.format < SECOND:
-            self._by_restart = marked
-            return wanted
-        return replace(wanted, drained_by_restart=tuple(sorted(marked.intersection(wanted.drained))))
+            marked = marked.difference(wanted.drained if is_all else names)
+        return wanted.with_restart_drains(marked)
 
     def _addresses(self, goal: Mesh, stored: StandingOrders, text: str) -> Addresses:
         """An `apply` has no fallback here: old paths stand until the installer has started the new roofs."""

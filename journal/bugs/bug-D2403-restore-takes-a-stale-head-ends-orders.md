@@ -1,4 +1,4 @@
-# D2403: a restored store took a stale head-end's orders
+# D2403: a restored store took a stale head-end's orders (open in format 1)
 
 **Found by** a tester, a model. One head-end was off while orders were given. Every controller was then restored, and that head-end started 10 s before the other. The later drain, guarantee and withdrawal were lost.
 
@@ -10,7 +10,7 @@ The list's first entry, which stands for all earlier orders, used to take the le
 
 **Not chosen.** Waiting for both head-ends would keep a show dark while one is broken, and a bounded wait only moves the limit. Storing the serials that each leap skipped would need format 2, and says no more.
 
-**What is left.** Without a list of last orders, as in format 1, a request that is answered before the second head-end starts hides the loss, since nothing says what it was about. Where both lines have an `apply`, the later stands whole.
+**What is left.** Without a list of last orders, as in format 1, a request that is answered before the second head-end starts hides the loss, since nothing says what it was about. To take the copy whole would undo that confirmed order instead, so it stands, and an expected failure shows the loss. Where both lines have an `apply`, the later stands whole.
 
 **Cost.** One more commit. Until the second head-end starts, the older orders are in force.
 

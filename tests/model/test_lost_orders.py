@@ -100,3 +100,10 @@ def test_d2403_a_lost_apply_comes_back_unless_there_has_been_another():
     for since, gone in (([], "a"), ([without_b], "b")):
         mesh = lost_orders.merged(copy, after(leapt(stale), since), MESH, 0).goal_in(MESH)
         assert alteration(mesh, mesh).retired == {MESH.relay_index[gone]}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug D2403 is open in format 1")
+def test_d2403_in_format_1_too_a_later_order_on_another_thing_does_not_hide_the_loss():
+    drain_a, drain_d = (Event(0, "drain", relays=(roof,)) for roof in "ad")
+    stale = StandingOrders(format=1)
+    assert lost_orders.is_lost(after(stale, [drain_a]), after(leapt(stale), [drain_d]))

@@ -20,6 +20,7 @@ from lanterncast.protocol.messages.cable import Commit
 from lanterncast.protocol.messages.formats import FIRST, SECOND
 from lanterncast.tools.web.operator import orders
 from lanterncast.tools.web.operator.monitor import Monitor
+from tests.simulation.stories import sketch
 from tests.simulation.test_maintenance import document
 from tests.web import test_operator_monitor as hills
 from tests.web.staged_run import PlayingRun, StagedRun, serving
@@ -125,6 +126,15 @@ def test_f2404_nor_is_one_that_worked_at_first_and_then_only_in_fits():
         show.run.unserve()
         drained = show.after(2)
     assert not drained.safe_to_switch_off
+
+
+def test_w2600_nor_are_those_that_it_fed_when_it_is_deeper_in_the_chain():
+    mesh = sketch("gacde", "gbc")
+    show = Watched(mesh, api.repair(mesh, api.plan(mesh, seconds=0), api.conditions(mesh, drained=["b"])))
+    show.drain(api.repair(mesh, show.run.commits[-1], api.conditions(mesh, drained=["a"])))
+    show.after(0.2)
+    show.run.do("kill", relays=("d",))
+    assert not (drained := show.after(5)).darkened and "e" in drained.awaited
 
 
 def test_w2405_nor_is_one_of_which_only_its_link_is_seen_to_go():

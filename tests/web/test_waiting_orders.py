@@ -200,6 +200,20 @@ async def test_d2003_of_two_applies_that_were_compared_with_one_mesh_the_later_i
     assert "tent" in page.world.mesh.access_point_index
 
 
+@story
+async def test_d2540_a_waiting_apply_is_cancelled_by_one_of_the_mesh_as_it_is(tmp_path):
+    [page] = (roofs := Roofs(tmp_path)).pages
+    await confirmed(roofs, page.perform(guarantee("at-d", 0.8)))
+    roofs.room.do("kill", 0, 1)
+    tent = {"access_points": [*roofs.file["access_points"], {"id": "tent", "relay": "c", "asks": 1}]}
+    for file in (roofs.file | tent, roofs.file):
+        await told_to_wait(page.perform(Event(0, "apply", mesh=file, compared_with=edition(page.world.mesh))))
+    roofs.room.do("restart", "all")
+    await roofs.until_nothing_waits(page)
+    assert [state for _, state, _ in outcomes(page)] == ["carried out"] * 2
+    assert "tent" not in page.world.mesh.access_point_index
+
+
 def test_d2003_the_emulator_refuses_it_likewise():
     world, base = World(MESH), edition(MESH)
     for name, is_refused in (("tent", False), ("stall", True)):

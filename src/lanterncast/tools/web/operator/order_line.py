@@ -60,6 +60,10 @@ class OrderLine:
     def orders(self) -> list[Order]:
         return [pending.order for pending in self._line]
 
+    @property
+    def told_to_wait(self) -> list[Order]:
+        return [pending.order for pending in self._line if pending.is_told_to_wait]
+
     def keep_in(self, files: OrderFiles) -> None:
         """Takes up what an earlier page has left there. Call before any is given."""
         self._files = files

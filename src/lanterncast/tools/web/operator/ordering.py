@@ -10,14 +10,14 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from lanterncast.model.alteration import named
+from lanterncast.model.alteration import edition, named
 from lanterncast.model.errors import UserError
 from lanterncast.model.intent import intent_of
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.notices import texts_of
 from lanterncast.model.outbox import OVERTAKEN, Order, Pending, is_insisted_on
 from lanterncast.model.plan import Plan
-from lanterncast.model.resolving import check_compared, resolve
+from lanterncast.model.resolving import check_compared, resolve, would_change
 from lanterncast.model.scenario import ORDERS, Event
 from lanterncast.model.standing_orders import NO_ROOM, Addresses, Phase, Request, StandingOrders
 from lanterncast.model.stranding import Failures, Hindrances
@@ -121,13 +121,22 @@ class Ordering:
         assert event
         if event.do not in ORDERS:
             raise UserError(f"only the emulator can carry out `{event.do}`")
-        order = replace(order, given_s=self._world.clock())
+        if event.compared_with and self._cancels_an_apply(event):
+            event = replace(event, compared_with=None)
+        order = replace(order, event=event, given_s=self._world.clock())
         self._actions[id(order)] = Action(event.do)
         try:
             await self.line.give(order)
             return self._actions[id(order)]
         finally:
             del self._actions[id(order)]
+
+    def _cancels_an_apply(self, event: Event) -> bool:
+        """Whether it asks for the mesh as it is, while another waits whose change must not refuse it."""
+        if not (self.line.stored and any(each.event and each.event.mesh for each in self.line.told_to_wait)):
+            return False
+        applied = self.line.stored.goal_in(self._world.mesh)
+        return event.compared_with == edition(applied) and not would_change(event, applied)
 
     def _end(self, pending: Pending, refusal: str) -> None:
         if (given := self._asked.pop(pending.sender, None)) and not refusal and (stored := self.line.stored):

@@ -26,13 +26,9 @@ SHOWS, CANNOT_JUDGE = 1, 2
     [
         pytest.param(script, id=bug, marks=open_bug(bug))
         for bug, script in {
-            "D2246": "crowds/hand-over-cuts-a-live-feed.py",
-            "W2240": "crowds/ended-hls-loops-after-restart.py",
-            "W2247": "crowds/standby-stuck-after-encoder-restart.py",
             "F2208": "mixed/dead-radio-stops-the-fibre-too.py",
             "F2420": "second-links/gateway-restarts-after-a-step.py",
             "W2421": "second-links/playing-roof-reads-dark.py",
-            "E2444": "second-viewers/television-loses-late-captions.py",
         }.items()
     ],
 )

@@ -16,6 +16,9 @@ from lanterncast.protocol.net.config import Address, Cluster, GroupPlace
 from lanterncast.protocol.net.connections import REDIAL_S, connect_near, dial_blocking
 from lanterncast.protocol.net.processes import first_of, run_loop
 
+WAKES_A_TURN, IDLE_S = 8, 0.1
+"""While its cables are idle, a gateway's event loop turns only after so many wakes, or so long a wait."""
+
 
 class RelayProcess:
     """It is made before the fork, and opens nothing until it is run.
@@ -77,11 +80,15 @@ class RelayProcess:
         """For as long as it is a gateway."""
 
         def serve() -> None:
-            uplink.read()
-            if self._serve_one(0):
-                uplink.report()
-            if not self._shell.relay.is_gateway:
-                is_unplugged.set()
+            for _ in range(WAKES_A_TURN):
+                uplink.read()
+                if self._serve_one(0):
+                    uplink.report()
+                if not self._shell.relay.is_gateway:
+                    is_unplugged.set()
+                    return
+                if not (uplink.cables.is_idle and self._poller.poll(IDLE_S, 1)):
+                    return
 
         uplink, is_unplugged = EmulatedUplink(self._cluster, self._shell.relay), asyncio.Event()
         asyncio.get_running_loop().add_reader(self._poller, serve)

@@ -140,7 +140,7 @@ def test_a_relay_that_sleeps_through_news_is_woken_with_it_when_more_overtakes_i
     assert (inbox.overtaken, inbox.stamp) == (first, second)
 
 
-@pytest.mark.parametrize("trouble", [None, "gap", "note", "piece", "news", "silence", "no stamps"])
+@pytest.mark.parametrize("trouble", [None, "gap", "note", "piece", "silence", "no stamps"])
 def test_trouble_cuts_a_long_order_short_but_never_to_less_than_a_short_one(trouble):
     """A gap in the video is none, since the radio mends it. With long naps, nor is a `piece` of a flood."""
     air, woken = line(), []
@@ -148,8 +148,7 @@ def test_trouble_cuts_a_long_order_short_but_never_to_less_than_a_short_one(trou
         seq = frame + (trouble == "gap" and frame > 0)
         note = item(mac.FLOOD, 0, EVERYONE, FLOOD_HEAD.pack(1, frame, mac.EVERY_WARD))
         items = [video(seq, b"picture"), *[note] * (trouble in ("note", "piece"))]
-        stamp = 1 + frame * (trouble != "no stamps") + ((trouble == "news") << 32)
-        orders = {2: order(air, [3], *items, stamp=stamp)}
+        orders = {2: order(air, [3], *items, stamp=1 + frame * (trouble != "no stamps"))}
         if not (frame and trouble == "silence"):
             orders[4] = order(air, [9], lease=20, flags=mac.PROMISE)
         if not frame:
@@ -157,7 +156,7 @@ def test_trouble_cuts_a_long_order_short_but_never_to_less_than_a_short_one(trou
             orders[3] = order(air, [], frames=16, wake_on=mac.ON_TROUBLE, next_hop=2, flags=flags)
         if 3 in play(air, orders):
             woken.append(air.frame + 1)
-    assert woken[:1] == {"note": [4], "news": [4], "silence": [6], "no stamps": [6]}.get(trouble, [])
+    assert woken[:1] == {"note": [4], "silence": [6], "no stamps": [6]}.get(trouble, [])
 
 
 @pytest.mark.parametrize("trouble", [None, "news", "silence", "no video", "no lease"])

@@ -7,6 +7,7 @@ import pytest
 from lanterncast.model.plan import Plan
 from lanterncast.model.row import Row
 from lanterncast.nodes.relay.relay import Relay
+from lanterncast.tools.maps.generate import generate_city
 from tests.simulation.stories import running, sketch
 
 CYCLE_FRAMES, LISTENER = 16, 3
@@ -83,3 +84,18 @@ def test_each_packet_has_the_bound_of_its_own_frame_and_its_error_is_within_that
                 rises += ((before["frames"] > 1) & (orders["bound"] > before["bound"])).sum()
             before = orders
     assert rises > 500 and 0.2 < max(shares) < 1
+
+
+def test_senders_whose_rows_stay_sleep_through_an_epochs_news_and_its_start(wakes, tmp_path):
+    """All used to wake within four frames at the news, and again in one frame at the switch."""
+    with running(generate_city(80, seed=1), tmp_path, long_naps=True) as city:
+        city.wait(3)
+        epoch, most_woken = city._air.epoch, 0
+        senders = [relay for relay, row in enumerate(city.plan.rows) if row.slots]
+        city.do("drain", relays=[city.mesh.relays[senders[-1]].id])
+        for _ in range(300):
+            wakes.clear()
+            city.step()
+            most_woken = max(most_woken, len(wakes.keys() & senders))
+        assert city._air.epoch > epoch and not city.rescues
+    assert len(senders) > 20 and most_woken < len(senders) / 2

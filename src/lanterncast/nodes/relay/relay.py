@@ -415,7 +415,7 @@ class Relay:
                 length_ns=length_ns,
                 frame=due & 0xFFFF,
                 epoch=leases.epoch,
-                lease=min(lease_left, 0x7F),
+                lease=min(lease_left, mac.LONGEST_LEASE),
                 flags=stand.flags | self._prompt | mac.SEEK * self.pictures.is_seeking | long_naps,
                 bound=stand.bound,
                 rate=rate,
@@ -437,6 +437,8 @@ class Relay:
                 bound_parts=stand.bound_parts,
                 bound_growth=stand.bound_growth,
                 check_frames=stand.check_frames,
+                next_epoch=leases.stamp.epoch,
+                next_lease=stand.next_lease,
             )
         )
         return head + slots

@@ -14,10 +14,13 @@ from lanterncast.nodes.relay.link_loss import SILENT_BEATS
 from lanterncast.nodes.relay.neighbours import Neighbours
 from lanterncast.nodes.relay.reports import Reports
 from lanterncast.nodes.relay.streams import Streams
-from lanterncast.nodes.relay.table_sync import TableSync
+from lanterncast.nodes.relay.table_sync import ROUND_TRIP_FRAMES, TableSync
 from lanterncast.nodes.relay.timetable import Timetable
 from lanterncast.protocol.mac import radio as mac
 from lanterncast.protocol.messages.leases import Leases
+
+ASKING_FRAMES = 2 * ROUND_TRIP_FRAMES - 2
+"""A sender that wakes so long before a switch can still ask for a row that the flood has not brought."""
 
 
 class Stand:
@@ -25,7 +28,8 @@ class Stand:
 
     def __init__(self, frames: int, wake_on: int, first_steps: float, growth: float = 0.0) -> None:
         """Takes the clock's bound in its first frame, and what each further frame adds."""
-        self.frames, self.wake_on, self.flags, self.check_frames = frames, wake_on, 0, 0
+        self.frames, self.wake_on = frames, wake_on
+        self.flags = self.check_frames = self.next_lease = 0
         self.bound_growth = math.ceil(mac.BOUND_PARTS * growth)
         parts = math.ceil(mac.BOUND_PARTS * first_steps) + mac.BOUND_PARTS - 1
         self.bound, self.bound_parts = parts // mac.BOUND_PARTS, parts % mac.BOUND_PARTS
@@ -98,30 +102,42 @@ class Stands:
 
         A hop ages the time by one and a half naps: a reading is half a nap old, and the bound is that of the
         order's end. With long naps each packet has the bound of its own frame, which makes it one nap.
+        Nor does an epoch then wake all senders together, either as news or as it starts.
         """
         self._streams.pictures.extra_lead_frames = flags = 0
-        frames = min(self._troubled, lease_left or turn_wait or 1)
-        if not lease_left and leases.stamp.epoch > leases.epoch:  # Its outlets are to switch on time.
-            frames = min(frames, max(1, leases.stamp.start - due))
+        stamp, is_calm = leases.stamp, self._is_calm()
+        is_switching, next_lease = stamp.epoch > leases.epoch, 0
+        if is_calm and lease_left and due + lease_left == stamp.start and self._may_sleep_through_switch():
+            is_switching, next_lease = False, min(stamp.horizon - stamp.start, mac.LONGEST_LEASE)
+        leased = lease_left + next_lease
+        frames = min(self._troubled, leased or turn_wait or 1)
+        if is_switching and not leased:  # Its outlets are to switch on time.
+            frames = min(frames, max(1, stamp.start - due))
         spare, growth = BOUND_STEPS - clock.steps_before(due + 1), clock.steps_per_frame
-        share = spare / ((2 if self.has_long_naps else 3) * self._timetable.hops)
+        share = spare / ((1.5 if self.has_long_naps else 3.0) * self._timetable.hops)
         by_clock = int(min(share / growth if growth else math.inf, mac.MAX_ORDER_FRAMES))
+        wake_on = mac.ON_NEWS | mac.ON_TROUBLE
         if is_young:
             frames, flags = 1, mac.FILL
         elif by_clock < frames:
             frames, flags = max(1, by_clock), mac.FILL
-        elif frames == self._troubled and self._is_calm():
-            promised = 0 if leases.stamp.epoch > leases.epoch else SILENT_BEATS
+        elif frames == self._troubled and is_calm:
+            kept_frames = 0 if is_switching else SILENT_BEATS
+            if self.has_long_naps and not is_switching and leased >= 2 * ASKING_FRAMES:
+                kept_frames, wake_on = ASKING_FRAMES, mac.ON_TROUBLE
             report_frame = self._reports.alert_frame if self.has_long_naps else self._reports.due_frame
             by_duties = min(self._streams.longest_nap_frames(frame), report_frame - frame)
-            frames = max(frames, min(lease_left - promised, by_clock, by_duties))
-        wake_on = mac.ON_NEWS | mac.ON_TROUBLE
+            frames = max(frames, min(leased - kept_frames, by_clock, by_duties))
         if self.has_long_naps:
             stand = _growing(frames, wake_on, clock, due, frames - 1)
         else:
             stand = Stand(frames, wake_on, clock.steps_before(due + frames))
+        stand.next_lease = next_lease * (frames > lease_left)
         stand.flags = flags | mac.PROMISE * (spare > (frames + 3 * SILENT_BEATS) * growth)
         return stand
+
+    def _may_sleep_through_switch(self) -> bool:
+        return self.has_long_naps and self._timetable.keeps_row and not self._timetable.backhaul
 
     def _is_calm(self) -> bool:
         """Whether it has nothing to do but renew its order, unless its radio sees trouble."""

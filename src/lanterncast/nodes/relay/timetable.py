@@ -35,6 +35,8 @@ class Timetable:
         self.packed_slots = b""
         self.kept = 0
         """The most layers that the relay sends now, or soon will."""
+        self.keeps_row = False
+        """Whether the coming epoch is known to give it the row that it has."""
         self.turn: Turn | None = None
         self._birth_epoch, self._turn = site.birth_epoch or 1, site.turn
         self.amendment: Amendment | None = None
@@ -85,5 +87,7 @@ class Timetable:
         self.packed_slots = b"".join(
             SLOT.pack(slot, layer) for layer, held in enumerate(self.slots, 1) for slot in held
         )
+        is_planned = coming > epoch and not (self.rescuing or is_rescue(coming))
+        self.keeps_row = is_planned and self.table.has_own_row(coming) and self.table.own_row(coming) == row
         in_rescue = len(rescue_slots) if self.rescuing or is_rescue(coming) else 0
         self.kept = max(self.table.most_own_layers(epoch), in_rescue)

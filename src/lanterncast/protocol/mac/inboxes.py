@@ -127,7 +127,7 @@ def keep_news(inbox: np.void, old_stamp: int, old_rest: int) -> None:
     if inbox["events"] & ON_NEWS:
         inbox["overtaken"], inbox["overtaken_rest"] = old_stamp, old_rest
         inbox["events"] |= ON_CALL
-    inbox["events"] |= ON_NEWS | ON_TROUBLE
+    inbox["events"] |= ON_NEWS
 
 
 @native_unsigned
@@ -242,7 +242,7 @@ def _check_calm(radios: Radios, inboxes: Inboxes, inbox: np.void, now: int, fram
     horizon, inbox["check_frame"] = nearest(radio["stamp"] & 0xFFFF, frame, 16), 0
     is_stopped = horizon <= frame or now - inbox["base_frame"] > inbox["silence"]
     is_silent = _hears_silence(radios, inboxes, inbox, now, _LATELY_FRAMES)
-    if is_stopped or is_silent or inbox["events"] & ON_TROUBLE:
+    if is_stopped or is_silent or inbox["events"] & (ON_NEWS | ON_TROUBLE):
         inbox["due_frame"] = frame
     elif horizon < inbox["due_frame"]:  # Another epoch could start before the next turn.
         inbox["wake_on"] |= ON_NEWS

@@ -92,6 +92,8 @@ def move_on(order: np.void) -> None:
         order["start_ns"] += order["length_ns"]
         order["frame"] += 1
         order["lease"] -= order["lease"] > 0
+        if order["next_lease"] and not order["lease"]:
+            order["epoch"], order["lease"], order["next_lease"] = order["next_epoch"], order["next_lease"], 0
         order["lapsed"] += order["lapsed"] > 0
         parts = wide(order["bound_parts"]) + order["bound_growth"]
         order["bound"] = min(order["bound"] + parts // BOUND_PARTS, 0xFF)

@@ -88,7 +88,7 @@ that follow.
 A header has only the low bits of a seq. As in RTP, whoever hears it counts the wraps: nothing but
 differences between seqs matters, so the model spares itself the counting and keeps the whole number."""
 
-NO_TURN = 0xFF
+NO_TURN, LONGEST_LEASE = 0xFF, 0x7F
 MAX_ORDER_FRAMES = 16
 """An order may stand for twice as long if the radio is to check halfway that all is calm."""
 BOUND_PARTS = 256
@@ -146,10 +146,13 @@ class Order(NamedTuple):
     """In `BOUND_PARTS`: the fraction that goes with `bound`, and what each frame adds to it."""
     check_frames: int = 0
     """If not 0, the relay is woken after so many frames, unless its epoch is confirmed, the base layer is
-    coming, and there has been no trouble."""
+    coming, and there has been no news or trouble."""
+    next_epoch: int = 0
+    next_lease: int = 0
+    """If not 0, these follow in the frame in which `lease` runs out, with the same slots."""
 
 
-ORDER = Struct(f"<BBBHqiHIBBBhHHBBHBB{FEEDERS.size}sIHHBqqqBHB")
+ORDER = Struct(f"<BBBHqiHIBBBhHHBBHBB{FEEDERS.size}sIHHBqqqBHBIB")
 SPAN_SHIFT, LONGEST_SPAN = 21, (1 << 10) - 1
 """Where a stamp's second number says how many frames the stamp covers."""
 SLOT = Struct("<HB")
@@ -170,7 +173,7 @@ LONG_NAPS = 16
 ON_CALL, ON_PACKET, ON_STAMP, ON_TABLE, ON_NEWS = 1, 2, 4, 8, 16
 """News is a stamp whose first number has new high bits. News that overtakes unread news counts as a CALL."""
 ON_TROUBLE, TROUBLE_FRAMES = 32, 4
-"""Trouble is a note, news, or a `silence` in which a neighbour broke its promise or no new stamp came. It
+"""Trouble is a note, or a `silence` in which a neighbour broke its promise or no new stamp came. It
 cuts no order shorter than so many frames."""
 DEAF = 64
 """Among an inbox's events: the radio has been off since the last."""

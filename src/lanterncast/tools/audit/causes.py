@@ -28,6 +28,8 @@ NEAR_S = 1.0
 """A rate of loss explains one so long before or after it. Packets are on their way, and events are noted."""
 SPEAKS_EVERY_FRAMES = 8
 """A relay that was silent for longer may have been restarting."""
+AHEAD_S = 10
+"""The weather is read for so long ahead, since a large city has more links than a window has frames."""
 WORSE_ODDS, MOST_SCORE = 4, 35
 
 Floats = NDArray[np.float64]
@@ -44,6 +46,8 @@ _EXPLAINED, _NO_CAUSE, _TOO_MANY = range(3)
 class CauseCheck:
     def __init__(self) -> None:
         self._links: list[Link] = []
+        self._read_from: tuple[Weather, int] | None = None
+        self._read_span = 0, 0
 
     def _take_mesh(self, mesh: Mesh) -> None:
         """A way is twice its link's position, and one more if it leads down."""
@@ -54,7 +58,7 @@ class CauseCheck:
         order = np.argsort(keys)
         self._ways = np.searchsorted(keys[order], np.arange(2 * size + 1) * size), keys[order] % size, order
         self._counts = np.zeros(size, np.int64), np.zeros(len(keys), np.int64)
-        self._scores = np.zeros((len(keys), 3))
+        self._scores, self._read_from = np.zeros((len(keys), 3)), None
 
     def check(
         self,
@@ -78,7 +82,7 @@ class CauseCheck:
         is_unknown = touches(extent.lacking("events.jsonl"), span) or span[0] < extent.info.joined_at - near
         if is_unknown or not len(lost):
             return
-        weather = self._periods(lost[:, _WAY], evidence.events.weather, span)
+        weather = self._periods(evidence.events.weather, span, mesh.radio.frames(AHEAD_S))
         times, radio, scores = (sent.frame, sent.slot), mesh.radio, self._scores.copy()
         verdicts = _judge(lost, times, weather, scores, near, radio.slots, float(radio.frame_ms))
         if (is_excused := _excused(lost, verdicts, sent, backhaul, evidence)).any():
@@ -95,14 +99,18 @@ class CauseCheck:
 
         sent.report(findings, Clause.CAUSELESS_LOSS, rows, what)
 
-    def _periods(self, ways: Ints, weather: Weather, span: Span) -> tuple[Floats, Ints]:
-        """Returns the periods of those ways' links, and the position of each link's first."""
-        periods, firsts = list[tuple[float, ...]](), np.zeros(len(self._links), np.int64)
-        for at in np.flatnonzero(np.bincount(ways[ways >= 0] // 2)).tolist():
-            firsts[at] = len(periods)
-            periods += [(frame, *loss) for frame, loss in weather.throughout(self._links[at], span)]
-            periods.append((FOREVER, 0, 0, 0, 0))
-        return np.array(periods, np.float64).reshape(-1, 5), firsts
+    def _periods(self, weather: Weather, span: Span, ahead_frames: int) -> tuple[Floats, Ints]:
+        """Returns the periods of all links, and the position of each link's first."""
+        start, end = self._read_span
+        if self._read_from != (weather, weather.notes) or span[0] < start or span[1] > end:
+            self._read_from, self._read_span = (weather, weather.notes), (span[0], span[1] + ahead_frames)
+            periods, firsts = list[tuple[float, ...]](), []
+            for link in self._links:
+                firsts.append(len(periods))
+                periods += [(frame, *loss) for frame, loss in weather.throughout(link, self._read_span)]
+                periods.append((FOREVER, 0, 0, 0, 0))
+            self._read = np.array(periods, np.float64), np.array(firsts, np.int64)
+        return self._read
 
 
 def _excused(
@@ -172,14 +180,16 @@ def _judge(
 ) -> Ints:
     """Returns a verdict on each loss, by the highest rate that is `near` it. It carries `scores` on."""
     (frames, slot), (periods, firsts) = times, weather
-    verdicts = np.full(len(lost), _NO_CAUSE)
+    verdicts, firsts = np.full(len(lost), _NO_CAUSE), firsts.copy()
     for loss in range(len(lost)):
         row, way = lost[loss, _ROW], lost[loss, _WAY]
         if way < 0:
             continue
+        while periods[firsts[way // 2] + 1, _FROM] <= frames[row] - near:
+            firsts[way // 2] += 1
         period, rate, unit, is_mixed = firsts[way // 2], 0.0, 0.0, False
         while periods[period, _FROM] <= frames[row] + near:
-            if periods[period + 1, _FROM] > frames[row] - near and periods[period, _RATE + way % 2] > 0:
+            if periods[period, _RATE + way % 2] > 0:
                 length = periods[period, _BURST + way % 2] / frame_ms
                 is_mixed |= rate > 0 and length != unit
                 rate, unit = max(rate, periods[period, _RATE + way % 2]), length

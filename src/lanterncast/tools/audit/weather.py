@@ -53,11 +53,13 @@ class Weather:
         """The highest rate that each of those has changed to."""
         self.bursty: dict[Link, None] = {}
         """The links that have ever lost in bursts, in the order in which they began to."""
+        self.notes = 0
 
     def note(self, frame: int, ends: Link, loss: LinkLoss) -> None:
         if ends not in self._changes:
             self._changes[ends] = Timeline(self._shelf, LINKS_A_BLOCK)
         self._changes[ends].append(frame, loss)
+        self.notes += 1
         self.worst_change[ends] = max(self.worst_change.get(ends, 0), loss.rate)
         if loss.burst_ms:
             self.bursty[ends] = None

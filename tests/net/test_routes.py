@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import random
 from collections import defaultdict, deque
 from functools import partial
 
@@ -49,6 +50,7 @@ class End(Channel):
     def send_packed(self, data):
         if self.way not in self.wiring.cut:
             self.wiring.carried_bytes += len(data)
+            self.wiring.ways_used.add(self.way)
             self.wiring.in_flight.append(partial(self.take, data[LENGTH.size :]))
 
 
@@ -57,7 +59,7 @@ class Wiring:
 
     def __init__(self, gateways=GATEWAYS, near=False):
         self.nodes, self.heard, self.cut, self.in_flight = {}, defaultdict(list), set(), deque()
-        self.near, self.carried_bytes = near, 0
+        self.near, self.carried_bytes, self.ways_used = near, 0, set()
         for name in (HEAD, *CONTROLLERS, *gateways):
             self.boot(name)
 
@@ -221,10 +223,46 @@ def test_t2056_a_lost_controller_costs_each_gateway_the_views_of_few_others():
     wiring.beat(2 * NOTICED_BEATS)
     assert len(told) < 8
     assert wiring.nodes["gateway 39"].reached == wiring.nodes.keys() - {LEADER}
+    assert not any(node._detours for node in wiring.nodes.values())
+
+
+def _many_on_the_air(count, **options):
+    wiring = Wiring(_gateways(count), **options)
+    for name in _gateways(count):
+        wiring.nodes[name].stop_counting_gateways()
+    wiring.beat(NOTICED_BEATS)
+    return wiring
+
+
+def test_t2056_no_gateway_on_the_air_is_told_that_another_has_come():
+    wiring = _many_on_the_air(20, near=True)
+    wiring.ways_used.clear()
+    wiring.boot("gateway 99")
+    assert {name for way in wiring.ways_used for name in way} == {HEAD, *CONTROLLERS, "gateway 99"}
+    assert wiring.nodes["gateway 99"].reached == wiring.nodes.keys()
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_a_report_of_one_among_many_finds_any_way_that_there_is(seed):
+    chance, wiring, gateways = random.Random(seed), _many_on_the_air(8), _gateways(8)
+    cables = [
+        *itertools.combinations([HEAD, *CONTROLLERS], 2),
+        *itertools.product([HEAD, *CONTROLLERS], gateways),
+    ]
+    for _ in range(3):
+        working, wiring.cut = chance.sample(cables, chance.randint(9, 18)), set()
+        for pair in set(cables) - set(working):
+            wiring.sever(*pair)
+        wiring.beat(4 * NOTICED_BEATS)
+        joined = {HEAD}
+        for _ in cables:
+            joined |= {name for pair in working if joined.intersection(pair) for name in pair}
+        heard = {name for name in gateways if wiring.hearers(name, HEAD_END, Report(4, 1, [])) == [HEAD]}
+        assert heard == joined.intersection(gateways)
 
 
 def test_t2056_a_gateway_learns_of_the_one_among_many_that_leads_to_the_head_end():
-    wiring = Wiring(_gateways(20))
+    wiring = _many_on_the_air(20)
     for name in wiring.nodes.keys() - {"gateway 13"}:
         wiring.sever(HEAD, name)
     wiring.beat(2 * NOTICED_BEATS)

@@ -11,6 +11,7 @@ class Uplink:
     def __init__(self, cluster: Cluster, relay: Relay) -> None:
         self._relay, self._gateway = relay, Gateway(relay)
         self.cables = Cables(cluster, "gateway", relay.config.index, self.hear)
+        self._is_one_of_many = False
         self.cables.on_plug = relay.replay_facts_soon
 
     def report(self) -> None:
@@ -20,10 +21,16 @@ class Uplink:
             self.cables.send(HEAD_END, report)
 
     def hear(self, message: Message) -> None:
+        if not self._is_one_of_many and isinstance(message, Feed) and message.every_frames > 1:
+            self._is_one_of_many = True
+            self._join_the_many()
         if answer := self._gateway.hear(message):
             self.cables.send(
                 HEAD_END if isinstance(answer, Voucher) else f"{HEAD_END} {answer.head_end_index}", answer
             )
+
+    def _join_the_many(self) -> None:
+        self.cables.stop_counting_gateways()
 
 
 class EmulatedUplink(Uplink):
@@ -46,8 +53,10 @@ class EmulatedUplink(Uplink):
             super().hear(message)
         elif message.every_frames > 1:
             self._early = message
-        if isinstance(message, Feed) and message.every_frames > 1 and not self.cables.poller:
-            self.cables.poll_from_now_on()
+
+    def _join_the_many(self) -> None:
+        super()._join_the_many()
+        self.cables.poll_from_now_on()
 
     def _is_early(self, feed: Feed) -> bool:
         """A head-end that is further on follows another hub. Its successor may start in an earlier frame, and

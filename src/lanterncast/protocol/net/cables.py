@@ -133,6 +133,11 @@ class Cables:
         for channel in self._peers.values():
             self.poller.adopt(channel)
 
+    def stop_counting_gateways(self) -> None:
+        """As `Routes.stop_counting_gateways`."""
+        self._routes.stop_counting_gateways()
+        self._stirred.set()
+
     def take_strangers(self) -> set[str]:
         """The nodes of other runs that have dialled since the last call."""
         strangers, self._strangers = self._strangers, set()

@@ -5,13 +5,14 @@ the views that it has been told. A cable works if each end hears the other.
 
 A view is passed on only to a peer with no working cable to its node. Gateways do not hear each other, and
 may be hundreds, so each is told only of the *go-betweens*: those on a way between two other kinds of node.
+One of many that is on the air is not even told when the others come and go.
 
 Invariant: a route only decides how a message travels. Any message may be lost, repeated or late, so a wrong
 view costs time and nothing else.
 """
 
 from collections import deque
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import filterfalse
 
@@ -37,6 +38,8 @@ class Beat(Struct, frozen=True, tag=True, omit_defaults=True):
     """Those that this cable has not carried yet."""
     needs_all: bool = True
     """Said with its own view, in any format. A gateway of 0.5.0 counts the others by their views."""
+    counts_gateways: bool = True
+    """Said likewise. A gateway must know of the others until it is on the air (`standalone.precedence`)."""
 
 
 NO_NEWS = Beat({})
@@ -59,6 +62,10 @@ class _Found:
     reached: frozenset[str] | None = None
 
 
+def _differ(one: View, other: View, names: Sequence[str]) -> bool:
+    return one.hears.intersection(names) != other.hears.intersection(names)
+
+
 class Routes:
     def __init__(self, name: str) -> None:
         self._name, self._kind = name, kind_of(name)
@@ -68,6 +75,9 @@ class Routes:
         self._carried: dict[str, dict[str, View]] = {}
         self._far: set[str] = set()
         self._needs_all: set[str] = set()
+        self._counts_gateways, self._uncounting = True, set[str]()
+        self._new: set[str] = set()
+        """The peers that have been sent nothing yet."""
         self._go_betweens: set[str] = set()
         """Each that has ever been one, so that no gateway is left with an old view of it."""
         self._has_news = False
@@ -82,6 +92,8 @@ class Routes:
         """`near`: on this machine, where no cable can be cut, so it needs no beats but those with news."""
         self._missed[peer], self._carried[peer], self._has_news = 0, {}, True
         (self._far.discard if near else self._far.add)(peer)
+        self._new.add(peer)
+        self._uncounting.discard(peer)
         if kind_of(peer) != GATEWAY:
             self._needs_all.add(peer)
 
@@ -91,16 +103,25 @@ class Routes:
         self._needs_all.discard(peer)
         self._has_news = True
 
+    def stop_counting_gateways(self) -> None:
+        """`reached` is then out of date for those."""
+        if self._counts_gateways:
+            self._counts_gateways, own = False, self._views[self._name]
+            self._take(self._name, View(own.version + 1, own.hears))
+
     def hear(self, peer: str, beat: Beat) -> None:
         if peer in self._missed:
             self._missed[peer] = 0
         if beat.needs_all and peer in beat.views and peer not in self._needs_all:
             self._needs_all.add(peer)
             self._has_news = True
+        if not beat.counts_gateways:
+            self._uncounting.add(peer)
         for name, view in beat.views.items():
             known = self._views.get(name)
             if name != self._name and (known is None or view.version > known.version):
                 self._take(name, view)
+                self._carried.get(peer, {})[name] = view
             elif known and name == self._name and view != known and view.version >= known.version:
                 self._take(name, View(view.version + 1, known.hears))  # It was an earlier process's.
 
@@ -131,20 +152,25 @@ class Routes:
         routes = self._find().routes
         self._go_betweens.update(name for end in few for name in routes.get(end, ()) if name not in few)
         few += self._go_betweens
+        # A new peer's view may be an earlier process's, and show cables that it does not have.
+        doubted, self._new = self._new if self._kind != GATEWAY else set(), set()
         for peer, carried in self._carried.items():
-            is_new = not carried and self._kind != GATEWAY  # Its view may be an earlier process's.
-            heard = views[peer].hears if peer in views and not is_new else ()
-            names = tuple(
-                name
-                for name in (views if peer in self._needs_all else (*few, peer))
-                if name in views
-                and carried.get(name) is not views[name]
-                and (name == self._name or name not in heard or peer not in views[name].hears)
-            )
-            if names:
-                news = {name: views[name] for name in names}
+            heard = views[peer].hears if peer in views and peer not in doubted else ()
+            own_few = (*few, peer)
+            news = {
+                name: view
+                for name in (views if peer in self._needs_all else own_few)
+                if (view := views.get(name))
+                and (old := carried.get(name)) is not view
+                and (name == self._name or name not in heard or peer not in view.hears)
+                and (
+                    old is None or peer not in self._uncounting or name == peer or _differ(old, view, own_few)
+                )
+            }
+            if news:
                 carried.update(news)
-                yield peer, beats.setdefault(names, Beat(news, needs_all=self._name not in news))
+                counts = self._counts_gateways or self._name not in news
+                yield peer, beats.setdefault(tuple(news), Beat(news, self._name not in news, counts))
 
     @property
     def detours(self) -> Mapping[str, Route]:
@@ -180,11 +206,12 @@ class Routes:
 
     def _search(self, views: Mapping[str, View]) -> dict[str, Route]:
         routes: dict[str, Route] = {self._name: ()}
-        frontier = deque(routes)
-        while frontier and len(routes) < len(views):
+        frontier, left = deque(routes), views.keys() - routes.keys()
+        while frontier and left:
             at = frontier.popleft()
-            for name in sorted(name for name in views[at].hears if name in views and name not in routes):
+            for name in sorted(views[at].hears & left):
                 if at in views[name].hears:
                     routes[name] = (*routes[at], name)
                     frontier.append(name)
+                    left.remove(name)
         return routes

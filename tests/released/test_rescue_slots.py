@@ -1,6 +1,8 @@
 """Roofs that were installed before 0.5.0 keep their rescue slots, though a new set-up gives masts more."""
 
 import json
+import subprocess
+import sys
 from dataclasses import replace
 from pathlib import Path
 
@@ -72,6 +74,18 @@ def test_d2008_a_run_takes_the_rescue_slots_that_its_store_depends_on(tmp_path):
     assert installation.fingerprint == commit.site_fingerprint
     assert mesh.revisions and not broken_rules(mesh, installation.rescue)
     assert stored_spares_masts(tmp_path, mesh) and stored_spares_masts(STORE, MESH)
+
+
+def test_f1023_reading_them_leaves_no_compiler_in_the_process_that_forks_the_relays():
+    script = f"""
+import sys, pathlib
+from lanterncast.emulator.cluster.stored_slots import stored_spares_masts
+from lanterncast.model.mesh_file import load_mesh
+store = pathlib.Path({str(STORE)!r})
+print(stored_spares_masts(store, load_mesh(store / "mesh.json")), "numba" in sys.modules)
+"""
+    said = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, check=True)
+    assert said.stdout.split() == ["False", "False"]
 
 
 def test_d2008_so_it_does_after_0_5_0_has_committed_them_under_its_own_fingerprint():

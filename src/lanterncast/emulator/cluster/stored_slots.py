@@ -4,6 +4,8 @@ Its relays are installed before its store is up, so this reads the controllers' 
 else, and a wrong answer costs at worst the rescue (`controller.installation`).
 """
 
+import multiprocessing
+from concurrent.futures import ProcessPoolExecutor
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -13,6 +15,7 @@ import msgspec
 from lanterncast.model.mesh import Mesh
 from lanterncast.nodes.controller.store.files import Damage, read_salvage
 from lanterncast.nodes.controller.store.keys import EPOCHS, Contents, Entry, revision_of
+from lanterncast.protocol.net.processes import die_with_parent
 from lanterncast.system.durable import in_time
 
 PATIENCE_S = 1
@@ -35,7 +38,12 @@ def stored_spares_masts(state_dir: Path, mesh: Mesh) -> bool:
     commit = msgspec.msgpack.decode(newest[max(epochs)], type=Entry).commit()
     if not (stored := commit.orders.mesh_in(mesh)).revisions:
         return True
-    # It loads the compiler, which every relay that is forked afterwards would carry.
+    with ProcessPoolExecutor(1, multiprocessing.get_context("fork"), die_with_parent) as apart:
+        return apart.submit(_spares_masts, stored, commit.site_fingerprint).result()
+
+
+def _spares_masts(stored: Mesh, fingerprint: int) -> bool:
+    """It loads the compiler, which every relay that was forked from the same process would carry."""
     from lanterncast.nodes.controller.installation import spares_masts_for
 
-    return spares_masts_for(stored, commit.site_fingerprint)
+    return spares_masts_for(stored, fingerprint)

@@ -93,7 +93,7 @@ class Rooftops:
         self._is_playing = False
         """The groups' outcomes are still those of the frame before the last."""
         self._layers: dict[int, int] = {}
-        self._due_frame, self._recabling = 0, Recabling()
+        self._due_frame, self._lit_frame, self._recabling = 0, 0, Recabling()
 
     @property
     def air(self) -> Air:
@@ -104,6 +104,12 @@ class Rooftops:
         """Relays say what they serve a little before it is due at their viewers."""
         self._collect()
         return self._due_frame
+
+    @property
+    def lit_frame(self) -> int:
+        """The same, of relays that were dark."""
+        self._collect()
+        return self._lit_frame
 
     def relay(self, index: int) -> Relay:
         return self._gateways.get(index) or self._only_group.relays.here[index]
@@ -219,6 +225,8 @@ class Rooftops:
     def _record_frame(self) -> None:
         record, served = self._record, list[tuple[int, ...]]()
         for thoughts in (self._gateways_thoughts, *(outcome.thoughts for outcome in self._outcomes)):
+            lit_frames = (frame for frame, index, *_ in thoughts.served if not self._layers[index])
+            self._lit_frame = max([self._lit_frame, *lit_frames])
             self._layers |= thoughts.layers
             served += thoughts.served
             for index in set(thoughts.misconfigured) - self.misconfigured:

@@ -199,14 +199,16 @@ class Simulation:
         while not self.commits:
             self._tick_cables()
         limit = self.mesh.radio.frames(WARM_UP_LIMIT_S)
-        while self.frame < limit and (
-            self.frame < self._roofs.due_frame or next(self._dark(), None) is not None
-        ):
+        while self.frame < limit and (self._awaits_pictures() or next(self._dark(), None) is not None):
             self.step()
         self.first_frame = self.frame
         self._store.save_disks()
         self.record.start_counting(self.frame)
         return self.frame
+
+    def _awaits_pictures(self) -> bool:
+        """Among thousands of relays with long naps, one or another always has a change of layers ahead."""
+        return self.frame < (self._roofs.lit_frame if self._has_long_naps else self._roofs.due_frame)
 
     def wait(self, seconds: float) -> None:
         for _ in range(self.mesh.radio.frames(seconds)):

@@ -115,7 +115,7 @@ class Relay:
         self._streams = Streams(config, self._outbox, self._reports.asks)
         self.pictures, self._naps = self._streams.pictures, self._streams.naps
         self._stands = Stands(
-            self._cycle_frames, self._streams, self._neighbours, self._timetable, self._sync, self._reports
+            config.site, self._streams, self._neighbours, self._timetable, self._sync, self._reports
         )
         self._collector = _collector_for(config) if config.gateway else None
         self._has_uplink = config.gateway

@@ -18,6 +18,7 @@ from lanterncast.nodes.relay.table_sync import ROUND_TRIP_FRAMES, TableSync
 from lanterncast.nodes.relay.timetable import Timetable
 from lanterncast.protocol.mac import radio as mac
 from lanterncast.protocol.messages.leases import Leases
+from lanterncast.protocol.messages.site import SiteConfig
 
 ASKING_FRAMES = 2 * ROUND_TRIP_FRAMES - 2
 """A sender that wakes so long before a switch can still ask for a row that the flood has not brought."""
@@ -44,7 +45,7 @@ def _growing(frames: int, wake_on: int, clock: Clock, due: int, last_wait: int) 
 class Stands:
     def __init__(
         self,
-        cycle_frames: int,
+        site: SiteConfig,
         streams: Streams,
         neighbours: Neighbours,
         timetable: Timetable,
@@ -52,10 +53,12 @@ class Stands:
         reports: Reports,
     ) -> None:
         self._streams, self._neighbours, self._timetable = streams, neighbours, timetable
-        self._sync, self._reports, self._cycle_frames = sync, reports, cycle_frames
+        self._sync, self._reports, self._cycle_frames = sync, reports, site.cycle_frames
+        self._parity = site.relay % 2
+        """Of the cycles in which a listener wakes. Or news would leave all the city's in the same ones."""
         self.has_long_naps = False
         self._troubled, longest = streams.naps.troubled, streams.naps.longest
-        self._extra_frames = max(0, 2 * cycle_frames - longest) * (cycle_frames <= longest)
+        self._extra_frames = max(0, 2 * site.cycle_frames - longest) * (site.cycle_frames <= longest)
         """By which a listener's two cycles are longer than any other nap."""
 
     def listen(
@@ -79,6 +82,7 @@ class Stands:
         wake_on |= mac.ON_NEWS * (frames > lease_left)
         is_leased = lease_left > (cycle if leases.stamp.epoch > leases.epoch else 0)
         may_skip = self.has_long_naps and not turn_wait and frames == cycle and is_leased
+        may_skip = may_skip and due // cycle % 2 == self._parity
         if may_skip and self._is_at_ease(frame) and clock.steps_before(due + 3 * cycle) <= BOUND_STEPS:
             stand = _growing(2 * cycle, wake_on, clock, due, cycle)
             stand.check_frames = cycle

@@ -125,7 +125,8 @@ class Darkness:
         self._patched_at = dict.fromkeys(new, frame + lease_frames) | self._patched_at
         returned = self._reach.returned()
         left_out = (returned & self._reach.stranded) - self._beliefs.links.presumed_dead
-        may_patch = left_out and self._has_grown(frame) and not self._reach.is_crowded
+        is_new = (left_out and self._has_grown(frame)) or self._has_found_missing(frame)
+        may_patch = is_new and not self._reach.is_crowded
         if may_patch and self._crossing_frames(returned) <= self._spare_frames(lease_frames):
             self._returning = frozenset(returned)
         return self.unheard.union(self._patched_at)
@@ -157,7 +158,8 @@ class Darkness:
             or (self.is_urgent and dark)
         )
         self.many_wait = len(dark | (reach.stranded - reach.returned())) >= self.many
-        self._returning = self.unheard if self._has_grown(frame) else frozenset()
+        is_lately = self._has_grown(frame) or self._has_found_missing(frame)
+        self._returning = self.unheard if is_lately else frozenset()
         if reach.is_crowded:  # There is room only for the few who need one most.
             self._uncured = overdue if len(dark) < self.many else frozenset()
         self._complaints.give_up(
@@ -236,11 +238,16 @@ class Darkness:
         downpour, is_felt = links.losses.downpour, not self._reach.owed.isdisjoint(self._beliefs.lights)
         lately = {relay: until for relay, until in self._dead_until.items() if frame < until}
         self._dead_until = lately | dict.fromkeys(links.presumed_dead, frame + self._frames(BURST_NEWS_S))
-        silent = [pair for pair in failed if self._dark and self._dead_until.keys().isdisjoint(pair)]
+        dead = self._dead_until.keys() | self._reach.missing.since.keys() if self._dark else set()
+        silent = [pair for pair in failed if self._dark and dead.isdisjoint(pair)]
         return downpour.is_wide(silent) and (downpour.is_heavy or is_felt)
 
     def _has_grown(self, frame: int) -> bool:
         return frame < self._reach.grown_at + self._frames(PROMISE_S)
+
+    def _has_found_missing(self, frame: int) -> bool:
+        found_at = self._reach.missing.found_at
+        return found_at is not None and frame < found_at + self._frames(PROMISE_S)
 
     def _spare_frames(self, lease_frames: int) -> int:
         """How long a table may take to cross the dark, if a rescue is still to be in time after it."""

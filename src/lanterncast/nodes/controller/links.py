@@ -217,6 +217,28 @@ class Links:
         """The links that are down, and were first reported so after that frame."""
         return {pair for pair, at in self._reported_down.items() if at > frame}
 
+    def deaths(self) -> dict[int, int]:
+        """Returns when each relay that is presumed dead, and each dead gateway, was first missed."""
+        deaths = {g: since for g, since in self._silent_since.items() if cable(g) not in self.reported}
+        deaths |= self._presumed_since
+        for (_, speaker), at in self._lost_at.items() if deaths else ():
+            if (relay := speaker % ACROSS) in deaths and self._alive_at[relay] < at < deaths[relay]:
+                deaths[relay] = at
+        return deaths
+
+    def has_lived(self, relay: int, since: int) -> bool:
+        """Returns whether it has given a sign of life since that frame, if only to a neighbour."""
+        return self._alive_at[relay] >= since
+
+    def count_hearers(self, relay: int, since: int) -> int:
+        """Returns how many neighbours have said since that frame that they hear it, on usable links."""
+        said, unusable = self._said, self.losses.unusable
+        return sum(
+            at >= since and state is not None and not _is_down(state) and pair not in unusable
+            for near, pair in self._mesh.links_from[relay]
+            for at, state in [said.get((near, relay + ACROSS * is_backhaul(pair)), _UNSAID)]
+        )
+
     def worked_to_the_last(self, pair: Link) -> bool:
         """Whether each end has heard the other for as long as that gave any sign of life."""
         return all(

@@ -9,6 +9,7 @@ from lanterncast.model.mesh import USABLE_LOSS, Link, Losses, Mesh
 from lanterncast.model.plan import Plan
 from lanterncast.model.row import Row
 from lanterncast.nodes.controller.beliefs import Beliefs
+from lanterncast.nodes.controller.missing import Missing
 from lanterncast.nodes.controller.paths import Barred, Paths
 from lanterncast.protocol.messages.cable import PROMISE_S
 
@@ -44,6 +45,7 @@ class Reach:
         """Whether the frame has no room for all to send even the base layer, and so none for a patch."""
         self.grown_at = 0
         """When some relay last came back within reach."""
+        self.missing = Missing(beliefs)
         self._mesh, self._beliefs, self._rescue = mesh, beliefs, rescue
         self._away_at: dict[int, int] = {}
         """When each relay went out of reach, if it has not been heard since."""
@@ -131,6 +133,7 @@ class Reach:
             self._away_at |= dict.fromkeys(self.reachable, beliefs.cut_off_at)
         self._away_at = {relay: at for relay, at in self._away_at.items() if beliefs.word_at[relay] < at}
         self._never_heard = {relay for relay in self._never_heard if beliefs.word_at[relay] < 0}
+        self.missing.clear_the_heard(frame)
         broken, unusable = links.broken, links.losses.unusable
         closed = {relay: until for relay, until in self._closed_until.items() if frame < until}
         if (broken, links.down, unusable, newest.epoch) == self._surveyed and closed == self._closed_until:
@@ -147,6 +150,7 @@ class Reach:
         self.reachable = self.usable = reachable
         if unusable:
             self.usable = self._paths["usable"].follow(Barred(broken, unusable), drained).joined
+        self.missing.review(frame, newest, self.usable)
         if self.usable is not self._owed_for:
             self.owed, self._owed_for = self._useful & self.usable, self.usable
         self.stranded = self._left_out(newest, links.barred, "stranded")
@@ -186,8 +190,8 @@ class Reach:
         return depth
 
     def returned(self) -> set[int]:
-        """Those that have said nothing since they came back within reach. They may be dead."""
-        return {relay for relay in self._away_at if relay in self.reachable}
+        """Those that are silent since they came back within reach, or are `missing`. They may be dead."""
+        return self.missing.on_paths().union(relay for relay in self._away_at if relay in self.reachable)
 
     def unheard(self) -> set[int]:
         """The same, with those that this controller has never heard."""

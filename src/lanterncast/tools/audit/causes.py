@@ -15,7 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lanterncast.model.mesh import Link, Mesh
-from lanterncast.system.native import native
+from lanterncast.system.native import native, native_borrowing
 from lanterncast.tools.audit.backhaul import BackhaulCheck
 from lanterncast.tools.audit.evidence import Evidence
 from lanterncast.tools.audit.findings import Clause, Findings
@@ -58,6 +58,7 @@ class CauseCheck:
         order = np.argsort(keys)
         self._ways = np.searchsorted(keys[order], np.arange(2 * size + 1) * size), keys[order] % size, order
         self._counts = np.zeros(size, np.int64), np.zeros(len(keys), np.int64)
+        """The packets sent so far, by sender on the air and by way on backhaul."""
         self._scores, self._read_from = np.zeros((len(keys), 3)), None
 
     def check(
@@ -76,7 +77,8 @@ class CauseCheck:
         if len(self._links) != len(mesh.links) + len(mesh.backhaul):
             self._take_mesh(mesh)
         packets = sent.relay, sent.to, sent.first_loss
-        lost = _each_loss(packets, is_clear, (losses.hearer, losses.following), self._ways, self._counts)
+        chains, lost = (losses.hearer, losses.following), np.empty((len(losses.hearer), 4), np.int64)
+        lost = lost[: _each_loss(packets, is_clear, chains, self._ways, self._counts, lost)]
         near = mesh.radio.frames(NEAR_S)
         span = int(sent.frame[0]) - near, int(sent.frame[-1]) + near
         is_unknown = touches(extent.lacking("events.jsonl"), span) or span[0] < extent.info.joined_at - near
@@ -133,7 +135,7 @@ def _was_up(relay: int, frames: Ints, sent: Sent) -> NDArray[np.bool_]:
     return is_up
 
 
-@native
+@native_borrowing
 def _way(ways: tuple[Ints, Ints, Ints], sender: int, is_across: bool, hearer: int) -> int:
     """Returns -1 if no such link joins them."""
     starts, hearers, numbers = ways
@@ -145,17 +147,18 @@ def _way(ways: tuple[Ints, Ints, Ints], sender: int, is_across: bool, hearer: in
     return int(numbers[low]) if low < end and hearers[low] == hearer else -1
 
 
-@native
+@native_borrowing
 def _each_loss(
     sent: tuple[Ints, Ints, Ints],
     is_clear: NDArray[np.bool_],
     losses: tuple[Ints, Ints],
     ways: tuple[Ints, Ints, Ints],
     counts: tuple[Ints, Ints],
-) -> Ints:
-    """Returns a line for each loss of a clear packet. It carries `counts` on, by sender and by way."""
+    lost: Ints,
+) -> int:
+    """Writes a line for each loss of a clear packet, and returns how many. It carries `counts` on."""
     (relay, to, first_loss), (hearer, following), (on_air, across) = sent, losses, counts
-    lost, found = np.empty((len(hearer), 4), np.int64), 0
+    found = 0
     for row in range(len(relay)):
         is_across, sender = to[row] != ON_AIR, relay[row]
         tally, at = (across, _way(ways, sender, True, to[row])) if is_across else (on_air, sender)
@@ -165,7 +168,7 @@ def _each_loss(
             lost[found, _ROW], lost[found, _HEARER], lost[found, _COUNT] = row, hearer[loss], tally[at]
             lost[found, _WAY] = _way(ways, sender, is_across, hearer[loss])
             found, loss = found + 1, following[loss]
-    return lost[:found]
+    return found
 
 
 @native

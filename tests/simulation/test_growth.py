@@ -330,5 +330,6 @@ def test_x2_a_record_that_is_killed_just_after_an_apply_can_be_judged(tmp_path, 
         add(city, "dn")
         city.wait(0.5)
         city.record._texts._write()  # As in a run, whose lines do not wait for the next save.
-        shutil.copytree(tmp_path / "live", tmp_path / "killed")
+        with city.record._saver._saving, city.record._air._saver._saving:  # A kill stops their threads too.
+            shutil.copytree(tmp_path / "live", tmp_path / "killed")
     assert not examine(tmp_path / "killed").report.breaches

@@ -14,3 +14,18 @@ def test_only_a_crowded_city_asks_and_a_refusal_stops_nothing(monkeypatch, distr
     monkeypatch.setattr("os.nice", nice := Mock(side_effect=refusal))
     priority.go_first(Mock())
     assert nice.call_count == tries
+
+
+@pytest.mark.parametrize("refusal", [None, PermissionError])
+@pytest.mark.parametrize(
+    ("districts", "cores", "shares"),
+    [(8, 3, [[10], [11], [12]]), (8, 5, [[10, 13], [11, 14], [12]]), (8, 2, []), (4, 8, [])],
+)
+def test_f1023_a_crowded_citys_shards_share_no_core(monkeypatch, districts, cores, shares, refusal):
+    monkeypatch.setattr(priority, "district_count", lambda _: districts)
+    monkeypatch.setattr("os.sched_getaffinity", lambda _: set(range(10, 10 + cores)))
+    monkeypatch.setattr("os.sched_setaffinity", pin := Mock(side_effect=refusal))
+    cluster = Mock(groups=[Mock(shard=Mock(host=host)) for host in ("there", "here", "here", "here")])
+    for shard in (1, 2, 3):
+        priority.keep_apart(cluster, Mock(), shard)
+    assert [call.args[1] for call in pin.call_args_list] == shares

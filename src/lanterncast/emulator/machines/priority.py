@@ -10,6 +10,7 @@ from contextlib import suppress
 
 from lanterncast.model.districts import district_count
 from lanterncast.model.mesh import Mesh
+from lanterncast.protocol.net.config import Cluster
 
 CROWDED_DISTRICTS = 8
 NICENESS = -15
@@ -24,3 +25,15 @@ def go_first(mesh: Mesh) -> None:
     if is_crowded(mesh):
         with suppress(PermissionError):
             os.nice(NICENESS)
+
+
+def keep_apart(cluster: Cluster, mesh: Mesh, shard: int) -> None:
+    """Gives a shard cores that no other shard has, if there are enough. Anything else may run there too.
+
+    All shards wake together. With no core idle, the kernel would leave two on one core to take turns.
+    """
+    host, cores = cluster.groups[shard].shard.host, sorted(os.sched_getaffinity(0))
+    beside = [number for number, each in enumerate(cluster.groups) if each.shard.host == host]
+    if is_crowded(mesh) and len(beside) <= len(cores):
+        with suppress(OSError):
+            os.sched_setaffinity(0, cores[beside.index(shard) :: len(beside)])

@@ -1,12 +1,18 @@
 """A city of several wards, in which no relay holds the whole slot table."""
 
 from collections import Counter
+from dataclasses import replace
 
 import pytest
+from msgspec import UNSET
+from msgspec.structs import replace as changed
 
 from lanterncast.nodes.head_end.head_end import HeadEnd
 from lanterncast.nodes.relay.pieces import Pieces
+from lanterncast.nodes.standalone.network import NOWHERE, Keys, Network
+from lanterncast.nodes.standalone.setup import site_files
 from lanterncast.protocol.messages import wards
+from lanterncast.protocol.net.config import ControllerPlace
 from lanterncast.tools.maps.generate import generate_city
 from tests.simulation.stories import running
 from tests.simulation.watching import dark
@@ -49,3 +55,22 @@ def test_whole_wards_that_reboot_under_loss_get_their_pages_from_the_head_end(
         city.wait(2.9)
         assert all(city.relay(relay)._table.whole_epoch for relay in rebooted) == answers
         assert bool(dark(city)) != answers
+
+
+def test_t2056_many_gateways_share_wards_so_that_the_table_repeats_few_rows():
+    mesh = generate_city(800, 1, gateways=160)
+    of_relay = wards.assign_wards(mesh)
+    assert max(Counter(of_relay).values()) <= wards.SHARED_RELAYS and len(set(of_relay)) < 30
+    assert sum(map(len, wards.pages_of(mesh, of_relay))) < 2 * len(mesh.relays)
+
+
+@pytest.mark.parametrize("first_format", [UNSET, 2])
+def test_roofs_that_0_5_0_set_up_keep_a_ward_for_each_gateway(first_format):
+    mesh = generate_city(420, 1, gateways=40)
+    mesh = replace(mesh, radio=changed(mesh.radio, frame_ms=1200, guard_us=5000))
+    viewers, place = dict.fromkeys(mesh.relay_index, NOWHERE), ControllerPlace("127.0.0.1", 1, 2)
+    network = Network((NOWHERE,), (place,), viewers=viewers, first_format=first_format)
+    sites = site_files(network, mesh, Keys(1, "secret", {0: bytes(32)}, bytes(32)))
+    installed = tuple(site.config.site.ward for site in sites)
+    assert installed == wards.assign_wards(network.as_installed(mesh))
+    assert (len({installed[gateway] for gateway in mesh.gateways}) == 40) == (first_format is UNSET)

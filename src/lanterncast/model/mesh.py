@@ -176,6 +176,8 @@ class Mesh:
     """At most one between any two relays, which may have a link as well."""
     slow_links: tuple[tuple[Link, float], ...] = ()
     """Those that a map rated below the channel, with their Mbps. Plans take no account of that."""
+    shares_wards: bool = True
+    """Not in its file. Roofs that 0.5.0 set up have a ward for each gateway (`messages.wards`)."""
 
     def __post_init__(self) -> None:
         """SciPy is slow to load. A relay has no mesh and never does, and no other node waits for it later."""

@@ -45,7 +45,7 @@ class CabledNodes:
 
         cluster, mesh, head_end_index, watermark = (
             with_encoding(self.cluster),
-            self._mesh,
+            self._network.as_installed(self._mesh),
             role.number,
             Watermark(),
         )

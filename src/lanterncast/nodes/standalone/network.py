@@ -1,5 +1,6 @@
 """The files of a network: where its cabled nodes are, its keys, and each relay's site file."""
 
+import dataclasses
 import hashlib
 from pathlib import Path
 from typing import Annotated, TypeVar
@@ -75,6 +76,10 @@ class Network(Struct, frozen=True, forbid_unknown_fields=True):
     def first_port(self) -> int:
         """Every roof's, unless its address has another."""
         return self.head_ends[0].port - 1
+
+    def as_installed(self, mesh: Mesh) -> Mesh:
+        """Returns the mesh from which this network's wards follow."""
+        return mesh if self.first_format else dataclasses.replace(mesh, shares_wards=False)
 
     def grown(self, mesh: Mesh, addresses: Addresses) -> "Network":
         """Returns it with places for the roofs that `apply` has added to this mesh."""

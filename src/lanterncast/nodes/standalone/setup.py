@@ -44,6 +44,7 @@ from lanterncast.nodes.standalone.network import (
 from lanterncast.nodes.standalone.seals import SEALS_FILE, Seal
 from lanterncast.protocol.mac.keyring import key_frame
 from lanterncast.protocol.messages.signing import public_key, signing_key
+from lanterncast.protocol.messages.wards import assign_wards
 from lanterncast.protocol.net.config import MESH_FILE, new_secret
 from lanterncast.protocol.net.own_time import lifetime_s
 from lanterncast.system.durable import write_together
@@ -149,9 +150,12 @@ def site_files(network: Network, mesh: Mesh, keys: Keys, births: Sequence[int] =
     founders = founding(mesh)
     late_ns, installation = lateness_ns(founders), install(mesh, spares_masts=network.spares_masts)
     plan_key = public_key(signing_key(keys.plans, founders))
+    wards = assign_wards(network.as_installed(mesh))
     for relay, site in ((r, site) for r, site in enumerate(mesh.relays) if r not in mesh.retired):
         own = installation.site(relay, (0, *births)[len(revisions_until(mesh, relay))])
-        config = RelayConfig.of(mesh, own, delay_s=float(network.settings.delay_s))
+        config = RelayConfig.of(
+            mesh, own._replace(ward=wards[relay]), delay_s=float(network.settings.delay_s)
+        )
         config = replace(config, gateway=site.gateway)
         points = tuple(mesh.access_points[point].id for point in mesh.access_points_at[relay])
         yield SiteFile(

@@ -1,9 +1,10 @@
 """Wards: the parts of a city whose relays hold the same rows, so that none holds more in a larger city.
 
 A ward is the relays that are fewest links from its centre. The gateways are the first centres, and a ward
-that is too large gets another. A small city is one ward.
+that is too large gets another. A small city is one ward. Many gateways share wards.
 """
 
+import heapq
 from collections import Counter, deque
 from functools import lru_cache
 
@@ -13,6 +14,9 @@ from lanterncast.model.mesh import Mesh
 WARD_RELAYS = 400
 """At most, in a new installation. Smaller wards have shorter tables, and more often ask the head-end for
 them (journal/wards.md)."""
+MANY_GATEWAYS, SHARED_RELAYS, SHARED_WARDS = 16, 50, 40
+"""Among more gateways, neighbouring ones share a ward of up to so many relays, or up to such a part of the
+city. Each page repeats its rim, and a flood tells only 63 wards apart (journal/many-gateways.md)."""
 
 Wards = tuple[int, ...]
 """For each relay. One that no links join to a gateway is in ward 0."""
@@ -21,10 +25,12 @@ Wards = tuple[int, ...]
 @lru_cache(maxsize=4)
 def assign_wards(mesh: Mesh) -> Wards:
     """No revision moves a relay to another. A newcomer joins a neighbour's."""
-    return tuple(handed_down(mesh, assign_wards(founding(mesh)))) if mesh.installed else _founding_wards(mesh)
+    wards = _founding_wards(founding(mesh), mesh.shares_wards)
+    return tuple(handed_down(mesh, wards)) if mesh.installed else wards
 
 
-def _founding_wards(mesh: Mesh) -> Wards:
+@lru_cache(maxsize=4)
+def _founding_wards(mesh: Mesh, may_share: bool) -> Wards:
     """They are numbered along the paths from the gateways, so that those behind a relay are mostly a run."""
     hops = mesh.hops()
     if len(hops) <= WARD_RELAYS:
@@ -40,6 +46,8 @@ def _founding_wards(mesh: Mesh) -> Wards:
             path.append(min(mesh.joined_to[path[-1]], key=hops.__getitem__))
         return path[::-1]
 
+    if may_share and len(mesh.gateways) > MANY_GATEWAYS:
+        nearest = _merged(mesh, nearest)
     centres = sorted({centre for _, centre in nearest.values()}, key=path_to)
     numbers = {centre: number for number, centre in enumerate(centres)}
     return tuple(numbers[nearest[relay][1]] if relay in hops else 0 for relay in range(len(mesh.relays)))
@@ -52,6 +60,36 @@ def pages_of(mesh: Mesh, wards: Wards) -> list[list[int]]:
     for relay, ward in enumerate(wards):
         pages[ward].update((relay,), mesh.joined_to[relay])
     return list(map(sorted, pages))
+
+
+def _merged(mesh: Mesh, nearest: dict[int, tuple[int, int]]) -> dict[int, tuple[int, int]]:
+    """Again and again, the smallest ward joins the neighbour with room that it has the most links to."""
+    sizes = Counter(centre for _, centre in nearest.values())
+    most = min(max(SHARED_RELAYS, len(nearest) // SHARED_WARDS), WARD_RELAYS)
+    links: dict[int, Counter[int]] = {centre: Counter() for centre in sizes}
+    for relay, (_, centre) in nearest.items():
+        links[centre].update(nearest[other][1] for other in mesh.joined_to[relay])
+    joined, todo = (
+        {centre: centre for centre in sizes},
+        sorted((size, centre) for centre, size in sizes.items()),
+    )
+
+    def ward_of(centre: int) -> int:
+        return centre if joined[centre] == centre else ward_of(joined[centre])
+
+    while todo:
+        size, centre = heapq.heappop(todo)
+        if joined[centre] != centre or size != sizes[centre]:
+            continue
+        near = Counter[int]()
+        for other, count in links[centre].items():
+            near[ward_of(other)] += count
+        roomy = [other for other in sorted(near) if other != centre and size + sizes[other] <= most]
+        if roomy:
+            joined[centre] = other = max(roomy, key=near.__getitem__)
+            sizes[other], links[other] = sizes[other] + size, links[other] + links[centre]
+            heapq.heappush(todo, (sizes[other], other))
+    return {relay: (links_away, ward_of(centre)) for relay, (links_away, centre) in nearest.items()}
 
 
 def _next_centre(nearest: dict[int, tuple[int, int]]) -> int | None:

@@ -12,7 +12,7 @@ They are in `tests/controller/test_earlier_limits.py`, `tests/simulation/test_re
 
 ## Not yet restored
 
-- Z104: 8b9d1860 flaps only a last link, e902d4f1 kills a viewer server once, and b47e91fe deleted a test. A model that did not write 7de563e1 read its change, and found it as strict as before.
+- Z104: 8b9d1860 flaps only a last link, e902d4f1 kills a viewer server once, and b47e91fe deleted a test. A model that did not write 7de563e1 read its change, and found it as strict as before. The first and the last were run again for 0.6.0 as they once stood, and both still fail. Their commits give as reasons that a flapping link with a way round is now left out, and that the frame had no room for the base layer. Neither reason was checked.
 
 ## What stands in the way
 

@@ -10,4 +10,6 @@
 
 `one-plan-on-the-air` still catches a relay that streams an old epoch in its slots (tests/outside/plants.py).
 
+Thirteen new simulated cities with backhaul and faults are still kept. Two of them have 205 packets of video that lag.
+
 **Tests.** Those named W2551 in tests/outside/test_backhaul.py. Each has a twin that is no breach.

@@ -93,6 +93,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 
 - [A cheaper night, and more cores for one](a-cheaper-night.md)
 - [A cold wake, a cold district, and a relay's pages](a-cold-wake.md)
+- [A relay's memory](a-relays-memory.md)
 - [A show that outlives the air's machine](deputy-hubs.md)
 - [The first end-to-end version](first-end-to-end.md)
 - [4,000 lossy relays on many machines](four-thousand-on-many-machines.md)
@@ -100,6 +101,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [A new hub (T85)](hub-takeover.md)
 - [Faults, and knowing what really happened](keepers.md)
 - [Borders that are two frames late](late-borders.md)
+- [Long naps: half the wakes in a crowded city](long-naps.md)
 - [Running 900 relay processes in lock-step](lock-step-air.md)
 - [Paths that are kept up to date, and a vigil beside the head-end](paths-kept-up-to-date.md)
 - [Hiding the round trip](pipelined-air.md)

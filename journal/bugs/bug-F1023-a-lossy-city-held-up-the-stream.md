@@ -12,5 +12,8 @@ tests/controller/test_step_thread.py holds a step up, and tests/record/test_reco
 
 **Cost.** A head-end of 250 relays or more has one more process, and its own alarm comes a frame later.
 
+**The relays' share.** They took a third of the cores and three quarters of the memory. [Long naps](../long-naps.md) halve their wakes and remove each epoch's two bursts, and [a leaner fork](../a-relays-memory.md) saves memory.
+tests/relay/test_wakes.py counts the wakes, and tests/system/test_bare_fork.py and test_garbage.py hold the fork and the heap.
+
 **Still open.** 4,000 such relays do not keep real time, [on one machine](../where-the-time-goes.md) or [on many](../four-thousand-on-many-machines.md).
 tests/air/test_cost_of_far_districts.py counts the first limit on many machines against a frame, as a strict expected failure. No test holds the pace on one machine, since only a timing could.

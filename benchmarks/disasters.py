@@ -8,6 +8,7 @@ figures are of each run's longest outage or starvation.
 
 import argparse
 import json
+import math
 import multiprocessing
 import random
 import statistics
@@ -41,6 +42,7 @@ KINDS = {
     "mass": "one to three blows, up to 1.5 s apart, at 0 to 2% loss",
     "downpour": "15 to 60% of the links turn unusable at once, and the rest lossy, by five different amounts",
     "district": "an eighth of a town of 2,000 relays on real links is paused; it takes no --radios",
+    "trickle": "100 or 250 of 900 relays on real links die with the leader, and return one by one; no --radios",
     "storm": "30 s of `generate storm`",
     "festival": "30 s of `generate festival`",
     "tight-festival": "60 s of it in a town of 900 relays and 110 to 120 slots",
@@ -84,6 +86,18 @@ def lost_district(seed, aftermath_s):
     return mesh, Scenario(at + aftermath_s, seed, events=tuple(events))
 
 
+def trickle(seed, aftermath_s):
+    """The town has 60 or 30 gateways, so the district takes some with it."""
+    chance, (gateways, lost) = random.Random(f"trickle{seed}"), ((60, 100), (30, 250))[seed % 2]
+    mesh, weather = with_weather(chance, generate_city(900, seed, gateways=gateways), 60, REAL)
+    middle, end = chance.choice(mesh.relays), 17 + aftermath_s
+    district = sorted(mesh.relays, key=lambda site: math.dist((site.x, site.y), (middle.x, middle.y)))[:lost]
+    events = [*weather, Event(2, "kill", relays=tuple(site.id for site in district), controllers=("leader",))]
+    events += [Event(round(chance.uniform(6, 17), 2), "restart", relays=(site.id,)) for site in district]
+    events = sorted((event for event in events if event.at < end), key=lambda event: event.at)
+    return mesh, Scenario(end, seed, events=tuple(events))
+
+
 def draw(kind, seed, radios=False, aftermath_s=AFTERMATH_S):
     """A blow takes 5 to 30% of the relays, a district, all but one of its links, or up to 40 trunk relays."""
     if kind.startswith("tight-"):
@@ -91,6 +105,8 @@ def draw(kind, seed, radios=False, aftermath_s=AFTERMATH_S):
         return mesh, generate_scenario(mesh, kind.removeprefix("tight-"), 60, seed)
     if kind == "district":
         return lost_district(seed, aftermath_s)
+    if kind == "trickle":
+        return trickle(seed, aftermath_s)
     chance = random.Random(f"{kind}{seed}")
     relays, shape = chance.choice((300, 500, 900)), SHAPES[seed % len(SHAPES)]
     hardware = random.Random(f"r-{kind}{seed}")

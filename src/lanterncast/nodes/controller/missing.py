@@ -26,6 +26,8 @@ class Missing:
         """For each, the frame from which a sign of life would clear it."""
         self.found_at: int | None = None
         """When some were last new on usable paths, where a plan could lean on them."""
+        self.orphans: set[int] = set()
+        """Those that the plan feeds from the dead. Whoever else they seem to hear may be dead too."""
         self._beliefs, self._frames = beliefs, beliefs.mesh.radio.frames
         self._usable: Set[int] = frozenset(range(len(beliefs.word_at)))
         self._on_paths = set[int]()
@@ -46,7 +48,7 @@ class Missing:
 
     def review(self, frame: int, plan: Plan, usable: Set[int]) -> None:
         """Call when the newest plan or the links have changed. `usable` are those that usable links reach."""
-        before, self._usable = self._usable, usable
+        before, self._usable, self.orphans = self._usable, usable, set()
         mesh, dead = self._beliefs.mesh, self._beliefs.links.deaths()
         together = [relay for relay in dead if not dead.keys().isdisjoint(mesh.joined_to[relay])]
         if len(together) >= DEAD_NEIGHBOURS:
@@ -54,6 +56,7 @@ class Missing:
                 self.since = dict.fromkeys(set(before) - usable, frame) | self.since
             for relay in sorted({*together, *dead.keys() & mesh.gateways}):
                 self._add_those_below(relay, self._death_frame(relay, dead), plan)
+                self.orphans.update(r for r in mesh.joined_to[relay] if plan.rows[r].parent == relay)
         earlier, self._on_paths = self._on_paths, self.on_paths()
         if not self._on_paths <= earlier.union(dead):
             self.found_at = frame

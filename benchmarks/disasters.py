@@ -42,7 +42,7 @@ KINDS = {
     "mass": "one to three blows, up to 1.5 s apart, at 0 to 2% loss",
     "downpour": "15 to 60% of the links turn unusable at once, and the rest lossy, by five different amounts",
     "district": "an eighth of a town of 2,000 relays on real links is paused; it takes no --radios",
-    "trickle": "100 or 250 of 900 relays on real links die with the leader, and return one by one; no --radios",
+    "trickle": "100 or 250 of 900 lossy relays die with the leader, and return one by one; no --radios",
     "storm": "30 s of `generate storm`",
     "festival": "30 s of `generate festival`",
     "tight-festival": "60 s of it in a town of 900 relays and 110 to 120 slots",

@@ -59,10 +59,9 @@ def resolve(
         relays = tuple(r for r in relays if event.do == "undrain" or r not in world.mesh.retired)
         drains = tuple(r for r in relays if (r in world.drained_by_order) == (event.do == "undrain"))
         return _unless_it_strands(world, event, Action(event.do, event.at, drains=drains))
-    controllers = _controllers(world, event.controllers or (), leader)
     is_everywhere = event.links is None and event.backhaul is None
     ways = _ways(world, ("all",) if is_everywhere and event.one_way else event.links or (), plan)
-    across, head_ends = _backhaul_ways(world, event.backhaul or (), plan), _head_ends(world, event, active)
+    across = _backhaul_ways(world, event.backhaul or (), plan)
     links = tuple(dict.fromkeys([*starmap(link, ways), *starmap(backhaul_link, across)]))
     if event.do == "throttle":
         return Action(event.do, event.at, links=links, mbps=event.mbps)
@@ -82,6 +81,8 @@ def resolve(
         named = _cables(world, event.cables or ())
         cables = tuple(cable for cable in named if (cable in world.cut_cables) == (event.do == "mend"))
         return Action(event.do, event.at, links=changed, cables=cables)
+    controllers = _controllers(world, event.controllers or (), leader)
+    head_ends = _head_ends(world, event, active)
     if event.do in ("isolate", "rejoin"):
         moved = tuple(c for c in controllers if (c in world.isolated) == (event.do == "rejoin"))
         head_end_indices = tuple(

@@ -216,13 +216,15 @@ class LiveRun:
         return self._believed.belief
 
     async def follow_beliefs(self) -> None:
-        def hear(controller: int, bulletin: Bulletin) -> None:
-            is_ours = bulletin.run_id == self._run_id and self.leader in (controller, None)
-            if is_ours and bulletin.survey:
+        def hear(bulletin: Bulletin) -> None:
+            if bulletin.run_id == self._run_id and bulletin.survey:
                 self._believed.hear(bulletin.survey)
 
-        places = enumerate(self._cluster.controllers)
-        await first_of(*(subscribe(at.cable, self._cluster.secret, partial(hear, n)) for n, at in places))
+        def may_lead(controller: int) -> bool:
+            return self.leader in (controller, None)
+
+        places, secret = enumerate(self._cluster.controllers), self._cluster.secret
+        await first_of(*(subscribe(at.cable, secret, hear, partial(may_lead, n)) for n, at in places))
 
     async def send_requests(self) -> None:
         cluster = structs.replace(self._cluster, run_id=self._run_id)

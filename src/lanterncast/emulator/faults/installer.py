@@ -89,7 +89,8 @@ class Installer:
         self._aired_revisions = max(self._aired_revisions, bisect_right(self.births, running_epoch))
         self._is_aired |= running_epoch >= self._first_epoch
         is_late = self._stored is self._begun is self._world.mesh and at >= self._begun_at + UNAIRED_S
-        if is_late and self.awaits_a_gateway:
+        is_due = not self._is_aired or self._aired_revisions != len(self.births)
+        if is_late and is_due and self.awaits_a_gateway:
             # The head-ends may have ceased to count the old ones. Once those are off, none can mislead them.
             self._is_aired, self._aired_revisions = True, len(self.births)
         return list(filter(_does_anything, self._works(at, starts=True)))

@@ -275,7 +275,9 @@ class Darkness:
             self._failures.append((frame, count))
         if count <= 1:
             return frozenset()
-        return ((self._cut_off_at.keys() | reach.missing.orphans) & reach.owed) - self._beliefs.links.presumed_dead
+        return (
+            (self._cut_off_at.keys() | reach.missing.orphans) & reach.owed
+        ) - self._beliefs.links.presumed_dead
 
     def _has_most_failed(self, frame: int, lease_frames: int) -> bool:
         """Whether most of the city has come back within reach, and is slow to light.

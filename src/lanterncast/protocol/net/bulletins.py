@@ -127,12 +127,15 @@ async def publish(connection: socket.socket, write: Callable[[], Awaitable[Bulle
     await first_of(channel.until_closed(), keep_sending())
 
 
-async def subscribe(node: Address, secret: str, hear: Callable[[Bulletin], None]) -> None:
-    """Until cancelled, through any restart of the node."""
+async def subscribe(
+    node: Address, secret: str, hear: Callable[[Bulletin], None], is_wanted: Callable[[], bool] = lambda: True
+) -> None:
+    """Until cancelled, through any restart of the node. One that is not wanted as it comes is not decoded."""
 
     def take(data: bytes) -> None:
-        with suppress(zlib.error, msgspec.DecodeError):
-            hear(_decode(zlib.decompress(data)))
+        if is_wanted():
+            with suppress(zlib.error, msgspec.DecodeError):
+                hear(_decode(zlib.decompress(data)))
 
     while True:
         channel = Channel[bytes](bytes, take)

@@ -62,7 +62,7 @@ These are pairs on new seeds, with long naps forced on. Each cell has the mean w
 | 6 of `benchmarks.disasters`' mass failures | 4.41, 4.26, 0.18 | 1.48, 1.60, 0.19 | 0.30, 0.26, 0.03 |
 | 6 of its losses with a blow | 4.60, 4.62, 0.06 | 1.23, 1.25, 0.11 | 0.27, 0.23, 0.04 |
 
-None broke a promise. Of 125 of the swarm's runs with long naps, which had growth, drains, backhaul, notices and absences, one broke promise 4. It does so without them too, by the same 3.27 s (seed 7407, 60 relays, `absences`).
+None broke a promise. Of 125 of the swarm's runs with long naps, which had growth, drains, backhaul, notices and absences, one broke promise 4. It does so without them too, by the same 3.27 s (seed 7407, up to 60 relays, with backhaul and two head-ends).
 
 ## What failed, or was left
 

@@ -5,13 +5,32 @@ import gc
 
 YOUNG_OBJECTS = 200_000
 
-_malloc_trim = getattr(ctypes.CDLL(None), "malloc_trim", None)
+HOLE_BYTES, MOST_HOLES = (60_000, 16_000, 4000, 1000), 5000
+
+_c_library = ctypes.CDLL(None)
+_malloc_trim = getattr(_c_library, "malloc_trim", None)
 
 
 def release_free_memory() -> None:
     """Gives the system back the heap's free pages. A process otherwise keeps the most that it ever used."""
     if _malloc_trim:
         _malloc_trim(0)
+
+
+def fill_heap_holes() -> None:
+    """Takes the heap's free stretches for good, and touches few of their pages. Call it once, before forking.
+
+    A child would put each inbox in whichever fits it best, and so come to own a copy of them all
+    (journal/a-relays-memory.md).
+    """
+    if _malloc_trim:  # It is glibc's heap.
+        _c_library.sbrk.restype = ctypes.c_size_t
+        for size in HOLE_BYTES:
+            end = _c_library.sbrk(ctypes.c_ssize_t(0))
+            for _ in range(MOST_HOLES):
+                _c_library.malloc(ctypes.c_size_t(size))
+                if _c_library.sbrk(ctypes.c_ssize_t(0)) != end:
+                    break
 
 
 def collect_rarely() -> None:

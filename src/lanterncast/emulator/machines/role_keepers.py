@@ -38,7 +38,7 @@ from lanterncast.protocol.net.reporting import Housed
 from lanterncast.protocol.net.ticks import LastTick
 from lanterncast.protocol.net.watermark import Watermark, handed_on
 from lanterncast.system.bare_fork import bare_fork
-from lanterncast.system.garbage import release_free_memory
+from lanterncast.system.garbage import fill_heap_holes, release_free_memory
 from lanterncast.system.hosts import EVERY_HOST
 
 
@@ -121,12 +121,15 @@ class _RelayKeeper(Keeper):
 
     def in_starting_order(self, nodes: Iterable[int]) -> Iterable[int]:
         """Forks come one by one. No controller leads without a gateway, and the mesh lights up from there."""
+        is_first = not self._wanted_at
         self._wanted_at |= (wanted := dict.fromkeys(nodes, time.monotonic()))
         # What is loaded or worked out before the forks is shared.
         shell_class(len(self.mesh.relays))
         for address in (self._place.shard, *(self._viewers_at[r] for r in wanted if r in self._viewers_at)):
             prepare_near(address, self.cluster.secret)
         release_free_memory()
+        if is_first:
+            fill_heap_holes()
         return sorted(wanted, key=lambda relay: self._hops.get(relay, math.inf))
 
     def main(self, node: int, life: int, welcome: Welcome, line: socket.socket) -> None:

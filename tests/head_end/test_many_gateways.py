@@ -4,6 +4,7 @@ from collections import Counter
 
 import pytest
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from lanterncast.model.mesh import Radio
 from lanterncast.model.plan import Plan
@@ -65,6 +66,26 @@ def test_t2056_a_gateway_among_many_costs_a_quarter_of_the_feeds_and_wakes(crowd
             assert feeds[gateway] == 100 and wakes[gateway] < 130 and reports[gateway] < 45
 
 
+def test_t2056_one_that_passes_nothing_on_lets_its_feeds_wait_and_takes_over_in_time(
+    crowded, tmp_path, monkeypatch
+):
+    mesh, wakes, take_report = sketch("gab", "ha", "gh", gateways="gh"), Counter(), Relay.take_report
+    rows = [Row(None, ((0,),)), Row(0, ((3,),)), Row(1), Row(None)]
+    plan = Plan(1, 12, tuple(replace(row, turns=((relay, 119),)) for relay, row in enumerate(rows)))
+    with running(mesh, tmp_path, first_plan=plan, reserve=False) as city:
+        city.wait(3)
+        idle = next(gateway for gateway in mesh.gateways if not city.relay(gateway)._streams.kept)
+        monkeypatch.setattr(
+            Relay, "take_report", lambda relay: (wakes.update([relay.config.index]), take_report(relay))[1]
+        )
+        city.wait(3)
+        assert wakes[idle] < 40 and layers_at(city, mesh.relays[idle].id) >= 3
+        city.do("kill", relays=[mesh.relays[relay].id for relay in mesh.gateways if relay != idle])
+        city.wait(5)
+        assert layers_at(city, "b") >= 3
+    assert longest_break_s(city.report) < 1.5
+
+
 @pytest.mark.parametrize(
     "who", [{"relays": ["h"]}, {"head_end": True}, {"head_end": True, "controllers": ["all"]}]
 )
@@ -116,13 +137,13 @@ def test_a_bundle_has_all_since_the_last_and_a_single_feed_is_as_in_the_first_fo
 @pytest.mark.parametrize(("before", "after"), [(1, 2), (2, 1), (1, 30), (30, 2)])
 def test_a_gateway_soon_wakes_just_after_its_feeds_again_once_their_lag_has_changed(before, after):
     timing, frame, sent, waits, wakes = FeedTiming(), 0, 0, [], 0
-    while frame < 2000:
+    while frame < 3000:
         while (came := sent + (before if sent < 400 else after)) <= frame:
             timing.note(feed_of(sent, 4), frame)
             waits.append(frame - came)
             sent += 4
         frame, wakes = frame + timing.nap_frames(frame), wakes + 1
-    assert max(waits[-200:]) == 0 and wakes < 600
+    assert max(waits[-200:]) == 0 and wakes < 850
 
 
 def test_a_gateway_with_no_head_end_naps_and_still_moves_its_pulse_on():

@@ -30,6 +30,8 @@ from lanterncast.protocol.messages.tenure import is_usable
 
 REPLAY_FRAMES = 100
 """All that it knows goes again in so many feeds, or in so many frames for a node that has just connected."""
+NAPS_A_DELAY = 8
+"""Its own viewers' video waits for a wake on the cable, and for another in the radio."""
 KEPT_GAPS = 8
 STEADY_CLAIMS, LATELY_CLAIMS = 20, 300
 """The first is more than a cut or a pause can hold up for less than a term."""
@@ -97,6 +99,16 @@ class Collector:
 
     def note_claim(self, claim: Claim, frame: int, term_frames: int) -> None:
         self._claims[claim.head_end_index].note(frame - claim.frame, frame, term_frames)
+
+    def nap_frames(self, frame: int, idle_frames: int) -> int:
+        """One that passes no video on for so many frames lets feeds wait, unless it has claims to answer."""
+        timing = self.feed_timing
+        if timing.every_frames == 1:
+            return 1
+        if any(frame <= each.gone_frame for each in self._claims.values()):
+            idle_frames = 0
+        by_reports = report_every_frames(timing.every_frames) + timing.every_frames // 2
+        return timing.nap_frames(frame, min(idle_frames, by_reports, self._delay_frames // NAPS_A_DELAY))
 
     def replay_soon(self) -> None:
         self._hurried = len(self._known)

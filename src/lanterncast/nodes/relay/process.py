@@ -81,7 +81,6 @@ class RelayProcess:
 
         def serve() -> None:
             for _ in range(WAKES_A_TURN):
-                uplink.read()
                 if self._serve_one(0):
                     uplink.report()
                 if not self._shell.relay.is_gateway:
@@ -92,7 +91,9 @@ class RelayProcess:
 
         uplink, is_unplugged = EmulatedUplink(self._cluster, self._shell.relay), asyncio.Event()
         asyncio.get_running_loop().add_reader(self._poller, serve)
+        self._shell.on_wake = uplink.read
         await first_of(uplink.cables.run(), is_unplugged.wait())
+        self._shell.on_wake = None
 
     def _dial_radio(self) -> socket.socket:
         shard, name = self._place.shard, self._names[self._shell.has_woken]

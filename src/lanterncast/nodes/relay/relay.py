@@ -392,7 +392,8 @@ class Relay:
         else:
             stand = self._stands.listen(self.frame, due, clock, leases, lease_left, turn_wait)
         if self._collector:
-            fed_frames = self._collector.feed_timing.nap_frames(self.frame)
+            is_idle = not (slots or is_wired or streams.kept or self.pictures.is_seeking or timetable.lacking)
+            fed_frames = self._collector.nap_frames(self.frame, lease_left if is_idle else 0)
             stand.frames = min(stand.check_frames or stand.frames, fed_frames)
             stand.check_frames = 0
         may_stream = self._joined and not (self._has_drains and timetable.may_be_drained)

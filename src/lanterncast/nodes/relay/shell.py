@@ -12,6 +12,7 @@ from lanterncast.nodes.relay.access_points import AccessPoints
 from lanterncast.nodes.relay.config import RelayConfig
 from lanterncast.nodes.relay.relay import Relay
 from lanterncast.nodes.relay.viewers.line import Poller, ViewerLine
+from lanterncast.protocol.mac.radio import INBOX
 from lanterncast.protocol.net.passing import Piece
 from lanterncast.protocol.net.reporting import (
     Housed,
@@ -52,6 +53,8 @@ class Shell:
             self._access_points, run_id, len(config.asks), dial_viewers, poller, self._count_real
         )
         self.has_woken = self._complained = False
+        self.on_wake: Callable[[int], None] | None = None
+        """For a gateway. It is given the frame, before the relay thinks."""
         self._pieces: list[bytes] = []
         self._serving: bool | None = None
         self._board = 0
@@ -94,6 +97,8 @@ class Shell:
             release_free_memory()
 
     def step(self, inbox: bytes) -> bytes:
+        if self.on_wake is not None:
+            self.on_wake(self.relay.clock.frame_at(INBOX.unpack_from(inbox)[0]))
         order = self.relay.step(inbox)
         if self.relay.misconfigured and not self._complained:
             self._complained = True

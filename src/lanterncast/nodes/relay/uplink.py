@@ -1,7 +1,9 @@
 """A gateway's cables to the head-ends and the controllers."""
 
+from collections import deque
+
 from lanterncast.nodes.relay.gateway import CLOCK_LAG_FRAMES, Gateway
-from lanterncast.nodes.relay.relay import Relay
+from lanterncast.nodes.relay.relay import MAX_WAITING_FEEDS, Relay
 from lanterncast.protocol.messages.cable import HEAD_END, Feed, Message, Voucher
 from lanterncast.protocol.net.cables import Cables
 from lanterncast.protocol.net.config import Cluster
@@ -34,25 +36,26 @@ class Uplink:
 
 
 class EmulatedUplink(Uplink):
-    _early: Feed | None = None
-    """It came during a nap, so the relay's frame may have been out of date."""
+    def __init__(self, cluster: Cluster, relay: Relay) -> None:
+        super().__init__(cluster, relay)
+        self._frame = 0
+        self._early: deque[Feed] = deque(maxlen=MAX_WAITING_FEEDS)
+        """These came during a nap, when the relay's frame was out of date."""
 
-    def read(self) -> None:
-        """Call before the radio is answered. To be woken by its cables too would double a gateway's wakes."""
+    def read(self, frame: int) -> None:
+        """Call as the relay wakes. To be woken by its cables too would double the wakes of many gateways."""
+        self._frame = frame
+        while self._early:
+            if not self._is_early(feed := self._early.popleft()):
+                super().hear(feed)
         if self.cables.poller:
             self.cables.poller.read()
-
-    def report(self) -> None:
-        early, self._early = self._early, None
-        if early and not self._is_early(early):
-            super().hear(early)
-        super().report()
 
     def hear(self, message: Message) -> None:
         if not (isinstance(message, Feed) and self._is_early(message)):
             super().hear(message)
-        elif message.every_frames > 1:
-            self._early = message
+        elif message.every_frames > 1 or self.cables.poller:
+            self._early.append(message)
 
     def _join_the_many(self) -> None:
         super()._join_the_many()
@@ -61,4 +64,4 @@ class EmulatedUplink(Uplink):
     def _is_early(self, feed: Feed) -> bool:
         """A head-end that is further on follows another hub. Its successor may start in an earlier frame, and
         would then not wait out its leases."""
-        return feed.frame > self._relay.frame + CLOCK_LAG_FRAMES
+        return feed.frame > max(self._frame, self._relay.frame) + CLOCK_LAG_FRAMES

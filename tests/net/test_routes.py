@@ -3,14 +3,14 @@
 import asyncio
 import itertools
 import random
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from functools import partial
 
 import pytest
 from msgspec.structs import replace
 
 from lanterncast.model.plan import Plan
-from lanterncast.nodes.controller.beliefs import GATEWAY_SILENCE_S
+from lanterncast.nodes.controller.beliefs import GATEWAY_SILENCE_S, MISSED_REPORTS
 from lanterncast.protocol.messages.cable import (
     CONTROLLER,
     DRAINING,
@@ -26,10 +26,11 @@ from lanterncast.protocol.messages.cable import (
     Report,
     kind_of,
 )
+from lanterncast.protocol.messages.cadence import report_every_frames
 from lanterncast.protocol.net.cables import Cables, Carried
 from lanterncast.protocol.net.config import LOOPBACK, Address, Cluster, ControllerPlace
 from lanterncast.protocol.net.connections import bind
-from lanterncast.protocol.net.routes import BEAT_S, MISSED_BEATS, Beat, Routes, View
+from lanterncast.protocol.net.routes import BEAT_S, MISSED_BEATS, SLOW_MISSED_BEATS, Beat, Routes, View
 from lanterncast.protocol.net.transport import LENGTH, Channel
 
 HEAD, LEADER = "head-end 0", "controller 0"
@@ -50,7 +51,7 @@ class End(Channel):
     def send_packed(self, data):
         if self.way not in self.wiring.cut:
             self.wiring.carried_bytes += len(data)
-            self.wiring.ways_used.add(self.way)
+            self.wiring.ways_used[self.way] += 1
             self.wiring.in_flight.append(partial(self.take, data[LENGTH.size :]))
 
 
@@ -59,7 +60,7 @@ class Wiring:
 
     def __init__(self, gateways=GATEWAYS, near=False):
         self.nodes, self.heard, self.cut, self.in_flight = {}, defaultdict(list), set(), deque()
-        self.near, self.carried_bytes, self.ways_used = near, 0, set()
+        self.near, self.carried_bytes, self.ways_used = near, 0, Counter()
         for name in (HEAD, *CONTROLLERS, *gateways):
             self.boot(name)
 
@@ -230,6 +231,7 @@ def _many_on_the_air(count, **options):
     wiring = Wiring(_gateways(count), **options)
     for name in _gateways(count):
         wiring.nodes[name].stop_counting_gateways()
+        wiring.nodes[name].set_slow(True)
     wiring.beat(NOTICED_BEATS)
     return wiring
 
@@ -253,7 +255,7 @@ def test_a_report_of_one_among_many_finds_any_way_that_there_is(seed):
         working, wiring.cut = chance.sample(cables, chance.randint(9, 18)), set()
         for pair in set(cables) - set(working):
             wiring.sever(*pair)
-        wiring.beat(4 * NOTICED_BEATS)
+        wiring.beat(SLOW_MISSED_BEATS + 3 * NOTICED_BEATS)
         joined = {HEAD}
         for _ in cables:
             joined |= {name for pair in working if joined.intersection(pair) for name in pair}
@@ -265,7 +267,7 @@ def test_t2056_a_gateway_learns_of_the_one_among_many_that_leads_to_the_head_end
     wiring = _many_on_the_air(20)
     for name in wiring.nodes.keys() - {"gateway 13"}:
         wiring.sever(HEAD, name)
-    wiring.beat(2 * NOTICED_BEATS)
+    wiring.beat(SLOW_MISSED_BEATS + NOTICED_BEATS)
     assert wiring.hearers("gateway 5", HEAD_END, Report(5, 1, [])) == [HEAD]
 
 
@@ -284,3 +286,36 @@ def test_only_a_gateway_of_0_5_0_is_told_the_views_of_all_the_others(needs_all):
         routes.connect(name, near=False)
         routes.hear(name, Beat({name: View(1, frozenset({HEAD}))}, needs_all))
     assert (GATEWAYS[1] in routes.beat()[GATEWAYS[0]].views) == needs_all
+
+
+def _report_every_120_ms(wiring, times):
+    for frame in range(times):
+        wiring.nodes["gateway 0"].send(CONTROLLER, Report(0, frame, []))
+        wiring.beat(4)
+
+
+def test_t2056_a_gateway_among_many_needs_no_beats_besides_its_reports_and_is_sent_a_fifth():
+    wiring = _many_on_the_air(3)
+    _report_every_120_ms(wiring, 1)
+    wiring.ways_used.clear()
+    _report_every_120_ms(wiring, 10)
+    assert (wiring.ways_used["gateway 0", LEADER], wiring.ways_used[LEADER, "gateway 0"]) == (10, 8)
+    assert wiring.ways_used[HEAD, LEADER] == 40 and not wiring.nodes["gateway 0"]._detours
+
+
+@pytest.mark.parametrize("ways", [[("gateway 0", LEADER)], [("gateway 0", LEADER), (LEADER, "gateway 0")]])
+def test_its_reports_too_go_round_a_cut_before_it_is_taken_for_dead(ways):
+    wiring, report = _many_on_the_air(3), Report(0, 99, [])
+    wiring.hearers("gateway 0", CONTROLLER, Report(0, 98, []))
+    wiring.cut = set(ways)
+    assert LEADER not in wiring.hearers("gateway 0", CONTROLLER, report)
+    wiring.beat(int((MISSED_REPORTS + 1) * report_every_frames(4) / 100 / BEAT_S) - 1)
+    assert report in wiring.heard[LEADER]
+
+
+def test_a_cable_to_a_node_of_0_5_0_is_never_slow():
+    routes = Routes("gateway 0")
+    routes.connect(HEAD, near=False)
+    routes.hear(HEAD, Beat({HEAD: View(1, frozenset({"gateway 0"}))}))
+    routes.set_slow(True)
+    assert all(HEAD in routes.beat() for _ in range(SLOW_MISSED_BEATS))

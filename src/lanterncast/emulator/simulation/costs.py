@@ -7,10 +7,10 @@ benchmarks/planning_costs.py checks those for planning, and benchmarks/store_spe
 from lanterncast.model.mesh import Mesh
 from lanterncast.nodes.controller.effects import PlanDone, PlanFailed, SwapStore
 from lanterncast.planner.work import Kind
-from lanterncast.protocol.net.routes import BEAT_S, MISSED_BEATS
+from lanterncast.protocol.net.routes import BEAT_S, MISSED_BEATS, SLOW_MISSED_BEATS
 
 CABLE_S = 0.01
-DETOUR_S = (MISSED_BEATS + 1) * BEAT_S + CABLE_S
+DETOUR_S, SLOW_DETOUR_S = ((missed + 1) * BEAT_S + CABLE_S for missed in (MISSED_BEATS, SLOW_MISSED_BEATS))
 """From a cable's cut until its ends have missed their beats, and send by another way."""
 STORE_READ_S = 0.01
 STORE_WRITE_S = (0.016, 0.006)

@@ -11,6 +11,7 @@ from lanterncast.nodes.head_end.line_watch import LineWatch
 from lanterncast.nodes.head_end.lines import Mail
 from lanterncast.nodes.head_end.station import Station, open_station
 from lanterncast.protocol.messages.cable import CONTROLLER, HEAD_END, Message, Report, is_among
+from lanterncast.protocol.messages.cadence import feed_every_frames, has_slow_cables
 from lanterncast.record.lines import LineChange
 from lanterncast.video.encoding.synthetic import SyntheticSource
 from lanterncast.video.stream.packets import PictureRow
@@ -102,7 +103,9 @@ class HeadEnds:
             elif isinstance(message, Report) and self._has_way_round(sender, head_end_index):
                 cut_at = self._cut_at.setdefault((head_end_index, sender), self._agenda.now)
                 cut_s = (self._agenda.now - cut_at) * self._mesh.radio.frame_ms / 1000
-                self._agenda.after(max(0, costs.DETOUR_S - cut_s) + costs.CABLE_S, hear)
+                is_slow = has_slow_cables(feed_every_frames(self._world.mesh), self._mesh.radio)
+                detour_s = costs.SLOW_DETOUR_S if is_slow else costs.DETOUR_S
+                self._agenda.after(max(0, detour_s - cut_s) + costs.CABLE_S, hear)
 
     def carry_out(self, action: Action) -> None:
         """Call after the world has taken the action."""

@@ -55,6 +55,7 @@ from lanterncast.video.stream.sizes import picture_size
 RETIRING_S = 3 * PATIENCE_S
 """The longest that SIGTERM waits for a hand-over."""
 STILL_AIR_S = 0.5
+MOST_WAITING = 2
 
 
 async def run_head_end(
@@ -95,7 +96,7 @@ class _Shell:
     ) -> None:
         self._kept, self._frozen, self._now_s = kept, frozen, 0.0
         self._airing, self._lateness, self._played_frame = airing, OwnLateness(), 0
-        self._clock, self._filter, self._record, self._off_air = clock, cable_filter, record, set[int]()
+        self._clock, self._filter, self._record, self._off_air = clock, cable_filter, record, set[str]()
         self._cluster, self._mesh, self._head_end_index, self._watermark = (
             cluster,
             mesh,
@@ -175,10 +176,18 @@ class _Shell:
                 self._kept.hear_leader(message)
 
     def _pass_on(self, report: Report) -> None:
-        """A gateway not yet on the air must know how the others' air spreads (`standalone.precedence`)."""
-        (self._off_air.discard if report.epoch else self._off_air.add)(report.gateway)
-        for gateway in self._off_air if report.epoch else ():
-            self._cables.send(f"{GATEWAY} {gateway}", replace(report, feed_cap=None))
+        """A gateway not yet on the air must know how the others' air spreads (`standalone.precedence`).
+
+        That is of no use to it while a rival waits too, and among many gateways would swamp the cables.
+        """
+        (self._off_air.discard if report.epoch else self._off_air.add)(f"{GATEWAY} {report.gateway}")
+        waiting = self._off_air if report.epoch else set()
+        if waiting and self._cables.poller:
+            waiting = waiting & self._cables.reached
+            if len(waiting) > MOST_WAITING:
+                return
+        for gateway in waiting:
+            self._cables.send(gateway, replace(report, feed_cap=None))
 
     def _open(self, frame: int) -> Station:
         cluster = self._cluster

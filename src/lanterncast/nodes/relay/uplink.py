@@ -5,6 +5,7 @@ from collections import deque
 from lanterncast.nodes.relay.gateway import CLOCK_LAG_FRAMES, Gateway
 from lanterncast.nodes.relay.relay import MAX_WAITING_FEEDS, Relay
 from lanterncast.protocol.messages.cable import HEAD_END, Feed, Message, Voucher
+from lanterncast.protocol.messages.cadence import has_slow_cables
 from lanterncast.protocol.net.cables import Cables
 from lanterncast.protocol.net.config import Cluster
 
@@ -13,7 +14,7 @@ class Uplink:
     def __init__(self, cluster: Cluster, relay: Relay) -> None:
         self._relay, self._gateway = relay, Gateway(relay)
         self.cables = Cables(cluster, "gateway", relay.config.index, self.hear)
-        self._is_one_of_many = False
+        self._feed_frames = 1
         self.cables.on_plug = relay.replay_facts_soon
 
     def report(self) -> None:
@@ -23,8 +24,9 @@ class Uplink:
             self.cables.send(HEAD_END, report)
 
     def hear(self, message: Message) -> None:
-        if not self._is_one_of_many and isinstance(message, Feed) and message.every_frames > 1:
-            self._is_one_of_many = True
+        if isinstance(message, Feed) and message.every_frames != self._feed_frames:
+            self._feed_frames = message.every_frames
+            self.cables.set_slow(has_slow_cables(message.every_frames, self._relay.config.radio))
             self._join_the_many()
         if answer := self._gateway.hear(message):
             self.cables.send(
@@ -59,7 +61,8 @@ class EmulatedUplink(Uplink):
 
     def _join_the_many(self) -> None:
         super()._join_the_many()
-        self.cables.poll_from_now_on()
+        if not self.cables.poller:
+            self.cables.poll_from_now_on()
 
     def _is_early(self, feed: Feed) -> bool:
         """A head-end that is further on follows another hub. Its successor may start in an earlier frame, and

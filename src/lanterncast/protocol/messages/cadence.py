@@ -25,6 +25,11 @@ def feed_frames_among(gateways: int, radio: Radio) -> int:
     return max(1, min(-(-gateways // FEEDS_A_FRAME), int(most)))
 
 
+def has_slow_cables(feed_frames: int, radio: Radio) -> bool:
+    """Whether controllers bear a gateway's silence for long enough that its cables may beat seldom."""
+    return feed_frames > 1 and feed_frames * radio.frame_ms >= SENDER_ORDER_FRAMES * Radio().frame_ms
+
+
 def report_every_frames(feed_frames: int) -> int:
     """For a gateway that is fed every `feed_frames`. A report may be later by a frame less than those."""
     return max(REPORT_EVERY_FRAMES, FEEDS_A_REPORT * feed_frames)

@@ -45,12 +45,20 @@ from lanterncast.protocol.net.polling import Poller
 from lanterncast.protocol.net.releases import STATED_EVERY_S, Release, Statement, WrongRelease, own_release
 from lanterncast.protocol.net.reporting import Cabled, last_notes, tell_conductor
 from lanterncast.protocol.net.request_line import OPERATOR, Fate, FromOperator, listen_to_operator
-from lanterncast.protocol.net.routes import BEAT_S, MISSED_BEATS, Beat, Route, Routed, Routes
+from lanterncast.protocol.net.routes import (
+    BEAT_S,
+    MISSED_BEATS,
+    SLOW_MISSED_BEATS,
+    Beat,
+    Route,
+    Routed,
+    Routes,
+)
 from lanterncast.protocol.net.transport import Channel, packed
 
 MAX_BACKLOG_BYTES = 256 << 10
 ROUTED = (Report, HeadEndStatus, Committed, Alarm, Heartbeat, Rise)
-KEPT_S = 3 * MISSED_BEATS * BEAT_S
+KEPT_S, SLOW_KEPT_S = (BEAT_S * (missed + 2 * MISSED_BEATS) for missed in (MISSED_BEATS, SLOW_MISSED_BEATS))
 """What was sent before a cut was noticed, and news of it had spread, goes again by the new route."""
 PATIENCE_S, REDIAL_ROUND_S = 1.0, 3.0
 """One of many gateways, with nothing to stir it, beats and redials so often."""
@@ -97,7 +105,7 @@ class Cables:
         self._last_packed: tuple[Message | None, bytes] = None, b""
         self._routes_changed = asyncio.Event()
         self._turn_s = REDIAL_ROUND_S * crc32(self._name.encode()) / (1 << 32)
-        self._is_resting = False
+        self._is_resting = self._is_slow = False
         self._busy_dials: set[str] = set()
 
     async def run(self) -> None:
@@ -138,6 +146,13 @@ class Cables:
         self._routes.stop_counting_gateways()
         self._stirred.set()
 
+    def set_slow(self, is_slow: bool) -> None:
+        """As `Routes.set_slow`."""
+        if is_slow != self._is_slow:
+            self._is_slow = is_slow
+            self._routes.set_slow(is_slow)
+            self._stirred.set()
+
     def take_strangers(self) -> set[str]:
         """The nodes of other runs that have dialled since the last call."""
         strangers, self._strangers = self._strangers, set()
@@ -168,7 +183,7 @@ class Cables:
 
     def _lately_sent(self) -> deque[tuple[float, str, Message]]:
         """The routed messages of the last `KEPT_S`, each with its time."""
-        oldest_s = time.monotonic() - KEPT_S
+        oldest_s = time.monotonic() - (SLOW_KEPT_S if self._is_slow else KEPT_S)
         while self._kept and self._kept[0][0] < oldest_s:
             self._kept.popleft()
         return self._kept
@@ -182,6 +197,7 @@ class Cables:
         channel = self._peers.get(name)
         if channel and not self._is_blocked(name) and channel.unsent_bytes < MAX_BACKLOG_BYTES:
             (channel.send_once if once else channel.send_packed)(data)
+            self._routes.note_sent(name)
 
     def _is_blocked(self, name: str) -> bool:
         return self.isolated or (bool(self.cut) and is_among(name, self.cut))
@@ -302,6 +318,7 @@ class Cables:
             tell_conductor(Cabled(frozenset(self._peers)))
 
     def receive(self, name: str, message: Carried) -> None:
+        self._routes.note_heard(name)
         if isinstance(message, Beat):
             self._routes.hear(name, message)
             self._stirred.set()

@@ -23,6 +23,9 @@ from lanterncast.protocol.messages.cable import GATEWAY, Message, kind_of
 BEAT_S = 0.03
 MISSED_BEATS = 3
 """The way round is open before a gateway is taken for dead, or a follower stands."""
+SLOW_EVERY_BEATS, SLOW_MISSED_BEATS = 5, 10
+"""The same on the *slow* cables of a gateway that reports seldom (`messages.cadence`). There any message
+counts as a beat, so few are needed."""
 
 Route = tuple[str, ...]
 """The nodes on the way, ending with the one that it leads to."""
@@ -40,6 +43,8 @@ class Beat(Struct, frozen=True, tag=True, omit_defaults=True):
     """Said with its own view, in any format. A gateway of 0.5.0 counts the others by their views."""
     counts_gateways: bool = True
     """Said likewise. A gateway must know of the others until it is on the air (`standalone.precedence`)."""
+    is_slow: bool = False
+    """Said likewise by a gateway, of its cables to any peer that does not say `needs_all`."""
 
 
 NO_NEWS = Beat({})
@@ -76,6 +81,9 @@ class Routes:
         self._far: set[str] = set()
         self._needs_all: set[str] = set()
         self._counts_gateways, self._uncounting = True, set[str]()
+        self._is_slow, self._may_be_slow = False, set[str]()
+        self._unspoken: dict[str, int] = {}
+        """For each slow cable, the beats since anything was sent on it."""
         self._new: set[str] = set()
         """The peers that have been sent nothing yet."""
         self._go_betweens: set[str] = set()
@@ -94,6 +102,8 @@ class Routes:
         (self._far.discard if near else self._far.add)(peer)
         self._new.add(peer)
         self._uncounting.discard(peer)
+        self._may_be_slow.discard(peer)
+        self._unspoken.pop(peer, None)
         if kind_of(peer) != GATEWAY:
             self._needs_all.add(peer)
 
@@ -106,8 +116,26 @@ class Routes:
     def stop_counting_gateways(self) -> None:
         """`reached` is then out of date for those."""
         if self._counts_gateways:
-            self._counts_gateways, own = False, self._views[self._name]
-            self._take(self._name, View(own.version + 1, own.hears))
+            self._counts_gateways = False
+            self._renew_view()
+
+    def set_slow(self, is_slow: bool) -> None:
+        """For a gateway."""
+        self._is_slow, self._missed = is_slow, dict.fromkeys(self._missed, 0)
+        self._unspoken = dict.fromkeys(self._may_be_slow if is_slow else (), 0)
+        self._renew_view()
+
+    def _renew_view(self) -> None:
+        own = self._views[self._name]
+        self._take(self._name, View(own.version + 1, own.hears))
+
+    def note_sent(self, peer: str) -> None:
+        if peer in self._unspoken:
+            self._unspoken[peer] = 0
+
+    def note_heard(self, peer: str) -> None:
+        if peer in self._unspoken and peer in self._missed:
+            self._missed[peer] = 0
 
     def hear(self, peer: str, beat: Beat) -> None:
         if peer in self._missed:
@@ -115,6 +143,12 @@ class Routes:
         if beat.needs_all and peer in beat.views and peer not in self._needs_all:
             self._needs_all.add(peer)
             self._has_news = True
+        if peer in beat.views and not beat.needs_all:
+            self._may_be_slow.add(peer)
+            if beat.is_slow or self._is_slow:
+                self._unspoken.setdefault(peer, 0)
+            else:
+                self._unspoken.pop(peer, None)
         if not beat.counts_gateways:
             self._uncounting.add(peer)
         for name, view in beat.views.items():
@@ -127,16 +161,22 @@ class Routes:
 
     def beat(self, is_blocked: Callable[[str], bool] | None = None) -> dict[str, Beat]:
         """Call every `BEAT_S`. Returns what to send to whom. The scenario may have blocked some peers."""
-        heard = self._missed.keys() - {peer for peer in self._far if self._missed[peer] >= MISSED_BEATS}
+        slow, beats, silent = self._unspoken, {}, set()
+        for peer in self._far:
+            if self._missed[peer] >= (SLOW_MISSED_BEATS if peer in slow else MISSED_BEATS):
+                silent.add(peer)
+            self._missed[peer] += 1
+            if peer in slow:
+                slow[peer] = (slow[peer] + 1) % SLOW_EVERY_BEATS
+            if not slow.get(peer):
+                beats[peer] = NO_NEWS
+        heard = self._missed.keys() - silent
         own, hears = (
             self._views[self._name],
             frozenset(filterfalse(is_blocked, heard) if is_blocked else heard),
         )
         if hears != own.hears:
             self._take(self._name, View(own.version + 1, hears))
-        for peer in self._far:
-            self._missed[peer] += 1
-        beats = dict.fromkeys(self._far, NO_NEWS)
         if self._has_news:
             self._has_news = False
             beats.update(self._news())
@@ -169,8 +209,12 @@ class Routes:
             }
             if news:
                 carried.update(news)
-                counts = self._counts_gateways or self._name not in news
-                yield peer, beats.setdefault(tuple(news), Beat(news, self._name not in news, counts))
+                beat = (
+                    Beat(news, False, self._counts_gateways, self._is_slow)
+                    if self._name in news
+                    else Beat(news)
+                )
+                yield peer, beats.setdefault(tuple(news), beat)
 
     @property
     def detours(self) -> Mapping[str, Route]:

@@ -23,7 +23,7 @@ All full-size runs here had 24 cores of a machine with a load of about 100 from 
 | A view goes only to a peer with no working cable to its node, and never back. A gateway is told of other gateways only if they are go-betweens. Once it is on the air, it is not told when they come and go. | A beat with no news does nothing for each pair. A gateway that joins causes no message to or from any other. The last two steps took the worst 5 s from 0.6 or 0.7 to 0.85. |
 | One feed holds up to four frames (`messages/cadence.py`), and the gateway naps between feeds. It learns when to wake from the feeds that it finds and misses. | 25 feeds a second for 100. In simulation a sender wakes 28 times a second for 100. |
 | It reads its cables as its radio wakes it, and stays out of its event loop while they are idle. | No wake for feeds or beats, which had been 133 a second. The loop had been about a fifth of what was left. |
-| A gateway that passes no video on naps like any listener, for up to 14 frames. Half of the 400 are such. | @LISTEN@ |
+| A gateway that passes no video on naps like any listener, for up to 14 frames. Half of the 400 are such. | Gateways woke 8,400 times a second for 15,900. |
 | It reports with every third feed, and at once only for an alert, a want of rows or a late feed. Old facts are replayed every 4 s, or within 1 s of a new connection. | About 9 reports a second for 25 and more, and a quarter of the replayed facts. |
 | Any message counts as a beat on its cables, which otherwise beat every 0.15 s. | Between machines a controller handles 15 messages a second for each gateway, for over 90. This is counted in a test, and was not timed. |
 | A batch holds each run of video and each piece of a table once (`air/repeats.py`). | A batch of 402 gateways' orders is 0.2 MB for 7.8. |
@@ -65,8 +65,8 @@ A relay's ward is in its site file. So a network that 0.5.0 set up keeps a ward 
 
 ## Behaviour
 
-@COMPARE@
+Over a dozen seeds.
 
 ## What stands in the way
 
-@STANDS@
+See the bug.

@@ -2,7 +2,6 @@
 
 import time
 from functools import partial
-from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -12,7 +11,6 @@ from lanterncast.emulator.simulation.store import EMPTY
 from lanterncast.model.standing_orders import Receipt, Request, StandingOrders
 from lanterncast.nodes.controller.controller import Controller
 from lanterncast.nodes.controller.store.keys import REVISIONS_PER_GENERATION
-from lanterncast.nodes.head_end import kept_orders
 from lanterncast.nodes.head_end.kept_orders import KeptOrders
 from lanterncast.protocol.messages.cable import HeadEndStatus, Heartbeat
 from lanterncast.protocol.net.releases import Release
@@ -138,8 +136,7 @@ def test_d2403_a_restored_store_takes_the_later_orders_of_a_head_end_that_comes_
     assert not stand_by(room, holding(backup.commit, tmp_path))
 
 
-def test_d2403_a_format_that_the_leader_refuses_costs_no_other_order(tmp_path, monkeypatch):
-    monkeypatch.setattr(kept_orders, "STATED_S", 0)
+def test_d2403_a_format_that_the_leader_refuses_costs_no_other_order(tmp_path):
     show, backup = a_show_and_its_backup()
     room = restored(backup, aired=show.newest.plan.epoch, head_end=from_disk(backup.commit))
     room.light_up()
@@ -151,7 +148,6 @@ def test_d2403_a_format_that_the_leader_refuses_costs_no_other_order(tmp_path, m
 @pytest.fixture
 def real_roofs(monkeypatch):
     monkeypatch.setattr(controllers, "Controller", partial(Controller, first_format=1))
-    monkeypatch.setattr(kept_orders, "STATED_S", 0)
 
 
 def left_by_0_5_0(generation):
@@ -182,17 +178,15 @@ def test_d2407_a_file_from_before_a_rollback_undoes_no_order_of_a_store_that_beg
     assert room.newest.orders.drained == drained and room.newest.orders.serial > first.orders.serial
 
 
-def test_d2407_nor_is_it_offered_to_a_leader_of_0_5_0(tmp_path, real_roofs, monkeypatch):
-    clock = SimpleNamespace(monotonic=lambda: now_s)
-    monkeypatch.setattr(kept_orders, "time", clock)
-    monkeypatch.setattr(kept_orders, "STATED_S", 1)
-    kept, stored = holding(upgraded_and_drained(2), tmp_path), left_by_0_5_0(5).commit
-    for now_s in (0, 0.5, 1, 1.5, 2):
+@pytest.mark.parametrize("greeter", ["controller 1", "controller 2"])
+def test_d2407_nor_is_it_offered_to_a_leader_of_0_5_0(tmp_path, real_roofs, greeter):
+    kept = holding(upgraded_and_drained(2), tmp_path)
+    kept.hear_commit(left_by_0_5_0(5).commit)
+    for release, is_offered in ((Release("0.5.0", 1, 1), False), (Release("0.6.0", 1, 2), True)):
+        kept.hear_greeting(greeter, release)
         kept.hear_leader(Heartbeat(1, 1, 1, serial=3))
-        kept.hear_commit(stored)
         status = kept.noted_in(HeadEndStatus(2, 0, 0))
-        assert not (status.orders or kept.request(MESH, 0) or (now_s and status.serial))
-        kept.hear_release("controller 1", Release("0.5.0", 1, 1))
+        assert {bool(status.orders), bool(status.serial), bool(kept.request(MESH, 0))} == {is_offered}
 
 
 def test_d2002_a_head_end_keeps_the_chosen_source_of_its_own_network(tmp_path):

@@ -11,9 +11,7 @@ Invariant: it holds only orders that have been committed, and never exchanges th
 """
 
 import logging
-import math
 import secrets
-import time
 from pathlib import Path
 
 from msgspec import Struct
@@ -24,11 +22,8 @@ from lanterncast.model.mesh import Mesh
 from lanterncast.model.standing_orders import Request, StandingOrders, dated_number
 from lanterncast.protocol.messages.cable import CONTROLLER, Commit, HeadEndStatus, Heartbeat
 from lanterncast.protocol.messages.formats import SECOND
-from lanterncast.protocol.net.releases import STATED_EVERY_S, Release
+from lanterncast.protocol.net.releases import Release
 from lanterncast.protocol.net.restart_memory import RestartMemory
-
-STATED_S = 2 * STATED_EVERY_S
-"""A controller of release 0.5.0 says so within this time."""
 
 log = logging.getLogger(__name__)
 
@@ -47,7 +42,8 @@ class KeptOrders:
         """Make it before the fork. `network` tells this one from any other that has used the folder."""
         self._memory, self._kept = RestartMemory[_Kept](_Kept, path), _Kept(network)
         self._is_owed = self._may_give = self._is_leader_old = False
-        self._led_since_s, self._old_at_s = math.inf, dict[str, float]()
+        self._is_old: dict[str, bool] = {}
+        """For each controller that it has had a line to, whether that then ran release 0.5.0."""
         self._heard: Commit | None = None
         self._lacking: StandingOrders | None = None
         """The stored orders, while they lack some that it holds."""
@@ -99,17 +95,16 @@ class KeptOrders:
         if not self._kept.choice or at_ns > self._kept.choice[1]:
             self._save(replace(self._kept, choice=(source, at_ns)))
 
-    def hear_release(self, name: str, release: Release) -> None:
-        if not release.speaks(SECOND):
-            self._old_at_s[name] = time.monotonic()
+    def hear_greeting(self, name: str, release: Release) -> None:
+        if name.startswith(CONTROLLER):
+            self._is_old[name] = not release.speaks(SECOND)
 
     def hear_leader(self, heartbeat: Heartbeat) -> None:
-        now_s, own = time.monotonic(), self._kept.orders
-        old_at_s = self._old_at_s.get(f"{CONTROLLER} {heartbeat.controller}", -math.inf)
-        self._led_since_s, self._is_leader_old = min(self._led_since_s, now_s), now_s < old_at_s + STATED_S
-        is_sure = own.format >= SECOND or now_s >= self._led_since_s + STATED_S  # 0.5.0 cannot read format 2.
-        self._may_give = is_sure and not self._is_leader_old
-        self._is_owed = self._may_give and heartbeat.serial < own.serial
+        """One that is heard only through others is taken to be old if any is."""
+        name = f"{CONTROLLER} {heartbeat.controller}"
+        self._is_leader_old = self._is_old.get(name, any(self._is_old.values()))
+        self._may_give = not self._is_leader_old
+        self._is_owed = self._may_give and heartbeat.serial < self._kept.orders.serial
 
     def noted_in(self, status: HeadEndStatus) -> HeadEndStatus:
         orders, is_owed, self._is_owed = self._kept.orders, self._is_owed, False

@@ -112,7 +112,7 @@ class _Shell:
         self._cables.poller = Poller() if feed_every_frames(mesh) > 1 else None
         self._cables.hear_operator, self._cables.hear_captioner = self._hear_operator, self._hear_captioner
         if kept:
-            self._cables.hear_release = kept.hear_release
+            self._cables.hear_greeting = kept.hear_greeting
         self._giving_back: tuple[Request, asyncio.Task[None]] | None = None
         self._signing_key, self._chosen_at_ns = signing_key(cluster.plan_key, mesh), 0
         self._lines = LineWatch(mesh, head_end_index)

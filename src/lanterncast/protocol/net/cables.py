@@ -39,7 +39,7 @@ from lanterncast.protocol.messages.cable import (
 )
 from lanterncast.protocol.net.bulletins import OBSERVER, Bulletin, Survey, publish
 from lanterncast.protocol.net.config import Address, Cluster
-from lanterncast.protocol.net.connections import REDIAL_S, dial, listen, serve
+from lanterncast.protocol.net.connections import REDIAL_S, dial, listen, release_at, serve
 from lanterncast.protocol.net.fec_channel import FecChannel
 from lanterncast.protocol.net.polling import Poller
 from lanterncast.protocol.net.releases import STATED_EVERY_S, Release, Statement, WrongRelease, own_release
@@ -86,6 +86,7 @@ class Cables:
         self.hear_captioner: Callable[[Typed, Callable[[Fate], None]], None] = lambda line, answer: None
         self.hear_release: Callable[[str, Release], None] = lambda name, release: None
         """Takes what a peer has stated, or has greeted with before it was refused."""
+        self.hear_greeting: Callable[[str, Release], None] = lambda name, release: None
         self.on_plug: Callable[[], None] = lambda: None
         self.poller: Poller | None = None
         """If it is set, gateways' cables are read only when it is, and at each beat."""
@@ -289,6 +290,8 @@ class Cables:
         return None if is_cut_off else Bulletin(self._cluster.run_id, last_notes(), survey)
 
     async def _carry(self, name: str, connection: socket.socket) -> None:
+        if release := release_at(connection):
+            self.hear_greeting(name, release)
         channel = FecChannel[Carried](Carried, partial(self.receive, name))
         near = connection.family == socket.AF_UNIX
         await channel.open(connection)

@@ -17,12 +17,14 @@ import time
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from contextlib import ExitStack, suppress
 from typing import Any
+from weakref import WeakKeyDictionary
 
 from lanterncast.model.errors import Unavailable, UserError
 from lanterncast.protocol.net import names, tls
 from lanterncast.protocol.net.config import LOOPBACK, Address
 from lanterncast.protocol.net.releases import (
     GREETING_BYTES,
+    Release,
     WrongRelease,
     check_release,
     opens_a_greeting,
@@ -54,6 +56,7 @@ _NAME_BYTES = 64
 _PEER_CREDENTIALS = struct.Struct("iII")
 
 log = logging.getLogger(__name__)
+_greeted = WeakKeyDictionary[socket.socket, Release]()
 
 
 def bind(address: Address) -> socket.socket:
@@ -282,6 +285,7 @@ async def dial_once(
             if opens_a_greeting(answer := await _receive(connection, 1)):
                 answer += await _receive(connection, GREETING_BYTES - 1)
         check_release(str(address), release_in(answer))
+        _greeted[connection] = release_in(answer)
         on_failure.pop_all()
     return connection
 
@@ -375,8 +379,14 @@ async def _admit(connection: socket.socket, secret: str) -> tuple[str, socket.so
             await asyncio.get_running_loop().sock_sendall(connection, own_release().greeting)
         name = padded.decode(errors="replace").rstrip()
         check_release(name.partition("@")[0], release_in(greeting))
+        _greeted[connection] = release_in(greeting)
         on_failure.pop_all()
     return name, connection
+
+
+def release_at(connection: socket.socket) -> Release | None:
+    """Returns what the other end greeted with, if this process has dialled or admitted it."""
+    return _greeted.get(connection)
 
 
 def _opening(name: str) -> bytes:

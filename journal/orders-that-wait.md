@@ -10,7 +10,7 @@ A new order's serial is at least the store's generation times 2^20. Generations 
 
 - **Only leaping with the epoch** was the first idea. It is not enough: if every node reboots, nobody remembers an epoch, and nothing leaps.
 - **Renumbering at every founding** would need no order to come first. But an empty store would then outrank the copy of a head-end that comes late, which is D2007.
-- **Merging** a late copy with newer orders, thing by thing, cannot work for the mesh, whose revisions form one line. So a leader that is behind the air waits for a head-end, without which its commits are useless anyway.
+- **Merging** a late copy with newer orders, thing by thing, cannot work for the mesh, whose revisions form one line. So a leader that is behind the air waits for a head-end, without which its commits are useless anyway. All else is merged after all if the other head-end then brings a later copy ([D2403](bugs/bug-D2403-restore-takes-a-stale-head-ends-orders.md)), and orders that 0.5.0 has numbered are dated ([D2407](bugs/bug-D2407-second-upgrade-revives-old-orders.md)).
 
 ## Who keeps a waiting order
 

@@ -137,6 +137,24 @@ def test_w2600_nor_are_those_that_it_fed_when_it_is_deeper_in_the_chain():
     assert not (drained := show.after(5)).darkened and "e" in drained.awaited
 
 
+def test_w2405_nor_is_a_gateway_that_only_heard_the_drained_roof():
+    mesh = sketch("gac", "gbc", "ha", gateways="gh")
+    show = Watched(mesh, api.repair(mesh, api.plan(mesh, seconds=0), api.conditions(mesh, drained=["b"])))
+    show.drain(api.repair(mesh, show.run.commits[-1], api.conditions(mesh, drained=["a"])))
+    show.after(0.2)
+    show.run.do("kill", relays=("h",))
+    assert not (drained := show.after(5)).darkened and drained.awaited == ["h"]
+
+
+def test_a_leaf_that_starved_and_then_died_holds_no_proven_drain_up():
+    (show := Watched()).drain()
+    show.after(4)
+    show.run.unserve(D)
+    assert not show.after(1).safe_to_switch_off
+    show.run.do("kill", relays=("d",))
+    assert show.after(1).safe_to_switch_off
+
+
 def test_w2405_nor_is_one_of_which_only_its_link_is_seen_to_go():
     (show := Watched()).drain()
     show.after(0.2)

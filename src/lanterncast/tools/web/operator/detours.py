@@ -189,7 +189,8 @@ class Detours:
             since = max(span[0], detour.starved_at[relay]) if span else 0
             if relay not in detour.behind or (span and span[1] >= since + frames(MEASURED_S)):
                 del detour.starved_frames[relay]
-        detour.broken_at |= dict.fromkeys(self._cut_off_anyway(run, detour, doubted), run.frame)
+        broken = self._cut_off_anyway(run, detour, doubted)
+        detour.broken_at |= dict.fromkeys(broken, run.frame)
         has_video = any(served[g] and g not in run.belief.dark for g in self._mesh.gateways)
         added = max(0, run.frame - max(self._frame, detour.arrives_at)) * has_video
         for relay in doubted if added else ():
@@ -198,7 +199,9 @@ class Detours:
             detour.starved_frames[relay] = detour.starved_frames.get(relay, 0) + added
             detour.starved_at[relay] = run.frame
         borne = max(1, frames(BORNE_SHARE * run.delay_s))
-        detour.failed = {relay for relay, starved in detour.starved_frames.items() if starved >= borne}
+        detour.failed = {
+            relay for relay, starved in detour.starved_frames.items() if starved >= borne
+        } - broken
 
     def _is_fed_lossily(self, run: RunState, relay: int) -> bool:
         mesh, seen = self._mesh, set[int]()
@@ -214,7 +217,8 @@ class Detours:
 
     def _cut_off_anyway(self, run: RunState, detour: Detour, doubted: Set[int]) -> set[int]:
         """Those whose old path has failed too, by the word of a relay on it that is sure to be heard."""
-        down, children, found = run.world.down_relays(), dict[int, list[int]](), set[int]()
+        down, children = run.world.down_relays(), dict[int, list[int]]()
+        found = down.intersection(doubted, self._mesh.gateways)
         for relay in doubted & detour.feeders.keys():
             parent, pair = detour.feeders[relay]
             children.setdefault(parent, []).append(relay)

@@ -57,7 +57,7 @@ _VIDEO = "splices", "video", "payloads"
 _NOWHERE = -2
 """A district with no relays, in which a replica that plays none keeps the video."""
 
-Spread = Callable[[Callable[[Any], Played], Iterable[Any]], Iterable[Played]]
+Spread = Callable[[Callable[[Any], Any], Iterable[Any]], Iterable[Any]]
 
 
 class Air:

@@ -324,8 +324,8 @@ class Hub:
         self._advance(self._record.feed, handout)
 
     async def _gather(self) -> bytes:
-        def late() -> list[int]:
-            return [n for n, shard in self._shards.items() if self._awaits(shard) or shard.feed.is_swamped]
+        def late() -> Iterator[int]:
+            return (n for n, shard in self._shards.items() if self._awaits(shard) or shard.feed.is_swamped)
 
         def who_is_late() -> str | None:
             for number in late():
@@ -333,7 +333,7 @@ class Hub:
             return None
 
         if not await self._waits.wait_for(who_is_late, STALL_S):
-            for number in late():
+            for number in list(late()):
                 self._leave(number, stalled=True)
         return b"".join(self._shards[number].batches.pop(self._frame, b"") for number in sorted(self._shards))
 

@@ -127,7 +127,7 @@ class Replica:
         physics = self._physics
         batch = unpack(batch) if physics.far else batch
         if physics.packs_borders:
-            borders = {to: unpack(data) for to, data in borders.items()}
+            borders = dict(zip(borders, self._spread(unpack, borders.values()), strict=True))
         self.air.step(batch, borders)
         for played in self._spread(self._as_told, self.air.played) if self.district_count > 1 else ():
             self.tell(played)

@@ -25,8 +25,11 @@ gap that the children ask to have mended."""
 
 
 def _total(counts: list[int]) -> int:
-    """mypyc makes machine code of this form of `sum`, and of no other."""
-    return sum(count for count in counts)
+    """mypyc would leave `sum` to the interpreter."""
+    total = 0
+    for count in counts:
+        total += count
+    return total
 
 
 class Shedding:

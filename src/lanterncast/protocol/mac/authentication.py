@@ -76,7 +76,7 @@ class Authenticator:
         self.is_spent = self._has_begun = False
         self.is_live = exact
         """What it has taken is known to be no recording, so it can go on into a later lap."""
-        self._radio, self._exact = radio, exact
+        self._frame_ns, self._slots, self._exact = radio.frame_ns, radio.slots, exact
         self._last_slots: dict[int, tuple[int, int]] = {}
         """By sender on the air."""
         self._windows = defaultdict[int, ReplayWindow](lambda: ReplayWindow(max(1, radio.frames(SKEW_S))))
@@ -110,10 +110,10 @@ class Authenticator:
         witness: Witness | None = None,
     ) -> None:
         """Raises `BadPacketError`."""
-        radio, slot = self._radio, (packet.frame, packet.slot)
+        frame_ns, slot = self._frame_ns, (packet.frame, packet.slot)
         if not (lap := self._keyring.lap_of(packet.frame, tagged_words(packet, data), tag)):
             raise BadPacketError("wrong tag")
-        nominal_ns = packet.frame * radio.frame_ns + packet.slot * radio.frame_ns // radio.slots
+        nominal_ns = packet.frame * frame_ns + packet.slot * frame_ns // self._slots
         if lap.key_frame == self.lap.key_frame:  # Whatever its time, or rival gateways could not compare.
             self.enter(lap)
         if witness:
@@ -122,9 +122,9 @@ class Authenticator:
         late_ns = arrival_ns - then_local_ns - (nominal_ns - then_ns)
         drift_ns = 0 if self._exact else 2 * FASTEST_DRIFT * abs(arrival_ns - then_local_ns)
         is_old = lap < self.lap or slot <= self._last_slots.get(packet.sender, (self._first_frame, -1))
-        if is_old or late_ns > drift_ns + radio.frame_ns / radio.slots:
+        if is_old or late_ns > drift_ns + frame_ns / self._slots:
             raise BadPacketError("replayed")
-        if (is_early := -late_ns > drift_ns + radio.frame_ns) and self._exact:
+        if (is_early := -late_ns > drift_ns + frame_ns) and self._exact:
             raise BadPacketError("early")
         self.is_spent |= is_early
         self.enter(lap)
@@ -143,7 +143,7 @@ class Authenticator:
             raise BadPacketError("wrong tag")
         self.enter(lap)
         window = self._windows[packet.sender]
-        late_s = (arrival_ns - packet.frame * self._radio.frame_ns) / 1e9 * self._exact
+        late_s = (arrival_ns - packet.frame * self._frame_ns) / 1e9 * self._exact
         is_old = lap < self.lap or packet.frame < self._first_frame or late_s > SKEW_S
         if is_old or window.has(packet.frame, packet.slot):
             raise BadPacketError("replayed")

@@ -74,6 +74,7 @@ class OneRadio:
         self.taken = 0
         """How many good ones it has heard."""
         self._radio, self._number = radio, number = config.radio, config.index
+        self._frame_ns = radio.frame_ns
         self._links = {other: link for link, other in enumerate(n for n in config.neighbours if n < ACROSS)}
         self._most_links = len(self._links) + ADDED_LINKS if self._links or not backhaul else 0
         exact, outlets = (
@@ -123,9 +124,10 @@ class OneRadio:
 
     def begin_frame(self, local_ns: int, order: bytes = b"") -> bytes | None:
         """Puts in force the relay's answer to the last inbox. Returns the next, if the relay is to wake."""
-        batch, videos = self._split(order)
-        self._time[FRAME] = frame = round((local_ns - self.ahead_ns) / self._radio.frame_ns)
-        self._code.take_naps(batch, frame)
+        batch, videos = self._split(order) if order else (b"", [])
+        self._time[FRAME] = frame = round((local_ns - self.ahead_ns) / self._frame_ns)
+        if batch:
+            self._code.take_naps(batch, frame)
         inbox = self._wake(local_ns)
         state.expire_notes(self._radios, self._addresses, frame)
         self._code.take_batch(batch)

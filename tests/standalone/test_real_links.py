@@ -62,15 +62,26 @@ def test_f2042_a_download_behind_a_deep_queue_darkens_nobody(queue_ms, town_of):
     assert starved_s(town, town.wait(40)) < 3
 
 
-@pytest.mark.parametrize(("mbps", "fitting"), [(0.9, 1), (2, 2)])
+@pytest.mark.xfail(strict=True, reason="bug F2562 is open")
+def test_f2562_a_probe_does_not_pass_a_layer_that_only_the_queue_has_room_for(town_of):
+    town = town_of(ip_mesh("gab"))
+    town.wait(6)
+    town.wire("ga", ms=5, mbps=1.6, queue_ms=2000)
+    town.wait(24)
+    assert fewest_layers(town, 36) == 2
+
+
+@pytest.mark.parametrize(("mbps", "fitting"), [(0.9, {1}), (2, {2, 3})])
 def test_f2042_a_thin_link_with_a_deep_queue_carries_what_fits_and_its_probes_cost_nothing(
     mbps, fitting, town_of
 ):
+    """Three layers' real bytes just fit in 2 Mbps, but without the tenth to spare that a probe looks for."""
     town = town_of(ip_mesh("gab"))
     town.wait(6)
     town.wire("ga", ms=5, mbps=mbps, queue_ms=2000)
     assert starved_s(town, town.wait(20)) < 3
-    assert fewest_layers(town, 18) == fitting and not town.rescues
+    assert fewest_layers(town, 18) in fitting and not town.rescues
+    assert starved_s(town, town.now_s - 18) <= 0 and town.wires["ga"]._free_s < town.now_s + 0.3
     town.wire("ga", mbps=100)
     town.wait(16)
     assert fewest_layers(town, 1) == ALL

@@ -39,9 +39,9 @@ The records are the same after all of these, in the 22 runs of `benchmarks.same_
 | A shard sleeps until the next frame, unless somebody waits for its relays' answers. It had looked for them every millisecond. | Not measured alone |
 | Changes of loss, the oscillators and the horizon are noted in compiled loops | Not measured alone. They had 2% of the samples. |
 
-With [fewer wakes](cheaper-relays.md) too, the shards took 3.8 to 4.1 cores in runs that kept time. The aim was half of 5.9, and it was missed.
+With two fifths fewer wakes too, which was other work, the shards took 3.8 to 4.1 cores in runs that kept time, and up to 5.4 while all 32 cores were busy. The aim was half of 5.9, and it was missed.
 
-A negative index now reads past its array, where it had read from the end. A build that trapped on one ran three swarms, a replay and the radios' tests, and never trapped. The codec, which reads strangers' bytes, is compiled as before.
+A negative index now reads past its array, where it had read from the end. A build that trapped on one ran three swarms, a replay and 307 tests of the radios and the air, and never trapped. The codec, which reads strangers' bytes, is compiled as before.
 
 | Tried and dropped | Result |
 |---|---|
@@ -73,3 +73,38 @@ These are the means of five phases each, with about 13 cores free. The second ha
 - A real-time priority only moves the wait from the borders to the relays' orders. The air also waited for the head-end, whose encoder got up to a fifth less CPU.
 - With *open rounds* a shard asks its other relays for the next frame while one still thinks. I had taken a round's slowest relay for the limit. It lost in one run and won in the other.
 - Eight shards save 0.7 cores, since each follows the whole city's orders and clocks. But two districts in a row leave a frame no slack, unless they have the real-time priority.
+
+### Who goes first
+
+The hub, the shards, the head-end and the controllers all had nice -15, and together they fill half of the machine. The conductor and the recorder had the relays' priority.
+In one crowded run the air waited 2 s for those two, and the record lacked 3,800 of its 6,100 frames, presumably because the thread that saves it got too little CPU.
+
+These are the means of six phases each, with about 13 cores free and work for 14.
+
+| Nice | Factor | The last has played after, ms | The conductor is behind by, at the 90th percentile, ms | The head-end's cores |
+|---|---|---|---|---|
+| As it was | 0.896 | 8.7 | 291 | 1.50 |
+| The hub and the shards at -20 | 0.932 | 6.8 | 244 | 1.41 |
+| The conductor's main thread and the recorder at -7 | 0.877 | 8.5 | 122 | 1.45 |
+| **Both** | 0.885 | 7.3 | 101 | 1.35 |
+
+The first won all six pairs. The second costs 2 to 5% of the pace while the machine is full, since those two then do their work in place of falling behind.
+It is kept, because the air stands still at each of a scenario's faults until the conductor has caught up, and because a gap voids a record. These phases had no faults, and did not show either gain.
+
+## Many machines
+
+A shard now takes about 2.5 ms a frame on one machine, and the hub 3 to 4. No cluster was used, and of [the four things that each exceed a frame there](four-thousand-on-many-machines.md) none is shown to be cured.
+
+| Part | Now |
+|---|---|
+| The recorder's copy | In a replay with six threads, 16 districts took 14.2 ms a frame and 30 ms of CPU, against 15.6 and 34. Without the lock that makes threads take turns outside `play` it took 17.0. These are single runs. |
+| The hub's work | A batch is packed with zstd in 149 µs, where zlib took 655, and each shard unpacks it in 81 in place of 279. |
+| The borders' trip | Unchanged. The recorder now unpacks them in its threads, which was not measured. |
+| The heaviest shard | A fifth less in `play`. |
+
+## What stands in the way
+
+- **A district's frame is flat.** `play` has about 140 ns for each reception, against a limit of 40, and no part of it stands out.
+- **Python that runs once a frame is cold.** It took 0.7 ms of a shard's frame, spread over hundreds of lines.
+- **Every relay is handed all of its video,** which is 13 MB a frame in the city, and is copied three times.
+- **The recorder's copy** would need one compiled call for each district, with its own sort, so that its threads do not queue for the interpreter. That was not built.

@@ -38,7 +38,7 @@ from lanterncast.emulator.air.record_line import RecordLine
 from lanterncast.emulator.air.shard_line import ShardLine
 from lanterncast.emulator.air.takeover import Handout, Takeover
 from lanterncast.emulator.air.waits import STEP_S, Waits
-from lanterncast.emulator.machines.priority import go_first, is_crowded
+from lanterncast.emulator.machines.priority import go_foremost, is_crowded
 from lanterncast.emulator.machines.stuck import is_busy
 from lanterncast.model.districts import district_count
 from lanterncast.model.errors import UserError
@@ -67,7 +67,7 @@ log = logging.getLogger(__name__)
 
 async def run_hub(cluster: Cluster, mesh: Mesh, physics: air.Physics, term: int = 0) -> None:
     """On the air's machine."""
-    go_first(mesh)
+    go_foremost(mesh)
     hub = Hub(cluster, mesh, physics, candidate := HubCandidate(cluster, 0), term)
     serving = serve(listen(cluster.hub), cluster.secret, hub.welcome)
     await first_of(serving, candidate.run(), hub.run(), _watch_the_command(hub, candidate))

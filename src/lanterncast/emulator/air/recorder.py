@@ -12,6 +12,7 @@ from pathlib import Path
 from lanterncast.emulator.air.air import backhaul_rows, lost_rows, sent_rows
 from lanterncast.emulator.air.air_messages import RECORDER, Played, Recorded
 from lanterncast.emulator.air.replica import Replica
+from lanterncast.emulator.machines.priority import SECOND_NICENESS, go_first
 from lanterncast.model.mesh import Mesh
 from lanterncast.nodes.hosting.machine import usable_cores
 from lanterncast.protocol.net.config import Cluster
@@ -31,6 +32,7 @@ async def run_recorder(
     claim: Callable[[], None] = lambda: None,
 ) -> None:
     """Returns only on SIGTERM, since a part of the run that ends is started again."""
+    go_first(mesh, SECOND_NICENESS)
     recorder = _Recorder(mesh, directory, cap_bytes, claim)
 
     async def follow_each_hub() -> None:

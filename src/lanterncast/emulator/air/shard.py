@@ -24,7 +24,7 @@ from lanterncast.emulator.air.air_messages import Batch, RadioNews, Remains, Swi
 from lanterncast.emulator.air.relay_history import RelayHistory
 from lanterncast.emulator.air.replica import Replica
 from lanterncast.emulator.machines.heartbeat import HEARTBEAT, Heartbeat
-from lanterncast.emulator.machines.priority import go_first, keep_apart
+from lanterncast.emulator.machines.priority import go_foremost, keep_apart
 from lanterncast.model.mesh import MAX_RELAYS, Mesh
 from lanterncast.nodes.relay.shell import POWER_CUT, WOKEN
 from lanterncast.protocol.net.config import Cluster
@@ -46,7 +46,7 @@ log = logging.getLogger(__name__)
 
 async def run_shard(cluster: Cluster, mesh: Mesh, group: int, past: RelayHistory | None = None) -> None:
     """Serves one run after another, until it is ended."""
-    go_first(mesh)
+    go_foremost(mesh)
     keep_apart(cluster, mesh, group)
     address, relays_host = cluster.groups[group].shard, cluster.groups[group].host
     shard = Shard(cluster, mesh, cluster.relays_of(group, len(mesh.relays)), past or RelayHistory())

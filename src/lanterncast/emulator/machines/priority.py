@@ -2,7 +2,8 @@
 
 In a crowded city hundreds of relays wake in each frame, and these would queue for a core behind them.
 So would the controllers, which no frame waits for. They would then miss each other's heartbeats, and call the
-rescue for want of a leader.
+rescue for want of a leader. The conductor and the recorder may lag a little, so they come second. Behind the
+relays they would hold the air up, and the record would have gaps.
 """
 
 import os
@@ -13,18 +14,32 @@ from lanterncast.model.mesh import Mesh
 from lanterncast.protocol.net.config import Cluster
 
 CROWDED_DISTRICTS = 8
-NICENESS = -15
+FOREMOST_NICENESS, NICENESS, SECOND_NICENESS = -20, -15, -7
 
 
 def is_crowded(mesh: Mesh) -> bool:
     return district_count(mesh) >= CROWDED_DISTRICTS
 
 
-def go_first(mesh: Mesh) -> None:
+def go_first(mesh: Mesh, niceness: int = NICENESS) -> None:
     """Call before starting any thread. It takes root, `CAP_SYS_NICE` or a limit that allows it."""
     if is_crowded(mesh):
         with suppress(PermissionError):
-            os.nice(NICENESS)
+            os.nice(niceness)
+
+
+def go_foremost(mesh: Mesh) -> None:
+    """For the hub and the shards, whose work in a frame is a chain. A limit may allow only the first step."""
+    go_first(mesh)
+    go_first(mesh, FOREMOST_NICENESS - NICENESS)
+
+
+def go_second_alone(mesh: Mesh) -> None:
+    """For this thread only. The threads and processes that it starts have the usual priority."""
+    if is_crowded(mesh):
+        with suppress(OSError):
+            os.sched_setscheduler(0, os.sched_getscheduler(0) | os.SCHED_RESET_ON_FORK, os.sched_getparam(0))
+            os.nice(SECOND_NICENESS)
 
 
 def keep_apart(cluster: Cluster, mesh: Mesh, shard: int) -> None:

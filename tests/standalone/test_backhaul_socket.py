@@ -82,3 +82,14 @@ def test_f2045_a_send_that_keeps_failing_is_logged_once_for_each_link(links, mon
     assert caplog.messages == [
         f"packets cannot leave for {Address(*far.getsockname())}: Network is unreachable" for far in fars[::2]
     ]
+
+
+def test_f2620_a_relay_with_no_link_at_all_goes_on_following_its_names():
+    async def has_ended(port):
+        following = asyncio.create_task(port.follow_names())
+        for _ in range(10):
+            await asyncio.sleep(0)
+        return following.done()
+
+    with (port := BackhaulSocket(0, {})).sockets[0]:
+        assert not asyncio.run(has_ended(port))

@@ -28,7 +28,9 @@ from lanterncast.nodes.hosting.roles import Role, with_encoding
 from lanterncast.nodes.relay.compiled import shell_class
 from lanterncast.nodes.relay.config import RelayConfig
 from lanterncast.protocol.messages.cable import CONTROLLER, HEAD_END
+from lanterncast.protocol.messages.cadence import feed_every_frames
 from lanterncast.protocol.messages.site import SiteConfig
+from lanterncast.protocol.net.cables import BulkSender
 from lanterncast.protocol.net.clocks import HubTime
 from lanterncast.protocol.net.config import Address, Cluster
 from lanterncast.protocol.net.connections import claim, listens_at, prepare_near
@@ -173,6 +175,12 @@ class _HeadEndKeeper(Keeper):
         self._claim = claim(self._address, cluster.secret, str(role))
         self.retiring_s = head_end.RETIRING_S * (len(cluster.head_ends) > 1)
         self._clip = launch.prepare(cluster, mesh, role.number, state_dir)
+        self._new_bulk: Callable[[], BulkSender | None] = lambda: None
+        if feed_every_frames(mesh) > 1:
+            from lanterncast.emulator.machines import fan_out
+
+            fan_out.load_code()
+            self._new_bulk = fan_out.FanOut
 
     def title(self, node: int) -> str:
         return f"head-end {node}" if node else "head-end"
@@ -198,6 +206,7 @@ class _HeadEndKeeper(Keeper):
                 hub.filter,
                 self._frozen,
                 hub.pictures,
+                bulk=self._new_bulk(),
             )
         )
 

@@ -39,7 +39,7 @@ from lanterncast.protocol.messages.cable import (
 from lanterncast.protocol.messages.cadence import feed_every_frames
 from lanterncast.protocol.messages.formats import SECOND
 from lanterncast.protocol.messages.signing import is_signed, signature_of, signed, signing_key, video_key
-from lanterncast.protocol.net.cables import Cables
+from lanterncast.protocol.net.cables import BulkSender, Cables
 from lanterncast.protocol.net.clocks import CableFilter, Clock
 from lanterncast.protocol.net.config import Cluster
 from lanterncast.protocol.net.polling import Poller
@@ -70,11 +70,23 @@ async def run_head_end(
     record: PictureLine | None = None,
     airing: Airing | None = None,
     kept: KeptOrders | None = None,
+    bulk: BulkSender | None = None,
 ) -> None:
-    """Only the emulator has a `record`, and only real roofs an `airing` and `kept` orders."""
+    """Only the emulator has a `record` and `bulk`, and only real roofs an `airing` and `kept` orders."""
     collect_in_short_pauses()
     shell = _Shell(
-        cluster, mesh, head_end_index, watermark, clip, clock, cable_filter, frozen, record, airing, kept
+        cluster,
+        mesh,
+        head_end_index,
+        watermark,
+        clip,
+        clock,
+        cable_filter,
+        frozen,
+        record,
+        airing,
+        kept,
+        bulk,
     )
     await shell.run()
 
@@ -93,6 +105,7 @@ class _Shell:
         record: PictureLine | None = None,
         airing: Airing | None = None,
         kept: KeptOrders | None = None,
+        bulk: BulkSender | None = None,
     ) -> None:
         self._kept, self._frozen, self._now_s = kept, frozen, 0.0
         self._airing, self._lateness, self._played_frame = airing, OwnLateness(), 0
@@ -110,6 +123,7 @@ class _Shell:
         self._studio = PacedStudio(mesh, videos_of(cluster, head_end_index), clip, air_waits=airing is None)
         self._cables = Cables(cluster, HEAD_END, head_end_index, self._hear)
         self._cables.poller = Poller() if feed_every_frames(mesh) > 1 else None
+        self._cables.bulk = bulk
         self._cables.hear_operator, self._cables.hear_captioner = self._hear_operator, self._hear_captioner
         if kept:
             self._cables.hear_greeting = kept.hear_greeting
@@ -278,6 +292,8 @@ class _Shell:
             if self._airing and isinstance(message, Feed) and self._has_roofs_on_wall_time():
                 message = replace(message, wall_ahead=self._clock.wall_ahead_frames)
             self._cables.send(to, message)
+        if self._cables.bulk:
+            self._cables.bulk.start()
 
     def _has_roofs_on_wall_time(self) -> bool:
         """Those with both radio and backhaul are, unless they are gateways."""

@@ -70,6 +70,7 @@ class BackhaulSocket:
     async def follow_names(self) -> None:
         """Runs until it is cancelled. A replacement machine may have taken a far end's name."""
         await asyncio.gather(*(self._follow(far, address) for far, address in self._far_ends.items()))
+        await asyncio.Event().wait()  # It has no far ends.
 
     async def _follow(self, far_end: int, address: Address) -> None:
         has_warned = False

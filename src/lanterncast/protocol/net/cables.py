@@ -15,6 +15,7 @@ from collections.abc import Awaitable, Callable, Mapping
 from contextlib import suppress
 from functools import partial
 from itertools import takewhile
+from typing import Protocol
 from zlib import crc32
 
 from lanterncast.model.standing_orders import Request
@@ -72,6 +73,13 @@ def places_of(cluster: Cluster) -> dict[str, Address]:
     return places | {f"{CONTROLLER} {index}": place.cable for index, place in enumerate(cluster.controllers)}
 
 
+class BulkSender(Protocol):
+    def add(self, channel: Channel[Carried], data: bytes) -> bool:
+        """Whether it will send this."""
+
+    def start(self) -> None: ...
+
+
 class Cables:
     def __init__(
         self, cluster: Cluster, kind: str, index: int, on_message: Callable[[Message], None]
@@ -87,6 +95,8 @@ class Cables:
         self.hear_release: Callable[[str, Release], None] = lambda name, release: None
         """Takes what a peer has stated, or has greeted with before it was refused."""
         self.hear_greeting: Callable[[str, Release], None] = lambda name, release: None
+        self.bulk: BulkSender | None = None
+        """For a feed that many gateways get. Whoever sends one must `start` it."""
         self.on_plug: Callable[[], None] = lambda: None
         self.poller: Poller | None = None
         """If it is set, gateways' cables are read only when it is, and at each beat."""
@@ -176,11 +186,15 @@ class Cables:
         if message is not self._last_packed[0]:
             self._last_packed = message, packed(message)
         data, cap = self._last_packed[1], message.cap if isinstance(message, Feed) else None
+        is_feed = isinstance(message, Feed)
+        is_bundle = isinstance(message, Feed) and message.every_frames > 1
         for name in (to,) if to in self._peers else self._by_kind.get(to, ()):
             if name not in detours:
                 if cap == DRAINING:
                     self._peers[name].give_up_lost()
-                self._put(name, data, once=cap == LEAN if isinstance(message, Feed) else name in self._lean)
+                self._put(
+                    name, data, once=cap == LEAN if is_feed else name in self._lean, is_bundle=is_bundle
+                )
 
     def _lately_sent(self) -> deque[tuple[float, str, Message]]:
         """The routed messages of the last `KEPT_S`, each with its time."""
@@ -194,10 +208,11 @@ class Cables:
             if is_among(name, (to,)) and not self._is_blocked(name):
                 self._put(route[0], packed(Routed(self._name, route[1:], message)))
 
-    def _put(self, name: str, data: bytes, *, once: bool = False) -> None:
+    def _put(self, name: str, data: bytes, *, once: bool = False, is_bundle: bool = False) -> None:
         channel = self._peers.get(name)
         if channel and not self._is_blocked(name) and channel.unsent_bytes < MAX_BACKLOG_BYTES:
-            (channel.send_once if once else channel.send_packed)(data)
+            if not (is_bundle and self.bulk and self.bulk.add(channel, data)):
+                (channel.send_once if once else channel.send_packed)(data)
             self._routes.note_sent(name)
 
     def _is_blocked(self, name: str) -> bool:

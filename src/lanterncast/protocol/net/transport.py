@@ -127,6 +127,8 @@ class Channel(asyncio.BufferedProtocol, Generic[T]):
         self._deframer = Deframer()
         self._transport: asyncio.Transport | None = None
         self._closed = asyncio.Event()
+        self._is_lendable = False
+        self._recall: Callable[[], None] | None = None
 
     async def open(self, connection: socket.socket) -> None:
         self._connection = connection
@@ -162,6 +164,8 @@ class Channel(asyncio.BufferedProtocol, Generic[T]):
 
     def send_packed(self, data: bytes) -> None:
         """Hangs up on a peer that has fallen `MAX_UNSENT_BYTES` behind."""
+        if self._recall:
+            self._recall()
         if self._transport is None or self._transport.is_closing():
             return
         self._transport.write(data)
@@ -175,7 +179,26 @@ class Channel(asyncio.BufferedProtocol, Generic[T]):
     def give_up_lost(self) -> None:
         """What has been lost on the way so far need not be sent again."""
 
+    def lend(self, recall: Callable[[], None]) -> int | None:
+        """Returns its descriptor for another thread to write to, if it is on this machine and nothing waits.
+
+        `recall` must end with `take_back`. The event loop must not be reading it, or that could close it.
+        """
+        if not (self._is_lendable and (transport := self._transport)):
+            return None
+        if transport.is_closing() or transport.get_write_buffer_size():
+            return None
+        self._recall = recall
+        return self._connection.fileno()
+
+    def take_back(self, unsent: bytes) -> None:
+        self._recall = None
+        if unsent:
+            self.send_packed(unsent)
+
     def close(self) -> None:
+        if self._recall:
+            self._recall()
         if self._transport:
             self._transport.abort()
 
@@ -187,6 +210,7 @@ class Channel(asyncio.BufferedProtocol, Generic[T]):
         if self._transport is None or self._transport.is_closing():
             return {}
         self._transport.pause_reading()
+        self._is_lendable = self._connection.family == socket.AF_UNIX
         return {self._connection.fileno(): self._read}
 
     def _read(self) -> bool:

@@ -5,7 +5,8 @@ import pytest
 
 from lanterncast.emulator.air.repeats import Repeats
 from lanterncast.protocol.mac.radio import CALL, ENVELOPE, EVERYONE, FLOOD, FLOOD_HEAD, item
-from tests.air.rig import FULL, line, order, video
+from lanterncast.protocol.messages import cadence
+from tests.air.rig import FULL, line, order, play, video
 
 FEED = [video(seq, bytes([seq]) * FULL) for seq in range(8)]
 
@@ -29,6 +30,15 @@ def test_t2056_so_it_does_each_piece_of_a_table_though_each_gateway_floods_other
     batch, everyone = np.frombuffer(air.compact(orders), np.uint8), np.ones(12, bool)
     assert len(batch) < 1.5 * len(b"".join(pieces))
     assert Repeats().restore(batch, everyone, everyone).tobytes() == _batch(orders)
+
+
+def test_t2056_nor_does_it_hold_again_what_an_earlier_batch_has_brought(monkeypatch):
+    monkeypatch.setattr(cadence, "FEEDS_A_FRAME", 0.1)
+    air = line()
+    play(air, {0: order(air, [], *FEED[:6])})
+    late = {5: order(air, [], *FEED)}
+    assert len(air.compact(list(late.items()))) < 3 * len(FEED[0])
+    assert play(air, late)[5].payloads == [bytes([seq]) * FULL for seq in range(8)]
 
 
 @pytest.mark.parametrize("dead", [None, 0])

@@ -50,6 +50,7 @@ from lanterncast.protocol.mac.hearing import RECEPTION, hear
 from lanterncast.protocol.mac.inboxes import new_inboxes
 from lanterncast.protocol.mac.orders import make_batch
 from lanterncast.protocol.mac.sending import fill_packet
+from lanterncast.protocol.messages.cadence import feed_every_frames
 from lanterncast.video.stream.picture import DELAY_S
 
 _VIDEO = "splices", "video", "payloads"
@@ -118,7 +119,9 @@ class Air:
         batch = batch[: make_batch(self._radios, data, relays, ends, batch)]
         for district in self._districts.values():
             district.note_naps(batch, self._order_frame)
-        return self._repeats.drop(batch).tobytes()
+        return self._repeats.drop(
+            batch, self._radios if feed_every_frames(self._mesh) > 1 else None
+        ).tobytes()
 
     def step(self, batch: bytes, borders: Mapping[int, bytes] | None = None) -> None:
         """Plays one frame from every replica's batch, and from the borders of the frame before.

@@ -5,12 +5,16 @@ of video items, or one long note. One that an earlier order of the batch has too
 A replica puts it back for the radios that it plays. Of any other radio's order it needs no note, and only the
 first copy of any video (`buffer.stock`).
 
+A gateway that has napped hands over packets that others have brought frames ago. Every replica has those in
+stock and would not look at them again, so only their prefixes go.
+
 Invariant: a replica plays the same with such a batch as with the whole one, if orders were in relays' order.
 """
 
 import numpy as np
 from numpy.typing import NDArray
 
+from lanterncast.protocol.mac.buffer import place_of
 from lanterncast.protocol.mac.fields import (
     ENVELOPE,
     ENVELOPE_BYTES,
@@ -18,6 +22,7 @@ from lanterncast.protocol.mac.fields import (
     ITEM_BYTES,
     ORDER,
     ORDER_BYTES,
+    PREFIX_BYTES,
     SLOT_BYTES,
     Octets,
     copy,
@@ -25,6 +30,7 @@ from lanterncast.protocol.mac.fields import (
     wide,
 )
 from lanterncast.protocol.mac.radio import VIDEO
+from lanterncast.protocol.mac.state import Radios
 from lanterncast.system.native import native_borrowing
 
 REPEAT = 0xFF
@@ -36,6 +42,34 @@ RUN = np.dtype([("at", np.int64), ("size", np.int64), ("relay", np.int64)])
 KEPT_RUNS, LEAST_RUN_BYTES = 1021, 64
 """Runs are kept by a hash of their lengths and first bytes."""
 _OPENING = np.dtype([("bytes", "<u8")])
+
+
+@native_borrowing
+def cut_stocked(radios: Radios, batch: Octets, out: Octets) -> int:
+    """Fills `out`, and returns its length."""
+    at = size = 0
+    while at < len(batch):
+        envelope, begin = record_at(batch, at, ENVELOPE), size
+        end, items = at + ENVELOPE_BYTES + envelope["size"], _items_at(batch, at)
+        size, at = _append(out, size, batch, at, items - at), items
+        while at < end:
+            item = record_at(batch, at, ITEM)
+            is_cut = item["route"] == VIDEO and _is_stocked(radios, wide(item["kind"]), wide(item["target"]))
+            kept = PREFIX_BYTES if is_cut else wide(item["size"])
+            copy(out, size, batch, at, ITEM_BYTES + kept)
+            record_at(out, size, ITEM)["size"] = kept
+            size, at = size + ITEM_BYTES + kept, at + ITEM_BYTES + item["size"]
+        record_at(out, begin, ENVELOPE)["size"] = size - begin - ENVELOPE_BYTES
+    return size
+
+
+@native_borrowing
+def _is_stocked(radios: Radios, layer: int, true_seq: int) -> bool:
+    splice = radios.splices[layer]
+    if not splice["first"] <= true_seq < splice["top"]:
+        return False
+    packet = radios.video[place_of(radios, layer, true_seq - wide(splice["shift"]))]
+    return bool(packet["seq"] == true_seq - splice["shift"] and packet["true_seq"] == true_seq)
 
 
 @native_borrowing
@@ -136,8 +170,12 @@ class Repeats:
     def __init__(self) -> None:
         self._runs, self._room = np.zeros(KEPT_RUNS, RUN), np.empty(0, np.uint8)
 
-    def drop(self, batch: Octets) -> Octets:
-        self._make_room(len(batch))
+    def drop(self, batch: Octets, stock: Radios | None = None) -> Octets:
+        """Given any radios, it also cuts the packets that they have in `stock`."""
+        self._make_room(2 * len(batch))
+        if stock is not None:
+            cut = self._room[len(batch) :]
+            batch = cut[: cut_stocked(stock, batch, cut)]
         return self._room[: drop_repeats(batch, self._room, self._runs)]
 
     def restore(self, batch: Octets, is_played: NDArray[np.bool_], live: NDArray[np.bool_]) -> Octets:

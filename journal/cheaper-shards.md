@@ -91,6 +91,22 @@ These are the means of six phases each, with about 13 cores free and work for 14
 The first won all six pairs. The second costs 2 to 5% of the pace while the machine is full, since those two then do their work in place of falling behind.
 It is kept, because the air stands still at each of a scenario's faults until the conductor has caught up, and because a gap voids a record. These phases had no faults, and did not show either gain.
 
+## The whole festival
+
+This is one run with all of these changes, on 18 cores that other work shared. It got 11.2 of them, so it does not say whether 16 quiet ones keep time.
+
+| | At 4cc6ae3e, 24 s on 24 shared cores | Now, 60 s |
+|---|---|---|
+| All cores, for each second of air | 18.4 | 12.5 |
+| The shards' | 5.9 | 3.9 |
+| A district's frame takes, ms of CPU | 2.2 | 1.4 |
+| The shards have played, ms: half, 90%, last | 4.5, 7.6, 9.6 | 2.7, 4.3, 6.1 |
+| The factor in the worst 5 s | 0.88 | 0.76 |
+
+The record was whole, and the worst-served rate was 2.77 Mbps. The hub waited 28 s for relays' orders and 18 s for borders. The encoder lost 3.5 pictures a second, where it had lost 1.7, and the shards' higher priority may be part of the cause.
+
+`simulate` of 8 s of lantern-bay took 23.4 s of CPU in both of two runs with the changes to the radios, and 23.8 and 23.9 without them.
+
 ## Many machines
 
 A shard now takes about 2.5 ms a frame on one machine, and the hub 3 to 4. No cluster was used, and of [the four things that each exceed a frame there](four-thousand-on-many-machines.md) none is shown to be cured.

@@ -7,6 +7,8 @@ The head-end then missed its heartbeats, and ran the same searches on the thread
 
 **Fix.** [Paths are kept up to date, and a large city's head-end keeps watch in another process](../paths-kept-up-to-date.md). [A controller steps on a thread of its own, and more of a large city's rows may wait for the disk](../where-the-time-goes.md).
 
+[The shards are cheaper and keep to different cores, and the recorder goes before the relays](../cheaper-shards.md). tests/air/test_shards_wakes.py and test_priority.py hold those changes.
+
 **Tests.** tests/controller/test_paths.py checks the paths against a plain search, and that a watcher makes none. tests/head_end/test_watch_process.py kills and stops the process.
 tests/controller/test_step_thread.py holds a step up, and tests/record/test_record.py gives the writer a second of a large city's rows.
 

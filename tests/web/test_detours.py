@@ -137,6 +137,29 @@ def test_w2600_nor_are_those_that_it_fed_when_it_is_deeper_in_the_chain():
     assert not (drained := show.after(5)).darkened and "e" in drained.awaited
 
 
+@pytest.mark.parametrize(("roof", "is_blamed"), [("g", False), ("t", False), ("b", True)])
+def test_w2641_nor_is_a_failure_above_both_paths_blamed_on_it(roof, is_blamed):
+    mesh = sketch("gtac", "tbc")
+    show = Watched(mesh, api.repair(mesh, api.plan(mesh, seconds=0), api.conditions(mesh, drained=["b"])))
+    show.drain(api.repair(mesh, show.run.commits[-1], api.conditions(mesh, drained=["a"])))
+    show.after(0.2)
+    show.run.do("kill", relays=(roof,))
+    assert ("at-c" in show.after(5).darkened) == is_blamed
+    show.run.do("restart", relays=(roof,))
+    show.run.unserve(mesh.relay_index["c"])
+    assert ("at-c" in show.after(2).darkened) == is_blamed and "at-c" in show.after(3).darkened
+
+
+def test_w2640_nor_is_the_restart_of_a_roof_behind_an_apply():
+    show = Watched()
+    show.run.do("apply", mesh=document(MESH, without="a"))
+    show.run.commit(BY_B)
+    show.after(0.2)
+    show.run.do("kill", relays=("a", "c"))
+    show.after(5)
+    assert (removal := orders.removal(show.monitor)).awaited and not removal.darkened
+
+
 def test_w2405_nor_is_a_gateway_that_only_heard_the_drained_roof():
     mesh = sketch("gac", "gbc", "ha", gateways="gh")
     show = Watched(mesh, api.repair(mesh, api.plan(mesh, seconds=0), api.conditions(mesh, drained=["b"])))

@@ -3,8 +3,11 @@
 import asyncio
 from types import SimpleNamespace
 
+import pytest
+
 from lanterncast.model.outbox import OVERTAKEN, Order
 from lanterncast.model.scenario import Event
+from lanterncast.nodes.controller.releases import Releases
 from lanterncast.tools.web.operator.detours import Detour
 from lanterncast.tools.web.operator.order_files import OrderFiles
 from lanterncast.tools.web.operator.take_backs import TakeBacks
@@ -60,6 +63,24 @@ async def test_only_a_later_drain_that_may_darken_anybody_stands_against_it():
         await confirmed(network, pages[0].ordering.give_order(GUARDED), pages[page].perform(later))
         assert await Watch(network).sees(FAILED) == troubles
         assert bool(network.room.newest.orders.drained) == (later is anyway)
+
+
+@pytest.mark.parametrize("in_format", [1, 2])
+@pytest.mark.parametrize("may_strand", [None, ()])
+@story
+async def test_w2642_so_it_is_with_an_apply_and_in_format_1(tmp_path, monkeypatch, in_format, may_strand):
+    monkeypatch.setattr(Releases, "objection", lambda *_: "")
+    watch = Watch(roofs := Roofs(tmp_path))
+    roofs.pages.append(other := roofs.new_page())
+    other.hear_commit(roofs.room.newest)
+    other.ordering.issuing, other.ordering.line.shared_frame = roofs.issuing, lambda: roofs.room.frame
+    roofs.remove("a")
+    first, again = (Event(0, "apply", mesh=roofs.file, may_strand=each) for each in ((), may_strand))
+    await confirmed(roofs, other.ordering.use_format(in_format))
+    await confirmed(
+        roofs, watch.page.ordering.give_order(Order(first, takes_back=True)), other.perform(again)
+    )
+    assert await watch.sees(FAILED) == [OVERTAKEN * (may_strand is None)]
 
 
 @story

@@ -26,8 +26,8 @@ MAYBE_OVERTAKEN = (
     "other orders have been stored since this one was given, and they may be on the same thing; "
     "give it again if it does not stand"
 )
-ANYWAY = "drain anyway"
-"""A second subject of a drain that may darken anybody, so that no page takes that back with its own."""
+ANYWAY = " anyway"
+"""Ends a second subject of an order that may darken anybody, so that no page takes that back with its own."""
 
 
 class Order(Struct, frozen=True, omit_defaults=True):
@@ -56,15 +56,22 @@ class Order(Struct, frozen=True, omit_defaults=True):
         return in_words(self.event) if self.event else f"use format {self.format}"
 
     @property
+    def is_anyway(self) -> bool:
+        event = self.event
+        return bool(event and event.do in ("drain", "apply") and event.may_strand is None and not self.undoes)
+
+    @property
     def subjects(self) -> tuple[Subject, ...]:
+        things = self.things
+        return things + tuple(Subject(kind + ANYWAY, name) for kind, name in things if self.is_anyway)
+
+    @property
+    def things(self) -> tuple[Subject, ...]:
         if not (event := self.event):
             return (Subject("source" if self.choice else "format"),)
         if event.relays is not None:
             is_vague = not {"all", "busiest"}.isdisjoint(event.relays)
-            kinds = "drain", *[ANYWAY] * (event.do == "drain" and event.may_strand is None)
-            return tuple(
-                s for kind in kinds for s in ((Subject(kind),) if is_vague else each_of(kind, event.relays))
-            )
+            return (Subject("drain"),) if is_vague else each_of("drain", event.relays)
         if event.do == "notice" and not event.aps:
             return Subject("notice everywhere"), *[Subject("notice")] * (not texts_of(event.text or {}))
         return each_of(event.do, event.aps or [event.ap or ""])
@@ -105,10 +112,18 @@ def outcome(pending: Pending, stored: StandingOrders, earlier: Container[int]) -
 
 
 def is_insisted_on(order: Order, stored: StandingOrders) -> bool:
-    """Whether a drain that this is to take back has been given again since, whoever may go dark."""
-    roofs = [Subject(ANYWAY, roof) for roof in order.event.relays or ()] if order.event else []
-    later = (last.subject for last in stored.last_orders if 0 < order.undoes < last.serial)
-    return any(subject.overlaps(roof) for subject in later for roof in roofs)
+    """Whether what this is to take back has been ordered again since, whoever may go dark.
+
+    Format 1 cannot say what an order was about, so there any such order counts.
+    """
+    if not order.undoes:
+        return False
+    if not stored.last_orders:
+        return any(
+            each.is_anyway and not each.refusal for each in stored.receipts if each.follows >= order.undoes
+        )
+    later = (last.subject for last in stored.last_orders if last.serial > order.undoes)
+    return any(each.overlaps(Subject(kind + ANYWAY, name)) for each in later for kind, name in order.things)
 
 
 def _has_all_receipts(stored: StandingOrders, since: int) -> bool:

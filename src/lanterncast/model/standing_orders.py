@@ -43,12 +43,12 @@ class Phase(Enum):
     DONE = "done"
 
 
-def dated_number(count: int, given_frame: int) -> int:
-    """Returns a request's number, which says when its order was given, or 0 if that is not known.
+def dated_number(count: int, given_frame: int, *, is_anyway: bool = False) -> int:
+    """Returns a request's number, which says when its order was given, and whether it may darken anybody.
 
     Every release repeats it in the receipt, and 0.5.0's own numbers are too small to say anything.
     """
-    return given_frame * _NUMBERS_PER_FRAME + count
+    return given_frame * _NUMBERS_PER_FRAME + 2 * count + is_anyway
 
 
 class Receipt(Struct, frozen=True, array_like=True):
@@ -60,7 +60,12 @@ class Receipt(Struct, frozen=True, array_like=True):
 
     @property
     def given_frame(self) -> int:
+        """0 if that is not known."""
         return self.number // _NUMBERS_PER_FRAME
+
+    @property
+    def is_anyway(self) -> bool:
+        return bool(self.given_frame and self.number % 2)
 
 
 class StandingOrders(Struct, frozen=True, omit_defaults=True):

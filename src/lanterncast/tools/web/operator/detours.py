@@ -64,9 +64,9 @@ class Detour:
     """For how long no video has reached each, in all, since it was taken or since that proof."""
     starved_at: dict[int, int] = field(default_factory=dict)
     feeders: dict[int, tuple[int, Link]] = field(default_factory=dict)
-    """How those behind it were fed before."""
+    """How each relay was fed before."""
     broken_at: dict[int, int] = field(default_factory=dict)
-    """When each was last seen to have lost its old path as well, so that taking it back could not help."""
+    """When each was last seen to have lost both its paths to a failure, which is not the detour's doing."""
 
     @property
     def works(self) -> bool:
@@ -128,7 +128,7 @@ class Detours:
             self.removal = None
         if plan and plan is not self._plan:
             fed = ((relay, row.parent) for relay, row in enumerate(plan.rows) if row.parent is not None)
-            self._feeders |= {r: (parent, feeding_link(mesh, plan, parent, r)) for r, parent in fed}
+            self._feeders = self._feeders | {r: (p, feeding_link(mesh, plan, p, r)) for r, p in fed}
         self._plan, self._frame = plan, run.frame
         self._lit_at[served > 0] = run.frame
 
@@ -156,7 +156,7 @@ class Detours:
         detour.behind = {r for r in (fed | (hearers - down)) - detour.relays if self._lit_at[r] >= lately}
         detour.awaited = detour.behind & hearers
         detour.owed_layers = {r: int(self._served[r]) for r in detour.awaited}
-        detour.feeders = {r: self._feeders[r] for r in detour.behind if r in self._feeders}
+        detour.feeders = self._feeders
         detour.were_lit = frozenset(r for r in detour.behind - down if self._lit_at[r] >= self._frame)
         return detour
 
@@ -189,10 +189,12 @@ class Detours:
             since = max(span[0], detour.starved_at[relay]) if span else 0
             if relay not in detour.behind or (span and span[1] >= since + frames(MEASURED_S)):
                 del detour.starved_frames[relay]
-        broken = self._cut_off_anyway(run, detour, doubted)
-        detour.broken_at |= dict.fromkeys(broken, run.frame)
         has_video = any(served[g] and g not in run.belief.dark for g in self._mesh.gateways)
-        added = max(0, run.frame - max(self._frame, detour.arrives_at)) * has_video
+        broken = set(doubted)
+        for feeders in (detour.feeders, self._feeders) if has_video and doubted else ():
+            broken &= self._cut_off(run, feeders, doubted)
+        detour.broken_at |= dict.fromkeys(broken, run.frame)
+        added = max(0, run.frame - max(self._frame, detour.arrives_at))
         for relay in doubted if added else ():
             if relay in detour.broken_at and run.frame <= detour.broken_at[relay] + frames(PROMISE_S):
                 continue
@@ -215,19 +217,19 @@ class Detours:
                 return True
         return False
 
-    def _cut_off_anyway(self, run: RunState, detour: Detour, doubted: Set[int]) -> set[int]:
-        """Those whose old path has failed too, by the word of a relay on it that is sure to be heard."""
-        down, children = run.world.down_relays(), dict[int, list[int]]()
-        found = down.intersection(doubted, self._mesh.gateways)
-        for relay in doubted & detour.feeders.keys():
-            parent, pair = detour.feeders[relay]
+    def _cut_off(self, run: RunState, feeders: dict[int, tuple[int, Link]], doubted: Set[int]) -> set[int]:
+        """The relays of that tree that are below a failure. What a doubted relay says of others is no proof.
+
+        Real roofs go on reporting on what has been removed, while the emulator switches that off.
+        """
+        world, mesh, children = run.world, self._mesh, dict[int, list[int]]()
+        down, cut = world.down_relays(), world.cut
+        if run.is_emulated:
+            down, cut = down - mesh.retired, cut - world.removed_links()
+        found = down.intersection(mesh.gateways)
+        for relay, (parent, pair) in feeders.items():
             children.setdefault(parent, []).append(relay)
-            is_offered = not (parent in doubted or parent in down or parent in self._mesh.retired)
-            if (
-                is_offered
-                and pair not in self._mesh.retired_links
-                and (relay in down or pair in run.world.cut)
-            ):
+            if parent not in doubted and (relay in down or pair in cut):
                 found.add(relay)
         return _with_all_below(found, children)
 

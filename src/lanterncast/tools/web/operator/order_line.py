@@ -151,7 +151,7 @@ class OrderLine:
     def _ask(self) -> None:
         while (stored := self.stored) and self._line and self._asked != (self._line[0].sender, stored.serial):
             pending, self._number = self._line[0], self._number + 1
-            number = dated_number(self._number, pending.given_frame)
+            number = dated_number(self._number, pending.given_frame, is_anyway=pending.order.is_anyway)
             try:
                 orders, may_darken = self._wish(pending, stored)
                 request = Request(pending.sender, number, stored.serial, orders, may_darken)

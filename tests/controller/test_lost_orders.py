@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from lanterncast.emulator.simulation import controllers
 from lanterncast.emulator.simulation.store import EMPTY
 from lanterncast.model.standing_orders import Receipt, Request, StandingOrders
+from lanterncast.model.subjects import Subject
 from lanterncast.nodes.controller.controller import Controller
 from lanterncast.nodes.controller.store.keys import REVISIONS_PER_GENERATION
 from lanterncast.nodes.head_end.kept_orders import KeptOrders
@@ -143,6 +144,29 @@ def test_d2403_a_format_that_the_leader_refuses_costs_no_other_order(tmp_path):
     later = replace(show.newest, orders=replace(show.newest.orders, format=1))
     assert [each.orders.format for each in stand_by(room, holding(later, tmp_path))] == [1, 2]
     assert room.newest.orders.drained == ("a",)
+
+
+@pytest.mark.parametrize(("since", "drained"), [("b", ("b",)), ("d", ("a", "d"))])
+def test_f2643_no_drain_is_given_back_that_would_strand_somebody_together_with_a_later_one(
+    tmp_path, since, drained
+):
+    def order(room, subject, **changes):
+        stored = room.newest.orders
+        wanted = replace(stored.intent, **changes)
+        room.controllers.send(
+            Request(len(room.commits), 1, stored.serial, wanted, about=(Subject(*subject),))
+        )
+        room.wait(100)
+
+    (show := ControlRoom(MESH)).light_up()
+    order(show, ("guarantee", "at-c"), least_mbps=(("at-c", 0.8),))
+    backup = show.store.contents
+    order(show, ("drain", "a"), drained=("a",))
+    order(show, ("guarantee", "at-c"), least_mbps=())
+    (room := restored(backup, aired=show.newest.plan.epoch, head_end=from_disk(backup.commit))).light_up()
+    order(room, ("drain", since), drained=(since,))
+    stand_by(room, holding(show.newest, tmp_path))
+    assert (room.newest.orders.drained, room.newest.orders.least_mbps) == (drained, ())
 
 
 @pytest.fixture

@@ -79,6 +79,16 @@ def test_d2403_the_outcome_is_as_if_the_store_had_lost_nothing():
         assert not lost_orders.is_lost(copy, stored) and not lost_orders.is_lost(stale, stored), seed
 
 
+def test_d2644_a_copy_that_has_leapt_itself_undoes_no_order_that_it_never_had():
+    for seed in range(200):
+        chance = random.Random(seed)
+        early, first, second = (some_orders(chance, most) for most in (3, 4, 4))
+        stale = after(StandingOrders(format=2), early)
+        stored, copy = leapt(leapt(after(stale, first))), after(leapt(stale), second)
+        wanted = lost_orders.merged(copy, stored, MESH, 0) if lost_orders.is_lost(copy, stored) else stored
+        assert shown(wanted) == shown(after(stale, first + second)), seed
+
+
 @pytest.mark.parametrize("kept_subjects", [3, 128])
 def test_no_copy_from_the_stores_own_past_is_taken_for_lost(monkeypatch, kept_subjects):
     monkeypatch.setattr(subjects, "KEPT_SUBJECTS", kept_subjects)

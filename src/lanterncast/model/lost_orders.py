@@ -19,6 +19,9 @@ from lanterncast.model.notices import Notice, Notices, in_force, with_notice
 from lanterncast.model.standing_orders import StandingOrders
 from lanterncast.model.subjects import LastOrder, Subject
 
+MOST_REFUSALS = 3
+"""After these, `merged` asks for nothing that a leader could refuse."""
+
 
 def is_lost(copy: StandingOrders, stored: StandingOrders) -> bool:
     """Format 1 lists no last orders, so there any request that has been answered since hides the loss."""
@@ -36,18 +39,29 @@ def missed(copy: StandingOrders, stored: StandingOrders) -> list[LastOrder]:
     ]
 
 
-def merged(
-    copy: StandingOrders, stored: StandingOrders, mesh: Mesh, now_s: float, *, is_modest: bool = False
-) -> StandingOrders:
-    """Returns the intent of a lost copy, but for what has been ordered since.
+def is_untried(wanted: StandingOrders, copy: StandingOrders, stored: StandingOrders) -> bool:
+    """Whether it takes away paths of both, which no operator has been warned of."""
+    paths = [(set(each.drained), each.intent.alteration) for each in (wanted, copy, stored)]
+    return paths[0] not in paths[1:]
 
-    If it `is_modest` it leaves the mesh and the format alone, which are all that a leader could refuse.
+
+def merged(
+    copy: StandingOrders, stored: StandingOrders, mesh: Mesh, now_s: float, *, refusals: int = 0
+) -> StandingOrders:
+    """Returns the intent that has, for each thing, the later order of the two.
+
+    After a refusal it leaves out the copy's mesh and format, then its new drains instead, and then all three.
     """
-    later = [last.subject for last in stored.last_orders if last.serial > copy.serial]
+    is_modest, adds_drains = refusals % 2 == 1, refusals < 2
+    copied, own, serial = copy.last_orders, stored.last_orders, copy.serial
     copy, in_force_now, stored = copy.intent, stored.mesh_in(mesh), stored.intent
 
     def source(kind: str, name: str = "") -> StandingOrders:
-        return stored if any(map(Subject(kind, name).overlaps, later)) else copy
+        theirs, ours = (
+            max((last.serial for last in listed if last.subject.overlaps(Subject(kind, name))), default=-1)
+            for listed in (copied, own)
+        )
+        return copy if (theirs if copied else serial) > ours else stored
 
     def drains(names_in: Callable[[StandingOrders], Iterable[str]]) -> frozenset[str]:
         return frozenset(
@@ -76,7 +90,7 @@ def merged(
     applied = source("apply") if fits and not is_modest else stored
     wanted = replace(
         stored,
-        drained=tuple(drains(lambda orders: orders.drained)),
+        drained=tuple(n for n in drains(lambda orders: orders.drained) if adds_drains or n in stored.drained),
         least_mbps=by_point("least_mbps"),
         withdrawn_mbps=by_point("withdrawn_mbps"),
         notices=notices,

@@ -66,7 +66,8 @@ class KeptOrders:
         if self._request and (receipt := stored.receipt_for(self._request)) and receipt.refusal:
             log.warning("some orders that the store has lost cannot be given back: %s", receipt.refusal)
             self._request, self._refusals = None, self._refusals + 1
-        is_lost = self._refusals == 1 or (not self._refusals and lost_orders.is_lost(own, stored))
+        tries_again = self._refusals <= lost_orders.MOST_REFUSALS
+        is_lost = tries_again if self._refusals else lost_orders.is_lost(own, stored)
         if self._request and stored.receipt_for(self._request):
             is_lost = False
         self._lacking = stored if is_lost else None
@@ -80,7 +81,12 @@ class KeptOrders:
             return None
         if not self._request or self._request.follows != stored.serial:
             own, self._sender = self._kept.orders, self._sender or secrets.randbits(62)
-            wanted = lost_orders.merged(own, stored, mesh, now_s, is_modest=bool(self._refusals))
+            wanted = lost_orders.merged(own, stored, mesh, now_s, refusals=self._refusals)
+            may_darken = (
+                ()
+                if self._refusals < lost_orders.MOST_REFUSALS and lost_orders.is_untried(wanted, own, stored)
+                else None
+            )
             missed = lost_orders.missed(own, stored) if stored.format >= SECOND else []
             about, stored_at = (
                 tuple(e.subject for e in missed),
@@ -88,7 +94,7 @@ class KeptOrders:
             )
             self._number += 1
             number = dated_number(self._number, stored_at)
-            self._request = Request(self._sender, number, stored.serial, wanted, about=about)
+            self._request = Request(self._sender, number, stored.serial, wanted, may_darken, about=about)
         return self._request
 
     def hear_choice(self, source: int | None, at_ns: int) -> None:

@@ -51,3 +51,20 @@ def test_f2041_hamlets_are_lit_by_links_that_were_believed_hopeless(way_in, back
         city.do("loss", rate=0.1, links=[*map(list, idle)])
         city.wait(7)
     assert [str(breach) for breach in city.report.breaches if breach.promise == 4] == []
+
+
+def test_f2603_a_link_inside_a_faint_hamlet_clears_with_its_way_in(tmp_path):
+    """Each is a hill, a barn, a mill, a shed and a farm. The barn feeds the shed through the mill."""
+    hamlets = "ABCDE", "FGHIJ", "KLMNO", "PQRST"
+    ways_in, used, idle = ([each[at : at + 2] for each in hamlets] for at in (0, 1, 3))
+    mesh = with_a_mast(sketch(*("g" + each + each[1] for each in hamlets), asks=1), 150)
+    rates = dict.fromkeys([*ways_in, *used], 0.5) | dict.fromkeys(idle, 0.95)
+    rates |= {way[::-1]: rate for way, rate in rates.items()}
+    mesh = mesh.with_way_loss({tuple(map(mesh.relay_index.get, way)): rate for way, rate in rates.items()})
+    with running(mesh, tmp_path, clean=False) as city:
+        city.wait(2)
+        city.do("loss", rate=0.9, links=[*map(list, used)])
+        city.wait(6)
+        city.do("loss", rate=0.1, links=[*map(list, ways_in + idle)])
+        city.wait(8)
+    assert [str(breach) for breach in city.report.breaches if breach.promise == 4] == []

@@ -90,6 +90,12 @@ def network_of(mesh: Mesh, conditions: Conditions, parent: Ints) -> Network:
     return network._replace(live=joined & (np.diff(network.links.start) > 0), faint=joined & ~clear)
 
 
+def worse_losses(mesh: Mesh, conditions: Conditions, near: Ints, far: Ints) -> Floats:
+    """The loss of each of these links, in its worse direction."""
+    worse = _loss_by_edge(mesh, conditions.losses, conditions.lesser_losses)[0]
+    return worse[np.searchsorted(_edge_keys(mesh), near * len(mesh.relays) + far)]
+
+
 def only(links: Links, kept: Flags) -> Links:
     return Links(np.concatenate([[0], np.cumsum(kept)])[links.start], links.to[kept], links.gateways)
 

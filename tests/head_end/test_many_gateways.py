@@ -20,6 +20,7 @@ from lanterncast.protocol.messages.cadence import feed_frames_among
 from tests.head_end.wires import Wires
 from tests.messages.pages import announced, page_of, take
 from tests.simulation.stories import running, sketch
+from tests.simulation.test_known_breaches import KnownBreachError, open_bug
 from tests.simulation.watching import dark, layers_at, longest_break_s
 
 CITY = sketch("gabch", "hdek", "kfg", gateways="ghk")
@@ -179,3 +180,24 @@ def test_t2056_gateways_that_boot_together_are_sent_the_table_once():
     for table in tables:
         take(table, pieces)
     assert {table.whole_epoch for table in tables} == {3}
+
+
+@open_bug("T2056", strict=True)
+def test_t2056_the_gateways_that_send_do_not_all_wake_in_one_frame(crowded, tmp_path, monkeypatch):
+    """With hundreds, the air waits for that frame's orders."""
+    wakes, take_report = Counter(), Relay.take_report
+    with running(sketch("ga", "hb", "kc", "md", gateways="ghkm"), tmp_path) as city:
+        city.wait(1)
+        monkeypatch.setattr(
+            Relay, "take_report", lambda relay: (wakes.update([city.frame]), take_report(relay))[1]
+        )
+        city.wait(1)
+    if (most := max(wakes.values())) > 2:
+        raise KnownBreachError(f"{most} of 4 gateways woke in one frame")
+
+
+def test_f2623_a_feed_that_is_lost_just_as_the_cadence_shortens_is_reported():
+    collector = Collector(0, 5, 250)
+    for frame, every_frames in ((96, 4), (100, 4), (102, 1)):
+        collector.note_feed(feed_of(frame, every_frames), frame, 0)
+    assert collector.report(103, 103).intake.gaps == ((100, 102),)

@@ -319,3 +319,21 @@ def test_a_cable_to_a_node_of_0_5_0_is_never_slow():
     routes.hear(HEAD, Beat({HEAD: View(1, frozenset({"gateway 0"}))}))
     routes.set_slow(True)
     assert all(HEAD in routes.beat() for _ in range(SLOW_MISSED_BEATS))
+
+
+def test_t2056_no_way_to_a_dead_controller_is_left_through_a_gateway_that_died_with_it():
+    """All the others would send every report down it, and redial twenty times a second."""
+    for seed in range(40):
+        chance, wiring = random.Random(seed), _many_on_the_air(8, near=True)
+        dead = sorted({LEADER, *chance.sample(_gateways(8), 2)})
+        live = [node for name, node in sorted(wiring.nodes.items()) if name not in dead]
+        for pair in itertools.product(dead, wiring.nodes):
+            wiring.sever(*pair)
+        ends = [(name, node) for name in dead for node in live if name in node._peers]
+        for name, node in chance.sample(ends, len(ends)):
+            node._routes.disconnect(name)
+            for other in chance.sample(live, chance.randint(0, 4)):
+                other.beat()
+                wiring.deliver()
+        wiring.beat(2 * NOTICED_BEATS)
+        assert not any(node._detours for node in live), seed

@@ -27,3 +27,13 @@ def test_one_of_many_judges_the_feeds_that_came_in_its_nap_by_the_frame_in_which
     for frame in (114, 1600):
         cable.read(frame)
     assert [call.args[0].frame for call in relay.feed.call_args_list] == [104, 108, 112]
+
+
+def test_f2623_it_keeps_a_single_feed_too_that_came_in_its_nap(monkeypatch):
+    monkeypatch.setattr(uplink, "Cables", Mock())
+    relay = Mock(frame=100, config=Mock(index=0, radio=Radio()))
+    cable = uplink.EmulatedUplink(Mock(), relay)
+    for frame, every_frames in ((104, 4), (105, 1)):
+        cable.hear(Feed(Stamp(1, 0, frame + 30, 0), (), [], 0, frame, every_frames=every_frames))
+    cable.read(106)
+    assert [call.args[0].frame for call in relay.feed.call_args_list] == [104, 105]

@@ -122,7 +122,7 @@ class Collector:
         self._fed_horizon, newest = horizon, feed.frame if self._newest_feed is None else self._newest_feed
         if feed.frame < newest <= frame + CABLE_FRAMES:
             return
-        expected_frames = self.feed_timing.every_frames
+        expected_frames = min(self.feed_timing.every_frames, feed.every_frames)
         self.feed_timing.note(feed, frame)
         self._feed_cap, lag_frames = feed.cap, frame - feed.frame
         self._feed_lag = max(0, lag_frames if self._feed_lag is None else min(lag_frames, self._feed_lag))

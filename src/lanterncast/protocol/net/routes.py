@@ -5,7 +5,7 @@ the views that it has been told. A cable works if each end hears the other.
 
 A view is passed on only to a peer with no working cable to its node. Gateways do not hear each other, and
 may be hundreds, so each is told only of the *go-betweens*: those on a way between two other kinds of node.
-One of many that is on the air is not even told when the others come and go.
+One of many that is on the air is not even told when another comes.
 
 Invariant: a route only decides how a message travels. Any message may be lost, repeated or late, so a wrong
 view costs time and nothing else.
@@ -14,6 +14,7 @@ view costs time and nothing else.
 from collections import deque
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from functools import lru_cache
 from itertools import filterfalse
 
 from msgspec import Struct
@@ -67,8 +68,14 @@ class _Found:
     reached: frozenset[str] | None = None
 
 
-def _differ(one: View, other: View, names: Sequence[str]) -> bool:
-    return one.hears.intersection(names) != other.hears.intersection(names)
+@lru_cache(maxsize=64)
+def _has_lost_any(old: frozenset[str], new: frozenset[str]) -> bool:
+    return not old <= new
+
+
+def _matters(old: View, new: View, names: Sequence[str]) -> bool:
+    """Any loss does, since another peer may have told of that node as a go-between."""
+    return _has_lost_any(old.hears, new.hears) or not old.hears.issuperset(new.hears.intersection(names))
 
 
 class Routes:
@@ -204,7 +211,10 @@ class Routes:
                 and (old := carried.get(name)) is not view
                 and (name == self._name or name not in heard or peer not in view.hears)
                 and (
-                    old is None or peer not in self._uncounting or name == peer or _differ(old, view, own_few)
+                    old is None
+                    or peer not in self._uncounting
+                    or name == peer
+                    or _matters(old, view, own_few)
                 )
             }
             if news:

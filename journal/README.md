@@ -56,6 +56,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Late video goes lowest layer first](late-layers.md), which is not in use
 - [Why restarted relays had only the base layer](lateness-spreads.md)
 - [A listener's repairs go again unasked](listeners-retries.md)
+- [Many gateways](many-gateways.md)
 - [Patching the dark](patching-the-dark.md)
 - [Relighting a dark district](relighting.md)
 - [Districts that return, and links that flap](returning-districts.md)

@@ -96,3 +96,14 @@ def test_a_first_plan_that_cannot_fit_ends_the_controller():
     with pytest.raises(ExceptionGroup) as raised:
         asyncio.run(answers_to([job(IMPOSSIBLE, "first")]))
     assert raised.group_contains(UserError, match="nothing fits")
+
+
+@pytest.mark.parametrize(("niceness", "steps"), [(10, [25]), (0, [15]), (None, [])])
+def test_t2056_only_a_repair_shares_its_controllers_priority(niceness, steps, monkeypatch):
+    taken = []
+    monkeypatch.setattr(os, "nice", lambda step: taken.append(step) if step else -15)
+
+    def planned(job):
+        return PlanDone(job, job.plan, 60, (), 0, False) if taken == steps else PlanFailed(job, str(taken))
+
+    assert asyncio.run(answers_to([job(1)], plan=planned, niceness=niceness)) == {1: PlanDone}

@@ -1,5 +1,14 @@
-# F2055: two large lossy cities starved relays for 3.4 and 3.8 s (open)
+# F2055: two large lossy cities starved relays for 3.4 and 3.8 s (two causes fixed, one case not repeated)
 
-**Found by** a tester (a model), in simulated cities of 2,000 and 4,000 relays with many gateways. One starvation was behind a link at 93% loss. The other was among hundreds of roofs that were returning from a power cut.
+**Found by** a tester (a model), in simulated cities of 2,000 and 4,000 relays with many gateways. One starvation was behind a link at 93% loss. The other was among hundreds of roofs that were returning from a power cut. Neither city was at hand.
 
-It has not been repeated or traced, so there is no test. [Fades in small towns](bug-F1800-a-real-festival-starves.md) do not show it.
+**How it showed again.** In lossy cities of 900 and 2,000 relays a district of 100 or 250 was killed with the leader, and its roofs were restarted one by one. Six of twelve such nights broke promise 4, by up to 3.53 s. So did two of three real runs with 400 gateways, by up to 3.77 s.
+
+**Causes and fixes.**
+
+1. Repairs led through the inside of the dead district, which nobody can report. [The leader now doubts it](../missing-relays.md). Of twelve new nights three broke the promise without that, and none with it. The real run with 400 gateways then had an outage of 1.93 s. That entry has the failed attempts and the cost.
+2. A ward for each of 400 gateways made every table so long that it filled one-slot senders for over a second. With [shared wards](../many-gateways.md#wards), one city's longest starvation fell from 3.5 to 3.8 s in four runs, to 1.9 and 1.4 s in two.
+
+**Still open.** The starvation behind a link at 93% loss has not been repeated, so it has no test. [Fades in small towns](bug-F1800-a-real-festival-starves.md) do not show it. One night of an earlier build may be of that kind. A roof that had been fed over unusable links, and so never said that it was dark, was moved behind senders of one slot that were a second behind. It starved for 3.05 s. The same night now has 2.13 s, but nothing was aimed at that.
+
+**Test.** tests/controller/test_missing.py.

@@ -20,4 +20,4 @@ At bac62439 the same scenario has 2.25 s. That is one run, and nothing between t
 **Test.** `test_t1682_...` in tests/simulation/test_testers_cases.py is an expected failure that shows the cause in a town of 200: repairs feed living relays from dead ones. No test shows the breach. `benchmarks/disasters.py district` pauses a district of a generated town of 2,000 relays. Seeds 101 to 121, played for 4.5 s after the loss, starved for a median of 2.1 s and at most 2.97, so none breaks the promise.
 A city of 4,000 takes about four core-minutes for each seed, and generated ones were not searched.
 
-**Not tried.** When several neighbouring relays die together, those behind them that have said nothing since could count as `unheard`, as a returning district's do. No plan would then lean on them.
+**Partly fixed.** When several neighbouring relays die together, those behind them that have said nothing since now count as `unheard`, and no plan leans on them ([the inside of a dead district](../missing-relays.md)). The test still fails: the first repair may come before four are known to be dead, a dead relay on the rim may still seem heard, and a patch's rows name parents that may be dead. The city of 4,000 has not been tried again.

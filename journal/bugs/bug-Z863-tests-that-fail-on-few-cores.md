@@ -18,6 +18,15 @@ Ordinary load does not show it, since it yields to the relays: the test passed 3
 Batches put the work of hearing just before a slot. On a slow roof, or under a flood, that should cost slots or overflow the socket, and neither was measured. The relay's profile is otherwise flat.
 So the test still needs two whole cores, and docs/field.md says so. `make test` gives it four where there are four.
 
+**Tried again** after the store's waits began to follow the load ([T2051](bug-T2051-starved-controllers-kept-founding.md)). A real-time process took 15% of each of the two cores, and other work shared them too.
+
+| | Passed | The failure |
+|---|---|---|
+| 0.5.0 | 2 of 3 | The store kept losing its majority, and the video paused for 14 s. |
+| This release | 5 of 6 | The store went on committing. Relays lost video for 2.6 s, so the page took the drain back. A run of a whole city was on the same cores. |
+
+So the store's trouble has not recurred, on little evidence. tests/store/test_crowded_cores.py guards its cause.
+
 ## A frozen head-end's machine
 
 `test_a_frozen_machine_is_left_behind_and_comes_back[head-end]` failed once in a `make test` on two cores, and its output was not kept. It did not fail again in 12 runs on two cores: 2 alone, 3 beside the RTMP test, 4 beside four processes that churned memory, and 3 beside ten.

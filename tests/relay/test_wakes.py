@@ -99,3 +99,15 @@ def test_senders_whose_rows_stay_sleep_through_an_epochs_news_and_its_start(wake
             most_woken = max(most_woken, len(wakes.keys() & senders))
         assert city._air.epoch > epoch and not city.rescues
     assert len(senders) > 20 and most_woken < len(senders) / 2
+
+
+def test_a_sender_takes_no_long_nap_while_a_promise_is_broken_but_the_link_not_yet_down(tmp_path):
+    """On a lossy link the radio wakes its relay before the silence is long enough to count."""
+    with running(STREET, tmp_path, first_plan=PLAN, keep_plan=True, long_naps=True) as city:
+        relay = city.relay(2)
+        neighbours, link = relay._neighbours, relay._neighbours._links[0]
+        link.beats, calm = 12, []
+        for silent_frames in (4, 5):
+            neighbours.judge(link.heard_frame + silent_frames, CYCLE_FRAMES, True, relay._layers_of)
+            calm.append(relay._stands._is_calm())
+        assert link.up and calm == [True, False]

@@ -86,6 +86,8 @@ class Neighbours:
         """Those that may be waiting for their rows."""
         self.idle: list[int] = []
         """Senders that are heard, but not in their stream slots."""
+        self.is_in_doubt = False
+        """A link that is served has broken its promise, though not yet for long enough to be down."""
         self.changes: dict[int, bool] = {}
         """The places whose state is news, and whether it is urgent. The caller drains it."""
         self.turned = False
@@ -228,11 +230,14 @@ class Neighbours:
         if frame - self._review_frame >= REVIEW_FRAMES:
             self._review(frame)
         self.idle.clear()
+        self.is_in_doubt = False
         for place, link in enumerate(self._links):
             if link.stale_frame and link.up and self._is_deaf(link, self.relays[place], cycle_frames):
                 link.is_deaf = True
                 self._bury(place, link)
             silent_frames = frame - link.heard_frame
+            if silent_frames > SILENT_BEATS and link.promised and link.up and link.loss <= WORST_SERVED_LOSS:
+                self.is_in_doubt = True
             if silent_frames <= link.beats or (link.state and not link.up):
                 continue
             if streaming and link.up and layers_of(self.relays[place]):

@@ -149,6 +149,8 @@ class Stands:
         offers_all = timetable.rescuing or not self.has_long_naps
         if neighbours.silent and (offers_all or self._sync.has_rows_for(neighbours.silent)):
             return False
+        if self.has_long_naps and neighbours.is_in_doubt:
+            return False
         return not (neighbours.idle or timetable.lacking or self._streams.pictures.is_seeking)
 
     def _is_at_ease(self, frame: int) -> bool:

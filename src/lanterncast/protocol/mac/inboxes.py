@@ -240,7 +240,7 @@ def _check_calm(radios: Radios, inboxes: Inboxes, inbox: np.void, now: int, fram
     if frame < inbox["check_frame"]:
         return
     horizon, inbox["check_frame"] = nearest(radio["stamp"] & 0xFFFF, frame, 16), 0
-    is_stopped = horizon <= frame or now - inbox["base_frame"] > inbox["silence"]
+    is_stopped = horizon <= frame or now - inbox["base_frame"] > min(inbox["silence"], 2 * TROUBLE_FRAMES)
     is_silent = _hears_silence(radios, inboxes, inbox, now, _LATELY_FRAMES)
     if is_stopped or is_silent or inbox["events"] & (ON_NEWS | ON_TROUBLE):
         inbox["due_frame"] = frame

@@ -29,6 +29,7 @@ These are PSS in MB, in a town of 260 after 13 s of its festival. Each is one ru
 | It is dialled with bare system calls, as an upper bound | 3.43, 3.18 | No. It would be a second way to dial. |
 | No `suppress` or enumeration in two more places | 3.32, 3.31 | No |
 | The checks that make the bare fork safe | 3.31, 3.41 | Yes |
+| The keeper fills its heap's holes, as below | 3.41, 3.34 | Yes |
 
 An earlier trial had put the handlers at 0.26 MB, and not worth the risk. The risk is another thread, which may hold a lock or be waiting for the interpreter. So the fork is bare only while the kernel counts one thread, and only up to Python 3.12.
 Every keeper had a second thread for good, which wrote its briefing. That now ends when all is written.
@@ -47,10 +48,18 @@ Every keeper had a second thread for good, which wrote its briefing. That now en
 `malloc` puts each inbox in the free stretch that fits it best, so a relay comes to touch every hole that its keeper left. Earlier trials had looked before there had been many inboxes.
 Trimming the heap eight times as often saved 0.2 MB, for four times the page faults, and was not kept.
 
+## The scenario
+
+The launcher read the scenario before it forked the keepers. The 177,000 events of a large festival take 57 MB more as objects than packed, and each relay had page tables for them. They now stay packed until the conductor needs them.
+That should save 0.11 MB a relay, which I did not measure in a run. Packing and unpacking take half a second each.
+
 ## Added roofs
 
 `run --state` read a store with added roofs through the planner, and so loaded numba before it forked the keepers. A process of its own now does that. I did not measure the gain.
 
 ## What is left
+
+Late in metropolis-4k's festival, before the scenario was packed, a relay had a PSS of 3.46 MB with long naps, and 0.44 MB of page tables. That is 13.8 GB of PSS for the relays, beside 8.3 for all else: shards had 2.4, viewers' servers 1.6 and the recorder 1.0.
+With the kernel's share the run then took about 25 GB, so 24 is not shown. The machine's own figure was of no use, since it ran other work too.
 
 A keeper that was started afresh, with no scipy and none of the launcher's mappings, might save 0.35 MB of the kernel's for each relay. That is an estimate, and it was not built.

@@ -19,6 +19,10 @@ So I counted the wakes of 14 s of that city's festival on real links, in simulat
 The two runs have the same scenario, but their plans differ. The second is from before listeners were spread over both cycles.
 I had been told that floods of tables cause the bursts. They woke about 4 relays a frame. The bursts were each epoch's news, which woke 1,700 senders within four frames, and its start, which woke 1,425 in one.
 
+On real processes, over the whole festival, the wakes of a frame fell from 465 to 257 in the mean, from 831 to 412 in the busiest tenth, and from 1,194 to 682 in the busiest 1%. Relays took 4.5 cores in place of 6.5.
+Those are single runs on a machine that was busy with other work, and the second had 16 cores where the first had 24. It ran at 0.71 of real time in its worst 5 s, so it shows no pace.
+A real run wakes more than a simulation, probably because its orders are asked for up to two frames earlier, which shortens leases. A few frames still have over 1,000 wakes, which I take for epochs that change most rows.
+
 ## The changes
 
 | Change | What it gains by itself |
@@ -29,7 +33,7 @@ I had been told that floods of tables cause the bursts. They woke about 4 relays
 | A silent neighbour that has no row to be offered, a report that is not urgent and a piece of a flood cut no nap short. These were measured together. | 41 to 4 wakes a frame |
 | A sender with 16 frames of lease keeps 8 in hand, and hears of an epoch at its next wake. | 7 to 10 wakes a frame, and the first burst |
 | A sender whose row stays leaves the next epoch and its lease with its radio. Each epoch left 86 to 99% of the senders' rows as they were. | About 12 wakes a frame, and the second burst |
-| Listeners sleep through odd or even turns by their numbers. News had left them all in the same ones. | It should add about 6 wakes a frame, and end a swing between 100 and 300. |
+| Listeners sleep through odd or even turns by their numbers. News had left them all in the same ones. | It was not measured alone. It should add about 6 wakes a frame, and end a swing between 100 and 300. |
 
 A relay that has a real viewer, or whose city has a notice, still wakes for every turn. So a city with a viewer at every roof gains only the senders' part.
 An unwatched listener hands its pictures over a cycle earlier, and its first viewer may wait 0.32 s for the second batch of them.
@@ -59,10 +63,15 @@ These are pairs on new seeds, with long naps forced on. Each cell has the mean w
 | Runs | Worst-served Mbps | Longest starvation, s | Base-only share |
 |---|---|---|---|
 | 10 festivals of 25 s, on the real links of 600 relays, before senders slept through epochs | 3.03, 3.09, 0.06 | 1.39, 1.25, 0.09 | 0.001, 0.001 |
+| 12 more, after that | 3.06, 2.99, 0.07 | 1.27, 1.41, 0.07 | 0.05, 0.07, 0.02 |
+| 12 more, once a link in doubt kept its relay awake | 2.89, 2.87, 0.06 | 1.49, 1.44, 0.06 | 0.07, 0.08, 0.01 |
 | 6 of `benchmarks.disasters`' mass failures | 4.41, 4.26, 0.18 | 1.48, 1.60, 0.19 | 0.30, 0.26, 0.03 |
 | 6 of its losses with a blow | 4.60, 4.62, 0.06 | 1.23, 1.25, 0.11 | 0.27, 0.23, 0.04 |
 
-None broke a promise. Of 125 of the swarm's runs with long naps, which had growth, drains, backhaul, notices and absences, one broke promise 4. It does so without them too, by the same 3.27 s (seed 7407, up to 60 relays, with backhaul and two head-ends).
+The second row's starvations were longer in 8 pairs of 12. Reading the code gave two likely causes, which I did not trace in those runs. On a lossy link the radio wakes its relay before a silence is long enough to count, and the relay then took a whole nap.
+And a listener's check let the base layer stop for as long as bursts would explain, which can be 0.7 s. Both are mended. The check has since been made stricter still than in the third row.
+
+One festival broke promise 4, by 3.27 s without long naps and 3.33 s with them (seed 7417, not traced). No other run broke a promise. Of 125 of the swarm's runs with long naps, which had growth, drains, backhaul, notices and absences, one broke promise 4. It does so without them too, by the same 3.27 s (seed 7407, up to 60 relays, with backhaul and two head-ends).
 
 ## What failed, or was left
 
@@ -77,4 +86,6 @@ A profile of 600 real processes, fed that simulation's inboxes, is flat. The sys
 
 Stamps, the advisory and the site configuration were read by name, and several loops were left to the interpreter. With those mended a wake took 153 µs against 177, in one run of each side by side. No record changed.
 
-Relays now wake within a tenth of the least that orders of 16 and 32 frames allow. What is left is the cold wake itself, at about five times the 33 µs that `cat` would need (roofline.md).
+In the simulation relays now wake a seventh more often than the 180 times a frame that naps of 16 frames and of two cycles would need. What is left is the cold wake itself. It takes about 175 µs in a real run, which is five times the 33 of roofline.md.
+
+A street of three relays, each with a radio of its own as on real roofs, had come to cost 5% more than at 0.5.0. Sparing a radio two calls in each frame without an order, and working the frame's length out only once, left 1%.

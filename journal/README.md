@@ -206,6 +206,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Checking the judges and fault tests behind a delay](checking-the-judges-behind-a-delay.md)
 - [Checking the judges for 0.4.0](checking-the-judges-for-0.4.0.md)
 - [Checking the judges for 0.5.0](checking-the-judges-for-0.5.0.md)
+- [Checking the changed tests of the speed work](checking-the-changed-tests-of-the-speed-work.md)
 - [Checking the judges of backhaul](checking-the-judges-of-backhaul.md)
 - [Checking the judges of cables and lines](checking-the-judges-of-cables-and-lines.md)
 - [Checking the judges of growth and deputies](checking-the-judges-of-growth-and-deputies.md)

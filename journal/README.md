@@ -57,6 +57,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Why restarted relays had only the base layer](lateness-spreads.md)
 - [A listener's repairs go again unasked](listeners-retries.md)
 - [Many gateways](many-gateways.md)
+- [The inside of a dead district](missing-relays.md)
 - [Patching the dark](patching-the-dark.md)
 - [Relighting a dark district](relighting.md)
 - [Districts that return, and links that flap](returning-districts.md)
@@ -93,6 +94,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 ## The emulator, and speed
 
 - [A cheaper night, and more cores for one](a-cheaper-night.md)
+- [What a large city costs its controllers](controllers-of-large-cities.md)
 - [A cold wake, a cold district, and a relay's pages](a-cold-wake.md)
 - [A relay's memory](a-relays-memory.md)
 - [A show that outlives the air's machine](deputy-hubs.md)

@@ -28,6 +28,8 @@ Each night has lantern-bay's 900 relays on real, one-way links, with gateways dr
 
 Patching the children of the dead took one earlier night from 3.03 to 2.70 s by itself, spared another a rescue, and left a third as it was.
 
+Nine new nights each of `disasters.py mass` and `reboot` kept every promise, with at most 2.49 s.
+
 ## What failed, and wrong guesses
 
 | Try | Result |

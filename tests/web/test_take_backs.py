@@ -109,3 +109,19 @@ async def test_d2402_an_apply_is_taken_back_with_its_guarantees_in_one_commit(tm
     ]
     assert dict(back[0].least_mbps) == {"at-a": 0.8, "at-d": 1.2}
     assert watch.page.world.guaranteed == {"at-a", "at-d"}
+
+
+@story
+async def test_f2645_a_second_apply_neither_ends_the_watch_nor_is_undone_with_the_first(tmp_path):
+    watch = Watch(roofs := Roofs(tmp_path))
+    await confirmed(roofs, watch.page.perform(guarantee("at-a", 0.8)))
+    roofs.remove("a")
+    for more in ([], [{"id": "tent", "relay": "b", "asks": 1}]):
+        file = roofs.file | {"access_points": roofs.file["access_points"] + more}
+        order = Order(Event(0, "apply", mesh=file, may_strand=()), takes_back=True)
+        await confirmed(roofs, watch.page.ordering.give_order(order))
+        assert not await watch.sees(Detour(frozenset()))
+    assert await watch.sees(FAILED) == [""]
+    mesh = roofs.room.newest.orders.goal_in(roofs._mesh)
+    assert not (mesh.retired or mesh.retired_links) and {"tent", "at-a"} <= mesh.access_point_index.keys()
+    assert watch.page.world.guaranteed == {"at-a"}

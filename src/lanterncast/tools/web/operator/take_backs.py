@@ -13,6 +13,7 @@ import logging
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
+from typing import Any
 
 from msgspec import Struct, structs
 
@@ -62,6 +63,7 @@ class Given:
     compared: Mesh | None = None
     """The last that it was compared with to find that."""
     has_shown: bool = False
+    was_in_force: bool = False
     due_frame: int | None = None
     """By when it must show."""
 
@@ -124,8 +126,10 @@ class TakeBacks:
 
         opposite = Order(is_by_restart=given.order.is_by_restart, undoes=given.serial)
         if given.event.mesh:
-            event = Event(0, "apply", mesh=json.loads(mesh_json(given.mesh)), compared_with=edition(applied))
-            opposite = structs.replace(opposite, guarantees=tuple(_ended(given, monitor.run.world)))
+            file = _file_without(given, applied)
+            filed = {point["id"]: point.get("least_mbps", 0) for point in file["access_points"]}
+            event = Event(0, "apply", mesh=file, compared_with=edition(applied))
+            opposite = structs.replace(opposite, guarantees=tuple(_ended(given, monitor.run.world, filed)))
         else:
             event = Event(0, "undrain", relays=tuple(sorted(given.roofs)))
         opposite = structs.replace(opposite, event=event)
@@ -148,25 +152,54 @@ def _of_drain(given: Given, monitor: Monitor) -> list[Detour] | None:
 
 
 def _of_apply(given: Given, monitor: Monitor, applied: Mesh) -> list[Detour] | None:
-    """None unless it is the last that was applied. No detour begins while its old paths stand."""
+    """None until it has been applied. No detour begins while its old paths stand."""
     if not given.has_shown and applied is not given.mesh and applied is not given.compared:
         given.compared = applied
         with suppress(UserError):
             given.applied = None if would_change(given.event, applied) else applied
-    if applied is not given.applied:
+    if not given.applied:
         return None
     if bridged(applied, given.mesh) is applied:
         return []
-    if monitor.mesh is not applied:
+    given.was_in_force |= monitor.mesh is applied
+    if not given.was_in_force:
         return [Detour(frozenset())]  # It does not work yet.
     return [monitor.detours.removal] if monitor.detours.removal else []
 
 
-def _ended(given: Given, world: World) -> Iterator[tuple[str, float]]:
-    """Yields the ordered guarantees that an `apply` has ended, unless others have been ordered since."""
+def _file_without(given: Given, applied: Mesh) -> dict[str, Any]:
+    """Returns the mesh as it was or, after a later `apply`, that one with what this removed put back."""
+
+    def name(entry: Any) -> object:
+        ends = entry if isinstance(entry, list) else entry.get("ends")
+        return frozenset(ends[:2]) if ends else entry["id"]
+
+    def roofs(entry: Any) -> list[str]:
+        return list(entry[:2] if isinstance(entry, list) else entry.get("ends") or [entry["relay"]])
+
+    assert given.applied
+    before, own, file = (json.loads(mesh_json(each)) for each in (given.mesh, given.applied, applied))
+    if applied is given.applied:
+        return dict(before)
+    for key in ("relays", "links", "link_loss", "backhaul", "access_points"):
+        kept, ids = {name(e) for it in (own, file) for e in it.get(key, ())}, set(map(name, file["relays"]))
+        gone = (each for each in before.get(key, ()) if name(each) not in kept)
+        file[key] = [*file.get(key, ()), *(e for e in gone if key == "relays" or ids.issuperset(roofs(e)))]
+    had, has = ({site["id"] for site in it["relays"] if site.get("gateway")} for it in (before, own))
+    file["relays"] = [
+        site | {"gateway": True} if site["id"] in had - has else site for site in file["relays"]
+    ]
+    return dict(file)
+
+
+def _ended(given: Given, world: World, again: dict[str, float]) -> Iterator[tuple[str, float]]:
+    """Yields the ordered guarantees that an `apply` has ended, unless others have been ordered since.
+
+    `again` has those of the file that takes it back.
+    """
     now = {point.id: (point.least_mbps, n) for n, point in enumerate(world.mesh.access_points)}
     for number, point in enumerate(given.mesh.access_points):
         (filed, place), stood = now.get(point.id, (None, -1)), given.least_mbps.get(number, 0)
         is_as_filed = world.least_mbps.get(place, 0) == (filed or 0) and point.id not in world.guaranteed
-        if filed != point.least_mbps != stood and is_as_filed:
+        if filed != point.least_mbps != stood and is_as_filed and again.get(point.id) == point.least_mbps:
             yield point.id, stood

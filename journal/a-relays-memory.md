@@ -50,8 +50,8 @@ Trimming the heap eight times as often saved 0.2 MB, for four times the page fau
 
 ## The scenario
 
-The launcher read the scenario before it forked the keepers. The 177,000 events of a large festival take 57 MB more as objects than packed, and each relay had page tables for them. They now stay packed until the conductor needs them.
-That should save 0.11 MB a relay, which I did not measure in a run. Packing and unpacking take half a second each.
+The launcher reads the scenario before it forks the keepers. The 177,000 events of a large festival take 57 MB more as objects than packed, and each relay has page tables for them.
+I kept them packed until the conductor needed them. A relay's page tables fell from 0.44 to 0.35 MB, but its PSS was 3.58 MB in place of 3.46, in one run of each. So it is only [a patch](paths/packed-scenario.patch). Freeing the events may leave holes in Python's own heap.
 
 ## Added roofs
 
@@ -59,7 +59,7 @@ That should save 0.11 MB a relay, which I did not measure in a run. Packing and 
 
 ## What is left
 
-Late in metropolis-4k's festival, before the scenario was packed, a relay had a PSS of 3.46 MB with long naps, and 0.44 MB of page tables. That is 13.8 GB of PSS for the relays, beside 8.3 for all else: shards had 2.4, viewers' servers 1.6 and the recorder 1.0.
+Late in metropolis-4k's festival a relay had a PSS of 3.46 MB with long naps, and 0.44 MB of page tables. That is 13.8 GB of PSS for the relays, beside 8.3 for all else: shards had 2.4, viewers' servers 1.6 and the recorder 1.0.
 With the kernel's share the run then took about 25 GB, so 24 is not shown. The machine's own figure was of no use, since it ran other work too.
 
 A keeper that was started afresh, with no scipy and none of the launcher's mappings, might save 0.35 MB of the kernel's for each relay. That is an estimate, and it was not built.

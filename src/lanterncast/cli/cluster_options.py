@@ -173,8 +173,7 @@ def job_from(
     args: argparse.Namespace, mesh: Mesh, controllers: int | None, head_ends: int | None = None
 ) -> Job:
     cap_mb = args.cap_mb or (None if args.scenario else OPEN_ENDED_CAP_MB)
-    scenario = _scenario_from(args, mesh, controllers, head_ends)
-    return Job(scenario, args.out, cap_mb and cap_mb * 1_000_000).packed()
+    return Job(_scenario_from(args, mesh, controllers, head_ends), args.out, cap_mb and cap_mb * 1_000_000)
 
 
 def _scenario_from(

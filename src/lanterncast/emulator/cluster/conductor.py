@@ -70,7 +70,7 @@ class Conductor:
         self._place = place
         self.interrupted = self.suspended = False
         self._cluster, self._mesh, self._job = cluster, mesh, job
-        self._foreseeable, self._other_events = split_foreseeable(job.events(), mesh)
+        self._foreseeable, self._other_events = split_foreseeable(job.scenario.events, mesh)
         self._url = ""
         self._released = self._marked_breach = False
 

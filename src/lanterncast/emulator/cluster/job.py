@@ -1,16 +1,13 @@
 """What a run is asked to do."""
 
-import pickle
 import secrets
 import time
 from collections.abc import Callable
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from pathlib import Path
 
-from msgspec import structs
-
 from lanterncast.model.mesh import Radio
-from lanterncast.model.scenario import MAX_SECONDS, Event, Scenario
+from lanterncast.model.scenario import MAX_SECONDS, Scenario
 from lanterncast.protocol.net.config import Cluster
 from lanterncast.protocol.net.hub_voting import hub_addresses
 from lanterncast.system.durable import FOREVER
@@ -37,23 +34,11 @@ class Job:
     """Called with a path that will lead to each record, until the next call."""
     term: int = 0
     """Of its hub. It is 0 unless it joins a show that is running."""
-    packed_events: bytes = field(default=b"", repr=False)
-    """The scenario's, if they have been taken out of it."""
-
-    def packed(self) -> "Job":
-        """For a process that will fork thousands, each with page tables for all that it holds."""
-        if not self.scenario.events:
-            return self
-        bare = structs.replace(self.scenario, events=())
-        return replace(self, scenario=bare, packed_events=pickle.dumps(self.scenario.events))
-
-    def events(self) -> tuple[Event, ...]:
-        return pickle.loads(self.packed_events) if self.packed_events else self.scenario.events
 
     @property
     def open_ended(self) -> bool:
         """It has no scenario, and runs until it is interrupted."""
-        return self.scenario.seconds == MAX_SECONDS and not (self.scenario.events or self.packed_events)
+        return self.scenario.seconds == MAX_SECONDS and not self.scenario.events
 
     def looks_for_a_show(self, cluster: Cluster) -> bool:
         """A scenario is played from a launch of its own, and without a deputy no show outlives its run."""
@@ -69,7 +54,6 @@ class Job:
             may_join=may_join,
             port_of=self.port_of,
             on_record=self.on_record,
-            packed_events=self.packed_events,
         )
 
 

@@ -125,3 +125,12 @@ async def test_f2645_a_second_apply_neither_ends_the_watch_nor_is_undone_with_th
     mesh = roofs.room.newest.orders.goal_in(roofs._mesh)
     assert not (mesh.retired or mesh.retired_links) and {"tent", "at-a"} <= mesh.access_point_index.keys()
     assert watch.page.world.guaranteed == {"at-a"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug F2541 is open")
+@story
+async def test_f2541_a_page_that_restarts_while_it_watches_still_takes_the_order_back(tmp_path):
+    page = restarted(network := Network(), tmp_path)
+    await confirmed(network, page.ordering.give_order(GUARDED))
+    restarted(network, tmp_path)
+    assert await Watch(network).sees(FAILED) == [""]

@@ -377,9 +377,11 @@ class City:
         threading.Thread(target=self._watch, args=(roof, layers), daemon=True).start()
 
     def _watch(self, roof, layers):
+        """A roof with no link serves on the network's usual port, whatever the address file says."""
+        port = PORT if any(roof in link for link in self.links) else PORT + 10
         while True:
             with suppress(OSError, http.client.HTTPException):
-                line = http.client.HTTPConnection(self.address(roof, 9), PORT, timeout=30)
+                line = http.client.HTTPConnection(self.address(roof, 9), port, timeout=30)
                 try:
                     line.request("GET", f"/watch/ap-{roof}?layers={layers}")
                     answer, reader = line.getresponse(), Webm()

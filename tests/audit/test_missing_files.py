@@ -165,7 +165,7 @@ def test_what_a_full_disk_never_took_is_not_shown_until_it_does(recording, monke
     """W30."""
     record = play(recording, 0, 900)
     with monkeypatch.context() as full:
-        full.setattr(tables, "write_durably", lambda *_: Path("/dev/full").write_text("x"))
+        full.setattr(tables, "write_together", lambda *_: Path("/dev/full").write_text("x"))
         play(recording, 900, 1700)
         assert run_audit(record).not_shown == "the run could not save its record from frame 900 on"
     assert run_audit(play(recording, 0, 0)).all_kept

@@ -165,3 +165,19 @@ def test_w57_a_save_that_never_returns_is_trouble_too(tmp_path):
     thawed.set()
     saver.close()
     assert saver.trouble is None
+
+
+def test_d2563_files_that_wait_are_encoded_side_by_side_into_the_same_bytes(tmp_path, monkeypatch):
+    def saved(folder, *, at_once):
+        writer = tables.TableWriter(folder, "lost", saved_elsewhere=at_once)
+        for frame in range(2 * tables.FILES_AT_ONCE):
+            writer.add([(frame, 1, 2, 3)])
+            writer.flush()
+        writer.save()
+        assert not writer.unsaved_rows
+        return {path.name: path.read_bytes() for path in folder.glob("lost/*")}
+
+    one_by_one = saved(tmp_path / "a", at_once=False)
+    together, write = threading.Barrier(tables.FILES_AT_ONCE, timeout=20), tables.pq.write_table
+    monkeypatch.setattr(tables.pq, "write_table", lambda *a, **k: (together.wait(), write(*a, **k)))
+    assert saved(tmp_path / "b", at_once=True) == one_by_one and len(one_by_one) == 2 * tables.FILES_AT_ONCE

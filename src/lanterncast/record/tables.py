@@ -3,6 +3,7 @@
 import re
 import threading
 from collections.abc import Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -13,7 +14,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
-from lanterncast.system.durable import End, make_folder, sync, write_durably
+from lanterncast.system.durable import End, make_folder, sync, write_together
 
 Table = Literal["sent", "lost", "pictures", "served", "backhaul"]
 
@@ -90,6 +91,8 @@ SPARED = "whole/spared-"
 
 FILE_ROWS = 200_000
 FILE_FRAMES = 2000
+FILES_AT_ONCE = 4
+"""4,000 relays fill a dozen a second, and one thread that waits for a core cannot encode so many."""
 
 
 class Name(NamedTuple):
@@ -184,11 +187,11 @@ class TableWriter:
     def save(self) -> None:
         with self._lock:
             full, filling = self._full, self._filling
-        for file in full:
-            self._write(file)
+        for first in range(0, len(full), FILES_AT_ONCE):
+            self._write(files := full[first : first + FILES_AT_ONCE])
             with self._lock:
-                self._full = [other for other in self._full if other is not file]
-        self._write(filling)
+                self._full = [other for other in self._full if other.number > files[-1].number]
+        self._write([filling])
         if full and self._cap_bytes is not None:
             trim(self._directory, self._cap_bytes)
 
@@ -200,10 +203,28 @@ class TableWriter:
         is_longer = rows and len(rows[0]) > len(SCHEMAS[self._table])
         return np.array(rows, [*self._dtype.descr, DELAY_COLUMNS[self._table]] if is_longer else self._dtype)
 
-    def _write(self, file: _File) -> None:
-        batches = file.batches[:]
-        if (count := len(batches)) == file.saved_batches:
+    def _write(self, files: list[_File]) -> None:
+        """They appear in order."""
+        counts = [(file, count) for file in files if (count := len(file.batches)) > file.saved_batches]
+        if not counts:
             return
+        with ThreadPoolExecutor(len(counts)) as threads:
+            each = threads.map if len(counts) > 1 else map
+            made = list(each(self._encoded, counts))
+        for (file, _), (path, _) in zip(counts, made, strict=True):
+            if file.path is not None:
+                with suppress(FileNotFoundError):  # a cap may have taken it
+                    file.path.replace(path)  # first, so that no row is ever in two files
+            file.path = path
+        make_folder(self._directory / self._table)
+        write_together(dict(made))
+        for file, count in counts:
+            file.saved_batches = count
+
+    def _encoded(self, counted: tuple[_File, int]) -> tuple[Path, memoryview]:
+        """Returns the name and the content for so many of a file's batches."""
+        file, count = counted
+        batches = file.batches[:count]
         if all(batch.dtype == batches[0].dtype for batch in batches):
             # Joined as bytes: numpy would copy a structured array one field at a time.
             batches = [np.concatenate([batch.view(np.uint8) for batch in batches]).view(batches[0].dtype)]
@@ -219,13 +240,7 @@ class TableWriter:
         arrays = {name: _arrow(name, values) for name, values in columns.items()}
         encoded = pa.BufferOutputStream()
         pq.write_table(pa.table(arrays), encoded, compression="zstd")
-        if file.path is not None:
-            with suppress(FileNotFoundError):  # a cap may have taken it
-                file.path.replace(path)  # first, so that no row is ever in two files
-        file.path = path
-        make_folder(path.parent)
-        write_durably(path, memoryview(encoded.getvalue()))
-        file.saved_batches = count
+        return path, memoryview(encoded.getvalue())
 
 
 def _column(batches: list[NDArray[Any]], name: str, kind: np.dtype[Any]) -> NDArray[Any]:

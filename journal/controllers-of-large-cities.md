@@ -1,6 +1,6 @@
 # What a large city costs its controllers
 
-**The problem** was [T2056](bugs/bug-T2056-many-gateways-are-slow.md). With 300 gateways in 2,000 relays, five controllers took 5.8 cores for each second of air, a commit took 2 s, the store kept losing its majority, and viewers spent 54% of the time on the base layer. At 4,000 relays with two gateways, one run on a shared machine lost its leader five times for no fault, and had a base-only share of 22%.
+**The problem** was [T2056](bugs/bug-T2056-many-gateways.md). With 300 gateways in 2,000 relays, five controllers took 5.8 cores for each second of air, a commit took 2 s, the store kept losing its majority, and viewers spent 54% of the time on the base layer. At 4,000 relays with two gateways, one run on a shared machine lost its leader five times for no fault, and had a base-only share of 22%.
 
 **It was the load, and not the protocol.** The same night with 400 gateways has a base-only share of 0.25% in simulation, and no rescue.
 

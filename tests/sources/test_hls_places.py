@@ -87,7 +87,8 @@ def test_d881_a_standby_shows_the_same_picture(
             standby.follow(place)
             return standby.moment(next(ticks)).picture.tobytes() in theirs[-4:]
 
-        eventually(shows_the_same, "the same picture")
+        # Until it waits there, 30 ticks in a millisecond could outrun its decoder and bring the slate.
+        eventually(lambda: shows_the_same() and standby.has_waited, "the same picture")
         assert all(shows_the_same() for _ in range(30))
 
 

@@ -5,6 +5,7 @@ from itertools import count
 
 import pytest
 
+from lanterncast.record.shows import Shows
 from lanterncast.video.sources import hls
 from lanterncast.video.sources.sources import open_source
 from tests.cluster.rig import eventually
@@ -87,8 +88,15 @@ def test_d881_a_standby_shows_the_same_picture(
             standby.follow(place)
             return standby.moment(next(ticks)).picture.tobytes() in theirs[-4:]
 
-        # Until it waits there, 30 ticks in a millisecond could outrun its decoder and bring the slate.
-        eventually(lambda: shows_the_same() and standby.has_waited, "the same picture")
+        def waits_there():
+            """Until it does, ticks that come all at once may outrun its decoder, and bring the slate."""
+            standby.follow(place)
+            moment = standby.moment(next(ticks))
+            assert moment.shows == Shows.SLATE or moment.picture.tobytes() in theirs[-4:]
+            return standby.has_waited
+
+        eventually(shows_the_same, "the same picture")
+        eventually(waits_there, "the wait")
         assert all(shows_the_same() for _ in range(30))
 
 

@@ -57,6 +57,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [Why restarted relays had only the base layer](lateness-spreads.md)
 - [A listener's repairs go again unasked](listeners-retries.md)
 - [Many gateways](many-gateways.md)
+- [Where the time went in 0.5.0](where-the-time-went-in-0.5.0.md)
 - [The inside of a dead district](missing-relays.md)
 - [Patching the dark](patching-the-dark.md)
 - [Relighting a dark district](relighting.md)

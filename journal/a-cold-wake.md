@@ -2,7 +2,7 @@
 
 ## The problem
 
-At 4,000 lossy relays, the relays took 9.5 cores and the shards 8.9, each seven times its limit, and the run took 25.6 GB (where-the-time-goes.md).
+At 4,000 lossy relays, the relays took 9.5 cores and the shards 8.9, each seven times its limit, and the run took 25.6 GB (where-the-time-went-in-0.5.0.md).
 
 The trials replayed one district of metropolis-4k's festival on one-way real links: 250 relays, with 26 wakes, 644 packets and about 5,800 receptions a frame.
 The machine was a shared virtual EPYC with a load of 50 to 130 on 32 cores. So the variants of a trial ran at once, on the same cores and the same tape, and their CPU times are compared.

@@ -31,7 +31,7 @@ nycmesh and leipzig (real community meshes), metro (9,000 synthetic relays), met
 
 A row with single figures is one run, and the others are three. Real viewers ask for every layer. Of the 2,400, those whose relay stayed up froze for at most 0.25 s. The 100 missed no picture and never froze, had their first picture in 0.02 s, and counted a median of 6 layer changes a minute, and at most 12.
 
-The three rows that name no commit are of b3e03f7a with the air's raised priority. They had an older EPYC, whose host was busy in every run of 4,000, and their memory is the whole machine's. Their rates leave out at most 8 access points while those were unreachable, or 1,399 on masts. PSS needs `--pss`, which slows the air. [The journal](where-the-time-goes.md) has them all, and where the time goes.
+The three rows that name no commit are of b3e03f7a with the air's raised priority. They had an older EPYC, whose host was busy in every run of 4,000, and their memory is the whole machine's. Their rates leave out at most 8 access points while those were unreachable, or 1,399 on masts. PSS needs `--pss`, which slows the air. [The journal](where-the-time-went-in-0.5.0.md) has them all, and where the time goes.
 
 ## Rough nights
 

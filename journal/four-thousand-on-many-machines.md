@@ -4,7 +4,7 @@
 
 Do 4,000 relays on real, one-way links and 100,000 real viewers keep real time when a relay machine, and then a site with the active head-end and one of three controllers, is lost at the peak?
 
-One machine cannot answer it. The city alone takes 24 of its 32 cores ([where the time goes](where-the-time-goes.md)), and I guessed 50 more for the viewers and the check of their bytes.
+One machine cannot answer it. The city alone takes 24 of its 32 cores ([where the time goes](where-the-time-went-in-0.5.0.md)), and I guessed 50 more for the viewers and the check of their bytes.
 Nor does one machine run the same code: shards on other machines are played a second time by the recorder, and their borders are packed and sealed.
 
 The smallest cluster for it has a machine for the air, one for each of two head-ends and three controllers, and one for each of the 16 districts, with its share of the viewers and their generator.

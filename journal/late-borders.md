@@ -37,4 +37,4 @@ Each is one run of 24 s with real processes, unaudited, on a virtual EPYC of fam
 ## The choice
 
 Borders stay one frame late. Late ones do ride out stopped shards, so they are the thing to try if the air must run on machines that are often paused.
-On one machine they were not needed. I had taken the hub's chain for the limit, but most of that chain was shards waiting for cores. With those at a real-time priority the last had played after 5.3 ms, against 9.4 ([where the time goes](where-the-time-goes.md)).
+On one machine they were not needed. I had taken the hub's chain for the limit, but most of that chain was shards waiting for cores. With those at a real-time priority the last had played after 5.3 ms, against 9.4 ([where the time goes](where-the-time-went-in-0.5.0.md)).

@@ -84,7 +84,7 @@ A gateway holds 8 MB, which is about twice an ordinary relay's, so 400 add about
 
 ## What stands in the way
 
-1. **Real time is not shown.** The last full run took 50.5 s for 46.2, and 0.71 in its worst 5 s, on 16.4 cores of 24. The hub waited 21.9 s for orders, 10.5 for borders and 7.6 for the head-end. Relays waited for cores that other work had, so this says little of a quiet machine.
+1. **Real time is [not sure](where-the-time-goes.md).** On the busy machine the last full run took 50.5 s for 46.2, and 0.71 in its worst 5 s, on 16.4 cores of 24. The hub waited 21.9 s for orders, 10.5 for borders and 7.6 for the head-end. Relays waited for cores that other work had, so this says little of a quiet machine.
    The only quiet runs that I saw were of 149aefdf, before shared wards, idle naps, the sending thread and most of the cheaper reports and views. They ran at 0.50 to 0.59, and waited for the head-end.
 2. **One frame in four wakes about 200 gateways.** A shard asks for the next frame's orders only once it has all of this one's, so the slowest relay of each frame counts. The last shard had its orders 16 ms late in a typical frame.
 3. **Returning roofs.** The worst 5 s are always those in which they return, when two or three epochs run in each second.

@@ -11,4 +11,6 @@
 
 **Still open.** The starvation behind a link at 93% loss has not been repeated, so it has no test. [Fades in small towns](bug-F1800-a-real-festival-starves.md) do not show it. One night of an earlier build may be of that kind. A roof that had been fed over unusable links, and so never said that it was dark, was moved behind senders of one slot that were a second behind. It starved for 3.05 s. The same night now has 2.13 s, but nothing was aimed at that.
 
+**A real run that is not traced yet.** metropolis-4k with 72 gateways, on weather of seed 8017, lost 250 roofs at once. It ran at 0.983 of real time, and two relays starved for 3.02 and 3.25 s from then on. Five epochs were committed in that time. In the middle one, the worse relay's path ran through three senders of one slot that sent almost nothing, below one that was well fed.
+
 **Test.** tests/controller/test_missing.py.

@@ -6,7 +6,7 @@
 A new leader was always so far behind, so one takeover led to the next. Also, a swap that a long step had held up counted as overdue from before the step.
 With those mended, the leader's whole process still stood for up to 0.3 s on a full machine, against its followers' patience of 0.15 s.
 
-**Fix.** The thread takes at least one tick in nine. A swap's time counts from when the store was given it. Followers bear one more missed heartbeat for each 600 relays past the first. [The journal](../where-the-time-goes.md) has the figures.
+**Fix.** The thread takes at least one tick in nine. A swap's time counts from when the store was given it. Followers bear one more missed heartbeat for each 600 relays past the first. [The journal](../where-the-time-went-in-0.5.0.md) has the figures.
 
 **Tests.** tests/controller/test_step_thread.py keeps a thread 20 frames behind, and tests/controller/test_leadership_faults.py holds a swap up.
 

@@ -2,7 +2,7 @@
 
 **Found by** a tester (a model), on 44872c2e. With 300 gateways in 2,000 relays the air ran at 0.25 of real time on 32 cores, commits took 2 s, and the store kept losing its majority.
 
-**Partly fixed.** The store, the commits and the viewers now meet their targets. Real time has not been shown.
+**Partly fixed.** The store, the commits and the viewers now meet their targets. On a quiet Xeon three runs reached 0.989, 0.972 and 0.979 of real time, and on an EPYC 0.66 to 0.76 ([all runs](../where-the-time-goes.md)).
 
 **Cause.** The cables' beats, the hub's batches, the slot table and the answers to booting gateways each grew with the square of the gateways, or nearly. Each gateway was also woken over 200 times a second.
 

@@ -12,8 +12,12 @@ from lanterncast.emulator.cluster.live_run import LiveRun
 from lanterncast.emulator.machines.keeper_messages import Changed, Died, Obeyed, Roster, Trouble
 from lanterncast.model.scenario import Event
 from lanterncast.model.world import State
+from lanterncast.protocol.messages.formats import SPOKEN
+from lanterncast.protocol.net.bulletins import Stated
+from lanterncast.protocol.net.releases import Release
 from lanterncast.protocol.net.reporting import Served, Watching
 from lanterncast.record.record import RecordWriter
+from lanterncast.tools.web.operator.releases import refusals
 from lanterncast.tools.web.operator.run import Ailment
 from tests.faults.test_faults import KEEPER
 from tests.faults.test_orders import city, counting  # noqa: F401
@@ -23,6 +27,17 @@ async def recording(city):  # noqa: F811
     live, orders = await counting(city)
     live.faults.books._on_event = live._record_event
     return live, orders
+
+
+def test_w2860_an_emulated_run_is_in_the_newest_format_and_refuses_none_of_its_own(city):  # noqa: F811
+    async def story():
+        live, _ = await counting(city)
+        own = Stated("controller 0", Release("0.6.0", SPOKEN[-1], SPOKEN[-1]))
+        belief = live.belief._replace(releases=(own,))
+        assert belief.format == SPOKEN[-1]
+        assert not refusals(belief, live.world.mesh)
+
+    asyncio.run(story())
 
 
 def test_w11_a_killed_relays_last_notes_leave_it_no_viewers_and_no_video(city):  # noqa: F811

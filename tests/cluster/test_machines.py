@@ -73,6 +73,8 @@ def second_district(folder):
 def test_machines_are_lost_and_replaced_by_empty_ones(start, folder, tmp_path):
     air, machines = start_all(start, folder)
     leader = air.status()["leader"]
+    stated = eventually(lambda: air.status()["releases"], "the nodes' releases")
+    assert [each["refused"] for each in stated] == [False], "W2860"
 
     machines.pop(f"controller:{leader}").process.kill()
     air.until_recorded("pause", controllers=[leader], cause="outside")

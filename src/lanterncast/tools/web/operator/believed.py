@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from lanterncast.model.mesh import Link, Mesh, Way, link_to
-from lanterncast.protocol.messages.formats import FIRST, SECOND
+from lanterncast.protocol.messages.formats import FIRST, SECOND, SPOKEN
 from lanterncast.protocol.net.bulletins import LOSS_STEPS, Stated, Survey, backhaul_ways, ways_of
 from lanterncast.protocol.net.releases import Release
 from lanterncast.tools.web.operator.accounts import Accounts
@@ -42,7 +42,8 @@ class Belief(NamedTuple):
 
 class Believed:
     def __init__(self, mesh: Mesh, *, has_roofs: bool = False) -> None:
-        self.belief, self._has_roofs = Belief(), has_roofs
+        """The emulator uses only the newest format. Real roofs' is known from their first commit."""
+        self.belief, self._has_roofs = Belief(format=FIRST if has_roofs else SPOKEN[-1]), has_roofs
         self.losses: Mapping[Link, float] = {}
         """In each link's worse direction. Each change makes a new one."""
         self.way_losses: Mapping[Way, float] = {}

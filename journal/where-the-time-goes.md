@@ -36,9 +36,11 @@ Each pair took turns on an EPYC of 32 cores that ran nothing else. Every run is 
 | | a14e0fce, nearly final | 0.76, 0.67, 0.66 | 3.38, 3.48, 3.36 | 19 to 20 | 1.59, 1.75, 2.16 |
 | 4,000 relays on 16, seed 8012 | 44872c2e | 0.61, 0.57, 0.57 | 2.83, 2.64, 2.83 | 20.5, 20.0, 22.7 | 1.22, 2.21, 2.94 |
 | | 054c19dc, two thirds of the way | 0.65, 0.74, 0.64 | 2.69, 2.82, 2.54 | 17.8, and twice unmetered | 1.54, 1.25, 1.24 |
+| The same, seed 8014 | 44872c2e | 0.63, 0.55, 0.25 on a busy host | 2.78, 2.40, 2.74 | 20.9, 20.2, 29.1 | 1.68, **5.88**, 1.07 |
+| | 02f264c5, with the recorder's cure | 0.81, 0.20 on a busy host, 0.72 | 2.62, 2.85, 2.83 | 16.0, unmetered, 16.1 | 1.18, 1.26, 1.25 |
 
 With 400 gateways 0.5.0 spent half of the time on the base layer, and kept losing its majority. The first run of 149aefdf on seed 8011 broke promise 4 too, by an outage of 3.09 s.
-Two runs of 054c19dc showed no promise at all, which led to [the recorder's cure](bugs/bug-D2563-a-faster-air-outran-its-recorder.md). No rate in this table counts, since no factor is 0.98.
+Two runs of 054c19dc showed no promise at all, which led to [the recorder's cure](bugs/bug-D2563-a-faster-air-outran-its-recorder.md). On seed 8014 the audit took 36 to 46 s at 44872c2e, and 50 to 59 s after. No rate in this table counts, since no factor is 0.98.
 
 ## Before and after
 

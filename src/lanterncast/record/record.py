@@ -6,7 +6,7 @@ import secrets
 import threading
 import time
 from collections import defaultdict, deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from datetime import datetime, timedelta
 from pathlib import Path
 from types import TracebackType
@@ -38,6 +38,8 @@ RUN_MARK = "whole/run-"
 PACE_GAP_S = 0.1
 CLAIM_S = 1
 """For which a real run waits to hear that it cannot have its folder."""
+RESENT_PICTURES = 100
+"""More than a head-end's copy holds."""
 LINGER_S = 1.2
 """Air time after the last counted frame: a relay may write a break up to 1 s after it began."""
 
@@ -194,6 +196,7 @@ class RecordWriter:
             if simulated or error.errno not in (*NO_ROOM, *[errno.EROFS] * was_writable):
                 raise UserError(f"{self.directory}: cannot start a record there: {error.strerror}") from error
         self.pictures = TableWriter(self.directory, "pictures", "main", saved_elsewhere=True)
+        self._recent_pictures: deque[tuple[int, ...]] = deque(maxlen=RESENT_PICTURES)
         self.served = TableWriter(self.directory, "served", "main", saved_elsewhere=True)
         world = World(mesh, controllers, head_ends=head_ends)
         self._cap = HistoryCap(self.directory, self._texts, cap_bytes, world) if cap_bytes else None
@@ -210,6 +213,12 @@ class RecordWriter:
         self._air = AirWriter(self.directory, 0, cap_bytes, patient=True) if simulated else None
         if self._air:
             self.sent, self.lost, self.backhaul = self._air.sent, self._air.lost, self._air.backhaul
+
+    def add_pictures(self, rows: Iterable[Sequence[int]]) -> None:
+        """A head-end that resends its predecessor's last base pictures cannot know which are on record."""
+        new = [row for row in map(tuple, rows) if row[2] > 1 or row not in self._recent_pictures]
+        self._recent_pictures += (row for row in new if row[2] == 1)
+        self.pictures.add(new)
 
     def _claim(self) -> None:
         """Each save begins with this, so a disk that is full or frozen only puts it off."""

@@ -336,7 +336,7 @@ class LiveRun:
             case air.Began():
                 self._begin_frame(message)
             case Pictures(rows):
-                self.record.pictures.add(rows)
+                self.record.add_pictures(rows)
                 self.source.hear(rows)
             case air.Halt():
                 self.halted = True

@@ -319,7 +319,7 @@ class Simulation:
 
     def _feed_gateways(self) -> None:
         if rows := self.head_ends.tick():
-            self.record.pictures.add(rows)
+            self.record.add_pictures(rows)
         if self.first_plan_left_frame is None and self.head_ends.running_epoch > 1:
             self.first_plan_left_frame = self.frame
         if self.rescuing and self.head_ends.running_epoch not in self.rescues[-1:]:

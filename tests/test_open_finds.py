@@ -28,8 +28,6 @@ SHOWS, CANNOT_JUDGE = 1, 2
         for bug, script in {
             "F2208": "mixed/dead-radio-stops-the-fibre-too.py",
             "F2420": "second-links/gateway-restarts-after-a-step.py",
-            "F2621": "third-speed/thin-both-ways-goes-dark.py",
-            "W2622": "third-speed/thin-way-up-reads-unfed.py",
             "W2421": "second-links/playing-roof-reads-dark.py",
         }.items()
     ],

@@ -198,6 +198,7 @@ def test_f24_nothing_goes_twice_to_a_gateway_whose_line_is_full(cap, monkeypatch
         wiring.hearers(GATEWAYS[0], HEAD_END, Report(4, 1, [], feed_cap=said))
         once.clear()
         wiring.nodes[HEAD].send(GATEWAY, Claim(0, 7, 1, stands=False))
+        wiring.nodes[HEAD].beat()  # The claim stands for this one.
         wiring.nodes[HEAD].beat()
         assert once == expected
 

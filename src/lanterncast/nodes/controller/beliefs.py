@@ -59,6 +59,8 @@ class Beliefs:
         self._mesh = mesh
         self._follow_cadence()
         self._gateway_heard_at: dict[int, int] = {}
+        self._reported_at: dict[int, int] = {}
+        """The same, by each gateway's own clock."""
         self._last_heard_at = 0
         """The latest of those."""
         self._unfed = set[int]()
@@ -110,8 +112,10 @@ class Beliefs:
         if report.fed_frame - self._fed_frame > self._break_frames:
             self.fed_since = report.fed_frame
         self._fed_frame = max(self._fed_frame, report.fed_frame)
-        behind_frames = min(max(0, frame - report.frame), self._skew_frames) * (report.fed_frame > 0)
-        self._fed_here_frame = max(self._fed_here_frame, report.fed_frame + behind_frames)
+        if report.fed_frame and report.frame > self._reported_at.get(report.gateway, 0):
+            behind_frames = max(0, frame - report.frame)  # By its clock, or by a queue on the way up.
+            self._fed_here_frame = max(self._fed_here_frame, report.fed_frame + behind_frames)
+        self._reported_at[report.gateway] = report.frame
         if report.feed_lag is not None:
             self.lines.hear(report, self._lengths.hear(report, report.feed_lag))
         self.delay_frames = report.delay_frames or self.delay_frames

@@ -74,7 +74,7 @@ def _part_of(fact: Fact) -> int:
 
 
 class Collector:
-    """It keeps replaying what it knows, for controllers that were away."""
+    """It keeps replaying what it knows, for controllers that were away, as fast as its line allows."""
 
     def __init__(self, gateway: int, layer_count: int, delay_frames: int = 0) -> None:
         self._gateway, self._layer_count = gateway, layer_count
@@ -82,6 +82,8 @@ class Collector:
         self._news: list[Fact] = []
         self.is_urgent = False
         """Some news cannot wait for the next report of one among many gateways."""
+        self.spare_facts: int | None = None
+        """As `WayUp.spare_facts`. Unless it is None, other news waits too."""
         self.feed_timing = FeedTiming()
         self._replay: deque[tuple[int, int, int]] = deque()
         self._hurried = 0
@@ -148,7 +150,8 @@ class Collector:
         if feed_frames > 1 and self.feed_timing.is_late(frame):
             every = REPORT_EVERY_FRAMES
         is_due = since >= every - feed_frames // 2  # Its wakes are not evenly spaced.
-        if not (is_due or (self._news and feed_frames == 1) or (self.is_urgent and feed_frames > 1)):
+        is_bundling = feed_frames > 1 or self.spare_facts is not None
+        if not (is_due or (self.is_urgent if is_bundling else self._news)):
             return None
         facts, self._news, self.is_urgent, feed_lag = self._news, [], False, None
         if since > 2 * report_every_frames(feed_frames):
@@ -158,6 +161,8 @@ class Collector:
             self._replay = self._replay or deque(self._known)
             round_frames = REPLAY_FRAMES * (1 if self._hurried > 0 else feed_frames)
             share = min(len(self._replay), len(self._known) * every // round_frames + 1)
+            if self.spare_facts is not None:
+                share = min(share, self.spare_facts if self._hurried > 0 else min(self.spare_facts, 1))
             self._hurried -= share
             facts += [self._known[self._replay.popleft()] for _ in range(share)]
         if in_format == FIRST:  # It may have been lowered since they came.

@@ -264,10 +264,11 @@ class Relay:
         if self._collector:
             self._collector.replay_soon()
 
-    def take_report(self) -> Report | None:
+    def take_report(self, spare_facts: int | None = None) -> Report | None:
         if self._collector is None or self.misconfigured:
             return None
         self._collector.is_urgent |= bool(self._sync.wants)
+        self._collector.spare_facts = spare_facts
         report = self._collector.report(self.frame, self._fed_frame, self.epoch, self._table.format)
         if report and self.wall_ahead_frames and self._table.format >= SECOND:
             report = replace(report, wall_ahead=self.wall_ahead_frames)

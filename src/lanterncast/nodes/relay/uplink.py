@@ -19,7 +19,7 @@ class Uplink:
 
     def report(self) -> None:
         """Call each time the radio has had its answer."""
-        if report := self._relay.take_report():
+        if report := self._relay.take_report(self.cables.way_up.spare_facts):
             self.cables.send("controller", report)
             self.cables.send(HEAD_END, report)
 

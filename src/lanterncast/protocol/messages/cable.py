@@ -268,7 +268,7 @@ def layers_under(cap: int) -> int:
     return max(1, cap - LEAN)
 
 
-class Report(Struct, frozen=True, tag=True):
+class Report(Struct, frozen=True, tag=True, omit_defaults=True):
     """Gateway to every controller and head-end: what has come up over the air. Also its sign of life."""
 
     gateway: int

@@ -56,6 +56,7 @@ from lanterncast.protocol.net.routes import (
     Routes,
 )
 from lanterncast.protocol.net.transport import Channel, packed
+from lanterncast.protocol.net.way_up import WayUp
 
 MAX_BACKLOG_BYTES = 256 << 10
 ROUTED = (Report, HeadEndStatus, Committed, Alarm, Heartbeat, Rise)
@@ -100,6 +101,8 @@ class Cables:
         self.on_plug: Callable[[], None] = lambda: None
         self.poller: Poller | None = None
         """If it is set, gateways' cables are read only when it is, and at each beat."""
+        self.way_up = WayUp()
+        """Only a gateway's is ever lean."""
         self._cluster = cluster
         self._name = f"{kind} {index}"
         self._on_message = on_message
@@ -179,9 +182,11 @@ class Cables:
         if self.isolated:
             return
         detours: Mapping[str, Route] = {}
+        is_spare = self._is_spare(message)
         if isinstance(message, ROUTED):
             detours = self._detours
-            self._lately_sent().append((time.monotonic(), to, message))
+            if not is_spare:
+                self._lately_sent().append((time.monotonic(), to, message))
             self._send_round(detours, to, message)
         if message is not self._last_packed[0]:
             self._last_packed = message, packed(message)
@@ -189,12 +194,18 @@ class Cables:
         is_feed = isinstance(message, Feed)
         is_bundle = isinstance(message, Feed) and message.every_frames > 1
         for name in (to,) if to in self._peers else self._by_kind.get(to, ()):
-            if name not in detours:
+            if name not in detours and not (is_spare and self._peers[name].is_backed_up):
                 if cap == DRAINING:
                     self._peers[name].give_up_lost()
-                self._put(
-                    name, data, once=cap == LEAN if is_feed else name in self._lean, is_bundle=is_bundle
-                )
+                once = cap == LEAN if is_feed else self._is_lean(name)
+                self._put(name, data, once=once, is_bundle=is_bundle)
+
+    def _is_lean(self, name: str) -> bool:
+        return name in self._lean or self.way_up.is_lean
+
+    def _is_spare(self, message: Message) -> bool:
+        """Whether the next report will say all that this does, on a line that has no room for both."""
+        return isinstance(message, Report) and self.way_up.is_lean and not (message.facts or message.wants)
 
     def _lately_sent(self) -> deque[tuple[float, str, Message]]:
         """The routed messages of the last `KEPT_S`, each with its time."""
@@ -205,8 +216,11 @@ class Cables:
 
     def _send_round(self, detours: Mapping[str, Route], to: str, message: Message) -> None:
         for name, route in detours.items():
-            if is_among(name, (to,)) and not self._is_blocked(name):
-                self._put(route[0], packed(Routed(self._name, route[1:], message)))
+            if not is_among(name, (to,)) or self._is_blocked(name) or route[0] not in self._peers:
+                continue
+            if not (self._is_spare(message) and self._peers[route[0]].is_backed_up):
+                data = packed(Routed(self._name, route[1:], message))
+                self._put(route[0], data, once=self._is_lean(route[0]))
 
     def _put(self, name: str, data: bytes, *, once: bool = False, is_bundle: bool = False) -> None:
         channel = self._peers.get(name)
@@ -248,17 +262,25 @@ class Cables:
         """`run` calls this every `BEAT_S`."""
         if self.poller:
             self.poller.read()
+        if self._name.startswith(GATEWAY):
+            self._measure_way_up()
         beats = self._routes.beat(self._is_blocked if self.isolated or self.cut else None)
         data = {key: packed(beat) for key, beat in {id(beat): beat for beat in beats.values()}.items()}
         for name, beat in beats.items():
             channel = self._peers[name]
-            (channel.send_once if name in self._lean else channel.send_packed)(data[id(beat)])
+            (channel.send_once if self._is_lean(name) else channel.send_packed)(data[id(beat)])
         before, self._detours = self._detours, self._routes.detours
         if self._detours is not before:
             self._routes_changed.set()
         if opened := {name: route for name, route in self._detours.items() if route != before.get(name)}:
             for _, to, message in self._lately_sent():
                 self._send_round(opened, to, message)
+
+    def _measure_way_up(self) -> None:
+        channels = self._peers.values()
+        if trips_s := [trip_s for channel in channels if (trip_s := channel.round_trip_s)]:
+            is_backed_up = all(channel.is_backed_up for channel in channels)
+            self.way_up.note(time.monotonic(), min(trips_s), is_backed_up=is_backed_up)
 
     async def _keep_dialling(self, name: str, address: Address) -> None:
         own_name, refused = self._cluster.caller_name(self._name), partial(self._note_refusal, name=name)

@@ -1,7 +1,8 @@
 """Which cables work, and the way round one that does not.
 
 Every node beats on each of its cables. With the beats it spreads its *view*, the peers that it hears, and
-the views that it has been told. A cable works if each end hears the other.
+the views that it has been told. A cable works if each end hears the other. Any message counts as a beat, so
+a gateway's cables carry a beat only when they have carried nothing else.
 
 A view is passed on only to a peer with no working cable to its node. Gateways do not hear each other, and
 may be hundreds, so each is told only of the *go-betweens*: those on a way between two other kinds of node.
@@ -25,8 +26,7 @@ BEAT_S = 0.03
 MISSED_BEATS = 3
 """The way round is open before a gateway is taken for dead, or a follower stands."""
 SLOW_EVERY_BEATS, SLOW_MISSED_BEATS = 5, 10
-"""The same on the *slow* cables of a gateway that reports seldom (`messages.cadence`). There any message
-counts as a beat, so few are needed."""
+"""The same on the *slow* cables of a gateway that reports seldom (`messages.cadence`)."""
 
 Route = tuple[str, ...]
 """The nodes on the way, ending with the one that it leads to."""
@@ -88,9 +88,9 @@ class Routes:
         self._far: set[str] = set()
         self._needs_all: set[str] = set()
         self._counts_gateways, self._uncounting = True, set[str]()
-        self._is_slow, self._may_be_slow = False, set[str]()
+        self._is_slow, self._slow = False, set[str]()
         self._unspoken: dict[str, int] = {}
-        """For each slow cable, the beats since anything was sent on it."""
+        """For each cable of a gateway, unless 0.5.0 is at its other end: the beats since it sent anything."""
         self._new: set[str] = set()
         """The peers that have been sent nothing yet."""
         self._go_betweens: set[str] = set()
@@ -109,7 +109,7 @@ class Routes:
         (self._far.discard if near else self._far.add)(peer)
         self._new.add(peer)
         self._uncounting.discard(peer)
-        self._may_be_slow.discard(peer)
+        self._slow.discard(peer)
         self._unspoken.pop(peer, None)
         if kind_of(peer) != GATEWAY:
             self._needs_all.add(peer)
@@ -129,7 +129,7 @@ class Routes:
     def set_slow(self, is_slow: bool) -> None:
         """For a gateway."""
         self._is_slow, self._missed = is_slow, dict.fromkeys(self._missed, 0)
-        self._unspoken = dict.fromkeys(self._may_be_slow if is_slow else (), 0)
+        self._slow = set(self._unspoken if is_slow else ())
         self._renew_view()
 
     def _renew_view(self) -> None:
@@ -141,21 +141,17 @@ class Routes:
             self._unspoken[peer] = 0
 
     def note_heard(self, peer: str) -> None:
-        if peer in self._unspoken and peer in self._missed:
+        if peer in self._missed:
             self._missed[peer] = 0
 
     def hear(self, peer: str, beat: Beat) -> None:
-        if peer in self._missed:
-            self._missed[peer] = 0
+        self.note_heard(peer)
         if beat.needs_all and peer in beat.views and peer not in self._needs_all:
             self._needs_all.add(peer)
             self._has_news = True
-        if peer in beat.views and not beat.needs_all:
-            self._may_be_slow.add(peer)
-            if beat.is_slow or self._is_slow:
-                self._unspoken.setdefault(peer, 0)
-            else:
-                self._unspoken.pop(peer, None)
+        if peer in beat.views and not beat.needs_all and GATEWAY in (self._kind, kind_of(peer)):
+            self._unspoken.setdefault(peer, 0)
+            (self._slow.add if beat.is_slow or self._is_slow else self._slow.discard)(peer)
         if not beat.counts_gateways:
             self._uncounting.add(peer)
         for name, view in beat.views.items():
@@ -168,14 +164,15 @@ class Routes:
 
     def beat(self, is_blocked: Callable[[str], bool] | None = None) -> dict[str, Beat]:
         """Call every `BEAT_S`. Returns what to send to whom. The scenario may have blocked some peers."""
-        slow, beats, silent = self._unspoken, {}, set()
+        slow, unspoken, beats, silent = self._slow, self._unspoken, {}, set()
         for peer in self._far:
             if self._missed[peer] >= (SLOW_MISSED_BEATS if peer in slow else MISSED_BEATS):
                 silent.add(peer)
             self._missed[peer] += 1
-            if peer in slow:
-                slow[peer] = (slow[peer] + 1) % SLOW_EVERY_BEATS
-            if not slow.get(peer):
+            if peer in unspoken:
+                unspoken[peer] += 1
+            has_just_spoken = unspoken.get(peer) == 1
+            if not (unspoken[peer] % SLOW_EVERY_BEATS if peer in slow else has_just_spoken):
                 beats[peer] = NO_NEWS
         heard = self._missed.keys() - silent
         own, hears = (

@@ -19,7 +19,7 @@ KEEP_ALIVE_S = 0.5
 instead, and there is time for only one, so a single lost packet would end the connection."""
 
 LENGTH = struct.Struct("!I")
-_ROUND_TRIP_US, _BYTES_ACKED = struct.Struct("68xI"), struct.Struct("120xQ")
+_ROUND_TRIP_US, _BYTES_ACKED, _NOT_SENT = map(struct.Struct, ("68xI", "120xQ", "144xI"))
 """In Linux's `tcp_info`."""
 
 T = TypeVar("T")
@@ -153,6 +153,11 @@ class Channel(asyncio.BufferedProtocol, Generic[T]):
     @property
     def round_trip_s(self) -> float:
         return round_trip_s(self._connection) if self._transport else 0
+
+    @property
+    def is_backed_up(self) -> bool:
+        """Whether the kernel holds something that it has not even sent once."""
+        return bool(self._transport and _tcp_info(self._connection, _NOT_SENT))
 
     @property
     def acknowledged_bytes(self) -> int | None:

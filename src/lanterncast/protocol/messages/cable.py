@@ -221,8 +221,10 @@ class Feed(Struct, frozen=True, tag=True, omit_defaults=True):
     removed: frozenset[str] = field(default=frozenset(), name="r")
     """Those of them that have left the mesh. They do not take this feed, so they need not vouch for it."""
     wall_ahead: int | None = field(default=None, name="w")
-    """Only where roofs with both radio and backhaul go by their wall clocks: the frames by which the
-    head-end's has been stepped since it read it (`net.own_time`)."""
+    """Only where some radios go by their wall clocks: the frames by which the head-end's has been stepped
+    since it read it (`head_end.wall_time`)."""
+    stepped: int = field(default=0, name="s")
+    """From format 2: the same where none does, and all keep the old time."""
     every_frames: int = field(default=1, name="e")
     """From format 2: the next feed follows after so many (`cadence`)."""
 

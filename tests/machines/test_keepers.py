@@ -12,6 +12,7 @@ import sys
 import threading
 import time
 from contextlib import ExitStack, closing, suppress
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -259,6 +260,27 @@ def test_a_node_that_is_slow_to_die_and_once_waits_for_a_lock_is_not_stuck(disk,
         stuck = processes.end_groups([child.pid])
         disk.thaw()
     assert stuck == []
+
+
+@pytest.mark.parametrize(("status", "is_stuck"), [(b"\nFDSize:\t64\n", False), (b"\nFDSize:\t0\n", True)])
+def test_w2700_a_node_that_queues_to_free_its_memory_is_not_stuck(disk, monkeypatch, status, is_stuck):
+    """Neither has any memory left. The second has also let go of its files, and is closing one."""
+    looks, read_bytes = [], Path.read_bytes
+
+    def read(path):
+        if path != Path(f"/proc/{child.pid}/task/{child.pid}/status"):
+            return read_bytes(path)
+        looks.append(path)
+        if len(looks) == 4:
+            disk.thaw()
+        return status + b"voluntary_ctxt_switches:\t7\n"
+
+    with subprocess.Popen(["sleep", "600"], start_new_session=True) as child:
+        monkeypatch.setattr(Path, "read_bytes", read)
+        disk.hangs = True
+        stuck = processes.end_groups([child.pid])
+        disk.thaw()
+    assert stuck == [child.pid] * is_stuck
 
 
 def test_a_part_is_started_again_though_one_of_its_threads_cannot_end(city, tmp_path):

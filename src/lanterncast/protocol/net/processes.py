@@ -142,8 +142,8 @@ def state_of(pid: int) -> tuple[str, int]:
 def _wait_unless_stuck(leaders: Collection[int], is_done: Callable[[int], bool], seconds: float) -> list[int]:
     """One that only waits for a core is waited for without limit.
 
-    A wait for one of the kernel's locks, as when many die together, looks like one for a disk. But it passes,
-    so only a thread that has not run between two looks is stuck.
+    A wait for one of the kernel's locks looks like one for a disk. But it usually passes, so only a thread
+    that has not run between two looks is stuck.
     """
     look_s, stuck, asleep = time.monotonic() + seconds - DISK_S / 2, set[int](), set[_Sleep]()
     for leader in leaders:
@@ -160,10 +160,20 @@ def _deep_sleeps() -> set[_Sleep]:
     for process in psutil.Process().children(recursive=True):
         with suppress(OSError):
             for thread in Path(f"/proc/{process.pid}/task").iterdir():
-                if (state := _stat(thread)[:1]) == [b"D"] or (state == [b"Z"] and _is_traced(process.pid)):
-                    switches = re.findall(rb"ctxt_switches:.*", (thread / "status").read_bytes())
+                state = _stat(thread)[:1]
+                is_held = state == [b"D"] or (state == [b"Z"] and _is_traced(process.pid))
+                if is_held and not _is_freeing_memory(status := (thread / "status").read_bytes()):
+                    switches = re.findall(rb"ctxt_switches:.*", status)
                     sleeps.add((os.getpgid(process.pid), thread.name, tuple(switches)))
     return sleeps
+
+
+def _is_freeing_memory(status: bytes) -> bool:
+    """A thread that ends gives up its memory first, and only then its files, which may need their disk.
+
+    Thousands that were forked from one process queue for the same locks there, for seconds on a full machine.
+    """
+    return b"\nVmSize:" not in status and b"\nFDSize:\t0\n" not in status
 
 
 def _is_traced(pid: int) -> bool:

@@ -119,9 +119,8 @@ class Air:
         batch = batch[: make_batch(self._radios, data, relays, ends, batch)]
         for district in self._districts.values():
             district.note_naps(batch, self._order_frame)
-        return self._repeats.drop(
-            batch, self._radios if feed_every_frames(self._mesh) > 1 else None
-        ).tobytes()
+        gateways_nap = feed_every_frames(self._mesh) > 1
+        return self._repeats.drop(batch, self._radios, cuts_stocked=gateways_nap).tobytes()
 
     def step(self, batch: bytes, borders: Mapping[int, bytes] | None = None) -> None:
         """Plays one frame from every replica's batch, and from the borders of the frame before.

@@ -45,35 +45,7 @@ _OPENING = np.dtype([("bytes", "<u8")])
 
 
 @native_borrowing
-def cut_stocked(radios: Radios, batch: Octets, out: Octets) -> int:
-    """Fills `out`, and returns its length."""
-    at = size = 0
-    while at < len(batch):
-        envelope, begin = record_at(batch, at, ENVELOPE), size
-        end, items = at + ENVELOPE_BYTES + envelope["size"], _items_at(batch, at)
-        size, at = _append(out, size, batch, at, items - at), items
-        while at < end:
-            item = record_at(batch, at, ITEM)
-            is_cut = item["route"] == VIDEO and _is_stocked(radios, wide(item["kind"]), wide(item["target"]))
-            kept = PREFIX_BYTES if is_cut else wide(item["size"])
-            copy(out, size, batch, at, ITEM_BYTES + kept)
-            record_at(out, size, ITEM)["size"] = kept
-            size, at = size + ITEM_BYTES + kept, at + ITEM_BYTES + item["size"]
-        record_at(out, begin, ENVELOPE)["size"] = size - begin - ENVELOPE_BYTES
-    return size
-
-
-@native_borrowing
-def _is_stocked(radios: Radios, layer: int, true_seq: int) -> bool:
-    splice = radios.splices[layer]
-    if not splice["first"] <= true_seq < splice["top"]:
-        return False
-    packet = radios.video[place_of(radios, layer, true_seq - wide(splice["shift"]))]
-    return bool(packet["seq"] == true_seq - splice["shift"] and packet["true_seq"] == true_seq)
-
-
-@native_borrowing
-def drop_repeats(batch: Octets, out: Octets, runs: NDArray[np.void]) -> int:
+def drop_repeats(stock: Radios, cuts: bool, batch: Octets, out: Octets, runs: NDArray[np.void]) -> int:
     """Fills `out`, and returns its length. `runs` is scratch."""
     at = size = 0
     for run in runs:
@@ -81,20 +53,18 @@ def drop_repeats(batch: Octets, out: Octets, runs: NDArray[np.void]) -> int:
     while at < len(batch):
         envelope, begin = record_at(batch, at, ENVELOPE), size
         end, items = at + ENVELOPE_BYTES + envelope["size"], _items_at(batch, at)
-        copy(out, size, batch, at, items - at)
-        size, at = size + items - at, items
+        size, at = _append(out, size, batch, at, items - at), items
+        run_at = size
         while at < end:
-            length = _run_end(batch, at, end) - at
-            is_long = length >= LEAST_RUN_BYTES
-            run = runs[_place(batch, at, length) if is_long else 0]
-            if is_long and run["size"] == length and _starts_with(out[run["at"] :], batch[at : at + length]):
-                size += _refer(out, size, run)
-            else:
-                if is_long:
-                    run["at"], run["size"], run["relay"] = size, length, envelope["relay"]
-                copy(out, size, batch, at, length)
-                size += length
-            at += length
+            item = record_at(batch, at, ITEM)
+            is_video, whole = item["route"] == VIDEO, wide(item["size"])
+            is_cut = cuts and is_video and _is_stocked(stock, wide(item["kind"]), wide(item["target"]))
+            kept = PREFIX_BYTES if is_cut else whole
+            item_at, size = size, _append(out, size, batch, at, ITEM_BYTES + kept)
+            record_at(out, item_at, ITEM)["size"] = kept
+            at += ITEM_BYTES + whole
+            if at == end or not is_video or record_at(batch, at, ITEM)["route"] != VIDEO:
+                size = run_at = _end_run(out, run_at, size, wide(envelope["relay"]), runs)
         record_at(out, begin, ENVELOPE)["size"] = size - begin - ENVELOPE_BYTES
     return size
 
@@ -128,12 +98,25 @@ def _items_at(batch: Octets, at: int) -> int:
 
 
 @native_borrowing
-def _run_end(batch: Octets, at: int, end: int) -> int:
-    while True:
-        item = record_at(batch, at, ITEM)
-        at += ITEM_BYTES + wide(item["size"])
-        if at == end or item["route"] != VIDEO or record_at(batch, at, ITEM)["route"] != VIDEO:
-            return at
+def _is_stocked(radios: Radios, layer: int, true_seq: int) -> bool:
+    splice = radios.splices[layer]
+    if not splice["first"] <= true_seq < splice["top"]:
+        return False
+    packet = radios.video[place_of(radios, layer, true_seq - wide(splice["shift"]))]
+    return bool(packet["seq"] == true_seq - splice["shift"] and packet["true_seq"] == true_seq)
+
+
+@native_borrowing
+def _end_run(out: Octets, at: int, end: int, relay: int, runs: NDArray[np.void]) -> int:
+    """Notes the run that has just been written, or puts a reference in its place. Returns its new end."""
+    length = end - at
+    if length < LEAST_RUN_BYTES:
+        return end
+    run = runs[_place(out, at, length)]
+    if run["size"] == length and _starts_with(out[run["at"] :], out[at:end]):
+        return at + _refer(out, at, run)
+    run["at"], run["size"], run["relay"] = at, length, relay
+    return end
 
 
 @native_borrowing
@@ -170,13 +153,10 @@ class Repeats:
     def __init__(self) -> None:
         self._runs, self._room = np.zeros(KEPT_RUNS, RUN), np.empty(0, np.uint8)
 
-    def drop(self, batch: Octets, stock: Radios | None = None) -> Octets:
-        """Given any radios, it also cuts the packets that they have in `stock`."""
-        self._make_room(2 * len(batch))
-        if stock is not None:
-            cut = self._room[len(batch) :]
-            batch = cut[: cut_stocked(stock, batch, cut)]
-        return self._room[: drop_repeats(batch, self._room, self._runs)]
+    def drop(self, batch: Octets, stock: Radios, *, cuts_stocked: bool) -> Octets:
+        """Any district's radios will do as the `stock`."""
+        self._make_room(len(batch))
+        return self._room[: drop_repeats(stock, cuts_stocked, batch, self._room, self._runs)]
 
     def restore(self, batch: Octets, is_played: NDArray[np.bool_], live: NDArray[np.bool_]) -> Octets:
         """Both arrays are by relay."""

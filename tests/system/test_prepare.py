@@ -2,6 +2,8 @@
 
 import errno
 import os
+import subprocess
+import sys
 import tempfile
 from pathlib import Path
 from types import SimpleNamespace
@@ -55,3 +57,34 @@ def test_it_fails_if_there_is_no_room_even_for_the_caches_folder(compiled, tmp_p
     real = Path.mkdir
     monkeypatch.setattr(Path, "mkdir", mkdir)
     assert main(["prepare", "--relay"]) == 2 and "No space left" in capsys.readouterr().err
+
+
+AFTER_PREPARING = """
+import sys
+from numba.core.dispatcher import Dispatcher
+from lanterncast.cli import prepare_command
+from lanterncast.emulator.machines import fan_out
+from lanterncast.emulator.simulation import recorded
+from lanterncast.nodes.relay import compiled
+from lanterncast.tools.maps.generate import generate_city
+
+def loaded():
+    modules = [vars(module) for name, module in sys.modules.items() if name.startswith("lanterncast")]
+    functions = [each for module in modules for each in module.values() if isinstance(each, Dispatcher)]
+    return {(function, kinds) for function in functions for kinds in function.signatures}
+
+made, making = [], compiled.Translation.making
+compiled.Translation.making = lambda translation: made.append(translation) or making(translation)
+prepare_command._prepare_the_rest()
+before = loaded()
+assert made, "the relay was not compiled"
+recorded.load_native_code(generate_city(1300, gateways=60), 0)
+fan_out.load_code()
+assert not loaded() - before, loaded() - before
+"""
+
+
+@pytest.mark.long
+def test_t2702_it_leaves_nothing_for_the_first_large_run_to_compile():
+    """In a process of its own, in which no other test has loaded anything."""
+    subprocess.run([sys.executable, "-c", AFTER_PREPARING], check=True)

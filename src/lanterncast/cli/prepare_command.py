@@ -51,10 +51,8 @@ def _encode_the_replay(folder: Path) -> None:
 
 
 def _prepare_the_rest() -> None:
-    """The compiled code is the same for any mesh."""
-    from lanterncast.emulator.simulation.recorded import load_native_code
-    from lanterncast.emulator.trial.builtin_mesh import village_over_ip
+    from lanterncast.emulator.simulation.recorded import load_code_for_any_city
     from lanterncast.nodes.controller.store.binary import find_etcd
 
-    load_native_code(village_over_ip(), compiled_relays=0)
+    load_code_for_any_city()
     find_etcd()

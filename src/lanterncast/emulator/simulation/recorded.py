@@ -4,9 +4,11 @@ from collections.abc import Iterable, Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
 
-from lanterncast.emulator.air.air import airs_parts
+from lanterncast.emulator.air.air import airs_parts, warm_up
 from lanterncast.emulator.machines.compilation import Compilation, planners_parts
 from lanterncast.emulator.simulation.simulation import Options, Simulation
+from lanterncast.emulator.trial.builtin_mesh import village_over_ip
+from lanterncast.model.districts import DISTRICT_RELAYS
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import ladder_of
@@ -14,6 +16,7 @@ from lanterncast.model.rules import broken_rules
 from lanterncast.model.scenario import Scenario
 from lanterncast.nodes.relay.compiled import COMPILED_RELAY_S, LOADED_RELAY_S, MANY_RELAYS, compiling
 from lanterncast.record.record import RecordWriter
+from lanterncast.tools.maps.generate import generate_city
 
 
 def load_native_code(mesh: Mesh, compiled_relays: int) -> None:
@@ -21,6 +24,15 @@ def load_native_code(mesh: Mesh, compiled_relays: int) -> None:
     parts = planners_parts() | airs_parts(mesh)
     with compiling(compiled_relays), closing(Compilation(parts)) as compilation:
         compilation.load(*parts)
+
+
+def load_code_for_any_city() -> None:
+    """Some of it is needed only with backhaul, with many relays, with borders or with many gateways."""
+    from lanterncast.emulator.machines import fan_out
+
+    load_native_code(village_over_ip(), MANY_RELAYS)
+    warm_up(generate_city(DISTRICT_RELAYS + 1))
+    fan_out.load_code()
 
 
 def relays_worth_compiling(mesh: Mesh, scenario: Scenario, options: Options) -> int:

@@ -122,12 +122,16 @@ def _role(process: psutil.Process) -> str:
     return name.split()[0]
 
 
-def _status(port: int) -> dict:
+def _status(port: int, waits_s: list[float]) -> dict:
+    """Notes how long each answer of a run that counts took. A slow one is waited for, and so shows."""
+    asked_s = time.monotonic()
     try:
-        with urllib.request.urlopen(f"http://127.0.0.1:{port}/status", timeout=5) as answer:
-            return json.load(answer)
+        with urllib.request.urlopen(f"http://127.0.0.1:{port}/status", timeout=60) as answer:
+            status = json.load(answer)
     except OSError:
         return {}
+    waits_s += [time.monotonic() - asked_s] * status["ready"]
+    return status
 
 
 def _inputs(args: argparse.Namespace, folder: Path) -> tuple[Path, Path]:
@@ -185,7 +189,8 @@ def main() -> int:
         watchers = args.watched and _start_watchers(mesh_path, scenario_path, out, port, args.watched)
         if watchers and args.cores and (others := sorted(os.sched_getaffinity(0))[args.cores :]):
             watchers.cpu_affinity(others)
-        while run.poll() is None and not (status := _status(port)).get("ready"):
+        waits_s: list[float] = []
+        while run.poll() is None and not (status := _status(port, waits_s)).get("ready"):
             time.sleep(0.1)
         ready_s = time.monotonic() - launched_s
         if run.poll() is not None:
@@ -194,8 +199,8 @@ def main() -> int:
                     process.kill()
             return run.returncode
 
-        meter, first_frame = Meter(run), status["frame"]
-        while (frames := _status(port).get("frame", math.inf) - first_frame) < mesh.radio.frames(seconds):
+        meter, first_frame, counted = Meter(run), status["first_frame"], mesh.radio.frames(seconds)
+        while (frames := _status(port, waits_s).get("frame", math.inf) - first_frame) < counted:
             air_s = frames * mesh.radio.frame_ms / 1000
             meter.sample_cpu(air_s)
             least_free = min(least_free, psutil.virtual_memory().available)
@@ -213,6 +218,7 @@ def main() -> int:
 
     cores = {role: each[0] + each[1] for role, each in meter.cores().items()}
     print(f"\n{'Launch to ready':<28}{ready_s:.1f} s")
+    print(f"{'/status':<28}{np.median(waits_s):.2f} s typically, and {max(waits_s):.2f} s at worst")
     print(f"{'Cores':<28}{sum(cores.values()):.2f}:", ", ".join(f"{r} {n:.2f}" for r, n in cores.items()))
     for factor, air_s, used in sorted(meter.stretches)[:2]:
         print(f"{f'Factor {factor:.2f} before {air_s:.0f} s':<28}{_by_role(used)}")

@@ -1,12 +1,14 @@
 """Those whom every frame waits for go first in a crowded city, where they may."""
 
 import os
+import signal
 from concurrent.futures import ThreadPoolExecutor
 from unittest.mock import Mock
 
 import pytest
 
 from lanterncast.emulator.machines import priority
+from lanterncast.emulator.machines.supervisor import Supervisor
 
 
 @pytest.mark.parametrize("refusal", [None, PermissionError])
@@ -33,24 +35,54 @@ def test_f1023_a_crowded_citys_shards_share_no_core(monkeypatch, districts, core
     assert [call.args[1] for call in pin.call_args_list] == shares
 
 
-def test_f1023_the_conductors_children_do_not_inherit_its_priority(monkeypatch):
-    """Restarted relays would otherwise go before the rest."""
-    monkeypatch.setattr(priority, "district_count", lambda _: 8)
+def in_a_thread(call):
+    with ThreadPoolExecutor(1) as pool:
+        return pool.submit(call).result()
 
-    def in_a_thread(call):
-        with ThreadPoolExecutor(1) as pool:
-            return pool.submit(call).result()
 
-    def conduct():
+def in_a_crowded_city(monkeypatch, call):
+    """On a thread of its own, which starts with the usual priority."""
+
+    def from_the_usual():
         try:
             os.setpriority(os.PRIO_PROCESS, 0, -1)
         except PermissionError:
             pytest.skip("this user may not raise a priority")
         os.setpriority(os.PRIO_PROCESS, 0, 0)
-        priority.go_second_alone(Mock())
-        return os.nice(0), in_a_thread(lambda: os.nice(0))
+        return call()
 
-    assert in_a_thread(conduct) == (priority.SECOND_NICENESS, 0)
+    monkeypatch.setattr(priority, "district_count", lambda _: 8)
+    return in_a_thread(from_the_usual)
+
+
+def test_t2701_the_pages_thread_has_the_conductors_priority(monkeypatch):
+    """Behind thousands of relays it took seconds over an answer, and held the conductor's interpreter."""
+
+    def conduct():
+        with priority.going_second(Mock()):
+            meanwhile = os.nice(0), in_a_thread(lambda: os.nice(0))
+        return *meanwhile, os.nice(0)
+
+    assert in_a_crowded_city(monkeypatch, conduct) == (priority.SECOND_NICENESS, priority.SECOND_NICENESS, 0)
+
+
+def test_f1023_the_conductors_children_do_not_inherit_its_priority(monkeypatch):
+    """Restarted relays would otherwise go before the rest."""
+    found = []
+
+    async def main():
+        found.append(os.nice(0))
+
+    def conduct():
+        supervisor = Supervisor()
+        with priority.going_second(Mock()):
+            supervisor.start("relays:0", main)
+        supervisor._running.popitem()[1][1].close()
+
+    monkeypatch.setattr(signal, "set_wakeup_fd", Mock())
+    monkeypatch.setattr("lanterncast.emulator.machines.supervisor.fork", lambda _, run, *__: in_a_thread(run))
+    in_a_crowded_city(monkeypatch, conduct)
+    assert found == [0]
 
 
 def test_f1023_the_air_goes_as_far_forward_as_a_limit_allows(monkeypatch):

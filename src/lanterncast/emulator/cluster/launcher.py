@@ -21,7 +21,7 @@ from lanterncast.emulator.cluster.job import Job
 from lanterncast.emulator.machines.briefing import Briefing
 from lanterncast.emulator.machines.compilation import Compilation, planners_parts
 from lanterncast.emulator.machines.posts import AddedServers, viewer_addresses, viewer_servers
-from lanterncast.emulator.machines.priority import go_second_alone
+from lanterncast.emulator.machines.priority import going_second
 from lanterncast.emulator.machines.role_keepers import run_keeper, run_relays
 from lanterncast.emulator.machines.servers import Server
 from lanterncast.emulator.machines.supervisor import Main, Supervisor
@@ -100,8 +100,7 @@ def conduct(
         with log_never_waits(), ExitStack() as held:
             job = _joining_any_show(cluster, mesh, job)
             mains = _compiling_relays(mesh, roles, _mains(cluster, mesh, roles, state_dir, held, job, place))
-            with _forked(mains, supervisor):
-                go_second_alone(mesh)
+            with _forked(mains, supervisor), going_second(mesh):
                 supervisor.servers_for = _added_servers(cluster, mesh, roles, state_dir, held)
                 while (conductor := _conduct_once(cluster, mesh, job, supervisor, place())).needs_sequel:
                     supervisor.close(sparing=RECORDER, only=_OF_ONE_RUN)

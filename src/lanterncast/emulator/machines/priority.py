@@ -7,7 +7,8 @@ relays they would hold the air up, and the record would have gaps.
 """
 
 import os
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 
 from lanterncast.model.districts import district_count
 from lanterncast.model.mesh import Mesh
@@ -34,12 +35,23 @@ def go_foremost(mesh: Mesh) -> None:
     go_first(mesh, FOREMOST_NICENESS - NICENESS)
 
 
-def go_second_alone(mesh: Mesh) -> None:
-    """For this thread only. The threads and processes that it starts have the usual priority."""
-    if is_crowded(mesh):
-        with suppress(OSError):
-            os.sched_setscheduler(0, os.sched_getscheduler(0) | os.SCHED_RESET_ON_FORK, os.sched_getparam(0))
-            os.nice(SECOND_NICENESS)
+@contextmanager
+def going_second(mesh: Mesh) -> Iterator[None]:
+    """For the conductor, with the threads that it starts meanwhile: the page's and the record's.
+
+    They share one interpreter, so a thread that waited behind the relays would hold up all the others.
+    """
+    usual = os.nice(0)
+    go_first(mesh, SECOND_NICENESS)
+    try:
+        yield
+    finally:
+        go_back_to(usual)
+
+
+def go_back_to(niceness: int) -> None:
+    """Gives up any priority over that."""
+    os.nice(max(0, niceness - os.nice(0)))
 
 
 def keep_apart(cluster: Cluster, mesh: Mesh, shard: int) -> None:

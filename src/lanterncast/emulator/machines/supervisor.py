@@ -18,6 +18,7 @@ import psutil
 from lanterncast.emulator.machines import keeper_messages as messages
 from lanterncast.emulator.machines import servers
 from lanterncast.emulator.machines.posts import AddedServers
+from lanterncast.emulator.machines.priority import go_back_to
 from lanterncast.emulator.machines.stuck import is_asleep, is_busy, watch_main_threads
 from lanterncast.nodes.hosting.restarts import LONGEST_WAIT_S, BackOff, cause_of_end, when
 from lanterncast.protocol.net.config import Cluster
@@ -74,6 +75,8 @@ class Supervisor:
         self._strangers = {child.pid for child in psutil.Process().children()}
         self._conductor = FecChannel[messages.ToLauncher](messages.ToLauncher, self._obey)
         self._over, self._call = False, 0
+        self._niceness = os.nice(0)
+        """Each part starts with it, whatever this process has taken since."""
         self._troubles: tuple[messages.Trouble, ...] = ()
         self.agreement: str | None = None
         """Of a machine that has its own copy of the cluster's folder."""
@@ -223,8 +226,12 @@ class Supervisor:
         ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         kept = part.main.kept if isinstance(part.main, servers.Server) else ()
         with theirs:
-            self._running[fork(f"lc {part.name}", lambda: run_loop(part.main()), theirs, kept)] = part, ours
+            self._running[fork(f"lc {part.name}", lambda: self._run(part), theirs, kept)] = part, ours
         part.starts, part.has_stalled = part.starts + 1, False
+
+    def _run(self, part: _Part) -> None:
+        go_back_to(self._niceness)
+        run_loop(part.main())
 
     def _restart(self, part: _Part) -> None:
         try:

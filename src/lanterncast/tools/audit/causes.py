@@ -10,11 +10,12 @@ nobody listened, which only lowers the score. So a sound draw passes `MOST_SCORE
 """
 
 import math
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from lanterncast.model.mesh import Link, Mesh
+from lanterncast.model.mesh import Link, Mesh, Radio
 from lanterncast.system.native import native, native_borrowing
 from lanterncast.tools.audit.backhaul import BackhaulCheck
 from lanterncast.tools.audit.evidence import Evidence
@@ -43,6 +44,14 @@ _FROM, _RATE, _BURST = 0, 1, 3
 _EXPLAINED, _NO_CAUSE, _TOO_MANY = range(3)
 
 
+class Weighed(NamedTuple):
+    lost: Ints
+    verdicts: Ints
+    scores: Floats
+    """Of each way, after these losses."""
+    weather: tuple[Floats, Ints]
+
+
 class CauseCheck:
     def __init__(self) -> None:
         self._links: list[Link] = []
@@ -61,19 +70,16 @@ class CauseCheck:
         """The packets sent so far, by sender on the air and by way on backhaul."""
         self._scores, self._read_from = np.zeros((len(keys), 3)), None
 
-    def check(
-        self,
-        sent: Sent,
-        losses: Losses,
-        is_clear: NDArray[np.bool_],
-        backhaul: BackhaulCheck,
-        evidence: Evidence,
-        findings: Findings,
-    ) -> None:
-        """`is_clear` marks the packets that met no collision, no cut backhaul and no dead far end."""
+    def weigh(
+        self, sent: Sent, losses: Losses, is_clear: NDArray[np.bool_], evidence: Evidence
+    ) -> Weighed | None:
+        """Judges a window's losses by the weather alone, so it may run beside the other checks.
+
+        `is_clear` marks the packets that met no collision, no cut backhaul and no dead far end.
+        """
         extent, mesh = evidence.extent, evidence.mesh
         if extent.info.version < 2 or not (mesh.links or mesh.backhaul):
-            return
+            return None
         if len(self._links) != len(mesh.links) + len(mesh.backhaul):
             self._take_mesh(mesh)
         packets = sent.relay, sent.to, sent.first_loss
@@ -83,14 +89,24 @@ class CauseCheck:
         span = int(sent.frame[0]) - near, int(sent.frame[-1]) + near
         is_unknown = touches(extent.lacking("events.jsonl"), span) or span[0] < extent.info.joined_at - near
         if is_unknown or not len(lost):
-            return
+            return None
         weather = self._periods(evidence.events.weather, span, mesh.radio.frames(AHEAD_S))
-        times, radio, scores = (sent.frame, sent.slot), mesh.radio, self._scores.copy()
+        return self._weighed(lost, sent, weather, mesh.radio)
+
+    def _weighed(self, lost: Ints, sent: Sent, weather: tuple[Floats, Ints], radio: Radio) -> Weighed:
+        times, scores, near = (sent.frame, sent.slot), self._scores.copy(), radio.frames(NEAR_S)
         verdicts = _judge(lost, times, weather, scores, near, radio.slots, float(radio.frame_ms))
-        if (is_excused := _excused(lost, verdicts, sent, backhaul, evidence)).any():
-            lost, scores = lost[~is_excused], self._scores
-            verdicts = _judge(lost, times, weather, scores, near, radio.slots, float(radio.frame_ms))
-        self._scores, blamed = scores, np.flatnonzero(verdicts)
+        return Weighed(lost, verdicts, scores, weather)
+
+    def settle(
+        self, weighed: Weighed, sent: Sent, backhaul: BackhaulCheck, evidence: Evidence, findings: Findings
+    ) -> None:
+        """Reports the losses that backhaul does not excuse. Call it before the next window is weighed."""
+        mesh = evidence.mesh
+        if (is_excused := _excused(weighed.lost, weighed.verdicts, sent, backhaul, evidence)).any():
+            weighed = self._weighed(weighed.lost[~is_excused], sent, weighed.weather, mesh.radio)
+        lost, verdicts, self._scores, _ = weighed
+        blamed = np.flatnonzero(verdicts)
         rows, firsts = np.unique(lost[blamed, _ROW], return_index=True)
 
         def what(row: int) -> str:

@@ -1,7 +1,7 @@
 """One pass over the air's tables, a window at a time. Nothing else in the audit reads them through.
 
-Threads read the next window and search this one for collisions and bursts. No other check finds those, so
-the report does not depend on their timing.
+Threads read the next window and search this one for collisions, bursts and the causes of its losses. No other
+check finds those, so the report does not depend on their timing.
 """
 
 from bisect import bisect_left
@@ -14,11 +14,10 @@ from typing import NamedTuple
 
 import numpy as np
 from msgspec import msgpack
-from numpy.typing import NDArray
 
 from lanterncast.tools.audit.backhaul import BackhaulCheck
 from lanterncast.tools.audit.bursts import BurstCheck
-from lanterncast.tools.audit.causes import CauseCheck
+from lanterncast.tools.audit.causes import CauseCheck, Weighed
 from lanterncast.tools.audit.chapters import Chapter, Outline, Watched, packed
 from lanterncast.tools.audit.collisions import CollisionCheck
 from lanterncast.tools.audit.decoding import Chains, Decoding
@@ -218,16 +217,14 @@ class Replay:
                 self._findings.take(window.findings.found())
                 if len((sent := window.sent).frame):
                     self._collisions.take_mesh(events.growth.mesh_in(start))
-                    colliding = threads.submit(self._check_receptions, window, hearing)
+                    receptions = threads.submit(self._check_receptions, window, hearing)
                     decoding.advance(sent.frame[0])
                     self._schedule.check(sent)
                     carried = self._backhaul.check(sent, hearing, evidence, self._findings)
                     hearing.check(sent, window.losses, carried)
                     decoding.advance(end)
-                    is_clear = colliding.result()
-                    self._causes.check(
-                        sent, window.losses, is_clear, self._backhaul, evidence, self._findings
-                    )
+                    if weighed := receptions.result():
+                        self._causes.settle(weighed, sent, self._backhaul, evidence, self._findings)
                 yield end
 
     def _read(self, start: int, end: int, lost: Future[Rows]) -> _Window:
@@ -238,12 +235,12 @@ class Replay:
             sent, losses = with_backhaul(on_air, losses, self._backhaul.ways.possible(across, findings), mesh)
         return _Window(on_air, sent, losses, len(rows["frame"]) + len(across["frame"]), findings)
 
-    def _check_receptions(self, window: _Window, hearing: Hearing) -> NDArray[np.bool_]:
-        """A loss says nothing of bursts if it had another cause. Returns which packets had none."""
+    def _check_receptions(self, window: _Window, hearing: Hearing) -> Weighed | None:
+        """A loss says nothing of the weather if it had another cause."""
         sent, is_clear = window.sent, np.ones(len(window.sent.frame), np.bool_)
         if len(window.on_air.frame):
             is_clear[sent.to == ON_AIR] = ~self._collisions.check(window.on_air)
         across = np.flatnonzero(sent.to != ON_AIR)
         is_clear[across] = hearing.is_open(sent.relay[across], sent.to[across], sent.frame[across])
         self._bursts.check(sent, window.losses, is_clear, self._evidence.events.weather)
-        return is_clear
+        return self._causes.weigh(sent, window.losses, is_clear, self._evidence)

@@ -36,8 +36,7 @@ EVENTS = {"call": mac.ON_CALL, "news": mac.ON_NEWS, "table": mac.ON_TABLE, "trou
 
 
 def simulate(mesh, scenario, on_wake):
-    """Gives `on_wake` the frame, the relay, the inbox and the order. Says whether naps were long."""
-    from lanterncast.emulator.machines.priority import is_crowded
+    """Gives `on_wake` the frame, the relay, the inbox and the order."""
     from lanterncast.emulator.simulation.simulation import Simulation
     from lanterncast.model.mesh_file import load_mesh
     from lanterncast.model.scenario import load_scenario
@@ -53,7 +52,6 @@ def simulate(mesh, scenario, on_wake):
         city.warm_up()
         while city.frame < FRAMES:
             city.step()
-    return is_crowded(mesh)
 
 
 def tape(file, mesh=MESH, scenario=SCENARIO):
@@ -64,8 +62,8 @@ def tape(file, mesh=MESH, scenario=SCENARIO):
 
     wakes, configs = [], {}
     with open(f"{file}.inboxes", "wb") as inboxes:
-        has_long_naps = simulate(mesh, scenario, keep)
-    file.write_bytes(pickle.dumps((configs, wakes, has_long_naps)))
+        simulate(mesh, scenario, keep)
+    file.write_bytes(pickle.dumps((configs, wakes)))
 
 
 def count(mesh=MESH, scenario=SCENARIO):
@@ -85,25 +83,23 @@ def count(mesh=MESH, scenario=SCENARIO):
     print(f"{by_frame.total() / COUNTED_FRAMES:.0f} wakes a frame, and at most {max(by_frame.values())}")
 
 
-def relay_process(config, line, has_long_naps):
+def relay_process(config, line):
     os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
     ends = socket.socketpair()
     shell, poller = shell_class(RELAYS)(config, "", lambda: ends[0], Poller(id, id)), select.epoll()
-    if has_long_naps:
-        shell.relay.take_long_naps()
     poller.register(line, select.EPOLLIN)
     while poller.poll(None, 1):
         shell.answer(line)
 
 
-def start(config, has_long_naps):
+def start(config):
     ours, theirs = socket.socketpair()
     ours.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 20)
     if not (pid := os.fork()):
         try:
             os.dup2(theirs.fileno(), 3)
             os.closerange(4, 2 * RELAYS)
-            relay_process(config, socket.socket(fileno=3), has_long_naps)
+            relay_process(config, socket.socket(fileno=3))
         finally:
             os._exit(0)
     theirs.close()
@@ -111,13 +107,12 @@ def start(config, has_long_naps):
 
 
 def play(file):
-    configs, has_long_naps = pickle.loads(file.read_bytes())[::2]
-    configs = list(configs.values())
+    configs = list(pickle.loads(file.read_bytes())[0].values())
     with compiling(RELAYS):
         gc.collect()
     shell_class(RELAYS)
     gc.freeze()
-    started = [start(configs[number % len(configs)], has_long_naps) for number in range(RELAYS)]
+    started = [start(configs[number % len(configs)]) for number in range(RELAYS)]
     pids, lines = zip(*started, strict=True)
     inboxes, due = memoryview(Path(f"{file}.inboxes").read_bytes()), defaultdict(list)
     firsts, digest = {config.index: first for first, config in enumerate(configs)}, hashlib.sha256()

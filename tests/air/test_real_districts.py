@@ -12,6 +12,8 @@ from tests.outside.verdict import judge_folder
 pytestmark = pytest.mark.real_time
 
 DIVIDED = "-c", "import lanterncast.model.districts as d; d.DISTRICT_RELAYS = 3; import lanterncast.__main__"
+CROWDED = "-c", f"import lanterncast.emulator.machines.naps as n; n.is_crowded = bool; {DIVIDED[1]}"
+"""Its relays have long naps."""
 
 
 def is_sound(run):
@@ -59,4 +61,17 @@ def test_districts_on_other_machines_outlive_one_of_those(start, folder):  # noq
     run.until_recorded("restart")
     eventually(lambda: run.status().get("dark_access_points") == 0, "everyone to have video")
     run.let_frames_pass(150)
+    assert is_sound(run)
+
+
+def test_relays_with_long_naps_come_back_from_a_kill_and_a_pause(start, ladder):
+    run = start("run", ladder, *LEAN, program=CROWDED).until_ready()
+    run.act(do="kill", relays=["a1"])
+    run.let_frames_pass(100)
+    run.act(do="restart", relays=["a1"])
+    run.act(do="pause", relays=["b2"])
+    run.let_frames_pass(100)
+    run.act(do="resume", relays=["b2"])
+    run.let_viewers_see(350)
+    assert not run.status()["dark_access_points"]
     assert is_sound(run)

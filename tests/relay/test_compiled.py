@@ -26,7 +26,8 @@ def nothing_remembered():
 
 @needs_compiler
 @pytest.mark.long
-def test_the_compiled_relay_does_exactly_what_the_plain_one_does(tmp_path, monkeypatch, caplog):
+@pytest.mark.parametrize("long_naps", [False, True])
+def test_the_compiled_relay_does_exactly_what_the_plain_one_does(tmp_path, monkeypatch, caplog, long_naps):
     with compiling(MANY_RELAYS):
         mesh, calls = generate_city(40, 2, gateways=2), []
     compiled = relay_class(MANY_RELAYS)
@@ -54,7 +55,7 @@ def test_the_compiled_relay_does_exactly_what_the_plain_one_does(tmp_path, monke
     for name in names:
         monkeypatch.setattr(Relay, name, with_a_twin(name, getattr(Relay, name)))
     monkeypatch.setattr(wards, "WARD_RELAYS", 15)
-    with running(mesh, tmp_path, head_ends=2) as city:
+    with running(mesh, tmp_path, head_ends=2, long_naps=long_naps) as city:
         city.do("viewers", ap=mesh.access_points[0].id, counts=[0, 0, 0, 0, 3])
         city.do("loss", rate=0.15, burst_ms=40)
         city.do("kill", relays=["busiest"] * 3)

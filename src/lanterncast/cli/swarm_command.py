@@ -41,6 +41,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--growth", action="store_true", help="also add roofs, links and gateways")
     parser.add_argument("--backhaul", action="store_true", help="also draw backhaul links, and their faults")
     parser.add_argument("--notices", action="store_true", help="also give notices, and check who has them")
+    parser.add_argument("--long-naps", action="store_true", help="let relays nap as in a very large city")
     cores = len(os.sched_getaffinity(0))
     parser.add_argument("--workers", type=int, default=cores, help="default: one for each core")
 
@@ -58,6 +59,7 @@ def run(args: argparse.Namespace) -> int:
         "growth": args.growth,
         "backhaul": args.backhaul,
         "notices": args.notices,
+        "long_naps": args.long_naps,
     }
     if args.out:
         check_unused(args.out)
@@ -107,5 +109,6 @@ def _summarise(outcomes: list[Outcome], args: argparse.Namespace) -> int:
         same = f"--relays {args.relays}{' --lossy' * args.lossy}{' --head-ends 2' * (args.head_ends > 1)}"
         same += " --absences" * args.absences + " --maintenance" * args.maintenance
         same += " --growth" * args.growth + " --backhaul" * args.backhaul + " --notices" * args.notices
+        same += " --long-naps" * args.long_naps
         print(f"replay one with: lanterncast swarm --seed {failed[0].seed} {same} --out DIR")
     return int(bool(failed))

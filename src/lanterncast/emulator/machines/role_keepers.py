@@ -16,7 +16,8 @@ from lanterncast.emulator.machines.heartbeat import keep_heartbeat
 from lanterncast.emulator.machines.keeper import Keeper
 from lanterncast.emulator.machines.keeper_messages import Added, Welcome
 from lanterncast.emulator.machines.misconfiguring import misconfigured
-from lanterncast.emulator.machines.priority import go_first, is_crowded
+from lanterncast.emulator.machines.naps import has_long_naps
+from lanterncast.emulator.machines.priority import go_first
 from lanterncast.emulator.machines.rehousing import as_installed, rehoused
 from lanterncast.model.errors import Unavailable, UserError
 from lanterncast.model.lineage import revised
@@ -78,7 +79,7 @@ class _RelayKeeper(Keeper):
         super().__init__(cluster, mesh, str(role), relays, bare_fork)
         self._process = RelayProcess
         self._group, self._place = role.number, cluster.groups[role.number]
-        self._hops, self._is_crowded = mesh.hops(), is_crowded(mesh)
+        self._hops, self._long_naps = mesh.hops(), has_long_naps(mesh)
         self._wanted_at: dict[int, float] = {}
         """When each relay was last to be started."""
         self._viewers_at = dict(viewers_at)
@@ -151,12 +152,16 @@ class _RelayKeeper(Keeper):
         sites, mesh = self._sites, self._grown if node in self._sites else self.mesh
         site = misconfigured(mesh, node, site_of) if node in self.misconfigured else site_of(node)
         discipline, waited_s = self.cluster.settings.discipline, time.monotonic() - self._wanted_at[node]
-        config = RelayConfig.of(mesh, site, delay_s=welcome.delay_s, discipline=discipline, waited_s=waited_s)
+        config = RelayConfig.of(
+            mesh,
+            site,
+            delay_s=welcome.delay_s,
+            discipline=discipline,
+            long_naps=self._long_naps,
+            waited_s=waited_s,
+        )
         kind = shell_class(len(self.mesh.relays))
-        process = self._process(self.cluster, config, life, self._place, self._viewers_at[node], kind)
-        if self._is_crowded:
-            process.relay.take_long_naps()
-        return process.run
+        return self._process(self.cluster, config, life, self._place, self._viewers_at[node], kind).run
 
 
 class _HeadEndKeeper(Keeper):

@@ -16,7 +16,7 @@ from lanterncast.emulator.air.air import Air
 from lanterncast.emulator.faults.installer import Installer
 from lanterncast.emulator.faults.order_client import OrderClient
 from lanterncast.emulator.machines.misconfiguring import misconfigured
-from lanterncast.emulator.machines.priority import is_crowded
+from lanterncast.emulator.machines.naps import has_long_naps
 from lanterncast.emulator.simulation import costs
 from lanterncast.emulator.simulation.agenda import Agenda, Process
 from lanterncast.emulator.simulation.commit_log import CommitLog
@@ -67,7 +67,7 @@ class Options(Struct, frozen=True, kw_only=True):
     compiled: bool = False
     """On one core too, use the compiled relay if it has been made. Tests cannot look inside or patch it."""
     long_naps: bool | None = None
-    """Whether relays take them (`relay.stands`). By default they do in a crowded city, as in a run."""
+    """Whether relays take them (`relay.long_stands`). By default they do in a crowded city, as in a run."""
 
 
 class _RelayNode(Process):
@@ -109,7 +109,7 @@ class Simulation:
         how = self._options
         self._roofs = Rooftops(mesh, scenario, record, how.delay_s, how.cores, how.compiled, how.helpers)
         self.misconfigured = self._roofs.misconfigured
-        self._has_long_naps = is_crowded(mesh) if how.long_naps is None else how.long_naps
+        self._has_long_naps = has_long_naps(mesh) if how.long_naps is None else how.long_naps
         self._starts: list[int] = []
         """The ticks at which restarting relays will be up."""
         self._relays = [_RelayNode() for _ in mesh.relays]
@@ -386,11 +386,14 @@ class Simulation:
             site = misconfigured(mesh, index, partial(installation.site, birth_epoch=birth_epoch or 1))
         options, node.has_started = self._options, True
         config = RelayConfig.of(
-            mesh, site, delay_s=options.delay_s, discipline=options.discipline, waited_s=waited_s
+            mesh,
+            site,
+            delay_s=options.delay_s,
+            discipline=options.discipline,
+            long_naps=self._has_long_naps,
+            waited_s=waited_s,
         )
         self._roofs.boot(index, config)
-        if self._has_long_naps:
-            self._roofs.on_relay(index, "take_long_naps")
         node.gateway = Gateway(self._roofs.relay(index)) if config.gateway else None
         self._place_viewers(index)
 

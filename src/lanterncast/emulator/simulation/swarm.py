@@ -58,6 +58,7 @@ def run_seed(
     growth: bool = False,
     backhaul: bool = False,
     notices: bool = False,
+    long_naps: bool = False,
 ) -> Outcome:
     """With `keep_in`, leaves the record there, and in it the scenario that was drawn."""
     mesh, scenario, planner = draw_run(seed, most_relays, lossy=lossy, head_ends=head_ends)
@@ -74,7 +75,9 @@ def run_seed(
             directory, mesh, mode="simulate", controllers=scenario.controllers, seed=seed
         ) as record:
             (directory / "scenario.jsonl").write_bytes(scenario_jsonl(scenario))
-            simulation = Simulation(mesh, scenario, record, Options(planner=planner))
+            simulation = Simulation(
+                mesh, scenario, record, Options(planner=planner, long_naps=long_naps or None)
+            )
             judge = NoticeJudge(simulation, DELAY_S)
             try:
                 simulation.play(judge.look if notices else lambda _: None, skip)

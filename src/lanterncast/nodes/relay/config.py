@@ -29,6 +29,8 @@ class RelayConfig:
     """Where no conductor hands out access points, this puts them under the seal (`messages.stamps`)."""
     plan_key: bytes | None = None
     """The public half (`messages.signing`). Without it, as in the emulator, no signature is checked."""
+    long_naps: bool = False
+    """Only for one of thousands on a machine (`long_stands`)."""
     waited_s: float = field(default=0, compare=False)
     """For how long its start was held up, as by other relays'. Its viewers have been dark meanwhile."""
 
@@ -53,10 +55,10 @@ class RelayConfig:
         *,
         delay_s: float = DELAY_S,
         discipline: bool = True,
+        long_naps: bool = False,
         waited_s: float = 0,
     ) -> "RelayConfig":
         asks = tuple(mesh.access_points[position].asks for position in mesh.access_points_at[site.relay])
         gateway, near = site.relay in installed_gateways(mesh), installed_neighbours(mesh, site.relay)
-        return RelayConfig(
-            site, mesh.radio, mesh.layers, gateway, asks, near, delay_s, discipline, waited_s=waited_s
-        )
+        installed = site, mesh.radio, mesh.layers, gateway, asks, near
+        return RelayConfig(*installed, delay_s, discipline, long_naps=long_naps, waited_s=waited_s)

@@ -20,6 +20,7 @@ from lanterncast.nodes.relay.clock_rate import pack_rate
 from lanterncast.nodes.relay.collector import Collector
 from lanterncast.nodes.relay.config import RelayConfig
 from lanterncast.nodes.relay.link_loss import SILENT_BEATS
+from lanterncast.nodes.relay.long_stands import LongStands
 from lanterncast.nodes.relay.neighbours import JOIN_FRAMES, Neighbours
 from lanterncast.nodes.relay.outlets import Outlets
 from lanterncast.nodes.relay.reports import Reports
@@ -114,7 +115,7 @@ class Relay:
         """Only a real roof is given one. The emulator has its record."""
         self._streams = Streams(config, self._outbox, self._reports.asks)
         self.pictures, self._naps = self._streams.pictures, self._streams.naps
-        self._stands = Stands(
+        self._stands = (LongStands if config.long_naps else Stands)(
             config.site, self._streams, self._neighbours, self._timetable, self._sync, self._reports
         )
         self._collector = _collector_for(config) if config.gateway else None
@@ -155,10 +156,6 @@ class Relay:
         """Has it say so among its facts from now on, and read no other formats."""
         self._table.spoken = release.oldest_format, release.newest_format
         self._reports.release, self._key_serial = release, key_serial
-
-    def take_long_naps(self) -> None:
-        """For one of thousands on a machine (`stands`)."""
-        self._stands.has_long_naps = True
 
     def take_served(self) -> list[tuple[int, int, int]]:
         """Returns the changes in what its viewers get, as `Reassembler.served` has them, and reports them."""
@@ -406,7 +403,7 @@ class Relay:
             self._choose_feeders()
         self._wake_frame = due + stand.frames
         (start_ns, length_ns), (rate, rate_bound) = clock.timing(due), pack_rate(clock)
-        long_naps = mac.LONG_NAPS * self._stands.has_long_naps
+        flags = stand.flags | self._stands.radio_flags() | self._prompt | mac.SEEK * self.pictures.is_seeking
         head = ORDER.pack(
             *Order(
                 frames=stand.frames,
@@ -418,7 +415,7 @@ class Relay:
                 frame=due & 0xFFFF,
                 epoch=leases.epoch,
                 lease=min(lease_left, mac.LONGEST_LEASE),
-                flags=stand.flags | self._prompt | mac.SEEK * self.pictures.is_seeking | long_naps,
+                flags=flags,
                 bound=stand.bound,
                 rate=rate,
                 rate_bound=rate_bound,

@@ -22,13 +22,26 @@ The cost is that only the page which took an order lists it or carries it out. U
 
 ## When an order gives way
 
-Comparing the orders with those that it was given against fails, since a roof that was drained and undrained looks untouched. Refusing after any other order is safe, but would drop most waiting orders once two operators work. That is kept only for format 1. In format 2 the orders list the last order on each of 128 subjects, and one entry for everything older.
+Comparing the orders with those that it was given against fails, since a roof that was drained and undrained looks untouched. Refusing after any other order is safe, but would drop most waiting orders once two operators work. So the orders list the last order on each of 128 subjects, and one entry for everything older.
 
 An order gives way only once its giver has been answered. Until then it is concurrent with the others, and a refusal would hit any script that alternates between two pages. A page that has read no orders at all has no serial to go by, so entries also have a frame.
 
 **Wrong guesses.** Exempting all of a page's own orders would let a stale file run an order again over its successor, so only earlier ones are exempt. The entry for everything older first took the leapt serial, and so refused every order behind the first. A test caught that. Two new fields made 16, for which msgspec writes a longer header, and so 0.5.0's signatures failed although both were left out. What is signed is now packed anew.
 
 tests/model/test_outbox.py tries every interleaving of one order with four others, missed commits and restarts.
+
+## Format 1
+
+While format 1 is in use, nothing may be stored that 0.5.0 cannot read. That first gave three separate tricks, each weaker than format 2: marker names among the drained, a date in the request's number, and a flag in its last bit. A list of last orders fitted in none, so D2403 stayed open.
+
+All three are now one *annex* (`model/annex.py`): a further entry of `addresses`, which holds the new fields as JSON. Everything else is written once, for format 2.
+
+| Carrier | Why |
+|---|---|
+| `drained` | 0.5.0 plans anew when that changes, so each notice would cost a plan and end a rescue. |
+| `addresses` (chosen) | Its leader stores them unread, and its page passes over ids that the mesh lacks. |
+
+A leader of 0.5.0 lists no last orders, so the sender lists its own under the serial that it expects. A newer leader puts that right, since its serials may leap. The annex names the request that wrote it, so the receipts show whether a page of 0.5.0 has ordered anything since. Such an order counts as one on everything. The model in tests/model/test_outbox.py runs with either leader and either page.
 
 ## Under random faults
 

@@ -28,9 +28,18 @@ after the order (W1153). Testers then found three more ways round that exist on 
 | The order is confirmed only after the proof | Every drain would take about 4 s of the 7 that an answer may wait, with other orders queued behind it. |
 | Prove the new path while the old still runs | A relay takes each packet from whoever brings it first, so it cannot tell what the slower path would have done. |
 | The command, or the page's button, undoes its own order (chosen first) | It has often gone by then: after an order that had to wait, or a removal whose proof outlasts `apply`. And it made four copies of one rule. |
-| The page that stored the order undoes it, if its giver asked for that (chosen) | It is an ordinary second order, and is listed. It does not help a drain by a bare `POST /actions`, or one whose page stops just then. Those have the first guard. |
+| The page that stored the order undoes it, if its giver asked for that (chosen second) | It forgot the order if it stopped, and another page could call that safe meanwhile. |
+| Any page undoes it, by a watch in the store (chosen) | It is an ordinary second order, and is listed. It does not help a drain by a bare `POST /actions`, which has the first guard. |
 
 An earlier release tried taking a drain back after 3 s *instead of* a trial, and darkened those whom it then named (W890). Here it comes after the trial, and inside the delay.
 
 **Cost.** `drain` answers after the delay and about a second, where it took 0.3 s, unless the roof sent nothing. So does an `apply` that removes anything. A way round that works, but is over a
 second slower than its file says, may be taken back; `--anyway` goes through with it. In format 1 roofs give no accounts, so there the absence of a complaint must do.
+
+## Who takes an order back
+
+The request that stores a guarded order also stores its *watch* (`model/watches.py`). Every page follows every watch, and asks to end it, with the opposite order or without. That is a compare-and-swap on the watch, so of two pages that disagree only one is granted. A page says "safe" only once the watch has gone from the store, so nothing is taken back after anybody was told so. The last four take-backs are stored too, or an `apply` that another page had undone would read as one with nothing left to prove.
+
+- **What a page that starts cannot know** is in the watch: who was fed by whom, and who was dark already. Without the old tree it would blame a reboot on the way round, and would miss those behind a witness that has no access point.
+- **The end of a watch never waits** as other orders do. A verdict of "works" that was stored a minute later could end the watch on a way round that had failed meanwhile.
+- **The leader** would have needed no page to run. But it would need all of `detours.py` and the tallies under it, and in format 1 it may be of 0.5.0.

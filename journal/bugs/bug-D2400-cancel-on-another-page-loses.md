@@ -6,8 +6,8 @@
 
 **Fix.** A request says when its order was given, by the network's clock, and the list of last orders keeps that. A waiting order does not give way to one that is known to be earlier. An entry's time never goes back, so an earlier order can hide neither a later one nor that the waiting one has run already. A page that has not heard the network's time gives none, and is treated as before. The page's own count of frames was used first, but it is set only once and so drifts.
 
-**In format 1** the later order was at first still refused, since the time was a new field. It is now the upper part of the request's number, which 0.5.0 repeats in its receipt, so one mechanism serves both formats.
+**In format 1** the later order was at first still refused, since the time was a new field. It was next the upper part of the request's number, and now travels in [the annex](../orders-that-wait.md#format-1).
 
-**Cost.** A number in each entry. Format 1 keeps only four receipts, so there an order that more than three others have passed is still refused, with the advice to give it again.
+**Cost.** A number in each entry.
 
 **Tests.** `test_d2400_...` in tests/web/test_waiting_orders.py and tests/model/test_outbox.py.

@@ -4,6 +4,6 @@
 
 **Cause.** The merge took the copy for everything that had not been ordered since its serial. That holds only if the stored orders branched off the copy's past, and this copy had leapt too.
 
-**Fix.** For each thing, the side whose last order on it is later stands. Format 1 lists none, and still takes a copy whole.
+**Fix.** For each thing, the side whose last order on it is later stands.
 
 **Test.** `test_d2644_...` in tests/model/test_lost_orders.py.

@@ -10,6 +10,6 @@
 
 **Not chosen.** Watching every way over backhaul for 10 s would add about 7 s to each roof of a `restart`. Taking back after "safe" could undrain a roof that somebody is switching off. Taking back every order with `may_strand` would undo the confirmed orders of programs that were written for 0.5.0, so the giver asks for it.
 
-**Cost.** A strained drain takes 10 s to be called safe. A drain with `--anyway` takes two of the store's 128 subjects. A page that stops between storing an order and seeing it fail does not take it back, though no page calls it safe.
+**Cost.** A strained drain takes 10 s to be called safe. A page that stopped after storing an order did not take it back, which was [F2541](bug-F2541-a-restarted-page-takes-nothing-back.md).
 
 **Tests.** `test_f2404_...` in tests/web/test_detours.py, and tests/web/test_take_backs.py.

@@ -1,9 +1,15 @@
-# F2541: a page that restarts while it watches an order does not take it back (open)
+# F2541: a page that restarted while it watched an order did not take it back
 
-**Found by** the model that fixed F2404, in its own design. A test on real controllers with a virtual clock shows it.
+**Found by** the model that fixed F2404, in its own design.
 
-**Cause.** Once an order is stored, only the page's memory says that it is being watched. That lasts 4 to 10 s for a drain, and until the old paths have gone for an `apply`.
+**Cause.** Once an order was stored, only the page's memory said that it was being watched. A page that started also knew of no removal, so it called an unproven one safe.
 
-**Not fixed.** No fix was tried. A file would have to be known not to be stale, or a page that returns days later could undo a drain that another has called safe. The mark belongs in the store, which needs a commit to end it. Until then `undrain`, or the earlier file, brings the picture back.
+**Fix.** [The watch is stored with its order](../safe-to-switch-off.md#who-takes-an-order-back), with the part of the old tree that it concerns. Every page follows every watch, and ends it by one request, which the store grants once. Nothing is safe while its watch stands.
 
-**Test.** `test_f2541_...` in tests/web/test_take_backs.py is expected to fail.
+**Not chosen.** A file on the page's disk would have to be known not to be stale, or a page that returned days later could undo a drain that another had called safe.
+
+**Cost.** One more commit before "safe", which therefore needs a majority. A page that starts waits 3 s before it blames the way round, since it cannot tell whether a failure has just ended.
+
+**What is left.** Under the emulator the page is part of the conductor, and keeps its watches in memory, as it does its waiting orders. A conductor that takes over has none.
+
+**Tests.** `test_f2541_...` in tests/web/test_take_backs.py, tests/web/test_detours.py and tests/model/test_lost_orders.py. `finds/third-take-backs/page-restarts-while-it-watches.py` kills the page of real roofs just after the order. In one run each, a drain, an `apply` and a drain in format 1 were taken back, after 3.0, 1.7 and 3.9 s of darkness.

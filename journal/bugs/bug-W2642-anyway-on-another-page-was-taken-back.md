@@ -4,6 +4,6 @@
 
 **Cause.** Only a drain was marked in the store as one that may darken anybody, and only in format 2.
 
-**Fix.** An `apply` is marked likewise. In format 1 the mark is the last bit of the request's number, which the receipt repeats. It does not say what the order was about, so there any such order among the last four stops a take-back.
+**Fix.** Such an order ends the [stored watch](bug-F2541-a-restarted-page-takes-nothing-back.md). A first fix marked it in the last bit of the request's number, which did not say what it was about.
 
 **Test.** `test_w2642_...` in tests/web/test_take_backs.py.

@@ -107,7 +107,7 @@ def from_disk(commit):
 def stand_by(room, kept):
     """Returns the requests that it has made."""
     requests = []
-    for _ in range(5):
+    for _ in range(6):
         kept.hear_leader(Heartbeat(0, 1, 1, serial=room.newest.orders.serial))
         kept.hear_commit(room.newest)
         if request := kept.request(MESH, 0):
@@ -146,9 +146,12 @@ def test_d2403_a_format_that_the_leader_refuses_costs_no_other_order(tmp_path):
     assert room.newest.orders.drained == ("a",)
 
 
-@pytest.mark.parametrize(("since", "drained"), [("b", ("b",)), ("d", ("a", "d"))])
+@pytest.mark.parametrize(
+    ("lost", "since", "drained"),
+    [("a", "b", ("b",)), ("a", "d", ("a", "d")), pytest.param("ad", "b", ("b", "d"), id="D2821")],
+)
 def test_f2643_no_drain_is_given_back_that_would_strand_somebody_together_with_a_later_one(
-    tmp_path, since, drained
+    tmp_path, lost, since, drained
 ):
     def order(room, subject, **changes):
         stored = room.newest.orders
@@ -161,7 +164,8 @@ def test_f2643_no_drain_is_given_back_that_would_strand_somebody_together_with_a
     (show := ControlRoom(MESH)).light_up()
     order(show, ("guarantee", "at-c"), least_mbps=(("at-c", 0.8),))
     backup = show.store.contents
-    order(show, ("drain", "a"), drained=("a",))
+    for roof in lost:
+        order(show, ("drain", roof), drained=(*show.newest.orders.drained, roof))
     order(show, ("guarantee", "at-c"), least_mbps=())
     (room := restored(backup, aired=show.newest.plan.epoch, head_end=from_disk(backup.commit))).light_up()
     order(room, ("drain", since), drained=(since,))

@@ -5,7 +5,7 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from lanterncast.model import lost_orders, subjects
+from lanterncast.model import annex, lost_orders, subjects
 from lanterncast.model.alteration import alteration
 from lanterncast.model.intent import intent_of, steps_to
 from lanterncast.model.notices import in_force
@@ -13,6 +13,8 @@ from lanterncast.model.outbox import Order
 from lanterncast.model.resolving import resolve
 from lanterncast.model.scenario import Event
 from lanterncast.model.standing_orders import Request, StandingOrders
+from lanterncast.model.subjects import Subject
+from lanterncast.model.watches import Watch, Watches
 from lanterncast.model.world import World
 from lanterncast.nodes.controller import rollout
 from tests.simulation.stories import sketch
@@ -39,16 +41,20 @@ def some_orders(chance, most):
     return [one() for _ in range(chance.randint(0, most))]
 
 
+def granted(stored, sender, wanted, about):
+    """Both sets of orders are unpacked. In format 1 the request and the store have an annex."""
+    request = annex.to_send(Request(sender, 1, stored.serial, wanted, about=about), stored, 1)
+    last = stored.receipts[-1] if stored.receipts else Request(0, 0, 0)
+    return annex.unpacked(rollout.answered(annex.packed(stored, last), request, MESH, trusted=None))
+
+
 def after(stored, events):
     for event in events:
         (world := World(MESH)).clock = lambda: 0
         for step in steps_to(stored, world):
             world.apply(step)
         world.apply(resolve(world, event))
-        request = Request(
-            stored.serial, 1, stored.serial, intent_of(world, stored), about=Order(event).subjects
-        )
-        stored = rollout.answered(stored, request, MESH, trusted=None)
+        stored = granted(stored, stored.serial, intent_of(world, stored), Order(event).subjects)
     return stored
 
 
@@ -65,25 +71,26 @@ def shown(orders):
     )
 
 
-def test_d2403_the_outcome_is_as_if_the_store_had_lost_nothing():
+@pytest.mark.parametrize("in_format", [1, 2])
+def test_d2403_the_outcome_is_as_if_the_store_had_lost_nothing(in_format):
     for seed in range(400):
         chance = random.Random(seed)
         early, lost, since = (some_orders(chance, most) for most in (4, 5, 3))
-        stale = after(StandingOrders(format=2), early)
+        stale = after(StandingOrders(format=in_format), early)
         copy, stored = after(stale, lost), after(leapt(stale), since)
         if lost_orders.is_lost(copy, stored):
             about = tuple(last.subject for last in lost_orders.missed(copy, stored))
-            request = Request(-1, 1, stored.serial, lost_orders.merged(copy, stored, MESH, 0), about=about)
-            stored = rollout.answered(stored, request, MESH, trusted=None)
+            stored = granted(stored, -1, lost_orders.merged(copy, stored, MESH, 0), about)
         assert shown(stored) == shown(after(copy, since)), seed
         assert not lost_orders.is_lost(copy, stored) and not lost_orders.is_lost(stale, stored), seed
 
 
-def test_d2644_a_copy_that_has_leapt_itself_undoes_no_order_that_it_never_had():
+@pytest.mark.parametrize("in_format", [1, 2])
+def test_d2644_a_copy_that_has_leapt_itself_undoes_no_order_that_it_never_had(in_format):
     for seed in range(200):
         chance = random.Random(seed)
         early, first, second = (some_orders(chance, most) for most in (3, 4, 4))
-        stale = after(StandingOrders(format=2), early)
+        stale = after(StandingOrders(format=in_format), early)
         stored, copy = leapt(leapt(after(stale, first))), after(leapt(stale), second)
         wanted = lost_orders.merged(copy, stored, MESH, 0) if lost_orders.is_lost(copy, stored) else stored
         assert shown(wanted) == shown(after(stale, first + second)), seed
@@ -97,8 +104,9 @@ def test_no_copy_from_the_stores_own_past_is_taken_for_lost(monkeypatch, kept_su
         for _ in range(12):
             stored = after(leapt(past[-1]) if chance.random() < 0.3 else past[-1], some_orders(chance, 2))
             if chance.random() < 0.2:
-                request = Request(1, 1, stored.serial, replace(stored.intent, format=3 - stored.format))
-                stored = rollout.answered(stored, request, MESH, trusted=None)
+                stored = granted(
+                    stored, 1, replace(stored.intent, format=3 - stored.format), (Subject("format"),)
+                )
             assert not any(lost_orders.is_lost(copy, stored) for copy in past), seed
             past.append(stored)
 
@@ -112,7 +120,30 @@ def test_d2403_a_lost_apply_comes_back_unless_there_has_been_another():
         assert alteration(mesh, mesh).retired == {MESH.relay_index[gone]}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug D2403 is open in format 1")
+def test_d2820_a_notice_that_two_access_points_share_comes_back_whole_beside_one_of_theirs():
+    shared, own = (
+        Event(0, "notice", text={"en": str(aps)}, seconds=99, aps=aps)
+        for aps in (("at-a", "at-b"), ("at-a",))
+    )
+    narrowed = Event(0, "notice", text={}, aps=("at-b",))
+    stale = after(StandingOrders(format=2), [shared])
+    for lost in [own], [own, narrowed]:
+        copy = after(stale, lost)
+        assert len(copy.notices) == 2 and shown(lost_orders.merged(copy, leapt(stale), MESH, 0)) == shown(
+            copy
+        )
+
+
+def test_f2541_a_lost_watch_comes_back_with_its_drain_and_an_ended_one_does_not():
+    empty, watch = StandingOrders(format=2), Watch(1, MESH.digest, ("a",))
+    watched = granted(empty, 1, replace(empty, drained=("a",), watches=Watches((watch,))), watch.subjects)
+    proven = granted(watched, 2, replace(watched.intent, watches=Watches()), Order(ends=watch).subjects)
+    for copy, stale in (watched, empty), (proven, watched):
+        stored = after(leapt(stale), [Event(0, "drain", relays=("d",))])
+        assert lost_orders.is_lost(copy, stored)
+        assert lost_orders.merged(copy, stored, MESH, 0).watches == copy.watches
+
+
 def test_d2403_in_format_1_too_a_later_order_on_another_thing_does_not_hide_the_loss():
     drain_a, drain_d = (Event(0, "drain", relays=(roof,)) for roof in "ad")
     stale = StandingOrders(format=1)

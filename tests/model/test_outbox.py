@@ -8,10 +8,10 @@ from typing import NamedTuple
 import pytest
 from msgspec.structs import astuple, replace
 
-from lanterncast.model import outbox, subjects
+from lanterncast.model import annex, outbox, subjects
 from lanterncast.model.outbox import Order, Pending, outcome
 from lanterncast.model.scenario import Event
-from lanterncast.model.standing_orders import Request, StandingOrders, dated_number
+from lanterncast.model.standing_orders import Receipt, Request, StandingOrders
 from lanterncast.model.subjects import Subject
 from lanterncast.nodes.controller import rollout
 from tests.simulation.stories import sketch
@@ -34,16 +34,30 @@ class State(NamedTuple):
 
 
 def answered(stored, sender, about, given_frame=0):
-    about = about if stored.format > 1 else ()
-    request = Request(sender, dated_number(1, given_frame), stored.serial, stored.intent, about=about)
-    return rollout.answered(stored, request, MESH, trusted=MESH)
+    """A request about nothing is from a page of 0.5.0."""
+    request = Request(sender, 1, stored.serial, stored.intent)
+    if about:
+        known = annex.unpacked(stored)
+        request = replace(request, orders=known.intent, about=about, given_frame=given_frame)
+        request = annex.to_send(request, known, 1)
+    return rollout.answered(stored, request, MESH, trusted=MESH, frame=1)
 
 
-def steps(now):
+def answered_by_0_5_0(stored, request, *_, **__):
+    """It stores what it is sent, and its receipt."""
+    others = (each for each in stored.receipts if each.sender != request.sender)
+    receipts = (*others, Receipt(request.sender, request.number, request.follows))[-rollout.KEPT_RECEIPTS :]
+    return replace(request.orders, serial=stored.serial + 1, receipts=receipts)
+
+
+def steps(now, others_say):
     """Gives each next state, and what is wrong with it."""
     if now.others < OTHERS:
         for name in ("a", f"other {now.others}"):
-            stored, is_rival = answered(now.stored, now.others, (Subject("drain", name),)), name == "a"
+            stored, is_rival = (
+                answered(now.stored, now.others, (Subject("drain", name),) * others_say),
+                name == "a",
+            )
             is_overtaken = now.is_overtaken or (is_rival and now.file is not None)
             changes = {
                 "others": now.others + 1,
@@ -64,19 +78,19 @@ def steps(now):
     if not now.file:
         told = astuple(replace(Pending(*now.pending), is_told_to_wait=True))
         yield now._replace(pending=told, file=told), ""
-    refusal = outcome(pending := Pending(*now.pending), now.stored, ())
+    refusal = outcome(pending := Pending(*now.pending), annex.unpacked(now.stored), ())
     after = now._replace(pending=astuple(pending) if refusal is None else None, read=now.stored.serial)
     if refusal == "" and not now.times:
         yield after, "confirmed, and not carried out"
     yield after, "refused for nothing" * bool(refusal and not now.rivals)
 
 
-def faults(in_format):
+def faults(in_format, *, others_say=True):
     first = answered(StandingOrders(format=in_format), 99, (Subject("mesh"),))
     seen, found = {start := State(first, first.serial, astuple(Pending(OURS, DRAIN, first.serial)))}, set()
     todo = [start]
     while todo:
-        for state, fault in steps(todo.pop()):
+        for state, fault in steps(todo.pop(), others_say):
             found.add(fault)
             if not fault and state not in seen:
                 seen.add(state)
@@ -91,11 +105,25 @@ def few_receipts(monkeypatch):
         monkeypatch.setattr(module, "KEPT_RECEIPTS", 2)
 
 
-def test_d2000_an_order_runs_at_most_once_never_over_a_later_one_and_gives_way_to_no_other():
-    assert not faults(2)
+@pytest.fixture(
+    params=[(1, answered_by_0_5_0), (1, rollout.answered), (2, rollout.answered)],
+    ids=["0.5.0 leads", "1", "2"],
+)
+def in_format(request, monkeypatch):
+    monkeypatch.setattr(rollout, "answered", request.param[1])
+    return request.param[0]
 
 
-@pytest.mark.parametrize("in_format", [1, 2])
+def test_d2000_an_order_runs_at_most_once_never_over_a_later_one_and_gives_way_to_no_other(in_format):
+    assert not faults(in_format)
+
+
+@pytest.mark.parametrize("leader", [answered_by_0_5_0, rollout.answered])
+def test_d2000_it_gives_way_to_any_order_from_a_page_of_0_5_0(monkeypatch, leader):
+    monkeypatch.setattr(rollout, "answered", leader)
+    assert faults(1, others_say=False) == {"refused for nothing"}
+
+
 def test_d2000_where_the_store_cannot_say_what_orders_were_about_it_gives_way(monkeypatch, in_format):
     monkeypatch.setattr(subjects, "KEPT_SUBJECTS", 2)
     assert faults(in_format) == {"refused for nothing"}
@@ -104,14 +132,14 @@ def test_d2000_where_the_store_cannot_say_what_orders_were_about_it_gives_way(mo
 @pytest.mark.parametrize(
     ("given", "gives_way"), [([4], False), ([6], True), ([0], True), ([6, 4], True), ([5, 4], True)]
 )
-def test_d2400_an_earlier_order_hides_neither_a_later_one_nor_that_ours_has_run(given, gives_way):
+def test_d2400_an_earlier_order_hides_neither_a_later_one_nor_that_ours_has_run(in_format, given, gives_way):
     """Ours was given in frame 5, and its receipt is pushed out."""
-    stored = first = answered(StandingOrders(format=2), 99, (Subject("mesh"),))
+    stored = first = answered(StandingOrders(format=in_format), 99, (Subject("mesh"),))
     for frame in given:
         stored = answered(stored, OURS if frame == 5 else frame, DRAIN.subjects, frame)
     stored = answered(stored, 99, (Subject("mesh"),))
     pending = Pending(OURS, DRAIN, first.serial, is_told_to_wait=True, given_frame=5)
-    assert outcome(pending, stored, ()) == (outbox.OVERTAKEN if gives_way else None)
+    assert outcome(pending, annex.unpacked(stored), ()) == (outbox.OVERTAKEN if gives_way else None)
 
 
 def test_the_model_finds_an_order_that_never_gives_way(monkeypatch):

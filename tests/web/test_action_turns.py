@@ -15,7 +15,7 @@ def test_t73_an_action_that_waits_for_a_disk_is_overtaken_and_still_answered():
             asked.put_nowait(theirs)
             return ours
 
-        front = Snapshots(dial, {}, 0)
+        front = Snapshots(dial, {}, {})
         waiting, later = (asyncio.create_task(front._ask("POST", "/actions")) for _ in range(2))
         with await asked.get() as first, await asked.get() as second:
             second.send(b"HTTP/1.0 200 OK\r\n\r\n")

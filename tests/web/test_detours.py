@@ -14,12 +14,14 @@ from lanterncast.cli.main import main
 from lanterncast.model.backhaul import Backhaul, backhaul_link
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import link
+from lanterncast.model.scenario import Event
 from lanterncast.model.standing_orders import StandingOrders
 from lanterncast.model.waiting_orders import NOT_STORED_YET
 from lanterncast.protocol.messages.cable import Commit
 from lanterncast.protocol.messages.formats import FIRST, SECOND
 from lanterncast.tools.web.operator import orders
 from lanterncast.tools.web.operator.monitor import Monitor
+from lanterncast.tools.web.operator.take_backs import watch_for
 from tests.simulation.stories import sketch
 from tests.simulation.test_maintenance import document
 from tests.web import test_operator_monitor as hills
@@ -234,6 +236,88 @@ def test_w2024_a_page_that_is_cut_off_calls_nothing_safe(in_format):
     assert not is_safe_after(roofs, 2) and is_safe_after(roofs, 3)
     roofs.notes = {}
     assert not is_safe_after(roofs, 3)
+
+
+@pytest.mark.parametrize("first", ["drain", "apply"])
+def test_w2822_a_later_removal_does_not_end_the_proof_of_an_earlier_order(first):
+    show, without_a = Watched(), document(MESH, without="a")
+    show.run.do(first, **({"relays": ("a",)} if first == "drain" else {"mesh": without_a}))
+    show.run.commit(BY_B)
+    show.after(0.5)
+    show.run.do("apply", mesh=without_a if first == "drain" else document(show.run.world.mesh, without="d"))
+    show.run.commit(BY_B if first == "drain" else plan("gbc", feeder="b", drained="ad"))
+    show.after(0.5)
+    assert "c" in orders.removal(show.monitor).awaited
+    show.run.unserve(C, D)
+    show.after(2)
+    assert "at-c" in orders.removal(show.monitor).darkened
+
+
+def test_w2822_of_two_watched_removals_only_the_one_that_fails_is_blamed():
+    mesh = sketch("gac", "gbc", "gde", "gfe")
+    show = Watched(
+        mesh, api.repair(mesh, api.plan(mesh, seconds=0), api.conditions(mesh, drained=["b", "f"]))
+    )
+    for number, gone in enumerate(("a", "ad")):
+        found, event = (
+            show.run.world.copy(),
+            Event(0, "apply", mesh=document(show.run.world.mesh, without=gone[-1])),
+        )
+        show.run.do("apply", mesh=event.mesh)
+        watch = watch_for(number, event, found, show.run.commits[-1], set(), found.mesh, show.run.world.mesh)
+        show.monitor.detours.watches = [*show.monitor.detours.watches, watch]
+        show.run.commit(
+            api.repair(mesh, show.run.commits[-1], api.conditions(mesh, drained=[*gone, *"f" * (not number)]))
+        )
+        show.after(0.5)
+    show.run.unserve(far := mesh.relay_index["e"])
+    show.after(2)
+    detours = show.monitor.detours
+    assert [[each.darkened for each in detours.of_removal(w)] for w in detours.watches] == [[set()], [{far}]]
+
+
+def started_during(verb, dark=()):
+    """Returns a show whose page has seen nothing from before the order, and that order's watch."""
+    fields = {"relays": ("a",)} if verb == "drain" else {"mesh": document(MESH, without="a")}
+    found = (show := Watched()).run.world.copy()
+    show.run.do(verb, **fields)
+    show.run.commit(BY_B)
+    watch = watch_for(1, Event(0, verb, **fields), found, BY_A, set(dark), MESH, show.run.world.mesh)
+    show.monitor = Monitor(show.run)
+    show.monitor.detours.watches = [watch]
+    return show
+
+
+def darkened(show, seconds):
+    return (show.after(seconds) or orders.removal(show.monitor)).darkened
+
+
+@pytest.mark.parametrize("verb", ["drain", "apply"])
+@pytest.mark.parametrize(("were_dark", "named"), [((), ["at-c", "at-d"]), ((D,), ["at-c"])])
+def test_f2541_a_page_that_starts_finds_whom_the_way_round_has_darkened(verb, were_dark, named):
+    (show := started_during(verb, were_dark)).run.unserve(C, D)
+    assert darkened(show, 4.5) == named
+
+
+@pytest.mark.parametrize("verb", ["drain", "apply"])
+def test_f2541_and_blames_no_restart_on_it(verb):
+    (show := started_during(verb)).run.do("kill", relays=("c",))
+    assert not darkened(show, 10)
+
+
+@pytest.mark.parametrize("verb", ["drain", "apply"])
+def test_f2541_nothing_is_safe_while_any_page_could_take_it_back(verb):
+    def is_safe(seconds):
+        return (
+            drained.safe_to_switch_off
+            if (drained := show.after(seconds))
+            else not orders.removal(show.monitor)
+        )
+
+    show = started_during(verb)
+    assert not is_safe(20)
+    show.monitor.detours.watches = []
+    assert is_safe(0.1)
 
 
 class FalseWayRound(PlayingRun):

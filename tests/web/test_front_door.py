@@ -3,6 +3,7 @@
 import asyncio
 import socket
 import time
+from argparse import Namespace
 from collections import Counter
 from contextlib import ExitStack
 from unittest.mock import Mock
@@ -12,6 +13,8 @@ import pytest
 from aiohttp import ClientSession
 from aiohttp.test_utils import make_mocked_request
 
+from lanterncast.cli.remote import Remote
+from lanterncast.model.errors import UserError
 from lanterncast.model.world import State
 from lanterncast.planner.search.first_plan import find_plan
 from lanterncast.protocol.net.config import Address
@@ -209,3 +212,26 @@ def test_status_is_json_even_while_the_conductor_is_out_of_reach():
 
     starting = {"ready": False, "frame": 0, "epoch": 0, "dark_access_points": len(MESH.access_points)}
     assert asyncio.run(poll()).items() >= starting.items()
+
+
+def test_w2780_a_page_of_real_roofs_that_is_starting_calls_nobody_dark_and_commands_say_so_in_words():
+    async def refused():
+        raise ConnectionRefusedError
+
+    async def ask():
+        with listen(Address("127.0.0.1", 0)) as listener:
+            door = door_to(MESH, Ways, refused, "127.0.0.1", "", has_real_roofs=True)
+            serving, url = (
+                asyncio.create_task(door.serve(listener)),
+                f"http://127.0.0.1:{listener.getsockname()[1]}",
+            )
+            async with ClientSession(url) as client:
+                status = await (await client.get("/status")).json()
+            with pytest.raises(UserError, match=r"^the page at \S+ does not know how the network stands"):
+                await asyncio.to_thread(Remote(Namespace(url=url, pin=None, credential=None)).get, "/status")
+            serving.cancel()
+            await asyncio.wait([serving])
+        return status
+
+    status = asyncio.run(ask())
+    assert (status["dark_access_points"], status["unknown_access_points"]) == (0, len(MESH.access_points))

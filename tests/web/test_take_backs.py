@@ -1,20 +1,29 @@
-"""F2404: a page of real roofs undoes its own order, through real controllers on a virtual clock."""
+"""F2404, F2541: the pages of real roofs undo an order, through real controllers on a virtual clock."""
 
 import asyncio
 from types import SimpleNamespace
 
 import pytest
+from msgspec import msgpack
 
 from lanterncast.model.outbox import OVERTAKEN, Order
+from lanterncast.model.resolving import NO_MAJORITY
 from lanterncast.model.scenario import Event
+from lanterncast.model.world import State
 from lanterncast.nodes.controller.releases import Releases
+from lanterncast.tools.web.operator import order_line
 from lanterncast.tools.web.operator.detours import Detour
 from lanterncast.tools.web.operator.order_files import OrderFiles
 from lanterncast.tools.web.operator.take_backs import TakeBacks
 from tests.faults.test_order_client import story
 from tests.standalone.test_apply import Roofs, no_wall_clock_or_thread  # noqa: F401
 from tests.web.test_ordering import MESH, Network, drain
-from tests.web.test_waiting_orders import confirmed, guarantee, restarted, told_to_wait
+from tests.web.test_waiting_orders import (
+    confirmed,
+    guarantee,
+    restarted,
+    told_to_wait,
+)
 
 D = MESH.relay_index["d"]
 FAILED = Detour(frozenset(), were_lit=frozenset({D}), failed={D}, taken_at=1)
@@ -23,20 +32,35 @@ GUARDED = Order(drain("a"), takes_back=True)
 
 
 class Watch:
-    def __init__(self, network):
-        self.network, self.page = network, network.pages[0]
-        self.take_backs = TakeBacks(self.page.ordering.give_order)
+    def __init__(self, network, page=0):
+        self.network, self.page = network, network.pages[page]
+        self.take_backs = TakeBacks(self.page.ordering.line.give)
+
+    def looks(self, detour):
+        world = self.page.world
+        detours = SimpleNamespace(drains=dict.fromkeys(world.drained, detour), of_removal=lambda _: [detour])
+        frame = self.network.room.frame
+        monitor = SimpleNamespace(
+            run=self.page, mesh=world.mesh, frame=frame, detours=detours, is_current=True
+        )
+        self.take_backs.sample(
+            monitor, self.page.belief.watches, self.page.ordering.line.stored.goal_in(world.mesh)
+        )
+
+    async def is_answered(self):
+        """Returns the trouble of each undoing so far."""
+        await self.network.until_answered(asyncio.gather(*self.take_backs._asking.values()))
+        return [each.trouble for each in self.take_backs.listed]
 
     async def sees(self, detour):
-        """Returns the trouble of each undoing so far."""
-        ordering, world = self.page.ordering, self.page.world
-        while ordering.carried_out:
-            self.take_backs.note(ordering.carried_out.popleft())
-        detours = SimpleNamespace(drains=dict.fromkeys(world.drained, detour), removal=detour)
-        monitor = SimpleNamespace(run=self.page, mesh=world.mesh, frame=1, detours=detours)
-        self.take_backs.sample(monitor, ordering.line.stored.goal_in(world.mesh), has_waiting=False)
-        await self.network.until_answered(asyncio.gather(*self.take_backs._tasks))
-        return [each.trouble for each in self.take_backs.listed]
+        self.looks(detour)
+        return await self.is_answered()
+
+
+@pytest.fixture(params=[1, 2], ids=["format 1", "format 2"])
+def in_format(request, monkeypatch):
+    monkeypatch.setattr(Releases, "objection", lambda *_: "")
+    return request.param
 
 
 @story
@@ -56,20 +80,19 @@ async def test_f2404_a_drain_that_waited_through_the_pages_restart_and_was_given
 
 
 @story
-async def test_only_a_later_drain_that_may_darken_anybody_stands_against_it():
+async def test_only_a_later_drain_that_may_darken_anybody_stands_against_it(in_format):
     anyway = Event(0, "drain", relays=("a",))
-    for page, later, troubles in ((1, drain("a"), [""]), (1, anyway, [OVERTAKEN]), (0, anyway, [])):
+    for page, later, troubles in ((1, drain("a"), [""]), (1, anyway, []), (0, anyway, [])):
         pages = (network := Network(pages=2)).pages
+        await confirmed(network, pages[0].ordering.use_format(in_format))
         await confirmed(network, pages[0].ordering.give_order(GUARDED), pages[page].perform(later))
         assert await Watch(network).sees(FAILED) == troubles
         assert bool(network.room.newest.orders.drained) == (later is anyway)
 
 
-@pytest.mark.parametrize("in_format", [1, 2])
 @pytest.mark.parametrize("may_strand", [None, ()])
 @story
-async def test_w2642_so_it_is_with_an_apply_and_in_format_1(tmp_path, monkeypatch, in_format, may_strand):
-    monkeypatch.setattr(Releases, "objection", lambda *_: "")
+async def test_w2642_so_it_is_with_an_apply_and_in_format_1(tmp_path, in_format, may_strand):
     watch = Watch(roofs := Roofs(tmp_path))
     roofs.pages.append(other := roofs.new_page())
     other.hear_commit(roofs.room.newest)
@@ -80,7 +103,8 @@ async def test_w2642_so_it_is_with_an_apply_and_in_format_1(tmp_path, monkeypatc
     await confirmed(
         roofs, watch.page.ordering.give_order(Order(first, takes_back=True)), other.perform(again)
     )
-    assert await watch.sees(FAILED) == [OVERTAKEN * (may_strand is None)]
+    assert await watch.sees(FAILED) == [""] * (may_strand is not None)
+    assert bool(roofs.room.newest.orders.goal_in(roofs._mesh).retired) == (may_strand is None)
 
 
 @story
@@ -127,10 +151,86 @@ async def test_f2645_a_second_apply_neither_ends_the_watch_nor_is_undone_with_th
     assert watch.page.world.guaranteed == {"at-a"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug F2541 is open")
 @story
-async def test_f2541_a_page_that_restarts_while_it_watches_still_takes_the_order_back(tmp_path):
+async def test_f2541_a_page_that_restarts_while_it_watches_still_takes_the_order_back(tmp_path, in_format):
     page = restarted(network := Network(), tmp_path)
-    await confirmed(network, page.ordering.give_order(GUARDED))
+    await confirmed(network, page.ordering.use_format(in_format), page.ordering.give_order(GUARDED))
     restarted(network, tmp_path)
-    assert await Watch(network).sees(FAILED) == [""]
+    assert await Watch(network).sees(FAILED) == [""] and not network.room.newest.orders.drained
+
+
+@story
+async def test_f2541_so_does_a_page_that_never_had_the_apply(tmp_path, in_format):
+    [page] = (roofs := Roofs(tmp_path)).pages
+    roofs.remove("a")
+    removal = Order(Event(0, "apply", mesh=roofs.file, may_strand=()), takes_back=True)
+    await confirmed(roofs, page.ordering.use_format(in_format), page.perform(guarantee("at-a", 0.8)))
+    await confirmed(roofs, page.ordering.give_order(removal))
+    page = roofs.pages[0] = roofs.new_page()
+    page.hear_commit(roofs.room.newest)
+    page.ordering.issuing = roofs.issuing
+    assert await Watch(roofs).sees(FAILED) == [""]
+    assert not page.world.mesh.retired and page.world.guaranteed == {"at-a"}
+
+
+@pytest.mark.parametrize("verdicts", [(FAILED, FAILED), (FAILED, WORKING), (WORKING, FAILED)])
+@story
+async def test_f2541_of_two_pages_one_ends_the_watch_and_both_say_what_became_of_it(in_format, verdicts):
+    one, other = watches = [Watch(network := Network(pages=2)), Watch(network, 1)]
+    await confirmed(network, one.page.ordering.use_format(in_format), one.page.ordering.give_order(GUARDED))
+    serial, network.mute = network.room.newest.orders.serial, {other.page}
+    for watch, verdict in zip(watches, verdicts, strict=True):
+        watch.looks(verdict)
+    await one.is_answered()
+    await other.is_answered()
+    troubles = [await watch.sees(FAILED) for watch in watches]
+    assert troubles == ([[""], [""]] if verdicts[0] is FAILED else [[], [OVERTAKEN]])
+    orders = network.room.newest.orders
+    assert (orders.serial, bool(orders.drained)) == (serial + 1, verdicts[0] is WORKING)
+
+
+@story
+async def test_w2823_no_order_on_another_thing_stops_a_take_back_and_nor_does_whose_the_drain_is(in_format):
+    [page] = (network := Network()).pages
+    await confirmed(network, page.ordering.use_format(in_format))
+    await confirmed(network, page.ordering.give_order(Order(drain("a"), is_by_restart=True, takes_back=True)))
+    await confirmed(
+        network, page.ordering.give_order(GUARDED), page.perform(Event(0, "drain", relays=("d",)))
+    )
+    assert await Watch(network).sees(FAILED) == [""] and network.room.newest.orders.drained == ("d",)
+
+
+@story
+async def test_w2823_a_take_back_that_is_refused_for_want_of_a_majority_is_asked_for_again(tmp_path):
+    watch = Watch(roofs := Roofs(tmp_path))
+    roofs.remove("a")
+    removal = Order(Event(0, "apply", mesh=roofs.file, may_strand=()), takes_back=True)
+    await confirmed(roofs, watch.page.ordering.give_order(removal))
+    watch.page.world.controllers[:2] = State.DEAD, State.DEAD
+    assert await watch.sees(FAILED) == [NO_MAJORITY]
+    watch.page.world.controllers[:2] = State.LIVE, State.LIVE
+    roofs.room.wait(200)
+    assert await watch.sees(FAILED) == [""] and not watch.page.world.mesh.retired
+
+
+@story
+async def test_in_format_1_nothing_is_stored_that_0_5_0_has_no_field_for(in_format):
+    [page] = (network := Network()).pages
+    await confirmed(network, page.ordering.use_format(in_format))
+    await confirmed(network, page.ordering.give_order(Order(drain("a"), is_by_restart=True, takes_back=True)))
+    new = {"last_orders", "drained_by_restart", "watches"}
+    stored = msgpack.decode(msgpack.encode(network.room.newest.orders))
+    assert new & stored.keys() == (new if in_format == 2 else set()) and stored["drained"] == ["a"]
+
+
+@story
+async def test_f2541_the_end_of_a_watch_is_judged_anew_and_never_waits(monkeypatch):
+    watch = Watch(network := Network())
+    await confirmed(network, watch.page.ordering.give_order(GUARDED))
+    with monkeypatch.context() as patch:
+        patch.setattr(order_line, "STORED_S", 0)
+        network.mute = {watch.page}
+        assert not await watch.sees(WORKING) and not watch.page.ordering.line.waiting.listed
+    network.mute = set()
+    network.room.wait(200)
+    assert await watch.sees(FAILED) == [""] and not network.room.newest.orders.drained

@@ -2,10 +2,12 @@
 
 import asyncio
 import math
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
 
+from lanterncast.emulator.simulation import controllers
 from lanterncast.model.alteration import edition
 from lanterncast.model.errors import UserError
 from lanterncast.model.outbox import OVERTAKEN
@@ -13,6 +15,7 @@ from lanterncast.model.resolving import resolve
 from lanterncast.model.scenario import Event
 from lanterncast.model.waiting_orders import NOT_STORED_YET
 from lanterncast.model.world import State, World
+from lanterncast.nodes.controller.controller import Controller
 from lanterncast.nodes.controller.releases import Releases
 from lanterncast.tools.web.operator import captions, order_line
 from lanterncast.tools.web.operator.captions import NOT_AIRED, read_line
@@ -21,6 +24,12 @@ from tests.faults.test_order_client import story
 from tests.simulation.test_maintenance import document
 from tests.standalone.test_apply import Roofs, no_wall_clock_or_thread  # noqa: F401
 from tests.web.test_ordering import MESH, Network, drain
+
+
+@pytest.fixture(autouse=True)
+def controllers_of_real_roofs(monkeypatch):
+    """The emulator's raise any stored orders to the newest format."""
+    monkeypatch.setattr(controllers, "Controller", partial(Controller, first_format=2))
 
 
 def undrain(roof):

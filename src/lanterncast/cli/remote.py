@@ -83,6 +83,8 @@ class Remote:
                 text = answer.read().decode(errors="replace").strip()
             if answer.status == 200:
                 return json.loads(text)
+            if answer.status == 503 and answer.headers.get_content_type() == "application/json":
+                text = f"the page at {self._url} does not know how the network stands just now; ask again"
         except ssl.SSLCertVerificationError as error:
             raise UserError(f"{self._url} is not trusted: give --pin, which is in the run's log") from error
         except (OSError, ValueError, http.client.HTTPException) as error:

@@ -1,31 +1,52 @@
 """Orders that a store has gone on without, as a copy from before its loss or restore shows them. No I/O.
 
 Such a store leaps its serial with whichever copy it is given first, so serials cannot tell a later copy from
-a stale one. Receipts and last orders can, since a leap leaves those as they were.
+a stale one. Receipts and last orders can, since a leap leaves those as they were. All orders here
+are unpacked (`annex`).
 
 Invariant: a copy that the stored orders descend from brings nothing back, and no copy undoes an order that
 was stored after it.
 """
 
-from collections.abc import Callable, Iterable
-from contextlib import suppress
+from collections.abc import Callable, Container, Iterable
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from lanterncast.model.errors import UserError
 from lanterncast.model.lineage import descends_from
 from lanterncast.model.mesh import Mesh
-from lanterncast.model.notices import Notice, Notices, in_force, with_notice
+from lanterncast.model.notices import MAX_NOTICES, Notice, Notices, in_force, most_bytes, size_on_air
 from lanterncast.model.standing_orders import StandingOrders
 from lanterncast.model.subjects import LastOrder, Subject
+from lanterncast.model.watches import WATCH_OF, Watch
 
-MOST_REFUSALS = 3
-"""After these, `merged` asks for nothing that a leader could refuse."""
+FORMAT, APPLY = Subject("format"), Subject("apply")
+
+
+class Claim(NamedTuple):
+    """One request for a copy's orders."""
+
+    without: frozenset[Subject] = frozenset()
+    """On these the stored orders stand."""
+    is_final: bool = True
+    """Once it is granted, nothing more is asked for."""
+    is_judged: bool = True
+
+
+def claims(copy: StandingOrders, stored: StandingOrders, mesh: Mesh) -> list[Claim]:
+    """Returns what to ask for in turn: all at once, each order that a leader may refuse, and the rest."""
+    wanted = merged(copy, stored, mesh, 0)
+    risky = [FORMAT] * (wanted.format != stored.format) + [APPLY] * (
+        wanted.alteration != stored.intent.alteration
+    )
+    risky += [Subject("drain", name) for name in wanted.drained if name not in stored.drained]
+    whole = [Claim(), *[Claim(frozenset({FORMAT}))] * (FORMAT in risky)]
+    singly = [Claim(frozenset(risky) - {each}, is_final=False) for each in risky if len(risky) > 1]
+    return [*whole, *singly, Claim(frozenset(risky), is_judged=False)]
 
 
 def is_lost(copy: StandingOrders, stored: StandingOrders) -> bool:
-    """Format 1 lists no last orders, so there any request that has been answered since hides the loss."""
-    return copy.last_followed > stored.last_followed or bool(stored.last_orders and missed(copy, stored))
+    return copy.last_followed > stored.last_followed or bool(missed(copy, stored))
 
 
 def missed(copy: StandingOrders, stored: StandingOrders) -> list[LastOrder]:
@@ -46,19 +67,18 @@ def is_untried(wanted: StandingOrders, copy: StandingOrders, stored: StandingOrd
 
 
 def merged(
-    copy: StandingOrders, stored: StandingOrders, mesh: Mesh, now_s: float, *, refusals: int = 0
+    copy: StandingOrders, stored: StandingOrders, mesh: Mesh, now_s: float, without: Container[Subject] = ()
 ) -> StandingOrders:
-    """Returns the intent that has, for each thing, the later order of the two.
-
-    After a refusal it leaves out the copy's mesh and format, then its new drains instead, and then all three.
-    """
-    is_modest, adds_drains = refusals % 2 == 1, refusals < 2
+    """Returns the intent that has, for each thing, the later order of the two."""
     copied, own, serial = copy.last_orders, stored.last_orders, copy.serial
     copy, in_force_now, stored = copy.intent, stored.mesh_in(mesh), stored.intent
 
-    def source(kind: str, name: str = "") -> StandingOrders:
+    def source(kind: str, name: str = "", *, or_kind: str = "") -> StandingOrders:
+        subjects = Subject(kind, name), Subject(or_kind or kind, name)
+        if subjects[0] in without:
+            return stored
         theirs, ours = (
-            max((last.serial for last in listed if last.subject.overlaps(Subject(kind, name))), default=-1)
+            max((last.serial for last in listed if any(map(last.subject.overlaps, subjects))), default=-1)
             for listed in (copied, own)
         )
         return copy if (theirs if copied else serial) > ours else stored
@@ -73,29 +93,47 @@ def merged(
             e for it in (copy, stored) for e in getattr(it, field) if source("guarantee", e[0]) is it
         )
 
-    def notices_of(orders: StandingOrders) -> list[Notice]:
-        standing = in_force(orders.notices, now_s)
-        narrowed = (
-            replace(each, aps=tuple(ap for ap in each.aps or () if source("notice", ap) is orders))
-            for each in standing
-        )
-        everywhere = (each for each in standing if not each.aps and source("notice everywhere") is orders)
-        return [*everywhere, *(each for each in narrowed if each.aps)]
+    def watches_of(orders: StandingOrders) -> Iterable[Watch]:
+        for watch in orders.watches.standing:
+            if all(source(kind, name, or_kind=WATCH_OF + kind) is orders for kind, name in watch.subjects):
+                yield watch
 
-    notices: Notices = (Notice((), ends_s=max((n.ends_s for n in copy.notices + stored.notices), default=0)),)
-    for notice in (Notice(()), *notices_of(stored), *notices_of(copy)):
-        with suppress(UserError):  # Where they no longer all fit, the later stand.
-            notices = with_notice(notices, notice, now_s, mesh)
     fits = descends_from(copy.goal_in(mesh), in_force_now) and not copy.is_for_another(mesh)
-    applied = source("apply") if fits and not is_modest else stored
+    applied = source("apply") if fits else stored
     wanted = replace(
         stored,
-        drained=tuple(n for n in drains(lambda orders: orders.drained) if adds_drains or n in stored.drained),
+        drained=tuple(drains(lambda orders: orders.drained)),
         least_mbps=by_point("least_mbps"),
         withdrawn_mbps=by_point("withdrawn_mbps"),
-        notices=notices,
+        notices=_notices(stored, copy, source, mesh, now_s),
         alteration=applied.alteration,
         addresses=applied.addresses,
         choice=max(filter(None, (copy.choice, stored.choice)), key=lambda choice: choice[1], default=None),
-    ).with_restart_drains(drains(lambda orders: orders.restart_drains))
-    return wanted.in_format(stored.format if is_modest else source("format").format).intent
+        format=source("format").format,
+        watches=replace(stored.watches, standing=(*watches_of(copy), *watches_of(stored))),
+    )
+    return wanted.with_restart_drains(drains(lambda orders: orders.drained_by_restart)).intent
+
+
+def _notices(
+    stored: StandingOrders,
+    copy: StandingOrders,
+    source: Callable[..., StandingOrders],
+    mesh: Mesh,
+    now_s: float,
+) -> Notices:
+    """Each access point has those of its `source`. Where they no longer all fit, the stored ones stand."""
+    places: dict[Notice, set[str]] = {}
+    for orders in (stored, copy):
+        for notice in in_force(orders.notices, now_s):
+            if own := {ap for ap in notice.aps or () if source("notice", ap) is orders}:
+                places.setdefault(replace(notice, aps=()), set()).update(own)
+            elif not notice.aps and source("notice everywhere") is orders:
+                places[notice] = set()
+    kept: list[Notice] = []
+    for notice, aps in places.items():
+        more = [*kept, replace(notice, aps=tuple(sorted(aps)) or None)]
+        kept = more if len(more) <= MAX_NOTICES and size_on_air(more) <= most_bytes(mesh) else kept
+    last_s = max((notice.ends_s for notice in copy.notices + stored.notices), default=0)
+    is_outlived = last_s > max([now_s, *(notice.ends_s for notice in kept)])
+    return (*kept, *[Notice((), ends_s=last_s)] * is_outlived)

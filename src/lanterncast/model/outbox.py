@@ -20,18 +20,17 @@ from lanterncast.model.scenario import Event
 from lanterncast.model.standing_orders import KEPT_RECEIPTS, StandingOrders
 from lanterncast.model.subjects import Subject, each_of
 from lanterncast.model.waiting_orders import in_words
+from lanterncast.model.watches import WATCH_OF, TakenBack, Watch
 
 OVERTAKEN = "another order on the same thing has been stored since this one was given, and that one stands"
 MAYBE_OVERTAKEN = (
     "other orders have been stored since this one was given, and they may be on the same thing; "
     "give it again if it does not stand"
 )
-ANYWAY = " anyway"
-"""Ends a second subject of an order that may darken anybody, so that no page takes that back with its own."""
 
 
 class Order(Struct, frozen=True, omit_defaults=True):
-    """An event, a choice of source or a format."""
+    """An event, a choice of source, a format, or the end of a watch."""
 
     event: Event | None = None
     addresses: str = ""
@@ -44,29 +43,24 @@ class Order(Struct, frozen=True, omit_defaults=True):
     """As `StandingOrders.choice`. Its time says whether another has overtaken it."""
     format: int = 0
     takes_back: bool = False
-    """The page is to undo it if its detour brings no video (`operator.take_backs`)."""
-    undoes: int = 0
-    """If it is such an undoing, the serial of the orders that first had what it undoes."""
-    guarantees: tuple[tuple[str, float], ...] = ()
-    """With an `apply`, those to order in the same step."""
+    """It is to be undone if its detour brings no video (`watches`)."""
+    ends: Watch | None = None
+    taken_back: TakenBack | None = None
+    """With that, the watched order is undone. Without, its detour has been seen to work."""
 
     def __str__(self) -> str:
+        if self.ends:
+            return "end a watch"
         if self.choice:
             return f"source {'auto' if self.choice[0] is None else self.choice[0] + 1}"
         return in_words(self.event) if self.event else f"use format {self.format}"
 
     @property
-    def is_anyway(self) -> bool:
-        event = self.event
-        return bool(event and event.do in ("drain", "apply") and event.may_strand is None and not self.undoes)
-
-    @property
     def subjects(self) -> tuple[Subject, ...]:
-        things = self.things
-        return things + tuple(Subject(kind + ANYWAY, name) for kind, name in things if self.is_anyway)
-
-    @property
-    def things(self) -> tuple[Subject, ...]:
+        if self.ends:
+            return tuple(
+                Subject(WATCH_OF * (not self.taken_back) + kind, name) for kind, name in self.ends.subjects
+            )
         if not (event := self.event):
             return (Subject("source" if self.choice else "format"),)
         if event.relays is not None:
@@ -94,7 +88,7 @@ class Pending(Struct):
 def outcome(pending: Pending, stored: StandingOrders, earlier: Container[int]) -> str | None:
     """Returns why it is refused, or "" if it has been carried out, or None if it must be asked for.
 
-    Call with all the orders that are read. `earlier` are the senders of those that were before it in line.
+    Call with all the orders that are read, unpacked. `earlier` are the senders of those before it in line.
     """
     for receipt in (each for each in stored.receipts if each.sender == pending.sender):
         return receipt.refusal
@@ -111,36 +105,16 @@ def outcome(pending: Pending, stored: StandingOrders, earlier: Container[int]) -
     return None
 
 
-def is_insisted_on(order: Order, stored: StandingOrders) -> bool:
-    """Whether what this is to take back has been ordered again since, whoever may go dark.
-
-    Format 1 cannot say what an order was about, so there any such order counts.
-    """
-    if not order.undoes:
-        return False
-    if not stored.last_orders:
-        return any(
-            each.is_anyway and not each.refusal for each in stored.receipts if each.follows >= order.undoes
-        )
-    later = (last.subject for last in stored.last_orders if last.serial > order.undoes)
-    return any(each.overlaps(Subject(kind + ANYWAY, name)) for each in later for kind, name in order.things)
-
-
 def _has_all_receipts(stored: StandingOrders, since: int) -> bool:
     return len(stored.receipts) < KEPT_RECEIPTS or stored.receipts[0].follows <= since
 
 
 def _overtaken(pending: Pending, stored: StandingOrders, earlier: Container[int]) -> str:
-    """Format 1 lists no last orders, so there any later order may have overtaken it."""
-    if not stored.last_orders:
-        since = (r for r in stored.receipts if r.follows >= pending.against and r.sender not in earlier)
-        others = (r for r in since if not 0 < r.given_frame < pending.given_frame)
-        return MAYBE_OVERTAKEN * (any(others) or not _has_all_receipts(stored, pending.against))
     rivals = {
         last.subject
         for last in stored.last_orders
-        if last.serial > pending.against and last.frame >= pending.frame and last.sender not in earlier
-        if not 0 < last.given_frame < pending.given_frame
+        if last.serial > pending.against and last.sender not in earlier
+        if not 0 < last.frame < pending.frame and not 0 < last.given_frame < pending.given_frame
         if any(map(last.subject.overlaps, pending.order.subjects))
     }
     return OVERTAKEN if rivals - {Subject()} else MAYBE_OVERTAKEN * bool(rivals)

@@ -20,14 +20,13 @@ from lanterncast.model.alteration import Alteration, altered
 from lanterncast.model.lineage import founding
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.notices import Notices
-from lanterncast.model.subjects import LastOrder, Subject
+from lanterncast.model.subjects import LastOrder, Subject, with_latest
+from lanterncast.model.watches import NO_WATCHES, Watches
 
 KEPT_RECEIPTS = 4
 """The last of each of so many senders."""
 NO_ROOM = "the plan for this would leave"
 """So begins the refusal of an order whose plan would darken somebody."""
-_BY_RESTART = "\0restart "
-_NUMBERS_PER_FRAME = 1 << 24
 
 Addresses = tuple[tuple[str, str, int], ...]
 """Each is a relay's id, a host and a port."""
@@ -43,29 +42,12 @@ class Phase(Enum):
     DONE = "done"
 
 
-def dated_number(count: int, given_frame: int, *, is_anyway: bool = False) -> int:
-    """Returns a request's number, which says when its order was given, and whether it may darken anybody.
-
-    Every release repeats it in the receipt, and 0.5.0's own numbers are too small to say anything.
-    """
-    return given_frame * _NUMBERS_PER_FRAME + 2 * count + is_anyway
-
-
 class Receipt(Struct, frozen=True, array_like=True):
     sender: int
     number: int
     follows: int
     """These three are the request's."""
     refusal: str = ""
-
-    @property
-    def given_frame(self) -> int:
-        """0 if that is not known."""
-        return self.number // _NUMBERS_PER_FRAME
-
-    @property
-    def is_anyway(self) -> bool:
-        return bool(self.given_frame and self.number % 2)
 
 
 class StandingOrders(Struct, frozen=True, omit_defaults=True):
@@ -97,9 +79,11 @@ class StandingOrders(Struct, frozen=True, omit_defaults=True):
     """Without the emulator, those of the backhaul of the roofs that `apply` has added."""
     notices: Notices = ()
     last_orders: tuple[LastOrder, ...] = ()
-    """Only in format 2, and only those of requests that said what they were about."""
+    """Only those of requests that said what they were about."""
     drained_by_restart: tuple[str, ...] = ()
-    """Only in format 2. Read it as `restart_drains`."""
+    """Those of `drained` that `lanterncast restart` is to undrain again."""
+    watches: Watches = NO_WATCHES
+    """Format 1 stores these three in its `annex`."""
 
     def __post_init__(self) -> None:
         if self.goal:  # Stores from before 0.5.0 have no phase.
@@ -134,25 +118,18 @@ class StandingOrders(Struct, frozen=True, omit_defaults=True):
         """The serial that the last request followed, or -1. Unlike their own, it does not leap."""
         return self.receipts[-1].follows if self.receipts else -1
 
-    @property
-    def restart_drains(self) -> frozenset[str]:
-        """Those of `drained` that `lanterncast restart` is to undrain again."""
-        marked = (name.removeprefix(_BY_RESTART) for name in self.drained if name.startswith(_BY_RESTART))
-        return frozenset((*self.drained_by_restart, *marked)).intersection(self.drained)
-
     def with_restart_drains(self, roofs: Set[str]) -> "StandingOrders":
-        """Format 1 has no field for them. But 0.5.0 keeps, and ignores, drains of roofs that a mesh lacks."""
-        drained = [name for name in self.drained if not name.startswith(_BY_RESTART)]
-        own = tuple(sorted(roofs & set(drained)))
-        marks = [_BY_RESTART + name for name in own if self.format == 1]
-        return structs.replace(
-            self, drained=tuple(sorted(drained + marks)), drained_by_restart=() if marks else own
-        )
+        return structs.replace(self, drained_by_restart=tuple(sorted(roofs & set(self.drained))))
 
-    def in_format(self, number: int) -> "StandingOrders":
-        """As a request may ask for them while their own format is still in use."""
-        lower = structs.replace(self, format=min(self.format, number))
-        return structs.replace(lower.with_restart_drains(self.restart_drains), format=number)
+    def listing(self, request: "Request", serial: int, frame: int) -> tuple[LastOrder, ...]:
+        """Returns the last orders once that request has been carried out, under this serial and frame."""
+        if not request.about:
+            return self.last_orders
+        earlier = self.last_orders or [LastOrder(Subject(), self.last_followed + 1, frame)]
+        latest = (
+            LastOrder(each, serial, frame, request.sender, request.given_frame) for each in request.about
+        )
+        return with_latest((structs.replace(each, frame=each.frame or frame) for each in earlier), latest)
 
     def keeps_plan(self, stored: "StandingOrders", mesh: Mesh) -> bool:
         """Whether a plan for the stored orders would do for these as well."""
@@ -218,7 +195,7 @@ class Request(Struct, frozen=True, tag=True, omit_defaults=True):
 
     sender: int
     number: int
-    """A sender's request replaces those with lower numbers. A page's is a `dated_number`."""
+    """A sender's request replaces those with lower numbers."""
     follows: int
     orders: StandingOrders | None = None
     """The `intent` that is to stand. With none, its receipt only shows that no other request can follow."""
@@ -228,4 +205,6 @@ class Request(Struct, frozen=True, tag=True, omit_defaults=True):
     """It is answered in the same way, and changes nothing."""
     signature: bytes = b""
     about: tuple[Subject, ...] = ()
-    """Only in format 2. If it is carried out, it is listed as the last order about these."""
+    """If it is carried out, it is listed as the last order about these."""
+    given_frame: int = 0
+    """As in a `LastOrder`. Format 1 sends these two in its `annex`."""

@@ -33,7 +33,7 @@ class LastOrder(Struct, frozen=True, array_like=True):
     subject: Subject
     serial: int
     frame: int
-    """These two say when it was stored."""
+    """These two say when it was stored. The frame is 0 if that is not known."""
     sender: int = 0
     given_frame: int = 0
     """By when it was given, as were all before it on this subject. 0 if that is not known."""

@@ -16,11 +16,10 @@ waited in vain may therefore call it refused, though it cannot tell whether the 
 
 from msgspec import structs
 
+from lanterncast.model import annex
 from lanterncast.model.alteration import adds_a_way, alteration, bridged
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.standing_orders import KEPT_RECEIPTS, Phase, Receipt, Request, StandingOrders
-from lanterncast.model.subjects import LastOrder, Subject, with_latest
-from lanterncast.protocol.messages.formats import SECOND
 
 
 def answered(
@@ -34,17 +33,15 @@ def answered(
 ) -> StandingOrders:
     """`trusted` is a mesh whose paths are known to work. With none, there is no video to keep going."""
     receipt = Receipt(request.sender, request.number, request.follows, refusal)
+    if is_packed := annex.is_needed(stored, request):
+        request = annex.as_meant(request, stored := annex.unpacked(stored))
     changes = request.orders is not None and not (refusal or request.is_dry_run)
     after = adopted(stored, request.orders, mesh, trusted) if request.orders and changes else _next(stored)
-    if changes and request.about and after.format >= SECOND:
-        earlier = stored.last_orders or [LastOrder(Subject(), stored.last_followed + 1, frame)]
-        latest = (
-            LastOrder(subject, after.serial, frame, request.sender, receipt.given_frame)
-            for subject in request.about
-        )
-        after = structs.replace(after, last_orders=with_latest(earlier, latest))
+    if changes:
+        after = structs.replace(after, last_orders=stored.listing(request, after.serial, frame))
     others = (receipt for receipt in stored.receipts if receipt.sender != request.sender)
-    return structs.replace(after, receipts=(*others, receipt)[-KEPT_RECEIPTS:])
+    after = structs.replace(after, receipts=(*others, receipt)[-KEPT_RECEIPTS:])
+    return annex.packed(after, request) if is_packed else after
 
 
 def adopted(
@@ -60,10 +57,12 @@ def adopted(
     else:
         bridge = goal
     after = structs.replace(
-        wanted.intent, serial=stored.serial + 1, aired=stored.aired, receipts=stored.receipts
+        wanted.intent,
+        serial=stored.serial + 1,
+        aired=stored.aired,
+        receipts=stored.receipts,
+        last_orders=stored.last_orders,
     )
-    if after.format >= SECOND:
-        after = structs.replace(after, last_orders=stored.last_orders)
     if bridge is goal:
         return structs.replace(after, phase=Phase.UNCONFIRMED if after.fallback else Phase.DONE)
     after = structs.replace(after, is_fallback_unproven=knows_no_old_path)
@@ -80,15 +79,15 @@ def proven(stored: StandingOrders) -> StandingOrders:
 
 def set_up_anew(stored: StandingOrders) -> StandingOrders:
     """What was applied to an earlier mesh ends, or it would come back if that were set up again."""
-    bare = structs.replace(_next(stored), alteration=None, goal=None, addresses=(), aired=0)
+    bare = structs.replace(_next(stored), alteration=None, goal=None, aired=0)
+    bare = annex.without_addresses(bare)
     return structs.replace(bare, phase=Phase.DONE, is_fallback_unproven=False)
 
 
 def dated(stored: StandingOrders, follows: int) -> StandingOrders:
     """As if all of them had just been asked for after that serial, so that no earlier copy outranks them."""
-    return structs.replace(
-        _next(stored), receipts=(*stored.receipts, Receipt(0, 0, follows))[-KEPT_RECEIPTS:]
-    )
+    receipts = (*stored.receipts, Receipt(0, 0, follows))[-KEPT_RECEIPTS:]
+    return structs.replace(stored, serial=max(stored.serial, follows) + 1, receipts=receipts)
 
 
 def _next(stored: StandingOrders) -> StandingOrders:

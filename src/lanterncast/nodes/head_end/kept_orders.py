@@ -17,9 +17,9 @@ from pathlib import Path
 from msgspec import Struct
 from msgspec.structs import replace
 
-from lanterncast.model import lost_orders
+from lanterncast.model import annex, lost_orders
 from lanterncast.model.mesh import Mesh
-from lanterncast.model.standing_orders import Request, StandingOrders, dated_number
+from lanterncast.model.standing_orders import Request, StandingOrders
 from lanterncast.protocol.messages.cable import CONTROLLER, Commit, HeadEndStatus, Heartbeat
 from lanterncast.protocol.messages.formats import SECOND
 from lanterncast.protocol.net.releases import Release
@@ -42,13 +42,17 @@ class KeptOrders:
         """Make it before the fork. `network` tells this one from any other that has used the folder."""
         self._memory, self._kept = RestartMemory[_Kept](_Kept, path), _Kept(network)
         self._is_owed = self._may_give = self._is_leader_old = False
+        self._has_begun = False
+        """One of its requests has been answered, and others are to follow."""
         self._is_old: dict[str, bool] = {}
         """For each controller that it has had a line to, whether that then ran release 0.5.0."""
         self._heard: Commit | None = None
         self._lacking: StandingOrders | None = None
         """The stored orders, while they lack some that it holds."""
         self._request: Request | None = None
-        self._sender = self._number = self._refusals = 0
+        self._claims: list[lost_orders.Claim] = []
+        """Those that have yet to be answered, once it has begun to ask."""
+        self._sender = self._number = 0
 
     @property
     def choice(self) -> tuple[int | None, int] | None:
@@ -63,16 +67,18 @@ class KeptOrders:
         if commit is self._heard:
             return
         self._heard, stored, own = commit, commit.orders, self._kept.orders
-        if self._request and (receipt := stored.receipt_for(self._request)) and receipt.refusal:
-            log.warning("some orders that the store has lost cannot be given back: %s", receipt.refusal)
-            self._request, self._refusals = None, self._refusals + 1
-        tries_again = self._refusals <= lost_orders.MOST_REFUSALS
-        is_lost = tries_again if self._refusals else lost_orders.is_lost(own, stored)
-        if self._request and stored.receipt_for(self._request):
-            is_lost = False
-        self._lacking = stored if is_lost else None
+        unpacked = annex.unpacked(stored)
+        if self._request and (receipt := stored.receipt_for(self._request)):
+            if receipt.refusal:
+                log.warning("some orders that the store has lost cannot be given back: %s", receipt.refusal)
+            is_done = self._claims[0].is_final and not receipt.refusal
+            self._request, self._claims = None, [] if is_done else self._claims[1:]
+            is_lost = self._has_begun = bool(self._claims)
+        else:
+            is_lost = lost_orders.is_lost(annex.unpacked(own), unpacked) or self._has_begun
+        self._lacking = unpacked if is_lost else None
         if not is_lost and stored.serial > own.serial:
-            self._request, self._refusals = None, 0
+            self._request, self._claims = None, []
             self._save(replace(self._kept, orders=stored, epoch=commit.plan.epoch))
 
     def request(self, mesh: Mesh, now_s: float) -> Request | None:
@@ -80,21 +86,21 @@ class KeptOrders:
         if not ((stored := self._lacking) and self._may_give):
             return None
         if not self._request or self._request.follows != stored.serial:
-            own, self._sender = self._kept.orders, self._sender or secrets.randbits(62)
-            wanted = lost_orders.merged(own, stored, mesh, now_s, refusals=self._refusals)
-            may_darken = (
-                ()
-                if self._refusals < lost_orders.MOST_REFUSALS and lost_orders.is_untried(wanted, own, stored)
-                else None
-            )
-            missed = lost_orders.missed(own, stored) if stored.format >= SECOND else []
-            about, stored_at = (
-                tuple(e.subject for e in missed),
-                max((e.frame for e in own.last_orders), default=0),
-            )
+            own, self._sender = annex.unpacked(self._kept.orders), self._sender or secrets.randbits(62)
+            claim, *_ = self._claims = self._claims or lost_orders.claims(own, stored, mesh)
+            wanted = lost_orders.merged(own, stored, mesh, now_s, claim.without)
+            is_judged = claim.is_judged and lost_orders.is_untried(wanted, own, stored)
             self._number += 1
-            number = dated_number(self._number, stored_at)
-            self._request = Request(self._sender, number, stored.serial, wanted, may_darken, about=about)
+            request = Request(
+                self._sender,
+                self._number,
+                stored.serial,
+                wanted,
+                () if is_judged else None,
+                about=tuple(last.subject for last in lost_orders.missed(own, stored) if claim.is_final),
+                given_frame=max((last.frame for last in own.last_orders), default=0),
+            )
+            self._request = annex.to_send(request, stored, 0)
         return self._request
 
     def hear_choice(self, source: int | None, at_ns: int) -> None:

@@ -52,7 +52,13 @@ def door_to(
     """Beyond loopback, actions need `credential`, and so does the map unless it `is_published`."""
     on_loopback = is_loopback(host)
     entrance = Entrance(mesh, ways, host, signage, has_real_roofs=has_real_roofs, by_backhaul=by_backhaul)
-    snapshots = dial_page and Snapshots(dial_page, HEADERS, len(mesh.access_points))
+    points = len(mesh.access_points)  # Real roofs may be playing long before their page starts.
+    at_launch = (
+        {"dark_access_points": 0, "unknown_access_points": points}
+        if has_real_roofs
+        else {"dark_access_points": points}
+    )
+    snapshots = dial_page and Snapshots(dial_page, HEADERS, at_launch)
     check = guard(
         on_loopback=on_loopback, credential=credential, is_published=is_published, lost=entrance.lost
     )

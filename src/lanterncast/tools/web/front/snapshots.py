@@ -32,14 +32,17 @@ _PASSED_ON = (hdrs.CONTENT_TYPE, hdrs.ALLOW)
 
 class Snapshots:
     def __init__(
-        self, dial: Callable[[], Awaitable[socket.socket]], headers: dict[str, str], access_points: int
+        self, dial: Callable[[], Awaitable[socket.socket]], headers: dict[str, str], at_launch: dict[str, int]
     ) -> None:
-        """`dial` gives a connection to the operator's app. `headers` go with every answer."""
+        """`dial` gives a connection to the operator's app. `headers` go with every answer.
+
+        `at_launch` is what `/status` says of the access points until the app has first answered.
+        """
         self._dial, self._headers = dial, headers
         self._actions, self._monitoring, self._page = (asyncio.Lock() for _ in range(3))
         self._waiting: dict[str, asyncio.Task[_Answer]] = {}
         self._recent: dict[str, tuple[float, bytes]] = {}
-        self._status = json.dumps({"frame": 0, "epoch": 0, "dark_access_points": access_points}).encode()
+        self._status = json.dumps({"frame": 0, "epoch": 0} | at_launch).encode()
         """The last that the conductor gave."""
 
     def recent(self, path: str, query: str) -> bytes | None:

@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from lanterncast.model.mesh import Link, Mesh, Way, link_to
+from lanterncast.model.watches import NO_WATCHES, Watches
 from lanterncast.protocol.messages.formats import FIRST, SECOND, SPOKEN
 from lanterncast.protocol.net.bulletins import LOSS_STEPS, Stated, Survey, backhaul_ways, ways_of
 from lanterncast.protocol.net.releases import Release
@@ -38,6 +39,8 @@ class Belief(NamedTuple):
     """Real roofs that have been added, and have never been heard. They are among the `dead`."""
     joining: frozenset[int] = frozenset()
     """Real roofs that have come on the air so lately that their links may not be reported up yet."""
+    watches: Watches = NO_WATCHES
+    """Those in the store."""
 
 
 class Believed:

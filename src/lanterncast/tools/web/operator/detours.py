@@ -4,23 +4,26 @@ A *detour* begins with such an order. Its *witnesses* are the relays that could 
 all the others were fed through those. It *works* once each witness has said that it served the base layer for
 a second, at a time when the delay can have held nothing from the old path, and while nobody behind is dark.
 A way that is too thin brings video at first, and then now and again. So one that shows strain, or has starved
-a relay, needs a far longer proof.
+a relay, needs a far longer proof. A page that starts during a detour learns from its `Watch` how things were.
 
 Invariant: only a relay's own word counts for a detour. One that is silent or restarting proves nothing.
 """
 
-from collections.abc import Callable, Set
+from collections.abc import Callable, Sequence, Set
 from dataclasses import dataclass, field
-from functools import lru_cache
+from functools import lru_cache, reduce
 
 import numpy as np
 from numpy.typing import NDArray
 
-from lanterncast.model.backhaul import is_backhaul
-from lanterncast.model.mesh import Link, Mesh
+from lanterncast.model.alteration import altered
+from lanterncast.model.backhaul import ACROSS, is_backhaul
+from lanterncast.model.lineage import founding
+from lanterncast.model.mesh import Link, Mesh, link_to
 from lanterncast.model.plan import Conditions, Plan, padded
 from lanterncast.model.row import Row
 from lanterncast.model.score import all_unusable, feeding_link, received_layers
+from lanterncast.model.watches import Watch
 from lanterncast.nodes.controller.deciding import MEASURED_S
 from lanterncast.nodes.controller.lateness import arrival_frames
 from lanterncast.protocol.messages.cable import DARK_S, PROMISE_S, STEADY_S
@@ -34,9 +37,11 @@ STRAINING_LOSS = 0.05
 """On backhaul, beyond what the mesh file says."""
 
 ServedSpan = Callable[[int], tuple[int, int] | None]
+Feeders = dict[int, tuple[int, Link]]
+"""Each relay's parent, and the link to it."""
 
 
-@dataclass
+@dataclass(eq=False)
 class Detour:
     relays: frozenset[int]
     links: frozenset[Link] = frozenset()
@@ -63,10 +68,47 @@ class Detour:
     starved_frames: dict[int, int] = field(default_factory=dict)
     """For how long no video has reached each, in all, since it was taken or since that proof."""
     starved_at: dict[int, int] = field(default_factory=dict)
-    feeders: dict[int, tuple[int, Link]] = field(default_factory=dict)
+    feeders: Feeders = field(default_factory=dict)
     """How each relay was fed before."""
     broken_at: dict[int, int] = field(default_factory=dict)
     """When each was last seen to have lost both its paths to a failure, which is not the detour's doing."""
+    is_watched: bool = False
+
+    @staticmethod
+    def between(before: Mesh, after: Mesh) -> "Detour":
+        cables = frozenset(before.gateways).difference(after.gateways, after.retired)
+        return Detour(after.retired - before.retired, after.retired_links - before.retired_links, cables)
+
+    def overlaps(self, other: "Detour") -> bool:
+        return bool(self.relays & other.relays or self.links & other.links or self.cables & other.cables)
+
+    def without(self, other: "Detour") -> "Detour":
+        return Detour(self.relays - other.relays, self.links - other.links, self.cables - other.cables)
+
+    def gone_from(self, mesh: Mesh) -> "Detour | None":
+        """Returns the part of a removal that holds in this mesh, if any."""
+        relays, links = self.relays & mesh.retired, self.links & mesh.retired_links
+        cables = self.cables.difference(mesh.gateways, mesh.retired)
+        return Detour(relays, links, cables) if relays or links or cables else None
+
+    def ways(self, mesh: Mesh) -> list[tuple[int, int, Link]]:
+        """Returns each sender, hearer and link that it takes away."""
+        ways = [(r, near, pair) for r in self.relays for near, pair in mesh.links_from[r]]
+        return ways + [(a, b, pair) for pair in self.links for a, b in (pair, pair[::-1])]
+
+    def fed_in(self, feeders: Feeders) -> set[int]:
+        """Returns the relays of that tree that are fed through what it takes away."""
+        children: dict[int, list[int]] = {}
+        found = {*self.relays, *self.cables}
+        for relay, (parent, pair) in feeders.items():
+            children.setdefault(parent, []).append(relay)
+            found.update([relay] * (pair in self.links))
+        return _with_all_below(found, children)
+
+    @property
+    def is_settled(self) -> bool:
+        """Whether it works, and no page can take its order back any more."""
+        return self.works and not self.is_watched
 
     @property
     def works(self) -> bool:
@@ -89,84 +131,122 @@ class Detour:
         )
 
 
+def feeders_in(mesh: Mesh, plan: Plan) -> Feeders:
+    fed = ((relay, row.parent) for relay, row in enumerate(plan.rows) if row.parent is not None)
+    return {relay: (parent, feeding_link(mesh, plan, parent, relay)) for relay, parent in fed}
+
+
+def removal_of(watch: Watch, mesh: Mesh) -> Detour | None:
+    """Returns what a watched `apply` has removed, as far as that is gone from this mesh."""
+    if watch.roofs or watch.digest != founding(mesh).digest:
+        return None
+    return _removal(watch, founding(mesh)).gone_from(mesh)
+
+
+@lru_cache(maxsize=16)
+def _removal(watch: Watch, founded: Mesh) -> Detour:
+    return Detour.between(altered(founded, watch.before), altered(founded, watch.after))
+
+
 class Detours:
     def __init__(self, mesh: Mesh) -> None:
         self.drains: dict[int, Detour] = {}
-        self.removal: Detour | None = None
-        """That of the last `apply` that removed anything in this page's sight, until it works."""
-        self._mesh, self._frame = mesh, 0
+        """A roof that has been removed as well keeps its own until that is settled."""
+        self._removals: list[Detour] = []
+        """One for each `apply` that is watched or has removed anything in this page's sight, until then."""
+        self.watches: Sequence[Watch] = ()
+        """Set them before each sample."""
+        self._mesh, self._frame, self._first_frame = mesh, 0, 0
         self._plan: Plan | None = None
         """The ordinary plan that ran at the last sample."""
-        self._feeders: dict[int, tuple[int, Link]] = {}
+        self._feeders: Feeders = {}
         """The last parent that each relay has had, and the link to it. One that is away has none now."""
         self._served = np.zeros(0, np.intp)
         self._lit_at = np.zeros(0, np.int64)
         """When each relay last had video, or came into this page's sight."""
+
+    @property
+    def removals(self) -> list[Detour]:
+        """Those that stand against switching off what has been removed."""
+        return [
+            *self._removals,
+            *(each for relay, each in self.drains.items() if relay in self._mesh.retired),
+        ]
+
+    def of_removal(self, watch: Watch) -> list[Detour]:
+        """Returns none while the old paths of that `apply` stand."""
+        gone = removal_of(watch, self._mesh)
+        return [each for each in self._removals if gone and each.overlaps(gone)]
 
     def sample(self, run: RunState, served: NDArray[np.intp], span_of: ServedSpan) -> None:
         mesh, world = run.world.mesh, run.world
         seen = self._lit_at[: len(served) * bool(self._frame)]
         self._lit_at = np.append(seen, np.full(len(served) - len(seen), run.frame))
         plan = next((each for each in reversed(run.commits) if each.epoch <= run.running_epoch), None)
-        self._served = served
-        if mesh is not self._mesh:
-            self._take_mesh(run)
+        self._served, self._first_frame = served, self._first_frame or run.frame
+        before, self._mesh = self._mesh, mesh
+        self._follow_removals(run, before)
         drains = {}
-        for relay in world.drained - mesh.retired:
-            known = self.drains.get(relay)
+        for relay in world.drained:
+            known, name = self.drains.get(relay), mesh.relays[relay].id
+            watches = [watch for watch in self.watches if name in watch.roofs]
+            if relay in mesh.retired and not (watches or (known and not known.is_settled)):
+                continue
             has_ended = known and known.taken_at is not None and plan and not known.is_taken_by(mesh, plan)
-            drains[relay] = known if known and not has_ended else self._begun(run, Detour(frozenset({relay})))
+            is_new = not known or has_ended
+            drains[relay] = (
+                self._begun(run, Detour(frozenset({relay})), watches) if is_new else self.drains[relay]
+            )
+            drains[relay].is_watched = bool(watches)
         self.drains = drains
-        for detour in filter(None, (*drains.values(), self.removal)):
+        for detour in (*drains.values(), *self._removals):
             if detour.taken_at is None and plan and not run.rescue and detour.is_taken_by(mesh, plan):
                 arrivals = arrival_frames(mesh, plan, mesh.retired_links)
                 detour.taken_at, planned = run.frame, received_layers(mesh, plan)
                 detour.owed_layers = {r: min(had, planned[r]) for r, had in detour.owed_layers.items()}
                 detour.arrives_at = run.frame + max((arrivals.get(r, 0) for r in detour.behind), default=0)
             self._follow(run, detour, served, span_of)
-        if self.removal and self.removal.works:
-            self.removal = None
+        self._removals = [each for each in self._removals if not each.is_settled]
         if plan and plan is not self._plan:
-            fed = ((relay, row.parent) for relay, row in enumerate(plan.rows) if row.parent is not None)
-            self._feeders = self._feeders | {r: (p, feeding_link(mesh, plan, p, r)) for r, p in fed}
+            self._feeders = self._feeders | feeders_in(mesh, plan)
         self._plan, self._frame = plan, run.frame
         self._lit_at[served > 0] = run.frame
 
-    def _take_mesh(self, run: RunState) -> None:
-        """What an unproven `apply` removed still counts, unless this one has put it back."""
-        before, mesh = self._mesh, run.world.mesh
-        last, self._mesh = self.removal or Detour(frozenset()), mesh
-        relays = mesh.retired - (before.retired - last.relays)
-        links = mesh.retired_links - (before.retired_links - last.links)
-        cables = last.cables.union(before.gateways).difference(mesh.gateways, mesh.retired)
-        if (relays, links, cables) != (last.relays, last.links, last.cables):
-            self.removal = (
-                self._begun(run, Detour(relays, links, cables)) if relays | cables or links else None
-            )
+    def _follow_removals(self, run: RunState, before: Mesh) -> None:
+        """What an unproven `apply` removed still counts, unless a later one has put it back."""
+        mesh, earlier, self._removals = self._mesh, self._removals, []
+        for detour in earlier:
+            if gone := detour.gone_from(mesh):
+                detour.relays, detour.links, detour.cables = gone.relays, gone.links, gone.cables
+                self._removals.append(detour)
+        watched = [(gone, [watch]) for watch in self.watches if (gone := removal_of(watch, mesh))]
+        for part, watches in watched + ([] if mesh is before else [(Detour.between(before, mesh), [])]):
+            if new := reduce(Detour.without, self._removals, part).gone_from(mesh):
+                self._removals.append(self._begun(run, new, watches))
+        for detour in self._removals:
+            detour.is_watched = any(detour.overlaps(gone) for gone, _ in watched)
 
-    def _begun(self, run: RunState, detour: Detour) -> Detour:
+    def _begun(self, run: RunState, detour: Detour, watches: Sequence[Watch]) -> Detour:
         """Finds who is behind it. A relay that has been dark for a minute was not being fed by anything."""
         mesh, down = self._mesh, run.world.down_relays()
-        plan = self._plan and padded(self._plan, mesh)
-        ways = [(r, near, pair) for r in detour.relays for near, pair in mesh.links_from[r]]
-        ways += [(a, b, pair) for pair in detour.links for a, b in (pair, pair[::-1])]
-        # With no plan in sight, the order is older than this page.
-        hearers = {b for a, b, pair in ways if not plan or _sends(plan.rows[a], b, pair)} | detour.cables
-        fed, lately = self._fed_through(detour), run.frame - mesh.radio.frames(STEADY_S)
+        plan = self._plan and padded(self._plan, mesh)  # With none, the order is older than this page.
+        watches = [watch for watch in watches if watch.digest == founding(mesh).digest]
+        noted = {r: (p % ACROSS, link_to(r, p)) for watch in watches for r, p in watch.feeders}
+        detour.feeders = self._feeders if plan else noted
+        hearers = {b for a, b, pair in detour.ways(mesh) if not plan or _sends(plan.rows[a], b, pair)}
+        hearers |= detour.cables
+        fed, lately = detour.fed_in(detour.feeders), run.frame - mesh.radio.frames(STEADY_S)
         detour.behind = {r for r in (fed | (hearers - down)) - detour.relays if self._lit_at[r] >= lately}
         detour.awaited = detour.behind & hearers
         detour.owed_layers = {r: int(self._served[r]) for r in detour.awaited}
-        detour.feeders = self._feeders
-        detour.were_lit = frozenset(r for r in detour.behind - down if self._lit_at[r] >= self._frame)
+        were_lit = {r for r in detour.behind - down if self._lit_at[r] >= self._frame}
+        if watches:
+            unseen = {r for r in detour.behind if self._lit_at[r] <= self._first_frame}
+            were_lit = (were_lit - unseen) | unseen.difference(*(watch.dark for watch in watches))
+        detour.were_lit = frozenset(were_lit)
+        if not plan:  # It cannot tell whether a failure has only just ended.
+            detour.broken_at = dict.fromkeys(detour.behind, run.frame)
         return detour
-
-    def _fed_through(self, detour: Detour) -> set[int]:
-        children: dict[int, list[int]] = {}
-        found = {*detour.relays, *detour.cables}
-        for relay, (parent, pair) in self._feeders.items():
-            children.setdefault(parent, []).append(relay)
-            found.update([relay] * (pair in detour.links))
-        return _with_all_below(found, children)
 
     def _follow(self, run: RunState, detour: Detour, served: NDArray[np.intp], span_of: ServedSpan) -> None:
         frames, down = self._mesh.radio.frames, run.world.down_relays()
@@ -195,7 +275,7 @@ class Detours:
             broken &= self._cut_off(run, feeders, doubted)
         detour.broken_at |= dict.fromkeys(broken, run.frame)
         added = max(0, run.frame - max(self._frame, detour.arrives_at))
-        for relay in doubted if added else ():
+        for relay in doubted - _never_heard(run, doubted) if added and not run.belief.is_stale else ():
             if relay in detour.broken_at and run.frame <= detour.broken_at[relay] + frames(PROMISE_S):
                 continue
             detour.starved_frames[relay] = detour.starved_frames.get(relay, 0) + added
@@ -217,7 +297,7 @@ class Detours:
                 return True
         return False
 
-    def _cut_off(self, run: RunState, feeders: dict[int, tuple[int, Link]], doubted: Set[int]) -> set[int]:
+    def _cut_off(self, run: RunState, feeders: Feeders, doubted: Set[int]) -> set[int]:
         """The relays of that tree that are below a failure. What a doubted relay says of others is no proof.
 
         Real roofs go on reporting on what has been removed, while the emulator switches that off.
@@ -232,6 +312,13 @@ class Detours:
             if parent not in doubted and (relay in down or pair in cut):
                 found.add(relay)
         return _with_all_below(found, children)
+
+
+def _never_heard(run: RunState, relays: Set[int]) -> set[int]:
+    """Those that are without video only in that this page has yet to hear anything of them."""
+    tallies = run.belief.accounts.tallies if run.belief.accounts else ()
+    unheard = (r for r in relays if r < len(tallies) and not (tallies[r].said_frame or tallies[r].is_known))
+    return set(unheard) - run.belief.dark
 
 
 def _with_all_below(found: set[int], children: dict[int, list[int]]) -> set[int]:

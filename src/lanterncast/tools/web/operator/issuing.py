@@ -15,6 +15,9 @@ from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Any, TypeVar
 
+from msgspec.structs import replace
+
+from lanterncast.model import annex
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.standing_orders import Phase, StandingOrders
@@ -50,6 +53,7 @@ class Issuing:
 
     def hear_commit(self, commit: Commit) -> None:
         """Call with each, whichever set-up made it."""
+        commit = replace(commit, orders=annex.unpacked(commit.orders))
         if not self._commit or self._files_for(commit) != self._files_for(self._commit):
             self._first_epoch = commit.plan.epoch
         self._commit = commit

@@ -14,16 +14,17 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from lanterncast.model import annex
 from lanterncast.model.errors import UserError
 from lanterncast.model.outbox import Order, Pending, outcome
-from lanterncast.model.standing_orders import Request, StandingOrders, dated_number
+from lanterncast.model.standing_orders import Request, StandingOrders
 from lanterncast.model.waiting_orders import NOT_STORED_YET, STORED_S, Outcome, WaitingOrders
-from lanterncast.protocol.messages.formats import SECOND
 from lanterncast.system.disk_threads import DiskQueue
 from lanterncast.tools.web.operator.order_files import OrderFile, OrderFiles
 
 MOST_WAITING = 256
 DISK_S = 3
+NOT_STORED = "the controllers have not stored it yet, and the page goes on asking while it is needed"
 
 Wish = tuple[StandingOrders, tuple[str, ...] | None]
 """The `orders` and `may_darken` of a request."""
@@ -38,11 +39,11 @@ class OrderLine:
         """`wish` raises UserError to refuse an order. `send` is given None once nothing is asked for."""
         self.waiting = WaitingOrders()
         self.stored: StandingOrders | None = None
+        """Unpacked."""
         self.frame = 0
         """Air time, or a little less."""
         self.shared_frame: Callable[[], int] = lambda: 0
         """Air time as all pages have it, or 0. Unlike `frame`, it does not drift."""
-        self.on_end: Callable[[Pending, str], None] = lambda pending, refusal: None
         self._wish, self._send = wish, send
         self._line: list[Pending] = []
         self._answers: dict[int, asyncio.Future[str]] = {}
@@ -86,7 +87,10 @@ class OrderLine:
             asyncio.get_running_loop().call_soon(self._ask)
 
     async def give(self, order: Order) -> None:
-        """Raises UserError unless it is stored in time. It goes on waiting after an answer that says so."""
+        """Raises UserError unless it is stored in time. It goes on waiting after an answer that says so.
+
+        The end of a watch does not wait, since the page judges that anew.
+        """
         if len(self._line) >= MOST_WAITING:
             raise UserError(f"{MOST_WAITING} orders are waiting already, so this one is not taken")
         pending = Pending(2 * secrets.randbits(61), order, given_frame=self.shared_frame())
@@ -100,6 +104,9 @@ class OrderLine:
             await asyncio.wait([answer], timeout=STORED_S)
         finally:
             pending.is_told_to_wait = True  # Or its giver has gone.
+        if order.ends and not answer.done():
+            self._end(pending, NOT_STORED)
+            self._ask()
         trouble = "" if answer.done() else await self._keep(pending)
         if refusal := answer.result() if answer.done() else NOT_STORED_YET + trouble:
             raise UserError(refusal)
@@ -123,7 +130,6 @@ class OrderLine:
     def _end(self, pending: Pending, refusal: str) -> None:
         sender, listed = pending.sender, self.waiting.listed
         self._line.remove(pending)
-        self.on_end(pending, refusal)
         self._due_s.pop(sender, None)
         if answer := self._answers.pop(sender, None):
             answer.set_result(refusal)
@@ -151,12 +157,10 @@ class OrderLine:
     def _ask(self) -> None:
         while (stored := self.stored) and self._line and self._asked != (self._line[0].sender, stored.serial):
             pending, self._number = self._line[0], self._number + 1
-            number = dated_number(self._number, pending.given_frame, is_anyway=pending.order.is_anyway)
             try:
                 orders, may_darken = self._wish(pending, stored)
-                request = Request(pending.sender, number, stored.serial, orders, may_darken)
-                if stored.format >= SECOND:
-                    request = replace(request, about=pending.order.subjects)
+                request = Request(pending.sender, self._number, stored.serial, orders, may_darken)
+                request = replace(request, about=pending.order.subjects, given_frame=pending.given_frame)
                 pending.is_sent = True
             except Exception as error:  # A fault of the page's must not hold up the line for ever.
                 if not isinstance(error, UserError):
@@ -165,9 +169,9 @@ class OrderLine:
                 if not pending.is_told_to_wait or any(each.sender == probe for each in stored.receipts):
                     self._end(pending, str(error) or repr(error))
                     continue
-                request = Request(probe, number, stored.serial)
+                request = Request(probe, self._number, stored.serial)
             self._asked = pending.sender, stored.serial
-            self._send(request)
+            self._send(annex.to_send(request, stored, self.frame))
 
 
 def _probe_of(sender: int) -> int:

@@ -4,8 +4,7 @@ Invariant: it holds no standing order of its own. Each request is made anew from
 read. So any number of pages may run, and any may end at any time.
 """
 
-from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Set
 from typing import Any
 
 from msgspec.structs import replace
@@ -15,13 +14,14 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.intent import intent_of
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.notices import texts_of
-from lanterncast.model.outbox import OVERTAKEN, Order, Pending, is_insisted_on
+from lanterncast.model.outbox import OVERTAKEN, Order, Pending
 from lanterncast.model.plan import Plan
 from lanterncast.model.resolving import check_compared, resolve, would_change
 from lanterncast.model.scenario import ORDERS, Event
 from lanterncast.model.standing_orders import NO_ROOM, Addresses, Phase, Request, StandingOrders
 from lanterncast.model.stranding import Failures, Hindrances
 from lanterncast.model.waiting_orders import STORED_S
+from lanterncast.model.watches import Watch
 from lanterncast.model.world import Action, State, World
 from lanterncast.nodes.controller.installation import install
 from lanterncast.protocol.messages.cable import Choice, Typed
@@ -33,8 +33,8 @@ from lanterncast.protocol.net.request_line import RequestLine
 from lanterncast.tools.web.operator.captions import CaptionLine
 from lanterncast.tools.web.operator.issuing import Issuing
 from lanterncast.tools.web.operator.order_files import OrderFiles
-from lanterncast.tools.web.operator.order_line import MOST_WAITING, OrderLine, Wish
-from lanterncast.tools.web.operator.take_backs import Given
+from lanterncast.tools.web.operator.order_line import OrderLine, Wish
+from lanterncast.tools.web.operator.take_backs import TAKEN_BACK_ALREADY, opposite, watch_for, watches_after
 
 
 def _check_goal(stored: StandingOrders, world: World, drain: Action, may_strand: tuple[str, ...]) -> None:
@@ -61,11 +61,7 @@ class Ordering:
         self._plan: Plan | None = None
         self._actions: dict[int, Action] = {}
         """By the `id` of each order that awaits its answer, what it last stood for."""
-        self.carried_out: deque[Given] = deque(maxlen=MOST_WAITING)
-        """Oldest first, for any thread to take."""
-        self._asked: dict[int, Given] = {}
-        """By sender, the orders that have been asked for."""
-        self.line.on_end = self._end
+        self.dark_relays: Callable[[], Set[int]] = frozenset
 
     async def run(self) -> None:
         """Until cancelled."""
@@ -84,14 +80,14 @@ class Ordering:
             self.to_head_ends.send(signed(Choice(*choice), self._key))
 
     def hear_commit(self, orders: StandingOrders, plan: Plan) -> None:
-        """Call once the world shows these orders."""
+        """Call once the world shows these orders, which are unpacked."""
         self._plan = plan
         self.line.hear(orders)
 
     def status(self) -> dict[str, Any]:
         """Returns what `/status` has only on real roofs. Any thread may ask."""
         stored = self.line.stored
-        return {"drained_by_restart": sorted(stored.restart_drains) if stored else []}
+        return {"drained_by_restart": sorted(stored.drained_by_restart) if stored else []}
 
     async def choose_source(self, source: int | None) -> None:
         """Returns once it is stored.
@@ -138,12 +134,6 @@ class Ordering:
         applied = self.line.stored.goal_in(self._world.mesh)
         return event.compared_with == edition(applied) and not would_change(event, applied)
 
-    def _end(self, pending: Pending, refusal: str) -> None:
-        if (given := self._asked.pop(pending.sender, None)) and not refusal and (stored := self.line.stored):
-            own = (last.serial for last in stored.last_orders if last.sender == pending.sender)
-            given.serial = next(own, stored.serial)
-            self.carried_out.append(given)
-
     def _send(self, request: Request | None) -> None:
         self.to_controllers.send(request and signed(request, self._key))
 
@@ -155,16 +145,32 @@ class Ordering:
                 states[:] = [State.LIVE] * len(states)
         if stored.format not in SPOKEN:
             raise UserError(f"this page's release cannot read format {stored.format}, so it gives no orders")
-        if is_insisted_on(order, stored):
-            raise UserError(OVERTAKEN)
+        if order.ends:
+            return self._ending(order, order.ends, stored, world), None
         if order.event:
-            self._asked[pending.sender] = Given.to(world, order, stored.goal_in(world.mesh))
-            return self._wish_for(order, order.event, stored, world)
+            wanted, may_darken = self._wish_for(order, order.event, stored, world)
+            watches = watches_after(stored.watches, order, world.mesh)
+            if order.takes_back:
+                meshes = stored.goal_in(world.mesh), wanted.goal_in(world.mesh)
+                watch = watch_for(pending.sender, order.event, world, self._plan, self.dark_relays(), *meshes)
+                watches = watches.plus(watch)
+            return replace(wanted, watches=watches), may_darken
         if order.choice:
             if stored.choice and stored.choice[1] > order.choice[1]:
                 raise UserError(OVERTAKEN)
             return replace(stored.intent, choice=order.choice), None
-        return stored.intent.in_format(order.format), None
+        return replace(stored.intent, format=order.format), None
+
+    def _ending(self, order: Order, watch: Watch, stored: StandingOrders, world: World) -> StandingOrders:
+        if watch not in stored.watches.standing:
+            is_done = any(each.number == watch.number for each in stored.watches.taken_back)
+            raise UserError(TAKEN_BACK_ALREADY if is_done else OVERTAKEN)
+        wanted = stored.intent
+        if order.taken_back:
+            event, guarantees = opposite(watch, order.taken_back, stored.goal_in(world.mesh), world)
+            wanted, _ = self._wish_for(order, event, stored, world)
+            wanted = _with_more_guarantees(wanted, guarantees, wanted.goal_in(world.mesh))
+        return replace(wanted, watches=stored.watches.ended(watch, order.taken_back))
 
     def _wish_for(self, order: Order, event: Event, stored: StandingOrders, world: World) -> Wish:
         is_proving = stored.phase is Phase.PROVING
@@ -172,7 +178,7 @@ class Ordering:
             raise UserError("its time was over before it could be stored")
         check_compared(event, stored.goal_in(world.mesh))
         if order.is_by_restart and event.do == "undrain":
-            own = tuple(roof for roof in event.relays or () if roof in stored.restart_drains)
+            own = tuple(roof for roof in event.relays or () if roof in stored.drained_by_restart)
             event = replace(event, relays=own)
         if refusal := (action := resolve(world, replace(event, compared_with=None), self._plan)).refusal:
             raise UserError(refusal[1])
@@ -183,7 +189,6 @@ class Ordering:
         if action.mesh or is_proving:
             wanted = _with_guarantees(wanted, stored if is_proving else intent_of(world, stored), action.ap)
         if action.mesh:
-            wanted = _with_more_guarantees(wanted, dict(order.guarantees), action.mesh)
             wanted = replace(wanted, addresses=self._addresses(action.mesh, stored, order.addresses))
         else:  # While an `apply` is being proven, the world shows its old paths too.
             wanted = replace(wanted, alteration=stored.intent.alteration)
@@ -197,7 +202,7 @@ class Ordering:
         self, is_by_restart: bool, event: Event, stored: StandingOrders, wanted: StandingOrders
     ) -> StandingOrders:
         """A drain that an operator gives as well is the operator's from then on."""
-        marked, names = stored.restart_drains, event.relays or ()
+        marked, names = set(stored.drained_by_restart), event.relays or ()
         if is_by_restart:
             marked |= set(wanted.drained).difference(stored.drained)
         elif event.do == "drain":

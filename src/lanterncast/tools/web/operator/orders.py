@@ -16,7 +16,7 @@ from lanterncast.tools.web.operator.monitor import Monitor
 class Drained(Struct, frozen=True):
     relay: str
     safe_to_switch_off: bool
-    """It `sends_nothing`, its detour works, nobody is `left_out`, and the page is sure to be up to date."""
+    """It `sends_nothing`, its detour `is_settled`, nobody is `left_out`, and the page is up to date."""
     is_off: bool
     sends_nothing: bool
     """In the running plan, and in any that is to follow."""
@@ -54,21 +54,23 @@ def drained(monitor: Monitor) -> list[Drained]:
     for relay in relays:
         detour = monitor.detours.drains.get(relay) or Detour(frozenset({relay}))
         is_idle = bool(plans) and all(plan.rows[relay].drained for plan in plans)
-        is_safe, is_off = is_sure and is_idle and detour.works, relay in monitor.down_relays
+        is_safe, is_off = is_sure and is_idle and detour.is_settled, relay in monitor.down_relays
         found.append(Drained(sites[relay].id, is_safe, is_off, is_idle, *astuple(_unproven(monitor, detour))))
     return found
 
 
 def removal(monitor: Monitor) -> Unproven | None:
-    """None once what the last `apply` has removed may be switched off, or while that is still in use."""
-    return _unproven(monitor, detour) if (detour := monitor.detours.removal) else None
+    """None once all that an `apply` has removed may be switched off, or while that is still in use."""
+    return _unproven(monitor, *detours) if (detours := monitor.detours.removals) else None
 
 
-def _unproven(monitor: Monitor, detour: Detour) -> Unproven:
+def _unproven(monitor: Monitor, *detours: Detour) -> Unproven:
     mesh = monitor.mesh
+    awaited = {relay for each in detours for relay in each.awaited | each.dark}
+    darkened = {relay for each in detours for relay in each.darkened}
     return Unproven(
-        [mesh.relays[relay].id for relay in sorted(detour.awaited | detour.dark)],
-        [mesh.access_points[n].id for relay in sorted(detour.darkened) for n in mesh.access_points_at[relay]],
+        [mesh.relays[relay].id for relay in sorted(awaited)],
+        [mesh.access_points[n].id for relay in sorted(darkened) for n in mesh.access_points_at[relay]],
     )
 
 

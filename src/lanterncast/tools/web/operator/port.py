@@ -24,11 +24,12 @@ from lanterncast.model.mesh import Mesh
 from lanterncast.model.notices import MAX_CHARACTERS
 from lanterncast.model.outbox import Order
 from lanterncast.model.plan import Conditions, Plan, relays_below
-from lanterncast.model.scenario import ORDERS, Event, parse_action
+from lanterncast.model.scenario import parse_action
 from lanterncast.model.score import reachable, received_layers
 from lanterncast.model.stranding import Hindrances
 from lanterncast.model.terms import TERMS
-from lanterncast.model.waiting_orders import NOT_STORED_YET, WaitingOrders
+from lanterncast.model.waiting_orders import WaitingOrders
+from lanterncast.model.watches import NO_WATCHES, Watches
 from lanterncast.model.world import Action
 from lanterncast.protocol.net.config import Settings
 from lanterncast.tools.maps.roles import roles
@@ -41,9 +42,10 @@ from lanterncast.tools.web.operator.monitor import Monitor
 from lanterncast.tools.web.operator.ordering import Ordering
 from lanterncast.tools.web.operator.reasons import free_slots, interferers, verdict
 from lanterncast.tools.web.operator.run import RunView
+from lanterncast.tools.web.operator.run_watches import RunWatches
 from lanterncast.tools.web.operator.sources import read_choice
 from lanterncast.tools.web.operator.status import status
-from lanterncast.tools.web.operator.take_backs import Given, TakeBacks
+from lanterncast.tools.web.operator.take_backs import TakeBacks
 from lanterncast.tools.web.operator.threads import ask, loop_in_a_thread
 
 SAMPLE_S, LONGEST_SAMPLE_S, REST = 0.1, 0.5, 19
@@ -141,7 +143,8 @@ class _Front:
         self._run, self._mesh, self._edition = run, run.world.mesh, 0
         self._name = secrets.token_hex(8)  # A page left open since an earlier run on this port must reload.
         self._monitor = Monitor(run)
-        self._log, self._take_backs = Log(self._monitor), TakeBacks(self._give)
+        self._log, self._take_backs = Log(self._monitor), TakeBacks(self._end_watch)
+        self._run_watches, self._sampled_watches = RunWatches(run), NO_WATCHES
         self._page_seen_s, self._ended = -math.inf, False
         self._encoded_plan: tuple[Plan | None, bytes] = None, b"null"
         files = (resources.files("lanterncast.tools.web") / "static").iterdir()
@@ -170,12 +173,12 @@ class _Front:
     def _sample(self, waited_s: float) -> None:
         if (mesh := self._run.world.mesh) is not self._mesh:
             self._mesh, self._edition = mesh, self._edition + 1
+        self._run_watches.sample(has_waiting=any(e.state == "waiting" for e in self.waiting.listed.values()))
+        self._sampled_watches = watches = self._watches
+        self._monitor.detours.watches = watches.standing
         self._monitor.sample(waited_s)
         self._log.sample()
-        while self.ordering and self.ordering.carried_out:
-            self._take_backs.note(self.ordering.carried_out.popleft())
-        has_waiting = any(each.state == "waiting" for each in self.waiting.listed.values())
-        self._take_backs.sample(self._monitor, self._applied, has_waiting=has_waiting)
+        self._take_backs.sample(self._monitor, watches, self._applied)
         self._monitor.follows = True
         self.on_sample(self._monitor, self._log)
 
@@ -189,6 +192,10 @@ class _Front:
         }
         of_roofs = self.ordering.status() if self.ordering else {}
         return status(self._monitor, self._log, most_named, applying) | of_orders | of_roofs
+
+    @property
+    def _watches(self) -> Watches:
+        return self._run.belief.watches if self.ordering else self._run_watches.watches
 
     @property
     def _applied(self) -> Mesh:
@@ -210,7 +217,7 @@ class _Front:
         with self._following():
             await self._run.refresh()
             just_ready = self._run.first_frame is not None and not self._monitor.saw_ready
-            if just_ready or self._run.world.mesh is not self._mesh:
+            if just_ready or self._run.world.mesh is not self._mesh or self._watches != self._sampled_watches:
                 self._sample(0)
         return await handler(request)
 
@@ -273,21 +280,15 @@ class _Front:
         return _json(action.named(self._mesh))
 
     async def _give(self, order: Order) -> Action:
-        assert order.event
         if self.ordering:
             return await ask(self._runs_loop, self.ordering.give_order(order))
-        if order.event.do not in ORDERS:
-            return await self._run.perform(order.event)
-        self._take_backs.note(given := Given.to(self._run.world, order, self._run.world.mesh))
-        try:
-            action = await self._run.perform(order.event)
-        except UserError as error:
-            if not str(error).startswith(NOT_STORED_YET):
-                self._take_backs.forget(given)
-            raise
-        for point, mbps in order.guarantees:
-            await self._run.perform(Event(0, "guarantee", ap=point, least_mbps=mbps))
-        return action
+        return await self._run_watches.give(order)
+
+    async def _end_watch(self, order: Order) -> None:
+        if self.ordering:
+            await ask(self._runs_loop, self.ordering.line.give(order))
+        else:
+            await self._run_watches.end(order)
 
     async def restore(self, request: web.Request) -> web.Response:
         """One event that is refused holds up no other."""

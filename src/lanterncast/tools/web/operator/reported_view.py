@@ -8,6 +8,7 @@ import math
 from collections import defaultdict, deque
 from collections.abc import Callable, Mapping, Sequence, Set
 
+from lanterncast.model import annex
 from lanterncast.model.backhaul import ACROSS
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import Link, Mesh, Way, link_to
@@ -54,6 +55,8 @@ class ReportedView:
         self.world = World(mesh, len(cluster.controllers), head_ends=len(cluster.head_ends))
         self.ordering = None if has_hub else Ordering(cluster, self.world)
         """Under the emulator orders go by the air's page, since they must be on its record."""
+        if self.ordering:
+            self.ordering.dark_relays = lambda: self.belief.dark | self.belief.dead
         self.out_of_reach: Mapping[str, str] = {}
         self.delay_s, self.ending = cluster.settings.delay_s, False
         self.frame = self.running_epoch = self._serial = 0
@@ -192,7 +195,10 @@ class ReportedView:
 
     def hear_commit(self, commit: Commit) -> None:
         if commit.mesh_fingerprint == (mesh := commit.orders.mesh_in(self._mesh)).fingerprint:
-            self._believed.belief = self._believed.belief._replace(format=commit.orders.format)
+            orders = annex.unpacked(commit.orders)
+            self._believed.belief = self._believed.belief._replace(
+                format=orders.format, watches=orders.watches
+            )
             if mesh is not self._mesh:
                 self._take_mesh(mesh)
             self.commits.append(commit.plan)
@@ -207,7 +213,7 @@ class ReportedView:
             world.notices, self._serial = commit.orders.notices, commit.orders.serial
             world.guaranteed = commit.orders.guaranteed_in(mesh)
             if self.ordering:
-                self.ordering.hear_commit(commit.orders, commit.plan)
+                self.ordering.hear_commit(orders, commit.plan)
 
     def _take_mesh(self, mesh: Mesh) -> None:
         if mesh.revisions != self._mesh.revisions:

@@ -62,7 +62,6 @@ def test_f2042_a_download_behind_a_deep_queue_darkens_nobody(queue_ms, town_of):
     assert starved_s(town, town.wait(40)) < 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug F2562 is open")
 def test_f2562_a_probe_does_not_pass_a_layer_that_only_the_queue_has_room_for(town_of):
     town = town_of(ip_mesh("gab"))
     town.wait(6)

@@ -8,8 +8,8 @@ it sends only the base layer, with copies of that unasked. They have little room
 its own making can drain. One that is still long after that is somebody else's.
 
 Now and then it *probes*: it pads the link to the rate of one more layer, and asks what gets through. So it
-takes a layer up again only once that fits. A probe ends as soon as it builds a queue, so one that fails
-changes nothing for viewers. A *test* is a probe that asks only whether the base layer fits.
+takes a layer up again only once that has come through. A probe ends as soon as it builds a queue, so one that
+fails changes nothing for viewers. A *test* is a probe that asks only whether the base layer fits.
 
 It reports what it finds, so that plans go round the link or ask no more of it. It goes on probing under such
 a plan, since nobody else could tell that the link has recovered.
@@ -32,6 +32,8 @@ LONG_SHARE = 0.3
 """Of the delay. A packet and its repair would each wait so long."""
 PASSING_LOSS = 1 - 1.1 / HEADROOM
 """A probe that loses no more than this has carried its layers with a tenth to spare."""
+SPARE = 1.05
+"""So many times their packets must also have arrived, which allows for one that a look has cut off."""
 FIRST_HOLD_S, LONGEST_HOLD_S = 8.0, 64.0
 """Between probes. That doubles each time that a layer passes its probe, and then does not fit after all."""
 QUEUE_SHARE = 0.4
@@ -133,7 +135,8 @@ class Backoff:
         sent, has_base = packets + missed, packets >= frames * self._packets[1]
         fits = missed <= PASSING_LOSS * sent
         next_packets = self._packets[min(self._most + 1, len(self._packets) - 1)]
-        is_whole = self.frame_packets >= min(HEADROOM * next_packets, self._rated)
+        # A deep queue loses nothing, and its growth is known late. Only the rate of arrival is sure.
+        has_next = packets >= frames * min(SPARE * next_packets, (1 - PASSING_LOSS) * self._rated)
         if fits:
             self._carried = max(self._carried, packets / max(1, frames))
         else:
@@ -145,8 +148,8 @@ class Backoff:
             self.is_probing = self.is_testing = not (has_base or self.is_too_thin)
         elif self.is_probing and not fits:
             self._end_probe(frame, fits=False)
-        elif self.is_probing and is_whole and sent >= frames * self._packets[self._most]:
-            self._end_probe(frame, fits=True)  # With less sent, it would be from before the padding.
+        elif self.is_probing and has_next:
+            self._end_probe(frame, fits=True)
 
     def tend(self, frame: int) -> None:
         """Call at every wake."""

@@ -26,8 +26,6 @@ SHOWS, CANNOT_JUDGE = 1, 2
     [
         pytest.param(script, id=bug, marks=open_bug(bug))
         for bug, script in {
-            "F2208": "mixed/dead-radio-stops-the-fibre-too.py",
-            "F2420": "second-links/gateway-restarts-after-a-step.py",
             "W2421": "second-links/playing-roof-reads-dark.py",
         }.items()
     ],

@@ -1,11 +1,15 @@
 # F2420: after a step of all clocks, a second gateway that restarts stays dark
 
-**Found by** a tester (a model), with `finds/second-links/gateway-restarts-after-a-step.py`. **Open.**
+**Found by** a tester (a model), with `finds/second-links/gateway-restarts-after-a-step.py`. It is what remained of T2206. The gateway was still dark after 50 s.
 
-It is what remains of T2206. The gateway was still dark after 50 s.
+**Cause.** The running nodes keep the old time. A gateway that started beside another dropped that for its wall clock, and only a roof with both radio and backhaul could move the others.
 
-**Cause.** The running nodes keep the old time. `_WaryUplink.check_time` drops it for the wall clock once it sees a second gateway, and over plain IP nothing moves the others.
+**Fix.** A gateway with no radio needs the time only to within 0.2 s. So it keeps its last process's, and after a reboot it takes the head-end's, if their wall clocks agree (`head_end/wall_time.py`). Nobody else notices.
 
-No fix has been tried.
+By reading, a gateway with a radio had the same bug. It needs the time to microseconds, which nobody can tell it. So while one waits on the new time beside another gateway, the feed has them all follow the step, as for D2200.
 
-**Test.** tests/test_open_finds.py, expected to fail.
+**Ruled out.** Having everybody follow in both cases is one rule fewer, but would stop a whole show over IP for one gateway's restart.
+
+**Cost.** With radios, that restart costs everybody the seconds that D2200 records, once. The feed's fields belong to format 2. In format 1 only a quick restart of a gateway with no radio is cured.
+
+**Tests.** `test_f2420` in tests/standalone/test_rooftop.py, and tests/standalone/test_wall_time.py.

@@ -157,6 +157,13 @@ async def test_an_old_path_stands_for_as_long_as_the_new_roof_has_not_started(tm
     assert roofs.issuing.goal.retired_links and roofs.issuing.status()["proving"]
 
 
+def add_radios(roofs):
+    """F2204: they could never keep time."""
+    roofs.add("e", "d")
+    roofs.file["relays"].append({"id": "f", "x": 9000, "y": 9000})
+    roofs.file["links"].append(["e", "f"])
+
+
 @pytest.mark.parametrize(
     ("addresses", "edit", "words"),
     [
@@ -166,6 +173,7 @@ async def test_an_old_path_stands_for_as_long_as_the_new_roof_has_not_started(tm
         ("d 10.1.0.99", lambda roofs: None, "only `setup` can give d another address"),
         ("", lambda roofs: roofs.file["links"].append(["a", "b"]), "a, b a first link on the air"),
         ("", lambda roofs: roofs.remove("c"), "no path"),
+        ("e 10.1.0.9", add_radios, "software cannot keep to a guard of 8"),
     ],
 )
 @story

@@ -83,7 +83,7 @@ async def play(self):
 replay_mark.write_durably = lambda *_: os.write(1, b"writing %d\\n" % quiet.fileno()) and signal.pause()
 process.run_viewers, rooftop.load_code, rooftop._Rooftop._play = lambda *_: asyncio.sleep(60), int, play
 quiet = socket.socket(type=socket.SOCK_DGRAM)
-radio = types.SimpleNamespace(transmit=signal.pause, socket=quiet, queue=(), arrivals=list)
+radio = types.SimpleNamespace(transmit=signal.pause, socket=quiet, queue=(), arrivals=list, follow=bool)
 rooftop.Interface = lambda *_: radio
 rooftop.run_rooftop(load_site(Path(sys.argv[1])), "none", Path(sys.argv[2]))
 """

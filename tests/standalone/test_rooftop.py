@@ -10,6 +10,7 @@ from unittest.mock import MagicMock
 import pytest
 from msgspec import structs
 
+from lanterncast.model.backhaul import ACROSS
 from lanterncast.nodes.standalone import roof_radio, rooftop
 from lanterncast.nodes.standalone.challenge import ANSWER, CHALLENGE
 from lanterncast.nodes.standalone.interface import TRANSMITTER_PRIORITY
@@ -43,7 +44,7 @@ class Roof:
         )
 
     def hear(self, data, at_ns):
-        self.interface.arrivals = lambda: [(data, at_ns)]
+        self.interface.arrivals = lambda: [(data, at_ns, 0)]
         self.top._media[0].end_frame()
 
 
@@ -291,3 +292,30 @@ def test_l110_a_gateway_that_has_no_fresh_key_is_silent_until_it_repeats_nothing
     street.boot(0, keys).mark.write(Mark(150, lap=lap))
     street.boot(0, keys)
     assert not any(street.record(0, 150)) and any(street.record(0, 10))
+
+
+def with_no_radio(top):
+    top._relay.config = replace(top._relay.config, neighbours=(ACROSS + 1,))
+    top._uplink.cables = SimpleNamespace(reached={"gateway 0", "gateway 5"})
+    return top
+
+
+def test_f2420_a_gateway_with_no_radio_keeps_the_old_time_beside_another(street, monkeypatch):
+    street.wait(150)
+    monkeypatch.setattr(own_time, "wall_lead_ns", lambda: 5 * 10**9)
+    top = with_no_radio(restart_gateway(street))
+    asyncio.run(top._check(None))
+    assert top._roof.time.frame == street.frame
+
+
+@pytest.mark.parametrize(("step_s", "its_own_s"), [(5, 5), (-1, -1), (5, 60)])
+def test_f2420_after_a_reboot_it_takes_that_from_a_head_end_whose_wall_clock_agrees(
+    street, monkeypatch, step_s, its_own_s
+):
+    street.wait(150)
+    monkeypatch.setattr(own_time, "wall_lead_ns", lambda: its_own_s * 10**9)
+    top = with_no_radio(street.boot(0).top)
+    top._uplink.hear(structs.replace(street._head_end.tick(street.frame), stepped=MESH.radio.frames(step_s)))
+    with pytest.raises(own_time.StartAfresh) if step_s == its_own_s else nullcontext():
+        asyncio.run(top._check(None))
+    assert (restart_gateway(street)._roof.time.frame == street.frame) == (step_s == its_own_s)

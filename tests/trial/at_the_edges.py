@@ -29,7 +29,7 @@ def send_near_the_deadline():
     for left_s in (2, 1900):
         radio.send_at(steady_ns() - lateness_ns + left_s * SECOND_NS, b"%d" % left_s)
     while 1900 not in heard:
-        heard += [int(data) for data, _ in hearer.arrivals()]
+        heard += [int(data) for data, *_ in hearer.arrivals()]
         time.sleep(0.01)
     print(json.dumps(heard))
 

@@ -69,7 +69,7 @@ def pause_a_transmitter(radio, hearer):
     until_one_is_heard()
     time.sleep(0.5)
     heard.extend(hearer.arrivals())
-    return {"left": radio.sent, "late_ns": [at_ns + LATENESS_NS // 2 - int(data) for data, at_ns in heard]}
+    return {"left": radio.sent, "late_ns": [at_ns + LATENESS_NS // 2 - int(data) for data, at_ns, _ in heard]}
 
 
 if __name__ == "__main__":

@@ -63,3 +63,35 @@ for count in (5, 500):
 def test_a_backhaul_link_counts_what_passes_its_rate(namespaces):
     within, beyond = map(int, run_enclosed([sys.executable, "-c", FLOOD]).split())
     assert within == 0 and beyond > 100
+
+
+REPLUGGED = """
+import os, subprocess, time
+from lanterncast.nodes.standalone.interface import Interface
+from lanterncast.protocol.net.own_time import steady_ns
+
+def ip(*commands):
+    subprocess.run(["ip", "-batch", "-"], input="\\n".join(commands), text=True, check=True)
+
+def until_heard(sender, hearer):
+    while not [*hearer.arrivals()]:
+        sender.send_at(steady_ns(), b"x")
+        time.sleep(0.02)
+
+radios = [Interface(name, 128, 10**9, True) for name in ("near", "far")]
+for radio in radios:
+    os.fork() or radio.transmit()
+for _ in range(2):
+    radios[0].send_at(steady_ns(), b"lost")
+    print(*(radio.follow() for radio in radios))
+    ip("link add near up type veth peer far", "link set far up")
+    print(*(radio.follow() for radio in radios))
+    until_heard(*radios)
+    until_heard(*radios[::-1])
+    ip("link delete near")
+"""
+
+
+@pytest.mark.real_time
+def test_f2208_a_radio_that_is_missing_or_unplugged_is_taken_up_once_it_is_there(namespaces):
+    assert run_enclosed([sys.executable, "-c", REPLUGGED]).split() == b"False False True True".split() * 2

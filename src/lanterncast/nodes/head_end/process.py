@@ -21,6 +21,7 @@ from lanterncast.nodes.head_end.paced_studio import PacedStudio
 from lanterncast.nodes.head_end.recording import Recording
 from lanterncast.nodes.head_end.station import PATIENCE_S, Station, open_station
 from lanterncast.nodes.head_end.wait_watch import WaitWatch
+from lanterncast.nodes.head_end.wall_time import WallTime
 from lanterncast.nodes.head_end.watch_process import MANY_RELAYS, WatchProcess
 from lanterncast.nodes.head_end.witness import bear_witness, testify
 from lanterncast.protocol.messages.cable import (
@@ -37,7 +38,6 @@ from lanterncast.protocol.messages.cable import (
     Typed,
 )
 from lanterncast.protocol.messages.cadence import feed_every_frames
-from lanterncast.protocol.messages.formats import SECOND
 from lanterncast.protocol.messages.signing import is_signed, signature_of, signed, signing_key, video_key
 from lanterncast.protocol.net.cables import BulkSender, Cables
 from lanterncast.protocol.net.clocks import CableFilter, Clock
@@ -107,6 +107,7 @@ class _Shell:
         kept: KeptOrders | None = None,
         bulk: BulkSender | None = None,
     ) -> None:
+        self._wall_time = WallTime(mesh, clock)
         self._kept, self._frozen, self._now_s = kept, frozen, 0.0
         self._airing, self._lateness, self._played_frame = airing, OwnLateness(), 0
         self._clock, self._filter, self._record, self._off_air = clock, cable_filter, record, set[str]()
@@ -172,6 +173,8 @@ class _Shell:
                 self._kept.hear_choice(source, at_ns)
 
     def _hear(self, message: Message) -> None:
+        if self._airing and isinstance(message, Report):
+            self._wall_time.hear(message)
         if not self._clock.admits(message):
             return
         if self._airing and isinstance(message, Report):
@@ -289,18 +292,11 @@ class _Shell:
                 message = self._kept.noted_in(message)
             if isinstance(message, HeadEndStatus) and message.serial:
                 message = signed(message, self._signing_key)
-            if self._airing and isinstance(message, Feed) and self._has_roofs_on_wall_time():
-                message = replace(message, wall_ahead=self._clock.wall_ahead_frames)
+            if self._airing and self._station and isinstance(message, Feed):
+                message = self._wall_time.noted_in(message, self._station.newest_commit, self._cables.reached)
             self._cables.send(to, message)
         if self._cables.bulk:
             self._cables.bulk.start()
-
-    def _has_roofs_on_wall_time(self) -> bool:
-        """Those with both radio and backhaul are, unless they are gateways."""
-        if not (self._station and (commit := self._station.newest_commit) and commit.orders.format >= SECOND):
-            return False
-        mesh = commit.orders.mesh_in(self._mesh)
-        return any(mesh.neighbours[relay] and not mesh.relays[relay].gateway for relay in mesh.backhaul_at)
 
     def _cut(self, names: frozenset[str]) -> None:
         """A head-end that the scenario has isolated is no witness either."""

@@ -50,10 +50,10 @@ class Clock:
         self.rate_bound = self.steps_per_frame = 0.0 if exact else math.inf
         """At the last copy, and how fast that makes the bound grow."""
         self._frame_ns = radio.frame_ns
-        self._bias_ns = lateness_ns / 2
-        """Of a reading. It may lean the same way in every packet and at every hop, so it adds up in full."""
-        self.noise_ns = NOISE_BOUND_NS + self._bias_ns
-        self._step_ns = (radio.guard_us * 500 - self._bias_ns) / BOUND_STEPS
+        self.bias_ns = lateness_ns / 2
+        """Of the next reading. It may lean the same way in every packet and hop, so it adds up in full."""
+        self.noise_ns = NOISE_BOUND_NS + self.bias_ns
+        self._step_ns = (radio.guard_us * 500 - self.bias_ns) / BOUND_STEPS
         self._anchor_ns = 0
         self._offset_ns = 0.0
         self._copied_ns = self._copied_rate = 0.0 if exact else math.inf
@@ -95,7 +95,7 @@ class Clock:
 
         The error of a mean is within the mean of the bounds, so that will do for `bound_steps`.
         """
-        copied_ns = bound_steps * self._step_ns + self._bias_ns
+        copied_ns = bound_steps * self._step_ns + self.bias_ns
         if (bound_ns := in_quadrature(copied_ns, own_ns)) >= self._bound_at(true_ns):
             return
         wandered = self._own_rate + WANDER_BOUND * abs(true_ns - self._anchor_ns) / 1e9

@@ -94,6 +94,8 @@ class Relay:
         """All before this has been heard."""
         self.wall_ahead_frames = 0
         """For a real gateway's reports."""
+        self.heard_lateness_ns: dict[int, int] = {}
+        """On a radio interface: how late each neighbour's packets may have left."""
         self.misconfigured = False
         """Its site configuration is not the running city's, so it will never send."""
         self._sealed_with = config.site.fingerprint ^ config.salt
@@ -137,6 +139,11 @@ class Relay:
     @property
     def epoch(self) -> int:
         return self._timetable.epoch
+
+    @property
+    def planned_hops(self) -> int:
+        """That the time must cross, or 0 until it has a table."""
+        return self._table.hops
 
     @property
     def refused_chunks(self) -> int:
@@ -195,7 +202,7 @@ class Relay:
         if new_stamp := stamp > self._stamp[0] or (stamp == self._stamp[0] and stamp_rest > self._stamp[1]):
             self.misconfigured |= not is_sealed_by(stamp_rest, self._sealed_with)
         if heard and not self.clock.exact:
-            self._time.hear(inbox, heard, local_ns, pulse_of(stamp_rest))
+            self._time.hear(inbox, heard, local_ns, pulse_of(stamp_rest), self.heard_lateness_ns)
         frame = self.frame = self.clock.frame_at(local_ns) if self._time.dated else 0
         leases = self._leases or self._begin(local_ns, stamped=new_stamp)
         if leases is None or self.misconfigured:

@@ -38,8 +38,10 @@ class Timekeeping:
         """Whether the clock will last that frame, with a stamp of this pulse."""
         return self.clock.steps_before(frame + 1) <= BOUND_STEPS and frame - pulse < FRESH_FRAMES
 
-    def hear(self, inbox: bytes, heard: bytes, local_ns: int, pulse: int) -> None:
-        """`heard` holds the inbox's `HEARD` records, and `pulse` is that of its stamp."""
+    def hear(
+        self, inbox: bytes, heard: bytes, local_ns: int, pulse: int, lateness_ns: dict[int, int]
+    ) -> None:
+        """`heard` holds the inbox's `HEARD` records, `pulse` is its stamp's, and the last is by sender."""
         clock = self.clock
         near = clock.frame_at(local_ns)
         if not self.dated or abs(near - pulse) >= FRESH_FRAMES:
@@ -78,4 +80,6 @@ class Timekeeping:
             fitted_ns, fit_noise_ns = fit.predict(true_ns)
             if fit_noise_ns < noise_ns:  # Arrival less apart is the sender's own reading, which has no noise.
                 arrival_ns, noise_ns = arrival_ns - apart_ns + fitted_ns, fit_noise_ns
+        if sender in lateness_ns:
+            clock.bias_ns = lateness_ns[sender] / 2
         clock.hear(true_ns, arrival_ns, noise_ns, bound)

@@ -18,6 +18,8 @@ ETHER_TYPE = 0x88B5
 ETHERNET_BYTES = 14
 HEAD = Struct("<QH")
 """The deadline by the sender's kernel, and the packet's length, since Ethernet pads short frames."""
+TAIL = Struct("<H")
+"""The microseconds that it was allowed, if those are fewer than the site file's. Release 0.5.0 ignores it."""
 INGRESS, EGRESS = 46, 47
 """Where a gate stands, as Linux has numbered it since 6.6."""
 
@@ -55,6 +57,12 @@ def wrapped(packet: bytes, deadline_ns: int) -> bytes:
 
 def unwrapped(data: bytes) -> bytes:
     return data[HEAD.size :][: HEAD.unpack_from(data)[1]] if len(data) >= HEAD.size else b""
+
+
+def allowed_ns(data: bytes) -> int:
+    """Returns what its `TAIL` says, or 0 if it has none."""
+    tail = data[HEAD.size + len(unwrapped(data)) :]
+    return 1000 * int(TAIL.unpack(tail)[0]) if len(tail) == TAIL.size else 0
 
 
 def open_gate(interface: str, side: int = EGRESS, margin_ns: int = 0) -> int:

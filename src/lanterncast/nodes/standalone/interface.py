@@ -1,6 +1,7 @@
 """A network interface as a radio: packets leave at given times, and arrive with the kernel's timestamps.
 
-The transmitter is a process of its own, above the relay in priority, so that no thinking holds it up.
+The transmitter is a process of its own, above the relay in priority, so that no thinking holds it up. An
+interface that vanishes, as when its radio is unplugged, is taken up again once it is back.
 
 Invariant: a packet never leaves early, and one that would leave late is dropped (`gate`).
 """
@@ -12,14 +13,22 @@ import os
 import socket
 import time
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from struct import Struct
 
 import psutil
 
 from lanterncast.model.errors import UserError
 from lanterncast.nodes.standalone.arrivals import MOST_BYTES, Arrivals, with_timestamps
-from lanterncast.nodes.standalone.gate import ETHER_TYPE, HEAD, open_gate, unwrapped, wrapped
+from lanterncast.nodes.standalone.gate import (
+    ETHER_TYPE,
+    HEAD,
+    TAIL,
+    allowed_ns,
+    open_gate,
+    unwrapped,
+    wrapped,
+)
 from lanterncast.protocol.net.own_time import steady_ns
 
 SPIN_NS = 220_000
@@ -29,6 +38,8 @@ WAY_NS = 20_000
 TRANSMITTER_PRIORITY, RELAY_PRIORITY = 50, 10
 
 _START = Struct("q")
+_SENT, _BINDINGS = range(2)
+"""What the processes of a roof count together."""
 _EVERYONE = b"\xff" * 6
 
 log = logging.getLogger(__name__)
@@ -37,15 +48,16 @@ log = logging.getLogger(__name__)
 class Interface:
     """Made before the fork. All its times are by `steady_ns`."""
 
-    def __init__(self, name: str, slot_bytes: int, lateness_ns: int) -> None:
-        self._name, self._lateness_ns = name, lateness_ns
-        if not (found := psutil.net_if_stats().get(name)):
-            raise UserError(f"this machine has no interface {name!r}")
-        if found.mtu < HEAD.size + slot_bytes:
-            raise UserError(f"{name} has an MTU of {found.mtu}, and slots need {HEAD.size + slot_bytes}")
+    def __init__(self, name: str, slot_bytes: int, lateness_ns: int, may_be_missing: bool = False) -> None:
+        self._name, self._slot_bytes, self._lateness_ns = name, slot_bytes, lateness_ns
+        self._shared = memoryview(mmap.mmap(-1, 16)).cast("Q")
+        self._told, self._mtu = "", 0
+        if not may_be_missing or name in psutil.net_if_stats():
+            self._check_fit()
         try:
-            self.socket = stamping_socket(name, socket.SOCK_DGRAM)
-            os.close(open_gate(name))
+            self.socket = with_timestamps(socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM))
+            if name in psutil.net_if_stats():
+                self._bind()
         except OSError as error:
             needs = "Linux 6.6, and root or CAP_NET_RAW, CAP_NET_ADMIN and CAP_BPF"
             raise UserError(f"cannot send on {name}: {error.strerror}; a relay needs {needs}") from error
@@ -56,32 +68,72 @@ class Interface:
         except OSError as error:
             raise UserError(f"another relay is already running on {name}") from error
         self.queue = socket.socketpair(type=socket.SOCK_SEQPACKET)
-        self._sent = memoryview(mmap.mmap(-1, 8)).cast("Q")
 
     @property
     def sent(self) -> int:
         """How many packets have left in time."""
-        return self._sent[0]
+        return self._shared[_SENT]
 
-    def check(self) -> None:
-        """Another of the same name would have no gate."""
-        if self.socket.getsockname()[0] != self._name:
-            raise UserError(f"the interface {self._name} has gone")
+    def follow(self) -> bool:
+        """Returns whether it is there. If it has gone, any that has its name now takes its place."""
+        if self.socket.getsockname()[0] == self._name:
+            return True
+        try:
+            self._check_fit()
+            self._bind()
+        except (UserError, OSError) as error:
+            if self._told != (told := str(error)):
+                log.warning("this roof is off the air, and waits for its radio: %s", told)
+            self._told = told
+            return False
+        log.info("the interface %s is back", self._name)
+        self._told = ""
+        return True
 
-    def send_at(self, start_ns: int, packet: bytes) -> None:
-        data = wrapped(packet, start_ns + self._lateness_ns)
+    def _check_fit(self) -> None:
+        name, least = self._name, HEAD.size + self._slot_bytes
+        if not (found := psutil.net_if_stats().get(name)):
+            raise UserError(f"this machine has no interface {name!r}")
+        if found.mtu < least:
+            raise UserError(f"{name} has an MTU of {found.mtu}, and slots need {least}")
+        self._mtu = found.mtu
+
+    def _bind(self) -> None:
+        os.close(open_gate(self._name))
+        self.socket.bind((self._name, ETHER_TYPE))
+        self._shared[_BINDINGS] += 1
+
+    def send_at(self, start_ns: int, packet: bytes, lateness_ns: int = 0) -> None:
+        """It may leave so late, if that is less than usual and the frame has room to say so."""
+        us = min(lateness_ns // 1000, 0xFFFF)
+        if us and lateness_ns < self._lateness_ns and HEAD.size + len(packet) + TAIL.size <= self._mtu:
+            data = wrapped(packet, start_ns + 1000 * us) + TAIL.pack(us)
+        else:
+            data = wrapped(packet, start_ns + self._lateness_ns)
         with suppress(BlockingIOError):
             self.queue[0].send(_START.pack(start_ns) + data, socket.MSG_DONTWAIT)
 
     def transmit(self) -> None:
         """Until killed."""
-        raw = socket.socket(socket.AF_PACKET, socket.SOCK_RAW | socket.SOCK_NONBLOCK)
-        raw.bind((self._name, 0))
-        ethernet = _EVERYONE + raw.getsockname()[4] + ETHER_TYPE.to_bytes(2)
-        open_gate(self._name, margin_ns=min(WAY_NS, self._lateness_ns // 4))
         gc.disable()
         run_in_real_time(TRANSMITTER_PRIORITY)
-        while job := self.queue[1].recv(MOST_BYTES):
+        while True:
+            bindings, kind = self._shared[_BINDINGS], socket.SOCK_RAW | socket.SOCK_NONBLOCK
+            with ExitStack() as held:
+                try:
+                    (raw := held.enter_context(socket.socket(socket.AF_PACKET, kind))).bind((self._name, 0))
+                    gate = open_gate(self._name, margin_ns=min(WAY_NS, self._lateness_ns // 4))
+                except OSError:  # It has gone. It is tried again for the next packet, which is lost.
+                    self.queue[1].recv(MOST_BYTES)
+                    continue
+                held.callback(os.close, gate)
+                self._transmit_on(raw, bindings)
+
+    def _transmit_on(self, raw: socket.socket, bindings: int) -> None:
+        """Until another interface has taken the place of that socket's."""
+        ethernet = _EVERYONE + raw.getsockname()[4] + ETHER_TYPE.to_bytes(2)
+        while self._shared[_BINDINGS] == bindings:
+            job = self.queue[1].recv(MOST_BYTES)
             (start_ns,), data = _START.unpack_from(job), ethernet + job[_START.size :]
             if (wait_ns := start_ns - SPIN_NS - steady_ns()) > 0:
                 time.sleep(wait_ns / 1e9)
@@ -92,12 +144,13 @@ class Interface:
                 while steady_ns() < start_ns:
                     pass
                 raw.send(data)
-                self._sent[0] += 1
+                self._shared[_SENT] += 1
 
-    def arrivals(self) -> Iterator[tuple[bytes, int]]:
-        """The packets that wait, each with when it was due to leave, give or take half the lateness."""
+    def arrivals(self) -> Iterator[tuple[bytes, int, int]]:
+        """The packets that wait, each with when it was due to leave, give or take half of the third."""
         for data, at_ns in self._arrivals.take():
-            yield unwrapped(data), at_ns - self._lateness_ns // 2
+            lateness_ns = min(allowed_ns(data) or self._lateness_ns, self._lateness_ns)
+            yield unwrapped(data), at_ns - lateness_ns // 2, lateness_ns
 
 
 def run_in_real_time(priority: int) -> None:

@@ -6,7 +6,9 @@ It works a little ahead of the air, so that each packet waits in the transmitter
 import asyncio
 import logging
 import secrets
+from functools import partial
 
+from lanterncast.nodes.standalone.allowance import Allowance
 from lanterncast.nodes.standalone.challenge import Challenges
 from lanterncast.nodes.standalone.interface import Interface
 from lanterncast.nodes.standalone.precedence import listening_ns
@@ -18,6 +20,8 @@ from lanterncast.protocol.net.own_time import StartAfresh
 
 LEAD_SHARE = 4
 """It works ahead by this part of a frame."""
+FOLLOW_S = 0.25
+"""So often it looks whether its interface has gone, or is back."""
 
 log = logging.getLogger(__name__)
 
@@ -30,6 +34,7 @@ class OnAir:
         self.lead_ns, self.behind_at_most_ns = config.radio.frame_ns // LEAD_SHARE, config.radio.frame_ns
         self._timeliness = Timeliness(config, roof.relay.clock)
         self._challenges = Challenges(config, roof.site.keys, roof.relay.clock, secrets.token_bytes(8))
+        self._allowance = Allowance(config, roof.relay.heard_lateness_ns)
         self._offered = 0
         self._behind_ns: int | None = None
         """Since when it has heard only air from before its mark."""
@@ -48,8 +53,10 @@ class OnAir:
         asyncio.get_running_loop().add_reader(interface.socket, self.end_frame)
         while True:
             before, self._offered = interface.sent, 0
-            await asyncio.sleep(TALLY_S)
-            interface.check()
+            for _ in range(round(TALLY_S / FOLLOW_S)):
+                await asyncio.sleep(FOLLOW_S)
+                if not interface.follow():
+                    before, self._offered = interface.sent, 0
             if self._offered and not self.is_sure:
                 log.warning("no neighbour answers this relay, so what it hears may be a recording")
             if not self._may_send():
@@ -60,11 +67,11 @@ class OnAir:
 
     def end_frame(self) -> None:
         roof = self._roof
-        for packet, at_ns in self._interface.arrivals():
+        for packet, at_ns, lateness_ns in self._interface.arrivals():
             arrival_ns, own = roof.local(at_ns), roof.radio.authenticator
             if not self._challenges.takes(packet, arrival_ns, own):
                 witness = self._weigh if roof.time else self._doubt_mark
-                roof.radio.hear(packet, arrival_ns, self._believes, witness)
+                roof.radio.hear(packet, arrival_ns, partial(self._believes, lateness_ns), witness)
             own.is_live = self.is_sure
 
     def begin_frame(self, start_ns: int) -> None:
@@ -78,7 +85,8 @@ class OnAir:
             if abs(slot.start_ns - start_ns) < 2 * self._config.radio.frame_ns:
                 await roof.until(slot.start_ns, self.lead_ns)
                 if roof.now_ns() < slot.start_ns and (packet := self._fill(slot)):
-                    self._interface.send_at(roof.steady(slot.start_ns), packet)
+                    lateness_ns = self._allowance.own_ns(roof.relay.planned_hops)
+                    self._interface.send_at(roof.steady(slot.start_ns), packet, lateness_ns)
                     self._offered += 1
 
     def _may_send(self) -> bool:
@@ -101,10 +109,11 @@ class OnAir:
         if lap >= self._roof.radio.authenticator.lap:
             self._roof.precedence.hear(nominal_ns, arrival_ns, lap)
 
-    def _believes(self, sender: int, nominal_ns: int, arrival_ns: int) -> bool:
+    def _believes(self, lateness_ns: int, sender: int, nominal_ns: int, arrival_ns: int) -> bool:
         if not self._timeliness.believes(sender, nominal_ns, arrival_ns):
             return False
         roof = self._roof
+        self._allowance.hear(sender, lateness_ns, arrival_ns)
         at_ns, guard_ns = roof.steady(arrival_ns), self._config.radio.guard_us * 1000
         self._challenges.is_sure |= roof.left.vouches(at_ns, at_ns - nominal_ns, guard_ns)
         if self.is_sure:

@@ -62,6 +62,11 @@ class RoofRadio:
         self._unmarked_frames = config.radio.frames(STALE_S) * is_stale
         """By another clock than this, its last process may have gone on for so long after that mark."""
 
+    @property
+    def has_taken_old_time(self) -> bool:
+        """Its relay has counted frames by another, so it must start afresh, from its mark."""
+        return self.time is not None and self.time.at(0) != self._shift_ns
+
     def boot(self, not_before_frame: int, lap: Lap) -> None:
         site, backhaul = self.site, [far.link for far in self.site.far_ends]
         self.left = self.left._replace(boots=self.left.boots + 1)
@@ -81,6 +86,8 @@ class RoofRadio:
         if self.relay.epoch or not self.time:
             lap, frame = max((left.lap, left.frame), (own.lap, own.not_before_frame))
             left = left._replace(lap=lap, frame=frame)
+        if self.time and self.has_taken_old_time:
+            return left._replace(sure_ns=steady_ns(), ahead_ns=-self.time.at(0))
         if self.time:
             is_sure = precedence.is_in_step and not (precedence.is_overtaken or self.time.is_given_up)
             return left._replace(sure_ns=steady_ns() * is_sure, ahead_ns=-self._shift_ns)

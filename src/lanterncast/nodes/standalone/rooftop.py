@@ -73,7 +73,9 @@ def run_rooftop(
     if config.has_radio and not interface_name:
         raise UserError(f"relay {site.id!r} has links on the air, so give --interface")
     if interface_name and (config.has_radio or not site.far_ends):
-        interface = Interface(interface_name, config.radio.slot_bytes, config.lateness_ns)
+        interface = Interface(
+            interface_name, config.radio.slot_bytes, config.lateness_ns, bool(site.far_ends)
+        )
     if site.far_ends or not interface:  # A relay with no link at all counts its frames as UDP does.
         udp = BackhaulSocket(site.backhaul_port, {far.relay: far.address for far in site.far_ends})
     cluster = site.cables or Cluster(NOWHERE, NOWHERE, NOWHERE, NOWHERE, (), (), secret=new_secret())
@@ -136,8 +138,8 @@ class _WaryUplink(Uplink):
         self._settled_frame = own.frame + relay.config.radio.frames(DOUBT_S)
 
     def check_time(self) -> None:
-        """Gateways agree only through their wall clocks, so one that starts beside another goes by that."""
-        is_starting = self._time.frame <= self._settled_frame
+        """Radios agree only through gateways' wall clocks, so one that starts beside another goes by that."""
+        is_starting = self._relay.config.has_radio and self._time.frame <= self._settled_frame
         gateways = is_starting and sum(kind_of(name) == GATEWAY for name in self.cables.reached)
         self._time.check(needs_wall=gateways > 1)
         self._relay.wall_ahead_frames = self._time.wall_ahead_frames
@@ -149,6 +151,8 @@ class _WaryUplink(Uplink):
         if isinstance(message, Feed) and message.wall_ahead is not None:
             matters = self._relay.config.has_radio or not self._time.is_stepped_by(0)
             self.must_follow_wall |= matters and self._time.is_stepped_by(message.wall_ahead)
+        if isinstance(message, Feed) and message.stepped and not self._relay.config.has_radio:
+            self._time.take_old_time(message.frame, message.stepped)
         now_ns, reached = self._time.at(steady_ns()), self.cables.reached
         is_unopposed = self._precedence.is_unopposed(now_ns, reached)
         if not is_unopposed and self._time.frame > self._warn_frame:
@@ -228,6 +232,8 @@ class _Rooftop:
             while steady_ns() < until_ns and not roof.radio.is_spent:  # Or else that was a recording.
                 await asyncio.sleep(self._config.radio.frame_ms / 1000)
             raise StartAfresh("its site file is not for the mesh that is on the air, so it is silent")
+        if roof.has_taken_old_time:
+            raise StartAfresh("it takes the time that the others keep")
         if roof.radio.is_spent or roof.precedence.is_overtaken:
             raise StartAfresh("the air has changed to another time or a new key")
         if roof.time and (self._uplink.must_follow_wall if self._uplink else roof.time.is_off):

@@ -27,6 +27,7 @@ from lanterncast.model.mesh import Mesh, Radio
 from lanterncast.model.mesh_file import mesh_json
 from lanterncast.nodes.controller.installation import install
 from lanterncast.nodes.relay.config import RelayConfig
+from lanterncast.nodes.standalone.allowance import LEAST_LATENESS_NS
 from lanterncast.nodes.standalone.backhaul_socket import MOST_PACKET_BYTES, PATH_BYTES
 from lanterncast.nodes.standalone.key_serials import key_after, newest_serial
 from lanterncast.nodes.standalone.network import (
@@ -50,7 +51,6 @@ from lanterncast.protocol.net.own_time import lifetime_s
 from lanterncast.system.durable import write_together
 
 SITES_FOLDER = "sites"
-LEAST_LATENESS_NS = 20_000
 
 log = logging.getLogger(__name__)
 
@@ -95,10 +95,14 @@ def lateness_ns(mesh: Mesh) -> int:
     """Each hop may add half of it to a clock's error. This lets time cross twice the mesh's depth."""
     if not mesh.links:
         return 0
-    shares = 2 * max(_on_the_air(mesh).hops(cabled=mesh.backhaul_at).values()) + 4
-    if (allowed_ns := int(mesh.radio.guard_us * 1000 / shares)) < LEAST_LATENESS_NS:
+    return _lateness_for(mesh.radio, max(_on_the_air(mesh).hops(cabled=mesh.backhaul_at).values()))
+
+
+def _lateness_for(radio: Radio, depth: int) -> int:
+    shares = 2 * depth + 4
+    if (allowed_ns := int(radio.guard_us * 1000 / shares)) < LEAST_LATENESS_NS:
         raise UserError(
-            f"software cannot keep to a guard of {mesh.radio.guard_us:g} microseconds; this mesh needs "
+            f"software cannot keep to a guard of {radio.guard_us:g} microseconds; this mesh needs "
             f"longer slots, and a guard_us of at least {math.ceil(shares * LEAST_LATENESS_NS / 1000)}"
         )
     return allowed_ns
@@ -157,13 +161,14 @@ def site_files(network: Network, mesh: Mesh, keys: Keys, births: Sequence[int] =
             mesh, own._replace(ward=wards[relay]), delay_s=float(network.settings.delay_s)
         )
         config = replace(config, gateway=site.gateway)
+        own_late_ns = late_ns or (_lateness_for(mesh.radio, 1) if mesh.neighbours[relay] else 0)
         points = tuple(mesh.access_points[point].id for point in mesh.access_points_at[relay])
         yield SiteFile(
             id=site.id,
             viewers=network.viewers[site.id],
             access_points=points,
             signage=network.settings.signage.only_at(points),
-            config=replace(config, lateness_ns=late_ns, salt=network.salt, plan_key=plan_key),
+            config=replace(config, lateness_ns=own_late_ns, salt=network.salt, plan_key=plan_key),
             began_s=keys.began_s,
             keys=keys.radio,
             cables=network.cables(founders, keys) if site.gateway else None,

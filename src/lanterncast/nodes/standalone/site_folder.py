@@ -34,6 +34,7 @@ from lanterncast.nodes.standalone.seals import sealed, seals_in
 from lanterncast.nodes.standalone.setup import (
     file_text,
     gateways_sites,
+    lateness_ns,
     locked,
     site_files,
     site_path,
@@ -67,6 +68,8 @@ class SiteFolder:
             raise UserError(
                 f"only `setup` can give {named(mixed)} a first link on the air, or first backhaul"
             )
+        if goal.revisions and goal.revisions[-1].links:
+            lateness_ns(goal)  # Time must be able to cross it.
         addresses = tuple(
             sorted((name, at.host, at.port) for name, at in found.items() if name not in founders)
         )

@@ -4,7 +4,7 @@ A node reads the wall clock once, as it starts, and counts on by a clock that no
 may be wrong, so the node does nothing with it until the other end of a cable has named the same time.
 
 After a step of all clocks, the others keep the old time. A head-end or controller that starts then takes that
-too, from a gateway whose wall clock agrees with its own.
+too, from a gateway whose wall clock agrees with its own. A gateway with no radio takes it from a head-end.
 
 Invariant: a process's frames only rise, and its first is past any that a gateway took from its predecessor.
 Leases and tenures need no more than that, so a wrong clock costs only time.
@@ -95,8 +95,8 @@ class OwnTime:
         vouches |= isinstance(message, Report)
         if not isinstance(message, Report | Feed | Inquiry | Claim):
             return True
-        if isinstance(message, Report) and message.wall_ahead and self._first_frame == math.inf:
-            self._take_old_time(message.frame, message.wall_ahead)
+        if isinstance(message, Report) and message.wall_ahead:
+            self.take_old_time(message.frame, message.wall_ahead)
         ahead_frames = message.frame - self.frame
         if vouches and abs(ahead_frames) <= self._tolerance_frames:
             self._agreed_frame = self.frame
@@ -130,11 +130,14 @@ class OwnTime:
             frame += 1
             await asyncio.sleep(0)
 
-    def _take_old_time(self, frame: int, wall_ahead_frames: int) -> None:
+    def take_old_time(self, frame: int, wall_ahead_frames: int) -> bool:
+        """Takes another node's frame and its step. Returns whether this one, not sure yet, now keeps that."""
         ahead_frames = frame - self.frame
-        if abs(ahead_frames + wall_ahead_frames) <= self._tolerance_frames < abs(ahead_frames):
+        is_its_wall = abs(ahead_frames + wall_ahead_frames) <= self._tolerance_frames < abs(ahead_frames)
+        if takes := is_its_wall and self._first_frame == math.inf:
             log.warning("the clocks have been stepped, so this node takes the time that the others keep")
             self._lead_ns -= wall_ahead_frames * self._radio.frame_ns
+        return takes
 
     @property
     def _is_doubted(self) -> bool:

@@ -122,7 +122,9 @@ def test_a_head_end_takes_the_stored_source_from_no_commit_that_it_cannot_read(s
 
 
 def test_the_page_lists_the_releases_and_names_who_is_refused():
-    (city := City()).after(4)
+    believed = (city := City()).reported_view._believed
+    believed.belief = believed.belief._replace(format=1)
+    city.after(4)
     stated = Stated("controller 0", NEW), Stated("relay 3", OLD, city.survey.frame), Stated("relay 9", OLD)
     city.survey = replace(city.survey, releases=stated)
     seen = city.after(1)
@@ -131,7 +133,6 @@ def test_the_page_lists_the_releases_and_names_who_is_refused():
         ("0.6.0", ["controller 0"]),
     ]
     assert seen["health"]["text"] == "Live" and seen["joined"] == {"lane": seen["frame"] - 100}
-    believed = city.reported_view._believed
     believed.belief = believed.belief._replace(format=2)
     seen = city.after(1)
     assert seen["health"]["text"] == "Refused for its release: relay lane"

@@ -379,6 +379,34 @@ def test_w2421_a_roof_that_was_only_unheard_takes_no_later_darkness_out_of_the_c
     assert counted(city.monitor) - before == pytest.approx(10, abs=1)
 
 
+@pytest.mark.parametrize("is_taken_for_dead", [False, True])
+@pytest.mark.parametrize(("layers", "dark_s"), [(2, 0), (0, 20)])
+def test_w2421_the_counter_takes_a_silent_roofs_time_only_from_its_account(
+    city, is_taken_for_dead, layers, dark_s
+):
+    whole, city.roofs[FAR].layers = city.verdicts, layers
+    signs = {"dead": frozenset([FAR])} if is_taken_for_dead else {"cut": frozenset(MESH.links_at({FAR}))}
+    city.verdicts = replace(whole, **signs)
+    assert city.after(20)["presumed_dark_access_points"] == 1 and counted(city.monitor) == 0
+    assert city.monitor.darkness.unheard_total_s > 17
+    city.verdicts, city.roofs[FAR].layers = whole, 2
+    city.after(5)
+    assert counted(city.monitor) == pytest.approx(dark_s, abs=0.2)
+
+
+@pytest.mark.parametrize("is_silent", [False, True])
+def test_w2421_in_the_first_format_it_takes_only_darkness_that_a_roof_reports(is_silent):
+    (city := City(FIRST, has_hub=False)).after(10)
+    if is_silent:
+        city.verdicts = replace(city.verdicts, cut=frozenset(MESH.links_at({FAR})))
+    else:
+        city.survey = replace(city.survey, dark=frozenset([FAR]))
+    assert (dark_s := city.after(20)["dark_ap_s"]) > 17
+    city.verdicts, city.survey = replace(city.verdicts, cut=NOTHING), replace(city.survey, dark=NOTHING)
+    city.after(5)
+    assert counted(city.monitor) == pytest.approx(0 if is_silent else dark_s, abs=0.6)
+
+
 def test_w2421_a_roof_whose_server_says_that_it_plays_is_lit_though_its_way_up_is_dead(city):
     city.words = {FAR: Service(2, {0: (0, 1)})}
     seen = cut_off_the_far_roof(city, 20, layers=2)

@@ -51,7 +51,11 @@ class Darkness:
         self.total_s = np.zeros(len(WHYS))
         """Access-point seconds so far, for each of `WHYS`."""
         self.rising_total_s = np.zeros(len(WHYS))
-        """The same for counters, which may never fall."""
+        """The same for counters, which may never fall. So they leave out what is only presumed."""
+        self.unheard_total_s = 0.0
+        """All the time that has been presumed dark, however it was settled."""
+        self._presumed_s = np.zeros(len(homes))
+        """The part of each one's darkness that the counters still leave out."""
         self._excess_s = np.zeros(len(homes))
         """What those hold too much of each, and take off its next spell. It is only as much as late news
         explains, so that a false spell cannot hide a true one."""
@@ -71,6 +75,7 @@ class Darkness:
         self.now, self.why, self.added_s = move(self.now), move(self.why), move(self.added_s)
         self.spell_s, self._same_why_s = move(self.spell_s), move(self._same_why_s)
         self.unknown, self._open_s = move(self.unknown), move(self._open_s)
+        self._presumed_s = move(self._presumed_s)
         self.charged_why, self._excess_s = move(self.charged_why), move(self._excess_s)
 
     def explain(self, unserved: Set[int], installing: Set[int]) -> NDArray[np.intp]:
@@ -90,6 +95,7 @@ class Darkness:
         now: NDArray[np.bool_],
         unknown: NDArray[np.bool_],
         added_s: NDArray[np.float64],
+        presumed_s: NDArray[np.float64],
         why: NDArray[np.intp],
     ) -> None:
         """Takes what the roofs have counted since the last sample, in place of `sample`.
@@ -102,7 +108,9 @@ class Darkness:
         self.now, self.unknown, self.added_s, self.why = now, unknown, added_s, why
         self.length_s = np.maximum(self._open_s + added_s, 0)
         self._open_s, self.spell_s = self.length_s * (now | unknown), self.length_s * now
-        self._add()
+        before_s, self._presumed_s = self._presumed_s, np.maximum(self._presumed_s + presumed_s, 0)
+        self.unheard_total_s += float(np.maximum(presumed_s, 0).sum())
+        self._add(added_s - (self._presumed_s - before_s))
 
     def sample(
         self, layers: NDArray[np.intp], counted_s: float, since_s: NDArray[np.float64], why: NDArray[np.intp]
@@ -128,11 +136,11 @@ class Darkness:
         self.spell_s = self.length_s * self.now
         self._same_why_s = (self._same_why_s * (self.why == why_before) + self.added_s) * self.now
         self.charged_why = np.where(ended, why_before, self.why)
-        self._add()
+        self._add(self.added_s)
 
-    def _add(self) -> None:
+    def _add(self, known_s: NDArray[np.float64]) -> None:
         self.total_s += np.bincount(self.charged_why, self.added_s, minlength=len(WHYS))
-        risen_s = self.added_s - self._excess_s
+        risen_s = known_s - self._excess_s
         self._excess_s = np.clip(-risen_s, 0, NEWS_S)
         self.rising_total_s += np.bincount(self.charged_why, np.maximum(risen_s, 0), minlength=len(WHYS))
 

@@ -37,8 +37,8 @@ class Known:
         self.is_dark = self.is_unknown = np.zeros(points, dtype=bool)
         self.has_layers = self.is_rated = np.ones(points, dtype=bool)
         """Whether its layers are known now, and whether they have ever been."""
-        self.added_s = self.unknown_s = self.unseen_layer_s = np.zeros(points)
-        """What the last sample added to its darkness, its time not known, and `Tally.unseen_layer_frames`."""
+        self.added_s = self.unknown_s = self.unseen_layer_s = self.presumed_s = np.zeros(points)
+        """What the last sample added to its darkness, and to the other three totals of its `Tally`."""
         self.unknown_ap_s = 0.0
         """The time so far that no account has settled."""
         self.has_had_break = np.zeros(relays, dtype=bool)
@@ -48,7 +48,7 @@ class Known:
         self._silent_s = np.zeros(points)
         self._is_planned = self._is_unserved = self._is_doubtful = self._has_no_server = self.is_dark
         self._is_missed = self.is_dark
-        self._totals: NDArray[np.int64] = np.zeros((0, 3), dtype=np.int64)
+        self._totals: NDArray[np.int64] = np.zeros((0, 4), dtype=np.int64)
         self._is_counting = False
         self._restart_frames, self._drained_at = restart_frames, dict[int, int]()
 
@@ -71,10 +71,10 @@ class Known:
         rows += [Tally()] * (len(mesh.relays) - len(rows))
         table = np.array(rows, dtype=np.int64)
         roof = SimpleNamespace(**dict(zip(Tally._fields, table[homes].T, strict=True)))
-        added = table[:, -3:] - np.concatenate([self._totals, table[len(self._totals) :, -3:]])
-        self._totals, self._is_counting = table[:, -3:], counted_s > 0 or self._is_counting
+        added = table[:, -4:] - np.concatenate([self._totals, table[len(self._totals) :, -4:]])
+        self._totals, self._is_counting = table[:, -4:], counted_s > 0 or self._is_counting
         self.has_had_break, self.is_unsure = added[:, 0] > 0, np.array([not row.has_layers for row in rows])
-        dark_s, self.unknown_s, self.unseen_layer_s = added[homes].T * frame_s * self._is_counting
+        dark_s, self.unknown_s, self.unseen_layer_s, presumed_s = added[homes].T * frame_s * self._is_counting
         self._is_unserved, self._is_doubtful = (
             _among(mesh, names) for names in (accounts.unserved_points, accounts.doubtful_points)
         )
@@ -84,6 +84,7 @@ class Known:
         self.has_layers = self.is_dark | (roof.has_layers > 0) & ~self.is_unknown
         self.is_rated = self.has_layers | (self.is_rated & self.is_unknown & (roof.said_frame > 0))
         self.added_s = np.where(self._is_unserved, counted_s, dark_s)
+        self.presumed_s = presumed_s * ~self._is_unserved
         self.unknown_ap_s = max(0.0, self.unknown_ap_s + float(self.unknown_s.sum()))
         self._silent_s = np.where(
             roof.said_frame, (frame - roof.said_frame) * frame_s, roof.unknown_frames * frame_s

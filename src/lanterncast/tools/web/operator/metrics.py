@@ -139,7 +139,11 @@ def _audience(monitor: Monitor) -> Iterator[Metric]:
     meaning = "Those of the dark that the mesh itself gives no usable path."
     yield _metric("access_points_without_path", meaning, monitor.without_path)
     yield _metric("access_points_dark_by_reason", "Access points without video now.", counts, "reason")
-    yield _metric("dark_seconds_total", "Time without video, summed over access points.", totals, "reason")
+    yield _metric(
+        "dark_seconds_total", "Time known to be without video, summed over access points.", totals, "reason"
+    )
+    meaning = "Time for which access points were dark or only unheard, before their roofs could say which."
+    yield _metric("unheard_seconds_total", meaning, darkness.unheard_total_s)
     longest_s = darkness.spell_s.max(initial=0) + monitor.still_s * monitor.air_has_stopped
     yield _metric("longest_dark_seconds", "The longest that anyone who is dark now has been so.", longest_s)
     short = _numbered(monitor.short())

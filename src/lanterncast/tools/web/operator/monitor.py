@@ -384,7 +384,9 @@ class Monitor:
         why = darkness.explain(run.unserved, self.installing)
         if accounts := self.belief.accounts:
             known.sample(accounts, self.mesh, self.homes, self.frame, self.counted_s, run.world.drained)
-            darkness.take_account(known.is_dark, known.is_unknown, known.added_s, known.explained(why))
+            darkness.take_account(
+                known.is_dark, known.is_unknown, known.added_s, known.presumed_s, known.explained(why)
+            )
             is_broken = (self.served == 0) | known.has_had_break
         else:
             # A paused relay is dark from now on, whatever it last said and whenever it said it.

@@ -353,8 +353,10 @@ class ReportedView:
         """
         signs, has_video = list(signs), survey.is_fed and survey.epoch > 0
         for relay, sign in enumerate(signs):
-            if sign is Sign.NONE and not (has_video and relay not in survey.dark):
-                signs[relay] = Sign.CUT_OFF
+            if (sign is Sign.NONE and relay in survey.dark) or (
+                sign in (Sign.NONE, Sign.CUT_OFF) and not has_video
+            ):
+                signs[relay] = Sign.STARVED
             if (word := words.get(relay)) and (word.viewers or sign is Sign.NONE):
                 signs[relay], layers = Sign.NONE, min(word.layers, len(self._mesh.layers))
                 self._tallies.hear_word(relay, layers, self.frame, is_exact=True)

@@ -38,6 +38,8 @@ class Sign(Enum):
     """Nothing that it says could reach the page, though it may have video."""
     CUT_OFF = auto()
     """It has no path that works both ways. If it runs, its viewers play on for the delay at least."""
+    STARVED = auto()
+    """As that, but it is known that no video reaches it. Only roofs that give no accounts have this sign."""
     DEAD = auto()
 
 
@@ -61,6 +63,8 @@ class Tally(NamedTuple):
     """Both fall when an account shows that they were too much."""
     unseen_layer_frames: int = 0
     """The layers, times their frames, that its totals have had beyond those of its standing accounts."""
+    presumed_frames: int = 0
+    """The part of `dark_frames` that rests only on its silence, and that no account has settled."""
 
 
 @dataclass(slots=True)
@@ -75,6 +79,7 @@ class _Roof:
     dark_since: int = 0
     unknown_since: int = 0
     """What has been added to each since then."""
+    presumed: int = 0
     counted_to: int = 0
     was_dark: bool = False
     vouched_at: int = 0
@@ -130,7 +135,7 @@ class Tallies:
         else:
             roof.dark, roof.unknown = roof.dark + roof.dark_since, roof.unknown + roof.unknown_since
         roof.fact, roof.layers, roof.has_layers, roof.said = fact, fact.served, True, date
-        roof.dark_since = roof.unknown_since = 0
+        roof.dark_since = roof.unknown_since = roof.presumed = 0
         if date > roof.signed_from:
             roof.signed_until = None
 
@@ -165,6 +170,7 @@ class Tallies:
             is_first = roof.fact is not None and not roof.dark_since and is_missing
             start = max(dark_from, roof.vouched_at if is_first else roof.counted_to)
             roof.dark_since += max(0, frame - start)
+            roof.presumed += max(0, frame - start) * (is_missing and sign is not Sign.STARVED)
             roof.unknown_since = max(0, roof.unknown_since + start - roof.counted_to)
         elif not is_known:
             roof.unknown_since += max(0, frame - roof.counted_to)
@@ -179,6 +185,7 @@ class Tallies:
             roof.dark + roof.dark_since,
             roof.unknown + roof.unknown_since,
             roof.unseen_layer_frames,
+            roof.presumed,
         )
 
     def _note_sign(self, roof: _Roof, sign: Sign, frame: int, *, is_overdue: bool) -> None:
@@ -207,4 +214,4 @@ class Tallies:
         if roof.said is None:
             return roof.counted_to
         began = max(roof.signed_from - self._news, roof.said)
-        return began + self._delay * (roof.sign is Sign.CUT_OFF and roof.layers > 0)
+        return began + self._delay * (roof.sign is not Sign.DEAD and roof.layers > 0)

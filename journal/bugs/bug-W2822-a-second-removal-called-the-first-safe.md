@@ -6,6 +6,8 @@
 
 **Fix.** Each `apply` has a detour of its own, and a drain keeps its own when its roof is removed.
 
+**A first fix** stopped there, and the tester's scripts showed two more faults. The drain of a removed roof was taken back, but not its removal, so an `apply` now also answers for a watched drain of what it touches. And both commands said "has been taken back" when only one file had been, so a take-back now names the mesh that its `apply` found.
+
 **Cost.** None.
 
 **Tests.** `test_w2822_...` in tests/web/test_detours.py.

@@ -1,5 +1,6 @@
 """Each real roof gives an account of what its viewers get, in running totals that outlast a restart."""
 
+import socket
 from itertools import pairwise
 from unittest.mock import Mock
 
@@ -11,6 +12,7 @@ from lanterncast.nodes.controller.releases import Releases
 from lanterncast.nodes.controller.survey import Surveyor
 from lanterncast.nodes.relay.account import Account, Totals
 from lanterncast.nodes.relay.collector import Collector
+from lanterncast.nodes.standalone.server_watch import ServerWatch
 from lanterncast.protocol.messages.accounts import (
     DARK_STEP_S,
     DARK_STEPS,
@@ -93,6 +95,34 @@ def test_w2026_viewers_with_no_server_are_dark_and_the_server_says_what_it_holds
     after, holding = said(account, 650).values()
     assert (after.served, after.layers, holding.board, dark_s(before, after)) == (0, 3, 0, 250 * FRAME_S)
     assert (after.layer_time - before.layer_time) * LAYER_STEP_S == 3 * 100 * FRAME_S
+
+
+@pytest.mark.parametrize(("dark_for_s", "is_said"), [(0.2, False), (0.5, True)])
+def test_w2781_a_stall_is_counted_but_is_not_given_as_the_roofs_state(dark_for_s, is_said):
+    account, facts = Account(config_of(MESH, 1, 1.5), [], Totals()), []
+    changes = {100: 3, 300: 0, 300 + MESH.radio.frames(dark_for_s): 3}
+    for frame in range(100, 500):
+        if frame in changes:
+            account.note_served(frame, changes[frame])
+        if frame >= account.due_frame:
+            facts += filter(None, [said(account, frame).get(ServedFact)])
+    assert any(not fact.served for fact in facts) == is_said
+    assert dark_s(facts[0], facts[-1]) == pytest.approx(dark_for_s)
+
+
+def test_w2783_a_server_that_reads_nothing_serves_nobody_though_its_line_is_open():
+    watch, (line, server) = ServerWatch(), socket.socketpair()
+    with line, server:
+        line.send(b"news")
+        assert watch.is_stalled(None, 0) and watch.is_stalled(line, 0)
+        server.recv(99)
+        assert not watch.is_stalled(line, 1) and not watch.is_stalled(line, 60)
+        line.send(b"news")
+        assert not watch.is_stalled(line, 60.9) and watch.is_stalled(line, 61.1)
+        line.send(b"more")
+        assert watch.is_stalled(line, 62)
+        server.recv(4)
+        assert not watch.is_stalled(line, 63)
 
 
 def test_a_gateway_passes_on_no_account_once_the_format_has_been_lowered():

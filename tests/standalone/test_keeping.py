@@ -39,6 +39,25 @@ def test_t1024_a_keeper_that_has_been_stopped_still_replaces_it():
     assert successor and int(successor) != child.pid
 
 
+STARVED = """
+import sys, time
+from lanterncast.nodes.standalone import keeping
+
+async def serve():
+    await keeping.asyncio.sleep(0.01)
+    time.sleep(1.5)
+
+keeping.HUNG_S, keeping.crowding.waited_s = 1, time.monotonic if sys.argv[1] == "starved" else float
+keeping.run_watched(serve(), gives_way=True)
+"""
+
+
+@pytest.mark.real_time
+@pytest.mark.parametrize(("why", "code"), [("starved", 0), ("blocked", -signal.SIGALRM)])
+def test_t2782_a_viewer_server_that_only_waits_for_a_core_is_not_taken_for_hung(why, code):
+    assert subprocess.run([sys.executable, "-c", STARVED, why], timeout=60).returncode == code
+
+
 ROOF = """
 import os, resource, signal, socket, sys, time, types
 from pathlib import Path

@@ -3,6 +3,7 @@
 import json
 import shutil
 import time
+from argparse import Namespace
 from dataclasses import replace as replace_fields
 
 import pytest
@@ -11,6 +12,8 @@ from playwright.sync_api import expect
 
 from lanterncast import api
 from lanterncast.cli.main import main
+from lanterncast.cli.remote import Remote
+from lanterncast.cli.switching_off import taking_back
 from lanterncast.model.backhaul import Backhaul, backhaul_link
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import link
@@ -253,6 +256,20 @@ def test_w2822_a_later_removal_does_not_end_the_proof_of_an_earlier_order(first)
     assert "at-c" in orders.removal(show.monitor).darkened
 
 
+def test_w2822_the_removal_of_a_roof_whose_drain_then_fails_is_blamed_too():
+    show, without_a = Watched(), document(MESH, without="a")
+    for verb, fields in ("drain", {"relays": ("a",)}), ("apply", {"mesh": without_a}):
+        found, detours = show.run.world.copy(), show.monitor.detours
+        show.run.do(verb, **fields)
+        watch = watch_for(1, Event(0, verb, **fields), found, BY_A, set(), MESH, show.run.world.mesh)
+        detours.watches = [*detours.watches, watch]
+        show.run.commit(BY_B)
+        show.after(0.5)
+    show.run.unserve(C, D)
+    show.after(2)
+    assert any(C in each.darkened for each in detours.of_removal(watch))
+
+
 def test_w2822_of_two_watched_removals_only_the_one_that_fails_is_blamed():
     mesh = sketch("gac", "gbc", "gde", "gfe")
     show = Watched(
@@ -376,6 +393,16 @@ def test_f2404_an_order_that_had_to_wait_is_taken_back_too(tmp_path, verb):
             time.sleep(0.05)
     assert not run.world.drained_by_order and not run.world.mesh.retired and run.served[D]
     assert run.world.guaranteed == {"at-a"}
+
+
+def test_w2822_an_apply_is_not_said_to_be_taken_back_with_an_earlier_one(tmp_path):
+    (file := tmp_path / "new.json").write_text(json.dumps(document(MESH, without="a")))
+    with serving(FalseWayRound(MESH, BY_A)) as url:
+        cluster = Remote(Namespace(url=url, pin=None, credential=None))
+        earlier = cluster.get("/status")
+        assert main(["apply", str(file), "--url", url]) == 2
+        status = cluster.get("/status")
+    assert taking_back(status, earlier) and not taking_back(status, earlier | {"mesh_edition": "a later one"})
 
 
 def test_a_drain_that_stood_before_the_command_is_not_taken_back(capsys):

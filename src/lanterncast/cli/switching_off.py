@@ -68,9 +68,11 @@ def after_removal(cluster: Remote, earlier: Status, *, is_guarded: bool) -> Outc
 
 
 def taking_back(status: Status, earlier: Status, roofs: Collection[str] = ()) -> dict[str, Any] | None:
-    """Returns the entry for a drain of one of these roofs or, with none, for an `apply`."""
+    """Returns the entry for a drain of one of these roofs or, with none, for an `apply` to `earlier`."""
     new = (each for each in status.get("taken_back", ()) if each["frame"] > earlier["frame"])
-    return next((e for e in new if (set(roofs) & set(e["relays"]) if roofs else not e["relays"])), None)
+    if roofs:
+        return next((each for each in new if set(roofs) & set(each["relays"])), None)
+    return next((each for each in new if each["mesh_edition"] == earlier["mesh_edition"]), None)
 
 
 def undrained(status: Status, roofs: Collection[str]) -> list[str]:

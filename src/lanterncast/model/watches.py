@@ -48,6 +48,8 @@ class TakenBack(Struct, frozen=True):
     darkened: tuple[str, ...]
     left_out: tuple[str, ...]
     """Those for which its plan had no room."""
+    mesh_edition: str = ""
+    """That of the mesh which an `apply` found, by which its giver knows it from another."""
 
 
 class Watches(Struct, frozen=True, omit_defaults=True):

@@ -35,6 +35,9 @@ NEWS_SHARE = 0.1
 SETTLING_S = 1
 """So long after the delay, a relay can tell what a new plan has done to it."""
 HOLDING_PERIODS = 3
+STALL_S = 0.3
+"""A relay that plays sooner than the delay stalls for less when a picture is late. Only its totals tell of
+that, since the page would list it as dark until the next survey."""
 
 
 class Totals(NamedTuple):
@@ -57,6 +60,7 @@ class Account:
         self._delay_frames = radio.frames(config.delay_s)
         self._settling_frames = radio.frames(config.delay_s + SETTLING_S)
         self._served_due = self._holding_due = self._settled_frame = 0
+        self._stall_frames, self._quiet_until = radio.frames(STALL_S), 0
         self._senders: list[int] = []
 
     def totals(self, frame: int) -> Totals:
@@ -69,7 +73,7 @@ class Account:
         """Takes each change in the layers that the relay has pictures in, with when it is due."""
         self._close(frame)
         self._was_off = self._was_off and (layers > 0 or not self._layers)
-        self._layers = layers
+        self._layers, self._quiet_until = layers, 0 if layers else frame + self._stall_frames
 
     def note_server(self, frame: int, works: bool, board: int) -> None:
         """`board` is the serial of the notices that the viewers' server holds."""
@@ -96,6 +100,8 @@ class Account:
         `bursty` is as in a `BurstsFact`, with the links that are most overstated first.
         """
         due: list[tuple[int, int, bytes]] = []
+        if frame < self._quiet_until <= frame + self._settling_frames:
+            self._served_due = max(self._served_due, self._quiet_until)
         if frame >= self._served_due:
             due.append(self._fact(frame, SERVED_PAGE, self._served(frame, feeder, base_age)))
             if body := pack_bursts(bursty):

@@ -55,6 +55,8 @@ class Shell:
         self.has_woken = self._complained = False
         self.on_wake: Callable[[int], None] | None = None
         """For a gateway. It is given the frame, before the relay thinks."""
+        self.is_server_stalled = False
+        """On a real roof, where no launcher sees that."""
         self._pieces: list[bytes] = []
         self._serving: bool | None = None
         self._board = 0
@@ -114,7 +116,9 @@ class Shell:
             self._serving, self._board = works, self.viewers.held_board
             tell_conductor(Serving(self._index, works, self._board))
         if (account := self.relay.account) is not None and self.relay.frame:
-            account.note_server(self.relay.frame, works, self.viewers.held_board)
+            account.note_server(
+                self.relay.frame, works and not self.is_server_stalled, self.viewers.held_board
+            )
 
     def read_scripted(self, line: socket.socket) -> None:
         for packed in read_notes(line)[0]:

@@ -23,6 +23,7 @@ from lanterncast.protocol.net.processes import (
     until_stopped,
 )
 from lanterncast.protocol.net.reporting import Failed, HeadEndWaits, Note, read_notes
+from lanterncast.system import crowding
 
 HUNG_S, STOPPED_S, LOOK_S = 6, 1, 0.1
 LONGEST_WAIT_S = 0.5
@@ -61,14 +62,30 @@ def keep(
     )
 
 
-def run_watched(main: Coroutine[Any, Any, object]) -> None:
-    """For a kept process, which dies if its event loop stops turning."""
+def run_watched(main: Coroutine[Any, Any, object], *, gives_way: bool = False) -> None:
+    """For a kept process, which dies if its event loop stops turning.
+
+    One that `gives_way` is spared while it only waits for a core, where a successor would fare no better.
+    """
+    waited_s = 0.0
+
+    def die_unless_starved(*_: object) -> None:
+        nonlocal waited_s
+        before_s, waited_s = waited_s, crowding.waited_s()
+        if waited_s - before_s < HUNG_S / 2:
+            signal.signal(signal.SIGALRM, signal.SIG_DFL)
+            signal.raise_signal(signal.SIGALRM)
+        signal.alarm(HUNG_S)
 
     async def show_life() -> None:
+        nonlocal waited_s
         while True:
+            waited_s = crowding.waited_s() if gives_way else 0
             signal.alarm(HUNG_S)
             await asyncio.sleep(1)
 
+    if gives_way:
+        signal.signal(signal.SIGALRM, die_unless_starved)
     run_loop(first_of(main, show_life()))
 
 

@@ -29,6 +29,7 @@ from lanterncast.nodes.standalone.over_udp import OverUdp
 from lanterncast.nodes.standalone.precedence import Precedence, lost_s
 from lanterncast.nodes.standalone.replay_mark import ReplayMark
 from lanterncast.nodes.standalone.roof_radio import TALLY_S, Medium, RoofRadio
+from lanterncast.nodes.standalone.server_watch import ServerWatch
 from lanterncast.protocol.mac.keyring import LAST_LAP
 from lanterncast.protocol.mac.one_radio import load_code
 from lanterncast.protocol.mac.radio import INBOX
@@ -103,7 +104,8 @@ def run_rooftop(
                 config.plan_key,
                 socket_store,
                 site.signage,
-            )
+            ),
+            gives_way=True,
         )
 
     def note_state() -> None:
@@ -206,6 +208,7 @@ class _Rooftop:
     async def _play(self) -> None:
         roof, media, frame_ns = self._roof, self._media, self._config.radio.frame_ns
         start_ns, order, pace = roof.now_ns(), b"", media[0]
+        server, viewers = ServerWatch(), self._shell.viewers
         while True:
             earliest_ns = max(start_ns + frame_ns // 2, roof.now_ns() - pace.behind_at_most_ns)
             start_ns = earliest_ns + (pace.ahead_ns - earliest_ns) % frame_ns
@@ -218,6 +221,7 @@ class _Rooftop:
             if inbox:
                 roof.radio.expect(order := self._shell.step(inbox))
                 if pace.is_sure:
+                    self._shell.is_server_stalled = server.is_stalled(viewers.connection, time.monotonic())
                     self._shell.tend()
                 if self._uplink:
                     self._uplink.report()

@@ -86,6 +86,10 @@ class ViewerLine:
         """Whether a server has taken the line. Its launcher sees whether it keeps up."""
         return self._connection is not None
 
+    @property
+    def connection(self) -> socket.socket | None:
+        return self._connection
+
     def set_point_ids(self, point_ids: tuple[str | None, ...]) -> None:
         self._point_ids, self._positions, self._told_layers = point_ids, range(len(point_ids)), -1
 

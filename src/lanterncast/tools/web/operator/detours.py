@@ -174,9 +174,15 @@ class Detours:
         ]
 
     def of_removal(self, watch: Watch) -> list[Detour]:
-        """Returns none while the old paths of that `apply` stand."""
-        gone = removal_of(watch, self._mesh)
-        return [each for each in self._removals if gone and each.overlaps(gone)]
+        """Returns none while the old paths of that `apply` stand.
+
+        A watched drain counts too if it has taken away a path that an undrain would bring back.
+        """
+        if not (gone := removal_of(watch, self._mesh)):
+            return []
+        touched = gone.relays.union(gone.cables, *gone.links)
+        drains = (each for relay, each in self.drains.items() if each.is_watched and relay in touched)
+        return [*(each for each in self._removals if each.overlaps(gone)), *drains]
 
     def sample(self, run: RunState, served: NDArray[np.intp], span_of: ServedSpan) -> None:
         mesh, world = run.world.mesh, run.world

@@ -38,7 +38,7 @@ log = logging.getLogger(__name__)
 
 
 class Listed(TakenBack, frozen=True):
-    frame: int
+    frame: int = 0
     """When this page learnt of it."""
     is_answered: bool = False
     trouble: str = ""
@@ -100,7 +100,10 @@ def _verdict(watch: Watch, monitor: Monitor, applied: Mesh) -> Order | None:
     points = (n for each in detours for relay in each.darkened for n in applied.access_points_at[relay])
     if darkened := {applied.access_points[n].id for n in points}.difference(watch.may_strand):
         words = in_words(Event(0, "drain", relays=roofs) if roofs else Event(0, "apply"))
-        entry = TakenBack(watch.number, words, roofs, tuple(sorted(darkened)), tuple(left_out(monitor)))
+        found = "" if roofs else edition(altered(applied, watch.before))
+        entry = TakenBack(
+            watch.number, words, roofs, tuple(sorted(darkened)), tuple(left_out(monitor)), found
+        )
         return Order(ends=watch, taken_back=entry)
     return Order(ends=watch) if all(each.works for each in detours) else None
 

@@ -245,11 +245,44 @@ def test_j2037_the_slower_direction_counts_under_any_usual_heading(imported, hea
         "in_mbps,out_mbps",
         "Ingress rate,Egress rate",
         "rx_throughput,tx_throughput",
+        "Bandwidth In,Bandwidth Out",
+        "in_bitrate,out_bitrate",
+        "Inbound BW (Mbps),Outbound BW (Mbps)",
+        "Bandwidth (avg),Bandwidth (peak)",
     ],
 )
-def test_j2440_j2601_j2602_what_may_be_traffic_yields_to_a_capacity_in_its_own_row(imported, headings):
+def test_j2440_j2601_j2602_j2840_j2841_a_column_is_traffic_if_it_is_ever_beside_a_capacity(
+    imported, headings
+):
     for whole in "capacity", "Rate in Mbps":
-        assert mbps_of(imported, f"{whole},{headings}", "1000,2,3", ",16,1", "-,4,9") == [1000, 1, 4]
+        assert mbps_of(imported, f"{whole},{headings}", "1000,2,3", ",16,1", "-,4,9") == [1000, 100, 100]
+        assert mbps_of(imported, f"{whole},{headings}", "1000,,", ",16,1", "-,4,9") == [1000, 1, 4]
+
+
+@pytest.mark.parametrize("cell", ["unknown", "TBD", "0"])
+@pytest.mark.parametrize("headings", ["Down (Mbps),Up (Mbps)", "Downstream,Upstream", "speed,notes"])
+def test_j2842_a_capacity_that_is_no_rate_hides_no_other(imported, cell, headings):
+    assert mbps_of(imported, f"capacity,{headings}", "1000,,", f"{cell},3,16") == [1000, 3]
+
+
+@pytest.mark.parametrize(
+    "headings",
+    [
+        "Capacity (A to B),Capacity (B to A)",
+        "Mbps \N{DOWNWARDS ARROW},Mbps \N{UPWARDS ARROW}",
+        "Speed [north],Speed [south]",
+    ],
+)
+def test_j2843_of_headings_that_read_alike_the_lowest_counts(imported, headings):
+    assert mbps_of(imported, headings, "100,3", "10,50", ",7") == [3, 10, 7]
+
+
+@pytest.mark.parametrize(
+    "used", ["Bandwidth (used)", "Mbps [usage]", "Capacity (utilised)", "Rate (traffic)"]
+)
+def test_j2843_what_is_used_is_never_a_capacity(imported, used):
+    assert mbps_of(imported, f"{used},Bandwidth (total)", "0.2,3", "0.1,") == [3, 100]
+    assert mbps_of(imported, used, "0.2") == [100]
 
 
 def test_j2441_a_comma_in_another_column_says_nothing_of_a_point(imported):

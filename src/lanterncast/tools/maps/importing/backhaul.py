@@ -9,6 +9,7 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import USABLE_LOSS, Link, Radio
 from lanterncast.tools.maps.importing.headings import CAPACITIES
 from lanterncast.tools.maps.importing.linking import Cable, Links
+from lanterncast.tools.maps.importing.rates import rate_in
 from lanterncast.tools.maps.importing.survey import Span, Survey
 from lanterncast.tools.maps.importing.units import MBPS_IN, Amount, amount
 
@@ -83,9 +84,7 @@ def slow_links(survey: Survey, links: Links, written: Iterable[Link], told: Capa
 
 
 def _amounts(span: Span) -> list[Amount]:
-    """A capacity of 0 is what equipment reports when it knows none."""
-    found = (amount(span.rates[name], name) for name in CAPACITIES if name in span.rates)
-    return [each for each in found if each and (each.number or each.is_doubtful)]
+    return [found for name in CAPACITIES if name in span.rates and (found := rate_in(span.rates[name]))]
 
 
 def _bare_unit(spans: list[Span], told: str) -> float | None:

@@ -24,11 +24,9 @@ from lanterncast.tools.maps.importing.headings import (
     Meaning,
     capacity_by_direction,
     is_olsr_quality,
-    is_onward,
     is_own_address,
     is_personal,
     is_remark,
-    may_be_traffic,
     meaning_of,
     plain,
     says_percent,
@@ -38,6 +36,7 @@ from lanterncast.tools.maps.importing.headings import (
     words_in,
 )
 from lanterncast.tools.maps.importing.names import is_address
+from lanterncast.tools.maps.importing.rates import rate_in, with_rates_told_apart
 from lanterncast.tools.maps.importing.survey import Fields, Holds, Listing, Row, Survey
 from lanterncast.tools.maps.importing.units import amount, decimal_marks, settled, unit_named
 from lanterncast.tools.maps.importing.words import (
@@ -81,14 +80,12 @@ def read_listing(
 ) -> list[Fields]:
     """`of_format` has the headings that mean something else in this format, or nothing."""
     possible = _meanings(survey, listing, holds, of_format or {})
-    meanings = _without_needless_guesses(listing, possible)
-    outdone = _beside_a_capacity(listing, meanings)
+    meanings = with_rates_told_apart(survey, listing, _without_needless_guesses(listing, possible))
     steps: list[list[Step]] = [[] for _ in listing.rows]
     for heading, (name, _) in sorted(meanings.items(), key=lambda pair: pair[1].rank)[::-1]:
         step = heading, name, _reader(heading, name)
         for number in listing.headings[heading]:
-            if number not in outdone.get(heading, ()):
-                steps[number].append(step)
+            steps[number].append(step)
     listing.holds = holds
     listing.fields = [
         _fields(row, own, listing.read, holds) for row, own in zip(listing.rows, steps, strict=True)
@@ -269,22 +266,6 @@ def _without_needless_guesses(listing: Listing, meanings: dict[str, Meaning]) ->
     return kept
 
 
-def _beside_a_capacity(listing: Listing, meanings: dict[str, Meaning]) -> dict[str, set[int]]:
-    """Makes a rate in one direction count beside a whole link's, by changing its meaning.
-
-    Returns, for each heading that may count traffic instead, the rows that state a whole link's capacity.
-    """
-    rates = {heading: meaning for heading, meaning in meanings.items() if meaning.field in CAPACITIES}
-    guessed = [heading for heading, meaning in rates.items() if meaning.rank >= GUESSED]
-    doubtful = set(filter(may_be_traffic, guessed))
-    onward = {heading for heading in guessed if rates[heading].field == "capacity" and is_onward(heading)}
-    whole = [heading for heading in rates.keys() - doubtful - onward if rates[heading].field == "capacity"]
-    if whole and all(rates[heading].rank != TOLD for heading in whole):
-        meanings |= {heading: rates[heading]._replace(field="capacity_out") for heading in onward}
-    stated = {n for heading in whole for n in listing.headings[heading] if _says(listing.rows[n][heading])}
-    return dict.fromkeys(doubtful, stated)
-
-
 def _is_used(listing: Listing, heading: str) -> bool:
     return any(map(_says, listing.values(heading)))
 
@@ -420,6 +401,8 @@ def _fields(row: Row, worst_first: list[Step], read: dict[str, str], holds: Hold
                 read.setdefault(heading, meant)
             if name == "cable":
                 cable = text or cable
+            elif name in CAPACITIES and name in fields and not rate_in(text):
+                continue
             elif not _rules_out(name, fields.get(name, ""), holds):
                 fields[name], sources[name] = text, (heading, meant)
     read.update(sources.values())

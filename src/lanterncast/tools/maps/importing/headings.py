@@ -115,6 +115,8 @@ _BACKWARD = _UPWARD | vocabulary(f"{_BACK} receive ingress inbound incoming")
 """The two directions of a capacity. Which is which does not matter, since the lower counts."""
 _OF_A_LINE = vocabulary("downstream upstream ds us download upload")
 _OF_TRAFFIC = vocabulary("out ingress egress inbound outbound incoming outgoing")
+_SAMPLED = vocabulary("avg average mean peak current now")
+_USED = vocabulary("used use usage utilised utilized utilisation utilization traffic load consumed")
 AMOUNTS = tuple(_AMOUNTS)
 CAPACITIES = ("capacity", "capacity_out", "capacity_back")
 """The lowest counts."""
@@ -272,6 +274,8 @@ def _measured(heading: str) -> Meaning | None:
     """An amount, by its name or by a rate's unit alone. UISP gives capacities inside a link's ends."""
     if (key := plain(heading.rpartition(".")[2])) in ("downlinkcapacity", "uplinkcapacity"):
         return _MEASURED[key]
+    if not _USED.isdisjoint(_all_words_in(heading)):
+        return None
     for name in AMOUNTS:
         unit = unit_named(heading, name)
         words = words_in("".join(heading.rsplit(unit, 1)) if unit else heading)
@@ -310,7 +314,7 @@ def is_onward(heading: str) -> bool:
 
 
 def may_be_traffic(heading: str) -> bool:
-    """Whether a heading with a direction may count traffic or ports, as `rx_mbps` and `Uplink` may.
+    """Whether a rate's heading may count traffic or ports, as `rx_mbps`, `Uplink` and `Peak rate` may.
 
     Only a line has a `Downstream`, and radios call their modulation's rate `tx_rate`.
     """
@@ -318,10 +322,9 @@ def may_be_traffic(heading: str) -> bool:
     said = set(_all_words_in("".join(heading.rsplit(unit, 1)) if unit else heading))
     said = said - {"in"} | _inward(heading, unit)
     ways, rest = said & (_ONWARD | _BACKWARD), said - _BAGS - _QUALIFIERS - _ONWARD - _BACKWARD
-    if not rest:
-        return bool(ways) and ways.isdisjoint(_OF_A_LINE)
-    is_flow = rest == {"rate"} and not said.isdisjoint(_OF_TRAFFIC)
-    return bool(ways) and (is_flow or rest == {"throughput"})
+    if "capacity" in rest or ways & _OF_A_LINE:
+        return False
+    return bool(said & (_SAMPLED | _OF_TRAFFIC)) or (bool(ways) and rest <= {"throughput"})
 
 
 def capacity_by_direction(heading: str) -> str:

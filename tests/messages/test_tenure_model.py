@@ -66,6 +66,8 @@ def _key(thing):
         thing.removals,
         thing.have_both_forgotten,
         thing.vouched,
+        thing._mark,
+        thing._marked_frame,
     )
 
 

@@ -2,7 +2,7 @@
 
 import pandas as pd
 
-from lanterncast.emulator.simulation import swarm
+from lanterncast.emulator.simulation import costs, swarm
 from lanterncast.emulator.simulation.simulation import Simulation
 from lanterncast.emulator.simulation.stories import AFTERMATH_S
 from lanterncast.model.scenario import Event, Scenario
@@ -25,7 +25,10 @@ def test_the_swarm_catches_relays_that_hear_pictures_but_never_play_again(monkey
     assert any("promise 4 (outage)" in problem for problem in swarm.run_seed(0).problems)
 
 
-def test_the_outside_judge_does_not_take_the_launch_for_the_freeze_of_an_early_takeover(tmp_path):
+def test_the_outside_judge_does_not_take_the_launch_for_the_freeze_of_an_early_takeover(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(costs, "ENCODER_WAKE_S", 0.3)  # With a quicker one there is no freeze.
     with RecordWriter(tmp_path, mesh := sketch("ga"), mode="simulate", controllers=3) as record:
         Simulation(mesh, Scenario(6, head_ends=2, events=(Event(0.1, "kill", head_end=True),)), record).play()
     assert run_audit(tmp_path).all_kept

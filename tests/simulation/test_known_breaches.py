@@ -110,17 +110,13 @@ def test_f1203_a_downpour_whose_first_reports_are_slow():
     assert play(("downpour", 7300012, False))["breaches"] == []
 
 
-@open_bug("F1170", strict=True)
 def test_f1170_two_head_ends_and_maintenance():
-    run = run_seed(35, 20, maintenance=True, head_ends=2)
-    raise_if_late(run.problems, run.longest_outage_s, at_most_s=3.5)
+    assert run_seed(35, 20, maintenance=True, head_ends=2).problems == ()
 
 
-@open_bug("F1171", strict=True)
 @pytest.mark.long
 def test_f1171_two_head_ends_in_a_lossy_city_that_grows():
-    run = run_seed(19, 20, maintenance=True, growth=True, lossy=True, head_ends=2)
-    raise_if_late(run.problems, run.longest_outage_s, at_most_s=3.2)
+    assert run_seed(19, 20, maintenance=True, growth=True, lossy=True, head_ends=2).problems == ()
 
 
 @pytest.mark.long
@@ -133,15 +129,17 @@ def test_f1408_a_downpour_that_leaves_no_link_under_a_sixth_of_loss():
     assert play(("downpour", 9400008, False))["breaches"] == []
 
 
-@open_bug("Y6", strict=True)
 @pytest.mark.parametrize(("seed", "relays", "lossy"), [(111, 15, False), (404, 40, True)])
 def test_y6_two_head_ends_are_lost_in_turn(seed, relays, lossy):
-    run = run_seed(seed, relays, lossy=lossy, head_ends=2)
-    raise_if_late(run.problems, run.longest_outage_s, at_most_s=3.5)
+    assert run_seed(seed, relays, lossy=lossy, head_ends=2).problems == ()
+
+
+@pytest.mark.parametrize("seed", [7423, 7467, 7482, 7500])
+def test_y6_two_head_ends_are_lost_in_turn_five_or_six_times(seed):
+    assert run_seed(seed, 20, head_ends=2).problems == ()
 
 
 @open_bug("Y6", strict=True)
-@pytest.mark.parametrize(("seed", "at_most_s"), [(7423, 3.8), (7467, 4.4), (7482, 6), (7500, 5.7)])
-def test_y6_two_head_ends_are_lost_in_turn_five_or_six_times(seed, at_most_s):
-    run = run_seed(seed, 20, head_ends=2)
-    raise_if_late(run.problems, run.longest_outage_s, at_most_s=at_most_s)
+def test_y6_a_survivor_waits_once_all_else_has_rebooted_and_the_majority_is_lost_again():
+    run = run_seed(31061, 20, head_ends=2)
+    raise_if_late(run.problems, run.longest_outage_s, at_most_s=5.2)

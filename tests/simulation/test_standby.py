@@ -10,8 +10,7 @@ from lanterncast.emulator.simulation.swarm import run_seed
 from lanterncast.nodes.head_end.tenure import Tenure
 from lanterncast.protocol.messages.tenure import term_frames
 from tests.simulation.stories import flap, quick_line, running, sketch
-from tests.simulation.test_known_breaches import KnownBreachError, open_bug, raise_if_late
-from tests.simulation.watching import dark, layers_at, longest_break_s, play_out
+from tests.simulation.watching import dark, layers_at, play_out
 
 TOWN = sketch("gabc", "gdc")
 TWO_TOWNS = sketch("gab", "hcd", gateways="gh")
@@ -78,7 +77,6 @@ def test_a_planned_hand_over_or_a_cut_from_the_gateways_costs_no_layer(tmp_path,
     assert city.report.dark_ap_s == 0 and city.report.unasked_switches_per_min_max == 0
 
 
-@open_bug("W1589", strict=True)
 def test_w1589_a_planned_hand_over_waits_for_a_standby_whose_encoder_is_slow_to_wake(tmp_path, monkeypatch):
     monkeypatch.setattr(costs, "ENCODER_WAKE_S", 0.5)
     with running(TOWN, tmp_path, head_ends=2) as city:
@@ -86,10 +84,8 @@ def test_w1589_a_planned_hand_over_waits_for_a_standby_whose_encoder_is_slow_to_
         city.do("hand_over")
         city.wait(2.5)
         play_out(city)
-    frozen_s = watch.take_longest_s()
-    assert active_ones(city) == [1] and frozen_s <= 1.5
-    if frozen_s > PLANNED_S:
-        raise KnownBreachError(f"viewers froze for {frozen_s:.2f} s")
+    assert active_ones(city) == [1] and watch.take_longest_s() <= PLANNED_S
+    assert city.report.dark_ap_s == 0
 
 
 def test_senders_far_away_resume_together_though_the_takeover_outlasted_their_lease(tmp_path):
@@ -122,19 +118,28 @@ def test_a_takeover_needs_no_controller_and_the_stream_outlives_them_and_the_oth
 
 @pytest.mark.parametrize("mesh", [sketch("ga"), TOWN], ids=["two roofs", "town"])
 def test_each_head_end_is_lost_before_its_first_keyframe_is_through(tmp_path, mesh):
-    """The pictures between the takeovers are all shown, though they make no unbroken second (bug Y6)."""
-    with running(mesh, tmp_path, head_ends=2, clean=False) as city:
+    with running(mesh, tmp_path, head_ends=2) as city:
         flap(city, "isolate", lost_s=0.35, back_s=0.1, times=9)
         play_out(city)
-    assert city.report.breach_counts.keys() <= {"starvation"}
-    assert city.report.longest_starvation_s < 9 * 0.45 + 0.1
+    assert city.report.dark_ap_s == 0
 
 
-@open_bug("Y6", strict=True)
-def test_takeovers_that_follow_each_other_within_a_second_starve_nobody(tmp_path):
-    with running(sketch("ga"), tmp_path, head_ends=2, clean=False) as city:
-        flap(city, "isolate", lost_s=0.35, back_s=0.1, times=9)
-    raise_if_late([*map(str, city.report.breaches)], longest_break_s(city.report), at_most_s=9 * 0.45 + 0.1)
+@pytest.mark.parametrize(
+    ("way", "lost_s", "back_s"),
+    [
+        ("isolate", 0.35, 0.1),
+        ("pause", 0.6, 0.3),
+        pytest.param("isolate", 0.28, 0.3, id="it returns just as the other wins"),
+        pytest.param("isolate", 0.22, 0.02, id="one claim in eight gets through"),
+        pytest.param("pause", 0.28, 0.3, id="too short for a takeover, too long for a picture"),
+        pytest.param("pause", 0.31, 0.3, id="no tenure lasts long"),
+    ],
+)
+def test_y6_takeovers_that_follow_each_other_within_a_second_starve_nobody(tmp_path, way, lost_s, back_s):
+    with running(sketch("gab"), tmp_path, head_ends=2) as city:
+        flap(city, way, lost_s=lost_s, back_s=back_s, times=9)
+        play_out(city)
+    assert city.report.dark_ap_s == 0
 
 
 @pytest.mark.parametrize("way", ["isolate", "pause"])

@@ -5,7 +5,7 @@ import errno
 import secrets
 import threading
 import time
-from collections import defaultdict, deque
+from collections import OrderedDict, defaultdict, deque
 from collections.abc import Callable, Iterable, Sequence
 from datetime import datetime, timedelta
 from pathlib import Path
@@ -38,8 +38,8 @@ RUN_MARK = "whole/run-"
 PACE_GAP_S = 0.1
 CLAIM_S = 1
 """For which a real run waits to hear that it cannot have its folder."""
-RESENT_PICTURES = 100
-"""More than a head-end's copy holds."""
+RESENT_PICTURES = 10_000
+"""So many are remembered, since a head-end that was paused tells of its last only when it wakes."""
 LINGER_S = 1.2
 """Air time after the last counted frame: a relay may write a break up to 1 s after it began."""
 
@@ -196,7 +196,7 @@ class RecordWriter:
             if simulated or error.errno not in (*NO_ROOM, *[errno.EROFS] * was_writable):
                 raise UserError(f"{self.directory}: cannot start a record there: {error.strerror}") from error
         self.pictures = TableWriter(self.directory, "pictures", "main", saved_elsewhere=True)
-        self._recent_pictures: deque[tuple[int, ...]] = deque(maxlen=RESENT_PICTURES)
+        self._recent_pictures: OrderedDict[tuple[int, ...], None] = OrderedDict()
         self.served = TableWriter(self.directory, "served", "main", saved_elsewhere=True)
         world = World(mesh, controllers, head_ends=head_ends)
         self._cap = HistoryCap(self.directory, self._texts, cap_bytes, world) if cap_bytes else None
@@ -217,7 +217,9 @@ class RecordWriter:
     def add_pictures(self, rows: Iterable[Sequence[int]]) -> None:
         """A head-end that resends its predecessor's last base pictures cannot know which are on record."""
         new = [row for row in map(tuple, rows) if row[2] > 1 or row not in self._recent_pictures]
-        self._recent_pictures += (row for row in new if row[2] == 1)
+        self._recent_pictures.update((row, None) for row in new if row[2] == 1)
+        while len(self._recent_pictures) > RESENT_PICTURES:
+            self._recent_pictures.popitem(last=False)
         self.pictures.add(new)
 
     def _claim(self) -> None:

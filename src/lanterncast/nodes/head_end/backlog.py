@@ -54,6 +54,10 @@ class Backlog:
         """As many as would have fitted in what has lately arrived."""
         return sum(slots <= fmean(self._arrived) for slots in accumulate(self._slots))
 
+    @property
+    def is_owed(self) -> bool:
+        return bool(self._owed)
+
     def waited_frames(self, frame: int) -> int:
         """For the oldest packet that is owed."""
         return frame - min(debt.frame for debt in self._owed) if self._owed else 0

@@ -202,8 +202,8 @@ class HeadEnd:
         for ward, held in report.wants:
             self._dispatch.answer(self._frame, report.gateway, ward, held, report.held)
 
-    def add_picture(self, picture: EncodedPicture) -> None:
-        self.packetizer.add(picture)
+    def add_picture(self, picture: EncodedPicture) -> bool:
+        return self.packetizer.add(picture)
 
     def tick(self, frame: int) -> Feed | None:
         self._frame = frame

@@ -104,6 +104,11 @@ class Lines:
             line.backlog.forgive()
             line.batch.clear()
 
+    def expect_burst(self) -> None:
+        """The next feed may hold much video. On a thin line that would hold up claims, and end the tenure."""
+        for line in self._lines.values():
+            line.has_burst = True
+
     def fit(self, mail: Iterable[Mail]) -> Iterator[Mail]:
         """The same mail, with each feed cut down to what its line carries."""
         for to, message in mail:
@@ -155,7 +160,7 @@ class _Line:
         """As `Feed.cap`, but with what is on trial."""
         self.lag, self.measured_at = 0, -math.inf
         self.offering, self._layer_count = Offering(mesh), len(mesh.layers)
-        self.is_guaranteed = False
+        self.is_guaranteed = self.has_burst = False
         self._borne = 0
         """The step to go back to, once the queue of a trial has gone."""
         self._is_unknown, self._too_high = restarted, 0
@@ -220,7 +225,7 @@ class _Line:
         frame, self._fed_at, limiter = feed.frame, feed.frame, self.limiter
         self._every_frames = feed.every_frames
         if self._takes_all(frame) and self.backlog.pass_on(frame, feed.packets):
-            self._sent_at = frame
+            self._sent_at, self.has_burst = frame, False
             return feed
         cap, layers, tried_frames = self._offered_step, self._layers, frame - self._changed_at
         if self.step == LEAN + 1 and tried_frames < self._frames(STEP_S):
@@ -235,10 +240,13 @@ class _Line:
         if self.step < self._whole:
             self.batch = self.offering.swell(self.batch, layers, tried_frames, frames)
         most = limiter.pace * frames
+        if self.has_burst and self.step < self._whole:
+            most = min(most, sum(self._mesh.whole_ladder[:layers]) * frames)
         packets = self.backlog.take(
             frame, self.batch, layers, most, feed.every_frames, base_only=limiter.is_base_only
         )
         self.batch, self._sent_at = [], frame
+        self.has_burst &= self.backlog.is_owed
         if cap >= self._whole:
             return feed if packets == feed.packets else replace(feed, packets=packets)
         return replace(feed, chunks=chunks, packets=packets, cap=cap)

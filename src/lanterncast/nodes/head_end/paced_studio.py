@@ -37,7 +37,8 @@ class PacedStudio:
         self._studio = self._thread.submit(
             open_studio, mesh.radio, mesh.layers, video, clip or False, SOURCE_DOWN_S
         )
-        self._shots: deque[Future[Future[Shot]]] = deque()
+        self._shots: deque[tuple[int, Future[Future[Shot]]]] = deque()
+        """Each after its tick."""
         self._overdue_frames: deque[int] = deque()
         """For each of the oldest shots, the frame in which the air would have had to wait for it."""
         self._tick = -1
@@ -116,12 +117,14 @@ class PacedStudio:
                     self._thread.submit(switcher.follow, places)
                 self._idling = self._thread.submit(self._studio.result().stand_by, self._tick)
 
-    async def pictures(self, frame: int, ladder: Ladder | None = None) -> list[EncodedPicture]:
+    async def pictures(
+        self, frame: int, ladder: Ladder | None = None, *, standing_by: bool = False
+    ) -> list[EncodedPicture]:
         """Those that leave the encoder in this frame. None is made for frames that were missed."""
         self._ladder = ladder
         if not self._studio.done():
             return []
-        self._attend_to_sources(standing_by=False)
+        self._attend_to_sources(standing_by)
         first = max(self._tick, tick_at(self._radio, frame - 1)) + 1
         self._tick = tick_at(self._radio, frame)
         for tick in range(first, self._tick + 1):
@@ -131,16 +134,19 @@ class PacedStudio:
                 self._number = tick  # an earlier head-end numbered no picture above its tick
             if len(self._shots) >= MAX_PICTURES_OWED:
                 break
-            self._shots.append(self._thread.submit(self._begin, tick))
+            self._shots.append((tick, self._thread.submit(self._begin, tick)))
         pictures = []
         self._overdue_frames += [frame] * (len(self._shots) - MAX_PICTURES_BEHIND - len(self._overdue_frames))
-        while self._shots and (self._is_done(self._shots[0]) or (self._overdue_frames and self._air_waits)):
+        while self._shots and (
+            self._is_done(self._shots[0][1]) or (self._overdue_frames and self._air_waits)
+        ):
             dated = self._overdue_frames.popleft() if self._overdue_frames else frame
-            shot = await asyncio.wrap_future(await asyncio.wrap_future(self._shots.popleft()))
+            tick, begun = self._shots.popleft()
+            shot = await asyncio.wrap_future(await asyncio.wrap_future(begun))
             base = self._captioner.add_to(shot.layers[0], shot.subtitles, keyframe=shot.keyframe)
             layers = [base, *shot.layers[1:]]
             pictures.append(
-                EncodedPicture(self._number, dated, shot.keyframe, layers, shot.ladder, shot.shows)
+                EncodedPicture(self._number, dated, shot.keyframe, layers, shot.ladder, shot.shows, tick=tick)
             )
             self._number += 1
             self._started = True

@@ -5,15 +5,17 @@ gateway that only the standby can reach.
 """
 
 import math
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Set
 
 from msgspec.structs import replace
 
-from lanterncast.protocol.messages.cable import GATEWAY, Feed, Forward, Grant, Report, Word, kind_of
+from lanterncast.protocol.messages.cable import GATEWAY, HEAD_END, Feed, Forward, Grant, Report, Word, kind_of
 from lanterncast.protocol.messages.tenure import CLAIM_EVERY_FRAMES, Arbiters, is_usable
 
 WORSE_FOR_TERMS = 3
 """Both lose a gateway, or a camera, at about the same moment, and that should move nothing."""
+RESTING_TERMS = 100
+"""Copies may be what made the other's answers slow, so they stop for this long."""
 
 
 class Peer:
@@ -26,9 +28,16 @@ class Peer:
         self._answering_until: dict[str, int] = {}
         self.far_gateways: set[str] = set()
         """Those whose grants take so long that they must be sent every claim."""
+        self._slow_since: dict[str, int] = {}
+        """By arbiter, since when each of its answers has taken over a third of a term."""
+        self._is_near, self._copies_from = True, 0
         self._forwarded: dict[str, int] = {}
         self._as_good_frame = self._word_age = 0
         self._word_until = self._direct_until = self._silence_frames
+
+    def has_missed_a_word(self, word: Word) -> bool:
+        """Call before `hear_word`. The other has then probably missed something too."""
+        return self._word is None or word.frame - self._word.frame > 2 * CLAIM_EVERY_FRAMES
 
     def hear_word(self, word: Word, frame: int, *, direct: bool) -> None:
         self._word, self._word_until = word, self._fresh_until(word.frame, frame)
@@ -40,6 +49,28 @@ class Peer:
         is_far = frame - grant.frame > self._silence_frames // 2 and kind_of(grant.arbiter) == GATEWAY
         (self.far_gateways.add if is_far else self.far_gateways.discard)(grant.arbiter)
         self._answering_until[grant.arbiter] = self._fresh_until(grant.frame, frame)
+        if frame - grant.frame > self._arbiters.term_frames // 3:
+            self._slow_since.setdefault(grant.arbiter, frame)
+        else:
+            self._slow_since.pop(grant.arbiter, None)
+
+    def _hears_a_quorum(self, frame: int, head_end_index: int, without: Set[str] = frozenset()) -> bool:
+        names = self._answering(frame) - without | {f"{HEAD_END} {head_end_index}"}
+        return self._arbiters.is_quorum(names, head_end_index)
+
+    def may_copy(self, frame: int, head_end_index: int) -> bool:
+        """Whether the line to the other bears copies, and pictures can afford to wait for a quorum.
+
+        While no quorum answers, the second stays as it was.
+        """
+        far = {name for name, at in self._slow_since.items() if frame > at + self._arbiters.term_frames}
+        if (other := f"{HEAD_END} {1 - head_end_index}") in far and frame <= self._answering_until[other]:
+            self._copies_from = frame + RESTING_TERMS * self._arbiters.term_frames
+        if not far:
+            self._is_near = True
+        elif self._hears_a_quorum(frame, head_end_index):
+            self._is_near = self._hears_a_quorum(frame, head_end_index, without=far)
+        return self._is_near and frame >= self._copies_from
 
     def word(self, frame: int) -> Word | None:
         """The other's, unless it has fallen silent."""

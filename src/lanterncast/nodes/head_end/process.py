@@ -162,7 +162,8 @@ class _Shell:
             self._choose(message.source, message.at_ns)
 
     def _hear_captioner(self, line: Typed, answer: Callable[[Fate], None]) -> None:
-        if (station := self._station) and station.ladder and is_signed(line, self._signing_key):
+        is_airing = (station := self._station) and station.ladder and not station.is_rehearsing
+        if is_airing and is_signed(line, self._signing_key):
             self._studio.caption(line, answer, self._now_s)
 
     def _choose(self, source: int | None, at_ns: int) -> None:
@@ -240,15 +241,18 @@ class _Shell:
         station.frame_0_s, other = self._clock.frame_0_s(self._mesh.radio), station.active_other(frame)
         self._now_s = station.frame_0_s + frame * self._mesh.radio.frame_ms / 1000
         ladder, is_unaired = station.ladder or station.unaired_ladder, not station.ladder
+        is_rehearsal = station.is_rehearsing and not station.unaired_ladder
         theirs = other.live_playlists if other else ()
         if playlists := self._frozen.recall(self._now_s, studio.live_playlists, theirs):
             studio.recall(playlists)
         if self._frozen.follow(
-            self._now_s, studio.lineup if ladder else None, other.frozen if other else None
+            self._now_s,
+            studio.lineup if ladder and not is_rehearsal else None,
+            other.frozen if other else None,
         ):
             studio.suspect(self._frozen.positions)
         if ladder:
-            pictures = await studio.pictures(frame, ladder)
+            pictures = await studio.pictures(frame, ladder, standing_by=is_rehearsal)
         else:
             studio.idle(frame, other.places if other else None)
         station.places, station.frozen = studio.places, self._frozen.positions
@@ -259,7 +263,9 @@ class _Shell:
             if (rows := station.take_rows()) and self._record:
                 self._record.send(rows)
             self._post(mail)
-        if self._recording:
+        if self._recording and is_rehearsal:
+            self._recording.rehearse(pictures, is_aired=station.head_end is not None)
+        elif self._recording:
             self._recording.add(pictures if ladder else None)
         for request in station.take_keyframe_requests():
             studio.request_keyframe(request)

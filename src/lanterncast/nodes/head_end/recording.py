@@ -39,6 +39,7 @@ class Recording:
         self._line = Channel[Standing](Standing, self._hear)
         self._standing, self._sent = Standing(), 0
         self._on_air = self._skipping = False
+        self._rehearsed: list[EncodedPicture] = []
         self._writer: tuple[int, socket.socket] | None = None
         self.trouble: str | None = None
         reporting.tell_conductor(reporting.Recording(None))
@@ -59,11 +60,19 @@ class Recording:
             await asyncio.sleep(RETRY_S)
             self._start_writer()
 
+    def rehearse(self, pictures: Sequence[EncodedPicture], *, is_aired: bool) -> None:
+        """A standby's pictures count only if it takes over, and from their last keyframe."""
+        rehearsed = self._rehearsed
+        for picture in pictures:
+            rehearsed = [picture] if picture.keyframe else [*rehearsed, picture]
+        self.add(rehearsed if is_aired else None)
+        self._rehearsed = [] if is_aired else rehearsed
+
     def add(self, pictures: Sequence[EncodedPicture] | None) -> None:
         """None while the head-end stands by. Each time on the air has a file of its own."""
         if pictures is None and self._on_air:
             self._line.send(None)
-        self._on_air = pictures is not None
+        self._on_air, self._rehearsed = pictures is not None, []
         for picture in pictures or ():
             is_full = self._line.unsent_bytes > BACKLOG_BYTES
             self._skipping = is_full or (self._skipping and not picture.keyframe)

@@ -4,22 +4,30 @@ A lone head-end is always active. Of two, only the one with the `Tenure` is, and
 `HeadEnd`, as a restart would.
 
 Invariant: pictures, stamps and packets leave only in frames of a tenure. A tenure numbers them from its first
-frame, above all that came before, unless it holds a `Baton` that nobody else can have used.
+frame, above all that came before, unless it holds a `Baton` that nobody else can have used, or `Copies` of
+all that can have left.
 
-In a planned hand-over the active one takes no more pictures, and the standby starts its encoder. The active
-one sends what it has queued, resigns, and passes the baton. Relays then see nothing but a keyframe.
+In a planned hand-over the standby starts its encoder, and once that runs the active one takes no more
+pictures. It sends what it has queued, resigns, and passes the baton. Relays then see nothing but a keyframe.
 
-One that has just taken over or woken may soon be lost again. So for a term its video queues in the gateways,
-where it outlives the tenure.
+A standby also starts its encoder as soon as the active one falls silent. So when that one's term is over, it
+has pictures that follow closely on those in its copy, and the delay hides the takeover.
+
+One that has just taken over, woken or been cut off may soon be lost again. So for a term its video queues
+in the gateways, where it outlives the tenure.
 """
 
 import logging
+import math
 from collections.abc import Iterable, Iterator
+
+from msgspec import UNSET
 
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Ladder
 from lanterncast.nodes.head_end.alarm import DarknessAlarm, DarknessWatch
 from lanterncast.nodes.head_end.announcer import Announcer
+from lanterncast.nodes.head_end.copies import Copies
 from lanterncast.nodes.head_end.head_end import HeadEnd
 from lanterncast.nodes.head_end.lines import Lines, Mail
 from lanterncast.nodes.head_end.peer import Peer
@@ -44,13 +52,19 @@ from lanterncast.protocol.messages.cable import (
     Word,
 )
 from lanterncast.protocol.messages.cadence import feed_every_frames
+from lanterncast.protocol.messages.copies import NO_PICTURE, Copy
 from lanterncast.protocol.messages.formats import SECOND, SPOKEN
 from lanterncast.protocol.messages.signing import is_signed, signed
-from lanterncast.protocol.messages.tenure import Arbiters, added_gateways, removed_gateways
+from lanterncast.protocol.messages.tenure import (
+    CLAIM_EVERY_FRAMES,
+    Arbiters,
+    added_gateways,
+    removed_gateways,
+)
 from lanterncast.record.shows import LivePlaylist, Places
-from lanterncast.video.stream.keyframes import KeyframeRequest
+from lanterncast.video.stream.keyframes import SPACING_TICKS, KeyframeRequest
 from lanterncast.video.stream.packets import PictureRow
-from lanterncast.video.stream.picture import PICTURES_PER_S, EncodedPicture, tick_at
+from lanterncast.video.stream.picture import GAP_S, PICTURES_PER_S, EncodedPicture, tick_at
 from lanterncast.video.stream.signatures import Signer
 
 KEPT_COMMITS = 4
@@ -58,6 +72,8 @@ SHORT_BACKLOG_S = 0.08
 """A hand-over waits for a backlog this short, so that its keyframe does not queue behind another."""
 PATIENCE_S = 1.0
 """It waits no longer than this for that. A request that no standby can meet in twice the time is dropped."""
+SILENCE_S = 0.07
+"""With an encoder's start and a picture's interval on either side, this is less than `GAP_S`."""
 
 log = logging.getLogger(__name__)
 
@@ -110,6 +126,11 @@ class Station:
     def unaired_ladder(self) -> Ladder | None:
         """What to encode for the recording alone, while no head-end may air anything."""
         return None
+
+    @property
+    def is_rehearsing(self) -> bool:
+        """Whether it wants pictures only in case it takes over."""
+        return False
 
     def hear(self, message: Message) -> list[Mail]:
         if isinstance(message, Committed) and not self._can_use(message):
@@ -175,6 +196,9 @@ class Station:
         self._lines.bundling.every_frames = feed_every_frames(self._newest_mesh) if is_second else 1
         self._lines.note_guarantees(any_stands=bool(commit.orders.least_mbps_in(self._newest_mesh)))
 
+    def _add(self, head_end: HeadEnd, picture: EncodedPicture) -> None:
+        head_end.add_picture(picture)
+
     def _act(self, frame: int, pictures: Iterable[EncodedPicture]) -> Iterator[Mail]:
         if (head_end := self.head_end) is None:
             return
@@ -190,7 +214,7 @@ class Station:
             self._lines.bundling.every_frames = head_end.fallback_rescue.feed_every_frames
         head_end.has_notices = bool(self.announcer.board)
         for picture in map(self.announcer.add_to, pictures):
-            head_end.add_picture(self.signer.signed(picture) if self.signer else picture)
+            self._add(head_end, self.signer.signed(picture) if self.signer else picture)
         head_end.lags = self._lines.lags(frame)
         if feed := head_end.tick(frame):
             yield GATEWAY, feed
@@ -232,7 +256,11 @@ class PairedStation(Station):
         self._given: Baton | None = None
         self._offered: Baton | None = None
         self._held: list[EncodedPicture] = []
-        """Made while the other was leaving."""
+        """Made while the other was leaving, or silent."""
+        self._copies, self._active_frame = Copies(mesh.radio), first_frame
+        """The second is when either was last known to be active."""
+        self._silence_frames = max(mesh.radio.frames(SILENCE_S), CLAIM_EVERY_FRAMES + 1)
+        self._woken_pictures = self._keyframe_tick = 0
         self._number = self._picture_frame = self._resend_frame = 0
         self._has_keyframe = self._records = False
         self._said_to_gateways: object = None
@@ -246,21 +274,47 @@ class PairedStation(Station):
     def ladder(self) -> Ladder | None:
         if self.head_end:
             return None if self._leaving else self.head_end.ladder
+        return self._successors_ladder() or self._waking_ladder()
+
+    @property
+    def is_rehearsing(self) -> bool:
         word = self._peer.word(self._frame)
-        return word.leaving_ladder if word else None
+        return not self.head_end and self.ladder is not None and not (word and word.leaving_ladder)
+
+    @property
+    def _is_second_format(self) -> bool:
+        return self.newest_commit is not None and self.newest_commit.orders.format >= SECOND
+
+    def _successors_ladder(self) -> Ladder | None:
+        """For a standby whose pictures may be aired, from the first keyframe on."""
+        if (word := self._peer.word(self._frame)) and word.leaving_ladder:
+            return word.leaving_ladder
+        is_silent = self._frame - self._active_frame > self._silence_frames and not self._retiring
+        copy = self._copies.fresh(self._frame) if is_silent and self._is_second_format else None
+        return copy.ladder if copy else None
+
+    def _waking_ladder(self) -> Ladder | None:
+        word = self._peer.word(self._frame)
+        return word.waking_ladder if word and word.waking_ladder is not UNSET else None
 
     def hear(self, message: Message, *, direct: bool = True) -> list[Mail]:
         match message:
             case Detour(self._head_end_index, inner):
                 return self.hear(inner, direct=False)
             case Claim():
-                return list(self._to_peer([self._tenure.hear_claim(message, self._frame)]))
+                return list(self._to_peer(self._answer(message)))
             case Grant() if message.head_end_index == self._head_end_index:
                 self._tenure.hear_grant(message)
                 self._peer.hear_grant(message, self._frame)
             case Word():
+                if self._peer.has_missed_a_word(message) and self.head_end:
+                    self._copies.send_again()
                 self._peer.hear_word(message, self._frame, direct=direct)
                 self._offered = message.baton
+                self._active_frame = max(self._frame, message.frame) if message.active else self._active_frame
+            case Copy() if not self.head_end and is_signed(message, self._plan_key):
+                self._copies.hear(message)
+                self._active_frame = max(self._frame, self._active_frame)
             case Report():
                 message = self._peer.less_the_way_round(message)
             case Forward(gateway, feed):
@@ -277,8 +331,10 @@ class PairedStation(Station):
 
     def tick(self, frame: int, pictures: Iterable[EncodedPicture]) -> list[Mail]:
         if self.head_end and frame - self._frame > self._term_frames // 3:
-            self.head_end.paced_from = frame + self._term_frames
+            self._wake(frame, self.head_end)
+        pictures = list(pictures)
         self._frame, self._held = frame, [*self._held, *pictures][-PICTURES_PER_S:]
+        self._woken_pictures = self._woken_pictures + len(pictures) if self._waking_ladder() else 0
         self._darkness_alarm.tick(frame)
         was_leaving = self._leaving
         self._change_over(frame)
@@ -286,23 +342,69 @@ class PairedStation(Station):
         mail: list[Mail] = []
         if head_end := self.head_end:
             head_end.approved_epoch = self._tenure.approved_epoch
+            head_end.packetizer.approved_picture = self._tenure.approved_picture
+            if frame < head_end.paced_from:
+                self._lines.expect_burst()
             head_end.may_stop_the_gap = self._tenure.have_both_forgotten
             mail += self._lines.fit(self._act(frame, self._numbered(self._held)))
             self._tenure.remove_gateways(head_end.gateways_removed(self._tenure.removals.leaving), frame)
-            self._held = []
+            self._held, self._active_frame = [], frame
+            self._copies.note_frame(head_end.packetizer)
             self._leaving |= self._should_leave(frame, head_end)
             if feeds := {to: feed for to, feed in mail if isinstance(feed, Feed)}:
                 mail += self._to_peer(self._peer.forwards(frame, feeds))
-        if (shooting := self.ladder is not None) and not self._shooting:
-            self._keyframe_requests.append(KeyframeRequest(tick_at(self._mesh.radio, frame), urgent=True))
+        shooting = (self.ladder if head_end else self._successors_ladder()) is not None
+        if shooting and not self._shooting:
+            self._keyframe_tick = tick_at(self._mesh.radio, frame)
+            self._keyframe_requests.append(KeyframeRequest(self._keyframe_tick, urgent=True))
         self._shooting = shooting
-        claim = self._tenure.claim(frame, head_end.legacy if head_end else None)
+        marks = self._marks(frame)
+        mark = (self._copies.mark if head_end else NO_PICTURE) if marks else None
+        claim = self._tenure.claim(frame, head_end.legacy if head_end else None, mark)
+        if not (head_end and marks):
+            self._copies.send_again()
+        elif claim:
+            mail += self._copies_to_peer(frame, head_end)
         if claim or self._leaving != was_leaving:
             mail += self._to_peer(self._words(frame))
         if claim:
             mail += self._to_peer([claim])
             mail += [(to, claim) for to in (*self._gateways_for(claim), CONTROLLER)]
         return mail
+
+    def _marks(self, frame: int) -> bool:
+        return self._is_second_format and self._peer.may_copy(frame, self._head_end_index)
+
+    def _answer(self, claim: Claim) -> Iterator[Copy | Grant]:
+        """A successor that counts this grant must hold all that its mark covers."""
+        grant, copy = self._tenure.hear_claim(claim, self._frame), self._copies.fresh(self._frame)
+        is_needed = grant.granted and grant.mark is not UNSET and not claim.legacy
+        if is_needed and copy and self._copies.mark != NO_PICTURE:
+            yield signed(copy, self._plan_key)
+        yield grant
+
+    def _copies_to_peer(self, frame: int, head_end: HeadEnd) -> Iterator[Mail]:
+        """They go before the claim that marks them. If it may be cut off, any one claim may be all that gets
+        through, so each has them all."""
+        if not self._tenure.is_backed_since(frame - self._term_frames // 2):
+            self._copies.send_again()
+            head_end.paced_from = frame + self._term_frames
+        copies = (signed(copy, self._plan_key) for copy in self._copies.take_unsent())
+        yield from self._to_peer(copies) if self._peer.word(frame) else ((HEAD_END, copy) for copy in copies)
+
+    def _wake(self, frame: int, head_end: HeadEnd) -> None:
+        """After a pause. If its own next picture would come too late, the standby has some that do not."""
+        head_end.paced_from = frame + self._term_frames
+        is_late = frame - self._picture_frame > self._mesh.radio.frames(GAP_S)
+        word = self._peer.word(self._frame)
+        has_heir = word is not None and word.can_take_over(head_end.epoch)
+        if is_late and has_heir and self._marks(self._frame) and self._copies.fresh(frame):
+            self._tenure.resign(frame)
+
+    def _add(self, head_end: HeadEnd, picture: EncodedPicture) -> None:
+        if head_end.add_picture(picture):
+            unsigned = self.signer.unsigned if self.signer else b""
+            self._copies.note_picture(head_end.packetizer, head_end.ladder, unsigned)
 
     def _gateways_for(self, claim: Claim) -> list[str]:
         """Where they are many, near ones are sent only news and every other renewal."""
@@ -320,7 +422,9 @@ class PairedStation(Station):
         word = self._peer.word(self._frame)
         return word is not None and not (word.active or word.retiring)
 
-    def _to_peer(self, messages: Iterable[Claim | Grant | Word | Forward | Committed]) -> Iterator[Mail]:
+    def _to_peer(
+        self, messages: Iterable[Claim | Grant | Word | Copy | Forward | Committed]
+    ) -> Iterator[Mail]:
         go_betweens = self._peer.go_betweens(self._frame)
         for message in messages:
             yield HEAD_END, message
@@ -375,12 +479,20 @@ class PairedStation(Station):
         baton = self._offered
         if not (baton and self._idle_since <= baton.frame <= frame < baton.frame + self._term_frames):
             baton = None
-        self._held = [picture for picture in self._held if baton and picture.frame > baton.picture_frame]
-        self._shooting &= baton is not None
-        if self.signer and baton and is_signed(baton, self._plan_key):
-            self.signer.unsigned = baton.unsigned
-        self._number = baton.picture if baton else tick_at(self._mesh.radio, frame) + 1
-        self._has_keyframe, self._picture_frame = False, frame
+        copy = self._copies.begin_tenure(frame, None if baton else self._tenure.inherited_mark)
+        self._number, self._picture_frame = tick_at(self._mesh.radio, frame) + 1, frame
+        if baton:
+            self._number, self._picture_frame = baton.picture, baton.picture_frame
+            if self.signer and is_signed(baton, self._plan_key):
+                self.signer.unsigned = baton.unsigned
+        elif copy:
+            self._number, self._picture_frame = copy.rows[-1].picture + 1, copy.rows[-1].frame
+            if self.signer:
+                self.signer.unsigned = copy.unsigned
+        self._held = [picture for picture in self._held if picture.frame > self._picture_frame]
+        lacks_keyframe = bool(self._held) and not any(picture.keyframe for picture in self._held)
+        self._shooting &= bool(baton or (copy and not lacks_keyframe))
+        self._has_keyframe = False
         # Within the first term only a claim of frame 0 can win, and it has no predecessor.
         tenure, first_frame = self._tenure, frame * (frame >= self._term_frames)
         seqs = baton.seqs if baton else ()
@@ -393,6 +505,8 @@ class PairedStation(Station):
             paired=True,
             plan_key=self._plan_key,
         )
+        if copy:
+            self.head_end.packetizer.resume(copy.rows, copy.payloads)
         self.head_end.paced_from = first_frame + self._term_frames if first_frame and not baton else 0
         self.head_end.aired_epoch = 0
         for commit in self._commits.values():
@@ -400,7 +514,7 @@ class PairedStation(Station):
 
     def _numbered(self, pictures: Iterable[EncodedPicture]) -> Iterator[EncodedPicture]:
         for picture in () if self._leaving else pictures:
-            self._has_keyframe |= picture.keyframe
+            self._has_keyframe |= picture.keyframe and (picture.tick or math.inf) >= self._keyframe_tick
             if self._has_keyframe:
                 self._number, self._picture_frame = self._number + 1, picture.frame
                 yield picture._replace(number=self._number - 1)
@@ -420,6 +534,8 @@ class PairedStation(Station):
         quiet = head_end.packetizer.backlog_frames <= radio.frames(SHORT_BACKLOG_S)
         quiet &= not self._lines.is_catching_up(frame)
         ready = word is not None and word.can_take_over(head_end.epoch)
+        if word and self._is_second_format and waited_frames < radio.frames(1.5 * PATIENCE_S):
+            ready &= word.is_awake is True
         return ready and (quiet or waited_frames >= radio.frames(PATIENCE_S))
 
     def active_other(self, frame: int) -> Word | None:
@@ -429,6 +545,7 @@ class PairedStation(Station):
         head_end, word = self.head_end, self._peer.word(frame)
         baton = self._given if self._given and frame < self._given.frame + self._term_frames else None
         leaving = head_end.ladder if head_end and self._leaving else baton.ladder if baton else None
+        is_waking = self._asked_frame is not None and self._is_second_format
         yield Word(
             frame=frame,
             active=head_end is not None,
@@ -445,6 +562,8 @@ class PairedStation(Station):
             frozen=self.frozen,
             live_playlists=self.live_playlists,
             records=self._records,
+            waking_ladder=head_end.ladder if head_end and is_waking else UNSET,
+            is_awake=self._woken_pictures >= SPACING_TICKS or UNSET,
         )
         # One that was away needs the running commit, and no controller may be there to send it.
         if word and word.epoch < max(self._commits, default=0) and frame >= self._resend_frame:

@@ -6,11 +6,14 @@ stands it takes a new nonce, so a tenure has no gaps, and nobody else can have b
 When to stand, and who gives way to whom, decide only how soon somebody is active.
 """
 
+import math
 from enum import Enum, auto
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from lanterncast.protocol.messages.cable import HEAD_END, Claim, Grant, Legacy, Removals
+from lanterncast.protocol.messages.copies import Mark
 from lanterncast.protocol.messages.tenure import CLAIM_EVERY_FRAMES, Arbiter, Arbiters
 
 
@@ -26,6 +29,8 @@ class Tenure:
         self.nonce = nonce
         self.inherited: Legacy | None = None
         """What its predecessors left, unless too few arbiters remembered."""
+        self.inherited_mark: Mark | None = None
+        """No later picture has left any of them. It is None if that is not known."""
         self.have_both_forgotten = False
         """Whether both head-ends have granted this tenure with no legacy, and it has left none since. Each
         needs its own to inherit one, so every later tenure begins as a lone head-end's restart does."""
@@ -35,6 +40,10 @@ class Tenure:
         self._arbiters, self._head_end_index = arbiters, head_end_index
         self._grants: dict[str, Grant] = {}
         self._added = frozenset[str]()
+        self._mark: Mark | None = None
+        """Of its last claim."""
+        self._marked_frame = -1
+        """That of its last claim with one."""
         self._outranked = False
         self._stood_frame = self._rest_until = self._next_claim = 0
         self._said: tuple[Standing, int] | None = None
@@ -45,6 +54,19 @@ class Tenure:
         known = {name: grant.legacy.epoch for name, grant in self._grants.items() if grant.legacy}
         approved = (e for e in set(known.values()) if self._is_quorum({n for n in known if known[n] >= e}))
         return max(approved, default=0)
+
+    @property
+    def approved_picture(self) -> float:
+        """The newest of its own that may leave, in whole or in part."""
+        if (own := self._mark) is None:
+            return math.inf if self.is_backed_since(self._marked_frame + 1) else -1
+        known = {name: m.picture for name, m in self._marks().items() if m.tenure_frame == own.tenure_frame}
+        approved = (p for p in set(known.values()) if self._is_quorum({n for n in known if known[n] >= p}))
+        return max(approved, default=-1)
+
+    def is_backed_since(self, frame: int) -> bool:
+        """Whether a quorum has granted a claim of this frame or a later one."""
+        return self._is_quorum({name for name, grant in self._grants.items() if grant.frame >= frame})
 
     def hear_claim(self, claim: Claim, frame: int) -> Grant:
         """From the other head-end."""
@@ -111,6 +133,7 @@ class Tenure:
                 self.nonce += 1
         elif self.standing is Standing.CANDIDATE and backed:
             self.standing, self.inherited = Standing.ACTIVE, self._legacy()
+            self.inherited_mark = self._greatest_mark()
         elif self.standing is Standing.CANDIDATE:
             lags = [grant.late_frames for name, grant in self._grants.items() if name != self.arbiter.name]
             blocks_the_other = bool(lags) and frame >= self._stood_frame + max(lags) + term
@@ -128,15 +151,22 @@ class Tenure:
         """Call before it has acted in this frame. It stays out for a whole term, as a new process would."""
         self._stand_down(frame + self._arbiters.term_frames)
 
-    def claim(self, frame: int, legacy: Legacy | None) -> Claim | None:
-        """Call last in each frame. News goes out at once, and otherwise a claim every few frames."""
+    def claim(self, frame: int, legacy: Legacy | None, mark: Mark | None = None) -> Claim | None:
+        """Call last in each frame. News goes out at once, and otherwise a claim every few frames.
+
+        `mark` is that of its newest picture, `NO_PICTURE` until this tenure has one, or None to mark none.
+        """
         said = self.standing, legacy.epoch if legacy else 0
         if said == self._said and 0 < frame < self._next_claim:
             return None
         self._said, self._next_claim = said, frame + CLAIM_EVERY_FRAMES
         if legacy and (self._added or self.removals.frame):
             legacy = replace(legacy, gateways=legacy.gateways | self._added, removals=self.removals)
-        claim = Claim(self._head_end_index, self.nonce, frame, self.standing is not Standing.STANDBY, legacy)
+        stands = self.standing is not Standing.STANDBY
+        self._mark, self._marked_frame = mark, frame if mark else self._marked_frame
+        claim = Claim(
+            self._head_end_index, self.nonce, frame, stands, legacy, mark if stands and mark else UNSET
+        )
         self.hear_grant(self.arbiter.answer(claim, frame))
         return claim
 
@@ -157,6 +187,13 @@ class Tenure:
         if not self._is_quorum(set(remembered)):
             return None
         return max(remembered.values(), key=lambda legacy: (legacy.epoch, legacy.is_running))
+
+    def _marks(self) -> dict[str, Mark]:
+        return {name: grant.mark for name, grant in self._grants.items() if isinstance(grant.mark, Mark)}
+
+    def _greatest_mark(self) -> Mark | None:
+        marks = self._marks()
+        return max(marks.values()) if self._is_quorum(set(marks)) else None
 
     def _is_quorum(self, names: set[str]) -> bool:
         return self._arbiters.is_quorum(names, self._head_end_index)

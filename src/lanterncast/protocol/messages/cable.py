@@ -13,6 +13,7 @@ from lanterncast.model.plan import Ladder, Plan, padded
 from lanterncast.model.reason import Reason
 from lanterncast.model.standing_orders import Request, StandingOrders
 from lanterncast.protocol.messages.accounts import AccountFact
+from lanterncast.protocol.messages.copies import Copy, Mark
 from lanterncast.protocol.messages.store import Testify, Testimony
 from lanterncast.record.shows import LivePlaylist, Places
 
@@ -412,6 +413,8 @@ class Claim(Struct, frozen=True, tag=True):
     """It asks to be active for a term from `frame`. If not, it gives up whatever this nonce was granted."""
     legacy: Legacy | None = None
     """Only from one that is active."""
+    mark: Mark | UnsetType = UNSET
+    """From format 2. Without one, its pictures leave unmarked, and whoever grants this forgets any mark."""
 
 
 class Grant(Struct, frozen=True, tag=True):
@@ -426,6 +429,8 @@ class Grant(Struct, frozen=True, tag=True):
     """The last that it has been told since it started."""
     late_frames: int = 0
     """The term counts from so long after the claim's frame."""
+    mark: Mark | UnsetType = UNSET
+    """The last that it has been told, unless it has forgotten that."""
 
 
 class Baton(Struct, frozen=True, array_like=True, omit_defaults=True):
@@ -470,6 +475,10 @@ class Word(Struct, frozen=True, tag=True):
     live_playlists: tuple[LivePlaylist, ...] = ()
     records: bool = False
     """It makes pictures for the recording alone, since no head-end is active."""
+    waking_ladder: Ladder | UnsetType = UNSET
+    """From format 2: it will soon hand over, so the other is to start encoding for this."""
+    is_awake: bool | UnsetType = UNSET
+    """The answer, once that encoder runs."""
 
     def can_take_over(self, epoch: int) -> bool:
         return self.remembers and self.epoch >= epoch and bool(self.gateways) and not self.retiring
@@ -486,7 +495,7 @@ class Detour(Struct, frozen=True, tag=True):
     """From one head-end to the other, which has this `head_end_index`, by way of a controller."""
 
     head_end_index: int
-    message: Claim | Grant | Word | Forward | Committed
+    message: Claim | Grant | Word | Copy | Forward | Committed
 
 
 class Rise(Struct, frozen=True, tag=True):
@@ -511,6 +520,7 @@ Message = (
     | Claim
     | Grant
     | Word
+    | Copy
     | Forward
     | Detour
     | Rise

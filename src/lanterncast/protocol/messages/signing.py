@@ -19,17 +19,18 @@ from msgspec.structs import replace
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.standing_orders import Request, StandingOrders
 from lanterncast.protocol.messages.cable import Baton, Choice, Commit, Committed, HeadEndStatus, Typed
+from lanterncast.protocol.messages.copies import Copy
 from lanterncast.video.stream.signatures import SIGNATURE_BYTES as SIGNATURE_BYTES
 
 CHUNK_USE, COMMIT_USE = b"lanterncast chunk 1", b"lanterncast commit 1"
 REQUEST_USE, CHOICE_USE, COPY_USE = b"lanterncast request 1", b"lanterncast choice 1", b"lanterncast orders 1"
 TYPED_USE, BOARD_USE = b"lanterncast caption 1", b"lanterncast notices 1"
-BATON_USE = b"lanterncast baton 2"
+BATON_USE, PACKETS_USE = b"lanterncast baton 2", b"lanterncast packets 2"
 """What is signed begins with one of these, so that none can pass for another."""
 _FIRST_COMMIT_FIELDS = Commit.__struct_fields__[: Commit.__struct_fields__.index("reason") + 1]
 """0.5.0 signs each of these, even at its default."""
 
-Signed = TypeVar("Signed", bound=Committed | Request | Choice | Typed | HeadEndStatus | Baton)
+Signed = TypeVar("Signed", bound=Committed | Request | Choice | Typed | HeadEndStatus | Baton | Copy)
 
 
 def signing_key(plan_key: bytes, mesh: Mesh) -> bytes:
@@ -77,7 +78,7 @@ def is_signed(message: Signed, private: bytes | None) -> bool:
     return not private or is_genuine(_words(message), message.signature, public_key(private))
 
 
-def _words(message: Committed | Request | Choice | Typed | HeadEndStatus | Baton) -> bytes:
+def _words(message: Committed | Request | Choice | Typed | HeadEndStatus | Baton | Copy) -> bytes:
     match message:
         case Committed(commit, nonce):
             return COMMIT_USE + msgspec.msgpack.encode((_fields_of(commit), nonce))
@@ -89,6 +90,8 @@ def _words(message: Committed | Request | Choice | Typed | HeadEndStatus | Baton
             return TYPED_USE + _canonical(replace(message, signature=b""), Typed)
         case Baton():
             return BATON_USE + _canonical(replace(message, signature=b""), Baton)
+        case Copy():
+            return PACKETS_USE + _canonical(replace(message, signature=b""), Copy)
         case HeadEndStatus(serial=serial, orders=orders):
             return COPY_USE + _compact(_canonical((serial, orders), tuple[int, StandingOrders | None]))
 

@@ -17,6 +17,10 @@ An active head-end's claims carry its `Legacy`, and it stamps a new epoch only o
 successor learns of the epoch from any quorum that remembers. An arbiter has no disk. When it starts it waits
 out whatever it may have granted before, and remembers nothing until an active head-end has told it.
 
+Pictures are kept in the same way. Claims carry a `Mark`, and a picture leaves only once a quorum has its
+mark. So none has left beyond the greatest mark of any quorum in which each has one. A head-end that will not
+wait claims without a mark. Its pictures leave freely once a quorum has granted that, and so has no mark.
+
 A gateway may be added. It starts only once its epoch has run, and the legacy names it from that epoch on. So
 a head-end that relies on all the gateways has learnt of it by then, or has no legacy and waits for a commit.
 
@@ -29,6 +33,8 @@ A relay that gains or loses its cable is added or removed in just that way: to b
 
 from collections.abc import Set
 from typing import NamedTuple
+
+from msgspec import UNSET, UnsetType
 
 from lanterncast.model.lineage import founding
 from lanterncast.model.mesh import Mesh, Radio
@@ -43,6 +49,7 @@ from lanterncast.protocol.messages.cable import (
     Removals,
     kind_of,
 )
+from lanterncast.protocol.messages.copies import NO_PICTURE, Mark
 
 TERM_S = 0.3
 CLAIM_EVERY_FRAMES = 3
@@ -102,6 +109,7 @@ class Arbiter:
         """No claim that an earlier process of this node answered came after `first_frame`."""
         self.name = name
         self.legacy: Legacy | None = None
+        self._mark: Mark | UnsetType = UNSET
         self._term_frames = term_frames
         self._nonce = 0
         self._claimed, self._until = first_frame, first_frame + term_frames
@@ -119,10 +127,18 @@ class Arbiter:
             self._nonce, self._claimed = claim.nonce, claim.frame
             self._until = max(self._until, claim.frame + late_frames + self._term_frames)
             self.legacy = claim.legacy or self.legacy
+            self._mark = self._mark if claim.mark == NO_PICTURE else claim.mark
         elif renews:  # It has given up, and never stands under that nonce again.
             self._until = claim.frame
         return Grant(
-            self.name, claim.head_end_index, claim.nonce, claim.frame, granted, self.legacy, late_frames
+            self.name,
+            claim.head_end_index,
+            claim.nonce,
+            claim.frame,
+            granted,
+            self.legacy,
+            late_frames,
+            self._mark,
         )
 
 

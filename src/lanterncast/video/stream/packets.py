@@ -11,9 +11,11 @@ Invariant: no two head-ends put one packet number on record. One that starts in 
 `f * SEQ_GRAIN`, which no earlier one can have sent. But a picture's row names its last packet as soon
 as the first is taken, and in a head-end's first frame that can lie further ahead. So that packet waits
 until no successor can begin that low. The other layers wait with it, so that a picture's layers stay
-together. One that is handed its predecessor's `next_seqs` goes on from those.
+together. One that is handed its predecessor's `next_seqs` goes on from those, and one that holds its
+predecessor's last base packets sends those again, and goes on from them.
 """
 
+import math
 import struct
 from collections import deque
 from collections.abc import Sequence
@@ -73,6 +75,8 @@ class Packetizer:
     ) -> None:
         self.rows: list[PictureRow] = []
         """A row appears when its first packet is taken, so none is sent unrecorded. The caller drains it."""
+        self.approved_picture = math.inf
+        """No packet leaves that holds part of a later one."""
         self._whole = tuple(layer.slots for layer in layers)
         seqs = first_seqs or [first_frame * SEQ_GRAIN] * len(layers)
         self._queues = [_Queue(radio, at + 1, slots, seqs[at]) for at, slots in enumerate(self._whole)]
@@ -92,7 +96,16 @@ class Packetizer:
         """While there is no backlog, the first number in each layer that no row names."""
         return tuple(queue.next_seq for queue in self._queues)
 
-    def add(self, picture: EncodedPicture) -> None:
+    def resume(self, rows: Sequence[PictureRow], payloads: Sequence[bytes]) -> None:
+        """Call before `add`, with the last base pictures that any predecessor can have sent."""
+        self._queues[0].resume(rows, payloads)
+
+    def newest_base(self) -> tuple[PictureRow, tuple[bytes, ...]]:
+        """Call after an `add` that had room. Its last packet stays so unless another picture joins it."""
+        return self._queues[0].newest()
+
+    def add(self, picture: EncodedPicture) -> bool:
+        """Returns whether there was room for its base."""
         count = 0
         offered = picture.layers if picture.keyframe else picture.layers[: self._decodable]
         ladder = self._encoded_for = picture.ladder or self._whole
@@ -104,6 +117,7 @@ class Packetizer:
         self._decodable = count
         for queue, data, slots in zip(self._queues[:count], offered, ladder, strict=False):
             queue.add(picture, data, count, slots)
+        return count > 0
 
     def can_shrink(self, running: Ladder, ladder: Ladder, notice_frames: int) -> bool:
         """Whether the backlog will be short at the pace of `ladder`, if that starts after so many frames.
@@ -130,7 +144,7 @@ class Packetizer:
         if not any(queue.is_ahead_of(frame, paced) for queue in self._queues):
             for queue, slots in zip(self._queues, ladder or self._whole, strict=True):
                 queue.speed = HASTE if hasty and queue is self._queues[0] else 1
-                queue.take(frame, slots, packets, self.rows, paced)
+                queue.take(frame, slots, packets, self.rows, paced, self.approved_picture)
         return packets
 
 
@@ -146,6 +160,8 @@ class _Queue:
         self._max_packets_a_slot = backlog_frames * BUSY_SLOTS / OF_SLOTS
         self._hold_frames = radio.frames(1 / PICTURES_PER_S) + 2
         self._seq = first_seq
+        self._own_seq = 0
+        """Earlier packets are a predecessor's, which leave at once."""
         self._credit = 0
         self._full: deque[bytes] = deque()
         self._rows: deque[PictureRow] = deque()
@@ -168,7 +184,16 @@ class _Queue:
     def has_room(self, size: int, slots: int) -> bool:
         """A picture is encoded for more `slots` than the last packets had only once those are there."""
         most_packets = self._max_packets_a_slot * max(slots, self._running_slots)
-        return len(self._full) + size / self._body_bytes <= most_packets
+        return len(self._full) - max(0, self._own_seq - self._seq) + size / self._body_bytes <= most_packets
+
+    def resume(self, rows: Sequence[PictureRow], payloads: Sequence[bytes]) -> None:
+        self._rows, self._full = deque(rows), deque(payloads)
+        self._seq, self._own_seq = rows[0].first_seq, rows[-1].last_seq + 1
+
+    def newest(self) -> tuple[PictureRow, tuple[bytes, ...]]:
+        row = self._rows[-1]
+        full = tuple(self._full)[row.first_seq - self._seq :]
+        return row, (*full, self._payload()) if self._open else full
 
     def is_ahead_of(self, frame: int, paced: bool) -> bool:
         """Whether a row that may begin now names a packet that a head-end starting now would use."""
@@ -207,7 +232,13 @@ class _Queue:
         )
 
     def take(
-        self, frame: int, slots: int, packets: list[Packet], rows: list[PictureRow], paced: bool
+        self,
+        frame: int,
+        slots: int,
+        packets: list[Packet],
+        rows: list[PictureRow],
+        paced: bool,
+        approved: float,
     ) -> None:
         self._running_slots = slots
         unfilled = not self._full and frame - self._open_frame >= self._hold_frames
@@ -217,15 +248,23 @@ class _Queue:
         self._credit = min(self._credit + pace * BUSY_SLOTS, (pace + 1) * OF_SLOTS - 1)
         if not paced:
             self._credit = len(self._full) * OF_SLOTS
-        for _ in range(min(len(self._full), self._credit // OF_SLOTS)):
+        ready = len(self._full)
+        if self._rows and self._rows[-1].picture > approved:
+            ready = min(
+                ready, next(row.first_seq for row in self._rows if row.picture > approved) - self._seq
+            )
+        for _ in range(min(ready, self._credit // OF_SLOTS)):
             packets.append((self._layer, self._seq, self._full.popleft()))
             self._seq += 1
             self._credit -= OF_SLOTS
         while self._rows and self._rows[0].first_seq < self._seq:
             rows.append(self._rows.popleft())
 
+    def _payload(self) -> bytes:
+        return PREFIX.pack(self._open_born, self._open_offset) + self._open[: self._body_bytes]
+
     def _close(self) -> None:
-        self._full.append(PREFIX.pack(self._open_born, self._open_offset) + self._open[: self._body_bytes])
+        self._full.append(self._payload())
         self._open_born &= ~BEGINS_KEYFRAME
         del self._open[: self._body_bytes]
         self._open_offset = NO_RECORD

@@ -28,6 +28,8 @@ class EncodedPicture(NamedTuple):
     shows: Shows = Shows.NEW
     has_board: bool = False
     """Its base's first side record has the notices."""
+    tick: int | None = None
+    """Of the source, if the encoder may take longer than a frame over it."""
 
 
 def budget_bytes_per_s(radio: Radio, layer: Layer) -> float:

@@ -99,7 +99,9 @@ def conduct(
     with ExitStack() as afterwards:
         with log_never_waits(), ExitStack() as held:
             job = _joining_any_show(cluster, mesh, job)
-            mains = _compiling_relays(mesh, roles, _mains(cluster, mesh, roles, state_dir, held, job, place))
+            mains = _compiling_relays(
+                mesh, roles, _mains(cluster, mesh, roles, state_dir, held, supervisor, job, place)
+            )
             with _forked(mains, supervisor), going_second(mesh):
                 supervisor.servers_for = _added_servers(cluster, mesh, roles, state_dir, held)
                 while (conductor := _conduct_once(cluster, mesh, job, supervisor, place())).needs_sequel:
@@ -175,10 +177,14 @@ def _await_record(place: "RecordPlace", supervisor: Supervisor) -> None:
 
 def take_part(cluster: Cluster, mesh: Mesh, roles: Sequence[Role], state_dir: Path) -> None:
     """Runs `roles` for an air that is elsewhere, until it ends a run or this process is interrupted."""
+    supervisor = Supervisor()
     with (
         log_never_waits(),
         ExitStack() as held,
-        _forked(_compiling_relays(mesh, roles, _mains(cluster, mesh, roles, state_dir, held))) as supervisor,
+        _forked(
+            _compiling_relays(mesh, roles, _mains(cluster, mesh, roles, state_dir, held, supervisor)),
+            supervisor,
+        ),
     ):
         supervisor.servers_for = _added_servers(cluster, mesh, roles, state_dir, held)
         supervisor.agreement = cluster.agreement(mesh)
@@ -192,6 +198,7 @@ def _mains(
     roles: Sequence[Role],
     state_dir: Path,
     held: ExitStack,
+    supervisor: Supervisor,
     job: Job | None = None,
     find_place: "Callable[[], RecordPlace | None]" = lambda: None,
 ) -> Iterator[tuple[str, Main]]:
@@ -215,6 +222,8 @@ def _mains(
             yield str(role), partial(run_relays, cluster, mesh, role, addresses, Briefing(file_of(role)))
             for number, server in enumerate(viewer_servers(cluster, mesh, addresses, held)):
                 servers[f"viewers:{role.number}.{number}"] = server
+    if keepers := [str(role) for role in roles if role.kind == "relays"]:
+        supervisor.keep_small(keepers)
     if servers:
         import lanterncast.nodes.relay.viewers.process  # noqa: F401
     yield from servers.items()

@@ -10,6 +10,7 @@ import time
 from collections.abc import Callable, Collection, Coroutine
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any
 
 import msgspec
@@ -17,6 +18,7 @@ import psutil
 
 from lanterncast.emulator.machines import keeper_messages as messages
 from lanterncast.emulator.machines import servers
+from lanterncast.emulator.machines.fork_server import ForkServer
 from lanterncast.emulator.machines.posts import AddedServers
 from lanterncast.emulator.machines.priority import go_back_to
 from lanterncast.emulator.machines.stuck import is_asleep, is_busy, watch_main_threads
@@ -62,6 +64,10 @@ class _Part:
     has_stalled: bool = False
     """It has been killed for a hang that no signal or debugger had caused."""
 
+    @property
+    def title(self) -> str:
+        return f"lc {self.name}"
+
     def could_not_start(self, failure: Failed | None) -> bool:
         young = time.monotonic() - self.first_started_s < LONGEST_WAIT_S
         return failure is not None and self.starts == 1 and (young or not failure.may_pass)
@@ -82,6 +88,7 @@ class Supervisor:
         """Of a machine that has its own copy of the cluster's folder."""
         self.servers_for: AddedServers | None = None
         self._posts: messages.Posts | None = None
+        self._fork_server: ForkServer | None = None
         self._on_failure: Callable[[str], bool] = lambda reason: False
 
     def start(
@@ -91,6 +98,12 @@ class Supervisor:
         self._parts.append(_Part(name, main, pause_s, back_off))
         self._fork(self._parts[-1])
 
+    def keep_small(self, names: Collection[str]) -> None:
+        """These parts will start again from this process as it is now, however it grows (`fork_server`)."""
+        mains = {part.title: partial(self._run, part) for part in self._parts if part.name in names}
+        self._fork_server = ForkServer(mains)
+        self._strangers.add(self._fork_server.pid)
+
     async def run(self, cluster: Cluster, on_failure: Callable[[str], bool], *, near: bool) -> None:
         """Until the conductor has ended the run, and every role has ended.
 
@@ -99,10 +112,10 @@ class Supervisor:
         """
         self._on_failure, self._over = on_failure, False
         asyncio.get_running_loop().add_signal_handler(signal.SIGCHLD, self._notice_changes)
+        adopt_orphans(True)
         for part in set(self._parts).difference(part for part, _ in self._running.values()):
             self._restart(part)  # It was due as the last run ended.
         self._notice_changes()
-        adopt_orphans(True)
         try:
             await first_of(
                 self._stay_in_touch(cluster, near=near),
@@ -131,6 +144,9 @@ class Supervisor:
                 time.sleep(0.01)
             self._running.pop(pid)[1].close()
         end_groups(doomed, GRACE_S)
+        if self._fork_server and not only:
+            self._fork_server.close()
+            self._fork_server = None
 
     async def _stay_in_touch(self, cluster: Cluster, *, near: bool) -> None:
         while not self._over:
@@ -226,7 +242,16 @@ class Supervisor:
         ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         kept = part.main.kept if isinstance(part.main, servers.Server) else ()
         with theirs:
-            self._running[fork(f"lc {part.name}", lambda: self._run(part), theirs, kept)] = part, ours
+            if self._fork_server and part.title in self._fork_server.names:
+                pid = self._fork_server.fork(part.title, ours, theirs)
+            else:
+                pid = fork(part.title, partial(self._run, part), theirs, kept)
+        if pid is None:
+            log.warning("the fork server has died or hung, so relays will be slower to start again")
+            ours.close()
+            self._fork_server = None
+            return self._fork(part)
+        self._running[pid] = part, ours
         part.starts, part.has_stalled = part.starts + 1, False
 
     def _run(self, part: _Part) -> None:

@@ -15,7 +15,7 @@ from collections.abc import Callable, Collection, Coroutine, Iterator
 from contextlib import contextmanager, suppress
 from itertools import pairwise
 from pathlib import Path
-from typing import Any
+from typing import Any, NoReturn
 
 import psutil
 
@@ -270,6 +270,17 @@ def fork(
     if child:
         os.setpgid(child, child)
         return child
+    live_as_child(parent, name, main, notes, kept)
+
+
+def live_as_child(
+    parent: int,
+    name: str,
+    main: Callable[[], object],
+    notes: socket.socket,
+    kept: Collection[socket.socket] = (),
+) -> NoReturn:
+    """The child's side of `fork`."""
     status = 1
     try:
         die_with_parent()

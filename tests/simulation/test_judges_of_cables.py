@@ -30,6 +30,22 @@ def test_w931_a_starvation_that_begins_as_the_cable_is_pulled_counts_in_full(tmp
     assert "4 starvation" in clauses(tmp_path)
 
 
+def test_w2802_a_roof_may_mix_what_its_cable_brought_with_what_it_has_heard_since(tmp_path):
+    """Its link to b is cut as the cable goes. It then owes b old packets, and c and d new ones."""
+    with unaudited(sketch("gm", "mb", "mc", "md", gateways="gm", asks=2), tmp_path) as city:
+        city.do("loss", rate=0.15, links=[["m", "c"], ["m", "d"]])
+        for _ in range(2):
+            city.do("cut", links=[["m", "b"]])
+            city.wait(0.3)
+            cable(city, "g")
+            city.wait(1.2)
+            city.do("mend", links=[["m", "b"]])
+            city.wait(3.5)
+            cable(city, "gm")
+            city.wait(3)
+    assert run_audit(tmp_path).verdicts[3] == "kept"
+
+
 @pytest.mark.parametrize(
     ("of_frame", "after_frames", "is_late"), [(0, 290, False), (0, 301, True), (1, 290, True)]
 )

@@ -7,6 +7,7 @@ nothing newer than its `_newest_forgotten`.
 """
 
 from bisect import bisect_right
+from collections import defaultdict
 from functools import lru_cache
 
 import numpy as np
@@ -93,6 +94,7 @@ class Hearing:
         self._last_sent[np.searchsorted(self.keys, covered)] = sent.frame[-1]
         last, first = np.append(lines, -1)[places], np.full(len(places), -1)
         first[coded] = last[coded] - lengths
+        self._keep_what_cables_brought(int(sent.frame[0]), int(sent.frame[-1]))
         verdicts = self._deliver(sent, losses, carried[is_video[carried[:, 1]]], (first, last), xors)
         self._judge_cabled(
             sent, np.flatnonzero(is_video & self.gateway[sent.relay]), (first, last), xors, verdicts
@@ -149,6 +151,20 @@ class Hearing:
             bisect_right(self._deafness, f, key=lambda spell: spell[0]) for f in (first_frame, last_frame)
         )
         return self._deafness[first - 1 : end]
+
+    def _keep_what_cables_brought(self, first_frame: int, last_frame: int) -> None:
+        """A relay that has lost its cable may combine those packets with others, to send or to decode."""
+        pulling, relays_by_frame = self._mesh.radio.frames(PULLING_S), defaultdict[int, list[int]](list)
+        for relay, spans in self._cabled_spans.items():
+            for _, end in spans:
+                if first_frame - self._keep_frames <= end + pulling < last_frame:
+                    relays_by_frame[end + pulling].append(relay)
+        heard, wait, _ = self.holdings
+        for frame, relays in relays_by_frame.items():
+            made = self._footage.existed(self.keys, np.full(len(self.keys), frame))
+            held = np.ix_(np.flatnonzero(made), np.array(relays))
+            wait[held] *= heard[held] <= frame
+            heard[held] = np.minimum(heard[held], frame)
 
     def _judge_cabled(
         self, sent: Sent, rows: Ints, lines: tuple[Ints, Ints], xors: Ints, verdicts: NDArray[np.int8]

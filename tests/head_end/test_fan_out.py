@@ -2,9 +2,11 @@
 
 import asyncio
 import socket
+from unittest.mock import Mock
 
 import pytest
 
+from lanterncast.emulator.machines import fan_out as fan_out_module
 from lanterncast.emulator.machines.fan_out import FanOut
 from lanterncast.protocol.net.polling import Poller
 from lanterncast.protocol.net.transport import Channel, packed
@@ -43,6 +45,23 @@ def test_each_hears_all_in_order_whatever_is_sent_meanwhile_and_whoever_has_gone
                 end.close()
 
     asyncio.run(story())
+
+
+def test_t2056_a_feed_and_a_claim_go_in_one_write_and_nobody_gets_anothers(monkeypatch):
+    async def story():
+        heard, fan_out, feed, claim = [[] for _ in range(3)], FanOut(), packed(b"feed"), packed(b"claim")
+        lines = [await line(own) for own in heard]
+        for data, takers in ((feed, lines), (claim, lines[:2])):
+            assert all(fan_out.add(ours, data) for ours, _ in takers)
+        fan_out.finish()
+        for ours, theirs in lines:
+            ours.close()
+            await theirs.until_closed()
+        assert heard == [[b"feed", b"claim"], [b"feed", b"claim"], [b"feed"]]
+
+    monkeypatch.setattr(fan_out_module, "_sent_bytes", calls := Mock(wraps=fan_out_module._sent_bytes))
+    asyncio.run(story())
+    assert [len(call.args[0]) for call in calls.call_args_list] == [2, 1]
 
 
 def test_a_channel_closes_only_once_the_thread_has_done_with_it():

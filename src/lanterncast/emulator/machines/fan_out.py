@@ -1,4 +1,4 @@
-"""One feed to hundreds of gateways on this machine, by a thread that does not need the interpreter.
+"""One feed or claim to hundreds of gateways on this machine, by a thread that does not need the interpreter.
 
 Sent one by one they would take the head-end's own thread more than a frame.
 
@@ -6,6 +6,7 @@ Invariant: a channel is neither written to nor closed while the thread may be wr
 """
 
 import socket
+from collections import defaultdict
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
@@ -26,10 +27,11 @@ def _send_to_all(descriptors: NDArray[np.int32], data: NDArray[np.uint8], sent: 
         sent[place] = max(0, _send(descriptors[place], data.ctypes.data, len(data), _FLAGS))
 
 
-def _sent_bytes(descriptors: list[int], data: bytes) -> NDArray[np.int64]:
+def _sent_bytes(descriptors: list[int], data: bytes) -> list[int]:
     sent = np.zeros(len(descriptors), np.int64)
     _send_to_all(np.array(descriptors, np.int32), np.frombuffer(data, np.uint8), sent)
-    return sent
+    counts: list[int] = sent.tolist()
+    return counts
 
 
 def load_code() -> None:
@@ -40,30 +42,33 @@ def load_code() -> None:
 class FanOut:
     def __init__(self) -> None:
         self._thread = ThreadPoolExecutor(1, "fan-out")
-        self._data = b""
-        self._descriptors: dict[Channel[Any], int] = {}
-        self._under_way: Future[NDArray[np.int64]] | None = None
+        self._loads: dict[Channel[Any], tuple[int, tuple[bytes, ...]]] = {}
+        """Each one's descriptor, and the messages for it."""
+        self._under_way: list[tuple[list[Channel[Any]], bytes, Future[list[int]]]] = []
 
     def add(self, channel: Channel[Any], data: bytes) -> bool:
         """Whether it will go with the next `start`. If not, the caller sends it."""
         if self._under_way:
             self.finish()
-        if (self._descriptors and data is not self._data) or channel in self._descriptors:
-            return False
-        if (descriptor := channel.lend(self.finish)) is None:
-            return False
-        self._data, self._descriptors[channel] = data, descriptor
-        return True
+        descriptor, messages = self._loads.get(channel) or (channel.lend(self.finish), ())
+        if descriptor is not None:
+            self._loads[channel] = descriptor, (*messages, data)
+        return descriptor is not None
 
     def start(self) -> None:
-        if self._descriptors and not self._under_way:
-            self._under_way = self._thread.submit(_sent_bytes, list(self._descriptors.values()), self._data)
+        """Those that are to have the same messages get them in one call, and each in one write."""
+        loads, self._loads, alike = self._loads, {}, defaultdict[tuple[bytes, ...], list[Channel[Any]]](list)
+        for channel, (_, messages) in loads.items():
+            alike[messages].append(channel)
+        for messages, channels in alike.items():
+            data, descriptors = b"".join(messages), [loads[channel][0] for channel in channels]
+            self._under_way.append((channels, data, self._thread.submit(_sent_bytes, descriptors, data)))
 
     def finish(self) -> None:
         """Waits for the thread. What a line had no room for goes the usual way."""
         self.start()
-        if self._under_way:
-            sent, channels = self._under_way.result().tolist(), self._descriptors
-            self._under_way, self._descriptors = None, {}
-            for channel, count in zip(channels, sent, strict=True):
-                channel.take_back(self._data[count:])
+        done = [(channels, data, sending.result()) for channels, data, sending in self._under_way]
+        self._under_way = []
+        for channels, data, counts in done:
+            for channel, count in zip(channels, counts, strict=True):
+                channel.take_back(data[count:])

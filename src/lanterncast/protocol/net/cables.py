@@ -27,6 +27,7 @@ from lanterncast.protocol.messages.cable import (
     LEAN,
     Alarm,
     Choice,
+    Claim,
     Committed,
     Feed,
     HeadEndStatus,
@@ -97,7 +98,7 @@ class Cables:
         """Takes what a peer has stated, or has greeted with before it was refused."""
         self.hear_greeting: Callable[[str, Release], None] = lambda name, release: None
         self.bulk: BulkSender | None = None
-        """For a feed that many gateways get. Whoever sends one must `start` it."""
+        """For a feed or claim that many gateways get. Whoever sends one must `start` it."""
         self.on_plug: Callable[[], None] = lambda: None
         self.poller: Poller | None = None
         """If it is set, gateways' cables are read only when it is, and at each beat."""
@@ -192,13 +193,13 @@ class Cables:
             self._last_packed = message, packed(message)
         data, cap = self._last_packed[1], message.cap if isinstance(message, Feed) else None
         is_feed = isinstance(message, Feed)
-        is_bundle = isinstance(message, Feed) and message.every_frames > 1
+        is_bulk = isinstance(message, Claim) or (isinstance(message, Feed) and message.every_frames > 1)
         for name in (to,) if to in self._peers else self._by_kind.get(to, ()):
             if name not in detours and not (is_spare and self._peers[name].is_backed_up):
                 if cap == DRAINING:
                     self._peers[name].give_up_lost()
                 once = cap == LEAN if is_feed else self._is_lean(name)
-                self._put(name, data, once=once, is_bundle=is_bundle)
+                self._put(name, data, once=once, is_bulk=is_bulk)
 
     def _is_lean(self, name: str) -> bool:
         return name in self._lean or self.way_up.is_lean
@@ -222,10 +223,10 @@ class Cables:
                 data = packed(Routed(self._name, route[1:], message))
                 self._put(route[0], data, once=self._is_lean(route[0]))
 
-    def _put(self, name: str, data: bytes, *, once: bool = False, is_bundle: bool = False) -> None:
+    def _put(self, name: str, data: bytes, *, once: bool = False, is_bulk: bool = False) -> None:
         channel = self._peers.get(name)
         if channel and not self._is_blocked(name) and channel.unsent_bytes < MAX_BACKLOG_BYTES:
-            if not (is_bundle and self.bulk and self.bulk.add(channel, data)):
+            if not (is_bulk and self.bulk and self.bulk.add(channel, data)):
                 (channel.send_once if once else channel.send_packed)(data)
             self._routes.note_sent(name)
 

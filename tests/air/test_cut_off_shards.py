@@ -12,8 +12,8 @@ import pytest
 from msgspec.structs import replace
 
 from lanterncast.emulator.air import air_messages as air
-from lanterncast.emulator.air.air import warm_up
 from lanterncast.emulator.air.hub import run_hub
+from lanterncast.emulator.air.loading import warm_up
 from lanterncast.emulator.air.recorder import run_recorder
 from lanterncast.emulator.air.shard import run_shard
 from lanterncast.emulator.cluster.layout import on_this_machine

@@ -14,9 +14,9 @@ pytestmark = pytest.mark.real_time
 DIES_AS_IT_SENDS = """
 import os, pathlib, signal
 from lanterncast.model import districts
-from lanterncast.emulator.air import air_messages as air, hub
+from lanterncast.emulator.air import air_messages as air, replicas
 districts.DISTRICT_RELAYS = 3
-advance, sent = hub.Hub._advance, []
+advance, sent = replicas.Replicas.advance, []
 def advance_or_die(self, feed, handout, **named):
     mark = pathlib.Path({mark!r})
     is_time = air.Switch(3, "silence") in handout.advance.commands and not mark.exists()
@@ -26,7 +26,7 @@ def advance_or_die(self, feed, handout, **named):
     if is_time and len(sent) >= {replicas}:
         mark.touch()
         os.kill(os.getpid(), signal.SIGKILL)
-hub.Hub._advance = advance_or_die
+replicas.Replicas.advance = advance_or_die
 import lanterncast.__main__
 """
 

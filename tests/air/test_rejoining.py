@@ -7,8 +7,9 @@ import pytest
 from msgspec.structs import replace
 
 from lanterncast.emulator.air import air_messages as air
-from lanterncast.emulator.air.air import Air, warm_up
+from lanterncast.emulator.air.air import Air
 from lanterncast.emulator.air.hub import run_hub
+from lanterncast.emulator.air.loading import warm_up
 from lanterncast.emulator.air.recorder import run_recorder
 from lanterncast.emulator.air.replica import Replica
 from lanterncast.emulator.cluster.layout import on_this_machine

@@ -12,9 +12,9 @@ from itertools import combinations, count
 from msgspec.structs import replace
 
 from lanterncast.emulator.air import air_messages as air
-from lanterncast.emulator.air.air import warm_up
 from lanterncast.emulator.air.deputy import Deputy, _Copy, _Steward, run_copy
 from lanterncast.emulator.air.hub import run_hub
+from lanterncast.emulator.air.loading import warm_up
 from lanterncast.emulator.air.relay_history import RelayHistory
 from lanterncast.emulator.air.shard import run_shard
 from lanterncast.emulator.cluster.launcher import _TERMS_AHEAD

@@ -10,7 +10,6 @@ the answers into this replica's batch for frame f + 2.
 import io
 from bisect import bisect_right
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from functools import partial
 from itertools import accumulate, chain, starmap
 from operator import itemgetter
 from typing import Any
@@ -20,7 +19,6 @@ from msgspec import msgpack, structs
 from numpy.typing import NDArray
 
 from lanterncast.emulator.air.air_messages import Grow, Played, join_borders
-from lanterncast.emulator.air.backhaul import CARRIED
 from lanterncast.emulator.air.channel import (
     CHANGING,
     CUT,
@@ -38,18 +36,15 @@ from lanterncast.emulator.air.clocks import OSCILLATOR, Clocks
 from lanterncast.emulator.air.district import District
 from lanterncast.emulator.air.growth import Growth
 from lanterncast.emulator.air.losses import WAY_LOSS
-from lanterncast.emulator.air.physics import LOST, SENT
 from lanterncast.emulator.air.repeats import Repeats
+from lanterncast.emulator.air.rows import backhaul_rows, lost_rows, sent_rows
 from lanterncast.model.backhaul import Backhaul, is_backhaul
 from lanterncast.model.districts import districts_of, districts_with
 from lanterncast.model.lineage import Recabling, founding, handed_down
 from lanterncast.model.mesh import Link, Mesh, Revisions, Way, link
 from lanterncast.protocol.mac import state
 from lanterncast.protocol.mac.fields import ENVELOPE_BYTES
-from lanterncast.protocol.mac.hearing import RECEPTION, hear
-from lanterncast.protocol.mac.inboxes import new_inboxes
 from lanterncast.protocol.mac.orders import make_batch
-from lanterncast.protocol.mac.sending import fill_packet
 from lanterncast.protocol.messages.cadence import feed_every_frames
 from lanterncast.video.stream.picture import DELAY_S
 
@@ -466,40 +461,3 @@ class Air:
         for each in links:
             for way in (each.ends, each.ends[::-1]):
                 self.set_loss(each.loss_from(way[0]), backhaul_ways=[way])
-
-
-def sent_rows(played: Iterable[Played]) -> NDArray[np.void]:
-    """A frame's transmissions; a null `seq`, or one of `covers`, is -1."""
-    return np.frombuffer(b"".join([each.sent for each in played]), SENT)
-
-
-def lost_rows(played: Iterable[Played]) -> NDArray[np.void]:
-    """The losses that became known in a frame. Those of its last slots, or across a border, come later."""
-    return np.frombuffer(b"".join([each.lost for each in played]), LOST)
-
-
-def backhaul_rows(played: Iterable[Played]) -> NDArray[np.void]:
-    """A frame's packets on backhaul links; a null `seq` is -1."""
-    return np.frombuffer(b"".join([each.backhaul for each in played]), CARRIED)
-
-
-def airs_parts(mesh: Mesh) -> dict[str, Callable[[], object]]:
-    """For `Compilation`. The first includes the second, which it comes to last and so finds done."""
-    return {"air": partial(warm_up, mesh), "radios": partial(_warm_up_radios, mesh)}
-
-
-def _warm_up_radios(mesh: Mesh) -> None:
-    radios, packet = state.new_radios(mesh, DELAY_S, np.arange(1)), np.zeros(1, state.PACKET)[0]
-    hear(radios, new_inboxes(radios, mesh.radio.frame_ns, np.arange(1)), packet, np.zeros(0, RECEPTION))
-    fill_packet(radios, packet)
-
-
-def warm_up(mesh: Mesh) -> None:
-    """Loads the compiled physics, so that frame 0 does not wait for it."""
-    air = Air(mesh, seed=0, offset_ms=0, drift_ppm=0, owned=sorted({0, *list(mesh.backhaul_at)[:1]}))
-    air.boot(0)
-    for _ in range(2):
-        list(air.wakes())
-        air.step(air.compact([]))
-    air.set_losses(b"")
-    air.oscillators(np.full(1, air.horizon))

@@ -19,8 +19,6 @@ import math
 import os
 import socket
 import time
-from collections.abc import Iterator
-from functools import lru_cache
 
 from msgspec import msgpack
 from msgspec.structs import replace
@@ -29,12 +27,11 @@ from lanterncast.emulator.air import air_messages as air
 from lanterncast.emulator.air.air_messages import MAX_LEAD_FRAMES
 from lanterncast.emulator.air.applies import Applies
 from lanterncast.emulator.air.election import HubCandidate
-from lanterncast.emulator.air.exchange import Exchange, is_far, recorders_districts, shards_districts
+from lanterncast.emulator.air.exchange import is_far, recorders_districts, shards_districts
 from lanterncast.emulator.air.feeds import Feed
-from lanterncast.emulator.air.followers import STALL_S, Followers
+from lanterncast.emulator.air.followers import Followers
 from lanterncast.emulator.air.metronome import MAX_DEBT_S, Metronome
-from lanterncast.emulator.air.packing import pack
-from lanterncast.emulator.air.record_line import RecordLine
+from lanterncast.emulator.air.replicas import Replicas
 from lanterncast.emulator.air.shard_line import ShardLine
 from lanterncast.emulator.air.takeover import Handout, Takeover
 from lanterncast.emulator.air.waits import STEP_S, Waits
@@ -59,8 +56,6 @@ LEAP_S = 1
 
 _DEPUTY_BEATS = 3 * (LOST_BEATS + 1)
 """For the hub to give up on its command, for the voters to miss the hub, and for a deputy to take over."""
-
-_pack_once = lru_cache(1)(pack)
 
 log = logging.getLogger(__name__)
 
@@ -103,17 +98,15 @@ class Hub:
             recorders_districts=recorders_districts(cluster, mesh),
             packs_borders=any(is_far(cluster, shard) for shard in range(len(cluster.groups))),
         )
-        self._exchange = Exchange(district_count(mesh))
         self._frame_s = mesh.radio.frame_ms / 1000
         self._frame = 0
         self._waits = Waits()
         self._has_conductor = asyncio.Event()
         self._released = self.has_begun = self._halting = False
 
-        self._shards: dict[int, ShardLine] = {}
-        self._record = RecordLine()
-
         self._conductor = Channel[air.FromConductor](air.FromConductor, self._hear_conductor)
+        self._replicas = Replicas(district_count(mesh), self._conductor.send)
+        self._shards, self._record = self._replicas.shards, self._replicas.record
         self._allowed_frame = 0
         self._applies, self._weather = Applies(), dict[int, list[air.Command]]()
         self.followers = Followers(self._conductor.send, self._waits.look_again, len(cluster.head_ends))
@@ -154,24 +147,23 @@ class Hub:
                 self._leap(furthest)
                 if self._halting:
                     break
-            self._pack_ahead(self._frame)
+            if self._candidate.number:
+                self._replicas.pack_ahead(self._frame)
             await asyncio.sleep(metronome.next_after(began_s) - time.monotonic())
             behind = metronome.is_behind(time.monotonic())
             for shard in self._shards.values():
                 shard.adjust_lead(self._frame, behind=behind)
-            batch = await self._gather()
+            batch = await self._replicas.gather(self._frame, self._waits)
             await self._waits.wait_for(
                 lambda: None if self.followers.keep_up_with(self._frame, self._frame_s) else HEAD_END
             )
             if self._candidate.number:
-                await self._record.wait_for_the_copy(self._frame, self._exchange, self._waits)
+                await self._record.wait_for_the_copy(self._frame, self._replicas.exchange, self._waits)
             else:
                 await self._wait_for_the_record()
-            self._exchange.close_frame()
+            self._replicas.exchange.close_frame()
             self._find_donors()
-            if not (
-                self._candidate.number or any(feed.can_give for feed in (self._record.feed, *self._feeds()))
-            ):
+            if not (self._candidate.number or any(feed.can_give for feed in self._replicas.feeds())):
                 raise UserError(
                     "the recorder has died while no shard was in step, so the air's state is lost"
                 )
@@ -179,7 +171,7 @@ class Hub:
             self._waits.log_if_due(self._frame)
         else:
             if self._frame:
-                self._advance_recorder(self._handout(batch, []))
+                self._replicas.advance_recorder(self._handout(batch, []), self.physics)
         await self._halt()
 
     def _furthest_frame(self) -> int:
@@ -191,13 +183,13 @@ class Hub:
     def _leap(self, frame: int) -> None:
         """Call once a frame has begun."""
         log.warning("nodes are back from frame %d, so the air leaps there from %d", frame, self._frame)
-        feeds = [*self._feeds(), self._record.feed]
+        feeds = self._replicas.feeds()
         if not self._candidate.number:
             self._conductor.send(air.Deposed(self._frame))
             self._halting = True
-            feeds.pop()
-        self._frame = self._record.first_frame = frame
-        self._exchange = Exchange(district_count(self._mesh), frame - 1)
+            feeds.remove(self._record.feed)
+        self._frame = frame
+        self._replicas.stand_at(frame)
         for shard in self._shards.values():
             shard.batches.clear()
         for feed in feeds:
@@ -218,7 +210,7 @@ class Hub:
         """In the midst of a frame. Returns when the last began that the conductor has heard of."""
         recall, missed = await self._takeover.decide(self._stand_at)
         known = recall.shards if recall.began else range(len(self._cluster.groups))
-        for number in set(known).difference(self._joined()):
+        for number in set(known).difference(self._replicas.joined()):
             self._conductor.send(air.ShardNews(number, "left"))
         for message in (replace(recall.in_force[-1], excused=()), *self._takeover.finish()):
             self._hear_conductor(message)
@@ -239,16 +231,13 @@ class Hub:
         return wall_s
 
     def _stand_at(self, recall: air.Recall, newest: air.Resume) -> None:
-        self._frame = self._record.first_frame = frame = newest.frame
+        self._frame = frame = newest.frame
         self.physics, self.has_begun = replace(newest.physics, far=False), True
-        self._exchange = Exchange(district_count(self._mesh), frame - 1)
+        self._replicas.stand_at(frame)
         self._owed += self._applies.take_over(recall, newest)
         self._record.recorded, self.followers.pictures = air.Recorded(frame, 0, 0), recall.pictures
         if recall.began:
             self._record.recorded, self._conductor_at = recall.began.recorded, recall.began.frame
-
-    def _joined(self) -> list[int]:
-        return [number for number, shard in self._shards.items() if shard.answered < math.inf]
 
     async def welcome(self, name: str, connection: socket.socket) -> None:
         role, _, number = name.partition(" ")
@@ -282,7 +271,7 @@ class Hub:
         is_news = self._frame > self._conductor_at
         applies, self.has_begun = self._applies.take(self._frame) if is_news else [], True
         commands = [
-            *self._exchange.take_commands(),
+            *self._replicas.exchange.take_commands(),
             *self._owed,
             *(c for apply in applies for c in apply.commands),
             *self._weather.pop(self._frame, ()),
@@ -292,65 +281,19 @@ class Hub:
             # Not before: the conductor wakes a paused head-end only once this frame has begun.
             self.followers.rest(applies[-1].resting, and_no_others=True)
         if self._record.feed.districts:  # The next frame waits for its borders.
-            self._advance_recorder(handout)
-        for shard in sorted(
-            self._shards.values(), key=lambda shard: shard.urgency(self._frame), reverse=True
-        ):
-            if shard.feed.takes_frames:
-                self._advance(shard.feed, handout, far=shard.far)
+            self._replicas.advance_recorder(handout, self.physics)
+        self._replicas.advance_shards(handout)
         self.followers.tick(self._frame)
         if not self._record.feed.districts:
-            self._advance_recorder(handout)
+            self._replicas.advance_recorder(handout, self.physics)
         if is_news:
             self._conductor.send(air.Began(self._frame, wall_s, len(applies), self._record.recorded))
 
     def _handout(self, batch: bytes, commands: list[air.Command]) -> Handout:
         advance = air.Advance(
-            self._frame, batch, commands, {}, self._term, self._applies.in_force, self._joined()
+            self._frame, batch, commands, {}, self._term, self._applies.in_force, self._replicas.joined()
         )
-        return Handout(advance, self._exchange.played)
-
-    def _advance(self, feed: Feed, handout: Handout, *, far: bool = False) -> None:
-        batch, borders = handout.advance.batch, handout.borders(feed.districts)
-        if far:
-            batch = _pack_once(batch)
-        feed.send_frame(packed(replace(handout.advance, batch=batch, borders=borders)))
-
-    def _advance_recorder(self, handout: Handout) -> None:
-        """The rows go first, so that one which has reached a frame lacks none."""
-        for played in handout.played:
-            if played.district not in self.physics.recorders_districts:
-                self._record.feed.send_frame(packed(replace(played, borders={})))
-        self._advance(self._record.feed, handout)
-
-    async def _gather(self) -> bytes:
-        def late() -> Iterator[int]:
-            return (n for n, shard in self._shards.items() if self._awaits(shard) or shard.feed.is_swamped)
-
-        def who_is_late() -> str | None:
-            for number in late():
-                return f"{'orders' if self._shards[number].answered < self._frame else 'borders'} of {number}"
-            return None
-
-        if not await self._waits.wait_for(who_is_late, STALL_S):
-            for number in list(late()):
-                self._leave(number, stalled=True)
-        return b"".join(self._shards[number].batches.pop(self._frame, b"") for number in sorted(self._shards))
-
-    def _pack_ahead(self, frame: int) -> None:
-        """A deputy has the whole batch while the borders are still on their way."""
-        if (
-            self._candidate.number
-            and frame == self._frame
-            and all(s.answered >= frame for s in self._shards.values())
-        ):
-            _pack_once(b"".join(self._shards[n].batches.get(frame, b"") for n in sorted(self._shards)))
-
-    def _awaits(self, shard: ShardLine) -> bool:
-        owes_borders = shard.answered < math.inf and not self._exchange.missing.isdisjoint(
-            shard.feed.districts
-        )
-        return shard.answered < self._frame or owes_borders
+        return Handout(advance, self._replicas.exchange.played)
 
     async def _wait_for_the_record(self) -> None:
         progress, silent_s = (self._record.feed, self._record.recorded), 0.0
@@ -363,7 +306,7 @@ class Hub:
     def _late_for_the_record(self) -> str | None:
         if self._halting:
             return None
-        if self._record.holds_up(self._frame, self._exchange):
+        if self._record.holds_up(self._frame, self._replicas.exchange):
             return air.RECORDER
         return air.CONDUCTOR if self._frame >= self._allowed_frame else None
 
@@ -384,21 +327,23 @@ class Hub:
         missed = await self._takeover.missed_by(shard.feed)
         if not channel.is_open:  # It may have dialled again since.
             return
-        self._leave(number)
+        self._replicas.leave(number)
         self._shards[number] = shard
         if missed is not None:
             shard.feed.in_step, shard.answered = True, self._frame - 1
             self._conductor.send(air.ShardNews(number, "joined"))
             for handout in missed:
-                self._advance(shard.feed, handout, far=far)
+                self._replicas.advance(shard.feed, handout, far=far)
         else:
             channel.send(replace(self.physics, districts=districts, far=far))
         cut_off = (
-            [shard.heartbeat.until_cut(lambda: self._awaits(shard))] if far or self._candidate.number else []
+            [shard.heartbeat.until_cut(lambda: self._replicas.awaits(shard, self._frame))]
+            if far or self._candidate.number
+            else []
         )
         await first_of(shard.heartbeat.hold(channel), shard.feed.run(), *cut_off)
         if self._shards.get(number) is shard:
-            self._leave(number)
+            self._replicas.leave(number)
 
     async def _serve_recorder(self, connection: socket.socket) -> None:
         channel = FecChannel[air.FromRecorder](air.FromRecorder, lambda told: self._hear_recorder(feed, told))
@@ -410,20 +355,14 @@ class Hub:
         feed.in_step = missed is not None or not self.has_begun
         feed.wants_snapshot = not feed.in_step
         for handout in missed or ():
-            self._advance_recorder(handout)
+            self._replicas.advance_recorder(handout, self.physics)
         if missed is None:
             channel.send(replace(self.physics, districts=feed.districts))
         self._find_donors()
         await first_of(channel.until_closed(), feed.run())
 
-    def _feeds(self) -> Iterator[Feed]:
-        return (shard.feed for shard in self._shards.values())
-
     def _find_donors(self) -> None:
-        near_first = sorted(self._shards.values(), key=lambda shard: shard.far)
-        donors = [
-            feed for feed in (self._record.feed, *(shard.feed for shard in near_first)) if feed.can_give
-        ]
+        donors = [feed for feed in self._replicas.feeds() if feed.can_give]
         frame = self._frame + 1 + MAX_LEAD_FRAMES
         for shard in self._shards.values():
             if shard.past.clocks and shard.joins_from <= frame:  # Its snapshot must have them already.
@@ -436,7 +375,7 @@ class Hub:
         ):
             if feed.needs_donor and donors:
                 lacking = feed.take_from(donors)
-                self._exchange.forget(lacking if self.has_begun else ())
+                self._replicas.exchange.forget(lacking if self.has_begun else ())
                 self._record.first_frame = (
                     self._frame if feed is self._record.feed else self._record.first_frame
                 )
@@ -448,14 +387,7 @@ class Hub:
 
     def _is_blank(self) -> bool:
         """Only a deputy goes on from there, since it has no record to keep true."""
-        return bool(self._candidate.number) and not any(
-            f.has_air for f in (self._record.feed, *self._feeds())
-        )
-
-    def _leave(self, number: int, *, stalled: bool = False) -> None:
-        if shard := self._shards.pop(number, None):
-            shard.feed.channel.close()
-            self._conductor.send(air.ShardNews(number, "stalled" if stalled else "left"))
+        return bool(self._candidate.number) and not any(f.has_air for f in self._replicas.feeds())
 
     def _hear_shard(self, number: int, shard: ShardLine, message: air.FromShard) -> None:
         if self._takeover.hear(shard.feed, message, number) or self._shards.get(number) is not shard:
@@ -468,10 +400,13 @@ class Hub:
                 shard.answered = frame
                 if frame >= self._frame:
                     shard.batches[frame] = orders
-                    self._pack_ahead(frame)
+                    if self._candidate.number and frame == self._frame:
+                        self._replicas.pack_ahead(frame)
                     self._waits.look_again()
             case air.Played():
-                shard.told_first = self._frame if self._exchange.awaits(message) else shard.told_first
+                shard.told_first = (
+                    self._frame if self._replicas.exchange.awaits(message) else shard.told_first
+                )
                 self._hear_played(message)
             case air.RadioNews():
                 self._conductor.send(message)
@@ -493,7 +428,7 @@ class Hub:
             self._record.feed.pass_on(message)
 
     def _hear_played(self, played: air.Played) -> None:
-        self._exchange.hear(played)
+        self._replicas.exchange.hear(played)
         self._waits.look_again()
 
     def _hear_conductor(self, message: air.FromConductor) -> None:
@@ -509,7 +444,7 @@ class Hub:
             case air.Halt():
                 self._halting = True
             case air.Leave():
-                self._leave(message.shard)
+                self._replicas.leave(message.shard)
             case air.Apply():
                 self._applies.waiting.append(message)
                 self.followers.news = Tick(0, message.isolated, message.cut, message.hand_overs)

@@ -9,9 +9,9 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from lanterncast.emulator.air.air import backhaul_rows, lost_rows, sent_rows
 from lanterncast.emulator.air.air_messages import RECORDER, Played, Recorded
 from lanterncast.emulator.air.replica import Replica
+from lanterncast.emulator.air.rows import backhaul_rows, lost_rows, sent_rows
 from lanterncast.emulator.machines.priority import SECOND_NICENESS, go_first
 from lanterncast.model.mesh import Mesh
 from lanterncast.nodes.hosting.machine import usable_cores

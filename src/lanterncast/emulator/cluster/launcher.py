@@ -245,8 +245,8 @@ def _mains(
         yield _hub(cluster, mesh, job)
     place = find_place()  # It loads pyarrow, and may refuse, which should not wait for the compiler.
     if controllers or job or shards:
-        from lanterncast.emulator.air.air import airs_parts
         from lanterncast.emulator.air.deputy import hubs_beside, run_copy
+        from lanterncast.emulator.air.loading import airs_parts
         from lanterncast.emulator.air.relay_history import RelayHistory
         from lanterncast.emulator.air.shard import run_shard
         from lanterncast.emulator.faults.deputy_conductor import Stored, run_deputy_conductor

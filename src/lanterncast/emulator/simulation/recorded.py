@@ -4,7 +4,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
 
-from lanterncast.emulator.air.air import airs_parts, warm_up
+from lanterncast.emulator.air.loading import airs_parts, warm_up
 from lanterncast.emulator.machines.compilation import Compilation, planners_parts
 from lanterncast.emulator.simulation.simulation import Options, Simulation
 from lanterncast.emulator.trial.builtin_mesh import village_over_ip

@@ -8,8 +8,10 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
 
-from lanterncast.emulator.air.air import Air, backhaul_rows, lost_rows, sent_rows, warm_up
+from lanterncast.emulator.air.air import Air
 from lanterncast.emulator.air.air_messages import Played, join_borders
+from lanterncast.emulator.air.loading import warm_up
+from lanterncast.emulator.air.rows import backhaul_rows, lost_rows, sent_rows
 from lanterncast.emulator.machines.misconfiguring import complaint
 from lanterncast.emulator.simulation.relay_groups import GroupProcess, Outcome, RelayGroup, Task
 from lanterncast.emulator.simulation.thinking import Relays, Thoughts, start_helper, think

@@ -60,6 +60,21 @@ def test_a_cable_is_broken_only_once_it_has_had_time_to_be_dialled_and_both_ends
     assert names(ailments, 1220) == [[]]
 
 
+def test_w2740_a_gateway_that_the_other_head_end_reaches_is_not_called_unfed(ladder):
+    ailments = Ailments(world := World(load_mesh(ladder), controllers=1, head_ends=2))
+
+    def unfed(frame):
+        ailments.look(frame, store_waits=True)
+        found = ailments.look(frame + 300, store_waits=True)
+        return [each.unfed_gateway for each in found if each.name == "head-end 0 to gateway a0"]
+
+    ailments.hear(HEAD_END, Cabled(frozenset({"head-end 1", "controller 0"})))
+    ailments.hear(Role("head-end", 1), Cabled(frozenset({"head-end 0", "controller 0", "gateway 0"})))
+    assert unfed(0) == [None]
+    world.apply(resolve(world, Event(0, "kill", head_ends=[1])))
+    assert unfed(400) == [0]
+
+
 def test_a_controller_that_keeps_restarting_does_not_hide_its_member(world, ailments):
     ailments.hear(CONTROLLER, MemberState("no space"))
     for life in range(3):

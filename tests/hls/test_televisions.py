@@ -120,15 +120,14 @@ def test_e2444_a_television_gets_whichever_late_language_is_spoken(lines, shown,
     assert asyncio.run(story()) == shown.split()
 
 
-@pytest.mark.xfail(
-    strict=True, reason="E2067: a live caption's end is not known when its first segment is made"
-)
-def test_e2067_a_cue_states_its_whole_time_in_each_segment():
+def test_e2067_the_parts_of_a_cue_meet_and_make_up_its_whole_time():
+    """HLS's second edition (rfc8216bis, 3.1.4) lets a live stream cut a cue at each segment."""
+
     async def story():
         close_seconds(server := lone_server(), range(3))
         hear(server, "en", "A line", 500, 2500)
         return [await get(server, f"{number}-text-en.vtt") for number in range(3)]
 
-    for text in asyncio.run(story()):
-        start_s, end_s = map(float, re.search(r":([\d.]+) --> .*:([\d.]+)", text).groups())
-        assert end_s - start_s == 2
+    parts = [re.findall(r":([\d.]+) --> .*:([\d.]+)", text) for text in asyncio.run(story())]
+    times_s = [float(time) for (part,) in parts for time in part]
+    assert [time_s - times_s[0] for time_s in times_s] == [0, 0.5, 0.5, 1.5, 1.5, 2]

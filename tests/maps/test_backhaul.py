@@ -329,3 +329,13 @@ def test_j2063_a_map_may_be_all_backhaul(imported, sites, over_ip):
     mesh, _ = imported(sites, links, over_ip=over_ip)
     assert not mesh.links and [each.ends for each in mesh.backhaul] == [(0, 1), (1, 2), (2, 3)]
     assert mesh.gateways == (0,) and len({(site.x, site.y) for site in mesh.relays}) == 4
+
+
+@pytest.mark.parametrize(
+    ("capacity", "loss", "notes"), [("2.048", "0,05", 1), ("2.048", "0", 0), ("2.048 kbps", "0,05", 0)]
+)
+def test_j2741_a_point_that_may_group_thousands_is_not_read_in_silence(imported, capacity, loss, notes):
+    links = f"from;to;type;capacity;loss\noak;fir;wifi;;{loss}\noak;elm;dsl;{capacity};\n"
+    mesh, said = imported(SITES, links)
+    assert [each.mbps for each in mesh.backhaul] == [2.048]
+    assert sum("still begins decimals" in note.text for note in said) == notes

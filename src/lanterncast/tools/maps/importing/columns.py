@@ -96,7 +96,7 @@ def read_listing(
     elif any(map(is_olsr_quality, meanings)) and Meaning("quality", TOLD) not in meanings.values():
         _turn_qualities(survey, listing)
     _settle_blank_flags(survey, listing, meanings)
-    _settle_marks(listing.fields)
+    _settle_marks(survey, listing)
     if Meaning("status", TOLD) not in meanings.values():
         for heading in possible:
             if heading not in meanings and possible[heading].field == "status":
@@ -189,21 +189,26 @@ def _settle_blank_flags(survey: Survey, listing: Listing, meanings: dict[str, Me
                 survey.note("assumed", text, listing.wheres[number])
 
 
-def _settle_marks(records: list[Fields]) -> None:
+def _settle_marks(survey: Survey, listing: Listing) -> None:
     """The other figures of a column show its decimal mark. Failing that, a decimal comma elsewhere does.
 
     That says nothing of a point, since programs write one into tables that people fill in with commas.
     """
+    records = listing.fields
 
     def marks(names: tuple[str, ...]) -> set[str]:
         return decimal_marks(fields[name] for fields in records for name in names if name in fields)
 
     for names in (CAPACITIES, ("delay", "rtt")):
-        if found := [(fields, name) for fields in records for name in names if name in fields]:
+        if found := [(at, name) for at, fields in enumerate(records) for name in names if name in fields]:
             own, elsewhere = marks(names), marks((*AMOUNTS, *SHARES, "etx"))
-            for fields, name in found:
-                if own or (elsewhere == {","} and "." not in fields[name]):
-                    fields[name] = settled(fields[name], own or elsewhere)
+            for at, name in found:
+                text = records[at][name]
+                if own or (elsewhere == {","} and "." not in text):
+                    records[at][name] = settled(text, own or elsewhere)
+                elif elsewhere == {","} and amount(text, name) != amount(settled(text, elsewhere), name):
+                    note = "Beside decimal commas, a point as in 2.048 still begins decimals (or write 2048)"
+                    survey.note("assumed", note, listing.wheres[at])
 
 
 def _heed_second_status(survey: Survey, listing: Listing, heading: str) -> None:

@@ -109,10 +109,18 @@ class Ailments:
             if on_record or peer in self._peers.get(node, ()):
                 yield (node, peer), None
             else:
-                unfed = gateway if at_head_end else None
+                unfed = gateway if at_head_end and not self._has_any_head_end(peer) else None
                 near = node.kind if at_head_end and len(world.head_ends) == 1 else name
                 far = peer if gateway is None else f"gateway {sites[gateway].id}"
                 yield (node, peer), Ailment("cable", f"{near} to {far}", unfed_gateway=unfed)
+
+    def _has_any_head_end(self, gateway: str) -> bool:
+        """Whichever of two has a cable to a gateway feeds it."""
+        return any(
+            self.has_cable(Node("head-end", index), gateway)
+            and not is_among(gateway, self._world.cut_off_from(index))
+            for index in self._world.working_head_ends()
+        )
 
     def _slow_lines(self) -> Iterator[tuple[_Thing, Ailment | None]]:
         world = self._world

@@ -1,6 +1,7 @@
 """All that a relay knows when it boots."""
 
 from dataclasses import dataclass, field
+from typing import ClassVar
 
 from lanterncast.model.backhaul import ACROSS
 from lanterncast.model.lineage import installed_gateways, installed_neighbours
@@ -29,10 +30,10 @@ class RelayConfig:
     """Where no conductor hands out access points, this puts them under the seal (`messages.stamps`)."""
     plan_key: bytes | None = None
     """The public half (`messages.signing`). Without it, as in the emulator, no signature is checked."""
-    long_naps: bool = False
-    """Only for one of thousands on a machine (`long_stands`)."""
     waited_s: float = field(default=0, compare=False)
     """For how long its start was held up, as by other relays'. Its viewers have been dark meanwhile."""
+    long_naps: ClassVar[bool] = False
+    """It is no field, since every field is in a real roof's site file."""
 
     @property
     def index(self) -> int:
@@ -61,4 +62,11 @@ class RelayConfig:
         asks = tuple(mesh.access_points[position].asks for position in mesh.access_points_at[site.relay])
         gateway, near = site.relay in installed_gateways(mesh), installed_neighbours(mesh, site.relay)
         installed = site, mesh.radio, mesh.layers, gateway, asks, near
-        return RelayConfig(*installed, delay_s, discipline, long_naps=long_naps, waited_s=waited_s)
+        kind = _WithLongNaps if long_naps else RelayConfig
+        return kind(*installed, delay_s, discipline, waited_s=waited_s)
+
+
+class _WithLongNaps(RelayConfig):
+    """For one of thousands on a machine (`long_stands`)."""
+
+    long_naps = True

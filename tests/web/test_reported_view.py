@@ -24,13 +24,14 @@ from lanterncast.protocol.messages.accounts import (
 from lanterncast.protocol.messages.cable import Commit
 from lanterncast.protocol.messages.formats import SECOND
 from lanterncast.protocol.net.bulletins import Bulletin, Survey, Verdicts
-from lanterncast.protocol.net.config import Address, Cluster, ControllerPlace, GroupPlace
+from lanterncast.protocol.net.config import Address, Cluster, ControllerPlace, GroupPlace, Settings
 from lanterncast.protocol.net.reporting import Active, Cabled, Leading, MemberState, Sourced
 from lanterncast.record.shows import Lineup
 from lanterncast.tools.web.operator.ailments import Node
 from lanterncast.tools.web.operator.log import Log
 from lanterncast.tools.web.operator.metrics import metrics_text
 from lanterncast.tools.web.operator.monitor import Monitor
+from lanterncast.tools.web.operator.port import _Front
 from lanterncast.tools.web.operator.reasons import verdict
 from lanterncast.tools.web.operator.reported_view import ReportedView
 from tests.web.test_operator_monitor import BY_HILL, MESH, look
@@ -254,6 +255,27 @@ def test_w741_a_gateway_without_its_cable_feeds_nobody(city, words):
     city.words, city.verdicts = words, replace(city.verdicts, unfed=frozenset([0]))
     assert not_lit(city.after(1)) == 2
     assert city.after(1.5)["dark_access_points"] == 2
+
+
+def test_d2845_a_page_that_starts_before_the_controllers_know_the_time_dates_nothing_from_setup():
+    async def story():
+        city = City(has_hub=False)
+        known, roofs, city.roofs = city.survey, city.roofs, []
+        del city.notes[Node("controller", 2)]
+        front = _Front(city.reported_view, Settings(), takes_orders=False)
+        for step in range(16):
+            if step <= 4:
+                city.survey = replace(known, frame=-50, epoch=0) if step < 4 else known
+                city.roofs = roofs * (step == 4)
+            city.after(0.5)
+            front._sample(0.5)
+        return city.survey.frame, front._status(), front._log.entries()
+
+    frame, seen, entries = asyncio.run(story())
+    assert seen["frame"] == frame
+    assert seen["ready"] and seen["dark_ap_s"] == seen["longest_outage_s"] == 0
+    assert [each["longest_s"] <= 6 for each in seen["down"]] == [True]
+    assert min(entry.seconds for entry in entries) >= 500
 
 
 @pytest.mark.parametrize("step", [-40_000, 360_000])

@@ -171,6 +171,9 @@ class _Front:
         await asyncio.wait([task])
 
     def _sample(self, waited_s: float) -> None:
+        if self._run.frame and not (self._monitor.frame or self._run.is_emulated):
+            self._monitor = Monitor(self._run)  # What it saw before it knew the network's time has no date.
+            self._log = Log(self._monitor)
         if (mesh := self._run.world.mesh) is not self._mesh:
             self._mesh, self._edition = mesh, self._edition + 1
         self._run_watches.sample(has_waiting=any(e.state == "waiting" for e in self.waiting.listed.values()))

@@ -261,9 +261,14 @@ class ReportedView:
             self.first_frame = self.frame
 
     def _frame_of(self, survey: Survey, now_s: float) -> int:
-        """With no hub, frames follow wall clocks, which may step. So the page counts on by its own."""
+        """With no hub, frames follow wall clocks, which may step. So the page counts on by its own.
+
+        It begins with the first survey that has a frame, which none has until its controller knows the time.
+        """
         radio = self._mesh.radio
         if self._frame_0_s is None:
+            if not survey.frame:
+                return 0
             self._frame_0_s = now_s - survey.frame * radio.frame_ms / 1000
         return max(self.frame, survey.frame if self._has_hub else radio.frames(now_s - self._frame_0_s))
 

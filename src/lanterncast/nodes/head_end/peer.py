@@ -26,6 +26,9 @@ class Peer:
         self._answered: dict[str, int] = {}
         """By arbiter, the frame of the newest claim that it has answered."""
         self._answering_until: dict[str, int] = {}
+        self._gateways: set[str] = set()
+        self._answering_in: tuple[int, set[str]] | None = None
+        """Who answered as of a frame, until the next grant. A frame asks many times, of hundreds."""
         self.far_gateways: set[str] = set()
         """Those whose grants take so long that they must be sent every claim."""
         self._slow_since: dict[str, int] = {}
@@ -45,8 +48,10 @@ class Peer:
         self._direct_until = self._word_until if direct else self._direct_until
 
     def hear_grant(self, grant: Grant, frame: int) -> None:
-        self._answered[grant.arbiter] = grant.frame
-        is_far = frame - grant.frame > self._silence_frames // 2 and kind_of(grant.arbiter) == GATEWAY
+        if grant.arbiter not in self._answered and kind_of(grant.arbiter) == GATEWAY:
+            self._gateways.add(grant.arbiter)
+        self._answered[grant.arbiter], self._answering_in = grant.frame, None
+        is_far = frame - grant.frame > self._silence_frames // 2 and grant.arbiter in self._gateways
         (self.far_gateways.add if is_far else self.far_gateways.discard)(grant.arbiter)
         self._answering_until[grant.arbiter] = self._fresh_until(grant.frame, frame)
         if frame - grant.frame > self._arbiters.term_frames // 3:
@@ -89,11 +94,11 @@ class Peer:
 
     def gateways(self, frame: int) -> frozenset[str]:
         """Those that answer this head-end."""
-        return frozenset(name for name in self._answering(frame) if kind_of(name) == GATEWAY)
+        return frozenset(self._answering(frame) & self._gateways)
 
     def answered(self) -> dict[str, int]:
         """As `Word.answered`."""
-        return {name: at for name, at in self._answered.items() if kind_of(name) == GATEWAY}
+        return {name: at for name, at in self._answered.items() if name in self._gateways}
 
     def fitness(self, frame: int, source_rank: int) -> tuple[int, ...]:
         """The greater, the better a head-end would serve."""
@@ -130,8 +135,13 @@ class Peer:
             return report
         return replace(report, feed_lag=max(0, report.feed_lag - self._word_age))
 
-    def _answering(self, frame: int) -> set[str]:
-        return {name for name, until in self._answering_until.items() if frame <= until}
+    def _answering(self, frame: int) -> Set[str]:
+        if not self._answering_in or self._answering_in[0] != frame:
+            self._answering_in = (
+                frame,
+                {name for name, last in self._answering_until.items() if frame <= last},
+            )
+        return self._answering_in[1]
 
     def _fresh_until(self, dated: int, frame: int) -> int:
         """A far node counts as answering, as long as each grant would last until the next comes.

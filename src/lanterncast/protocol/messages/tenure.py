@@ -32,6 +32,7 @@ A relay that gains or loses its cable is added or removed in just that way: to b
 """
 
 from collections.abc import Set
+from functools import lru_cache
 from typing import NamedTuple
 
 from msgspec import UNSET, UnsetType
@@ -65,6 +66,7 @@ def is_usable(round_trip_frames: int, term_frames: int) -> bool:
     return round_trip_frames / 2 + CLAIM_EVERY_FRAMES < term_frames
 
 
+@lru_cache(2)
 def added_gateways(mesh: Mesh) -> frozenset[str]:
     return frozenset(
         f"{GATEWAY} {relay}" for relay in set(mesh.gateways_ever).difference(founding(mesh).gateways)

@@ -31,11 +31,11 @@ class HeadEnd:
 
     def take_over(self):
         self._captioner = Captioner(MESH)
-        self._lines = TypedLines(self._captioner)
+        self._lines = TypedLines(self._captioner, lambda then: then())
 
     def _hear(self, page, line):
         if self.is_on:
-            self._lines.hear(line, page.hear, self.tick / 30, self.tick * 1000 // 30)
+            self._lines.hear(line, page.hear, self.tick / 30, self.tick * 1000 // 30, is_by_air_time=True)
 
     async def air(self, *captioners):
         answers = asyncio.gather(*captioners, return_exceptions=True)
@@ -84,7 +84,7 @@ async def test_d2011_a_line_outlasts_a_takeover_and_is_not_confirmed_in_an_outag
     assert await head_end.air(head_end.send("one"), take_over()) == [None, None]
     head_end.is_on = False
     [error] = await head_end.air(head_end.send("two"))
-    assert "nobody has seen" in str(error) and head_end.texts == ["one"]
+    assert captions.NOT_AIRED in str(error) and head_end.texts == ["one"]
 
 
 @pytest.mark.parametrize(("formats", "is_reached"), [((1, 1), True), ((1, 1), False), ((1, 2), True)])

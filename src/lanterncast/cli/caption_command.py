@@ -39,7 +39,7 @@ def run(args: argparse.Namespace) -> int:
             )
             sent += 1
         except UserError as error:
-            print(f"lanterncast: this line was not sent: {error}", file=sys.stderr)
+            print(f"lanterncast: this line failed: {error}", file=sys.stderr)
             refused += 1
     if args.json:
         print(json.dumps({"sent": sent, "refused": refused}))

@@ -8,6 +8,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.plan import Ladder
 from lanterncast.nodes.head_end.captioner import Captioner
+from lanterncast.nodes.head_end.delivery import Delivery
 from lanterncast.nodes.head_end.typed_lines import TypedLines
 from lanterncast.protocol.messages.cable import Typed
 from lanterncast.protocol.net.reporting import Sourced, new_choices, tell_conductor
@@ -32,7 +33,8 @@ class PacedStudio:
         """With a clip it replays that. Only the emulator's `air_waits`."""
         self._air_waits = air_waits
         self._radio, self._captioner = mesh.radio, Captioner(mesh)
-        self._typed = TypedLines(self._captioner)
+        self.delivery, self._frame = Delivery(mesh.radio), 0
+        self._typed = TypedLines(self._captioner, lambda then: self.delivery.call_after(self._frame, then))
         self._thread = ThreadPoolExecutor(1, "studio")
         self._studio = self._thread.submit(
             open_studio, mesh.radio, mesh.layers, video, clip or False, SOURCE_DOWN_S
@@ -97,8 +99,15 @@ class PacedStudio:
 
         self._thread.submit(recall)
 
-    def caption(self, line: Typed, answer: Callable[[Fate], None], now_s: float) -> None:
-        self._typed.hear(line, answer, now_s, self._tick * 1000 // PICTURES_PER_S)
+    def caption(
+        self, line: Typed, answer: Callable[[Fate], None], now_s: float, *, is_by_air_time: bool
+    ) -> None:
+        air_ms = self._tick * 1000 // PICTURES_PER_S
+        self._typed.hear(line, answer, now_s, air_ms, is_by_air_time=is_by_air_time)
+
+    def end_tenure(self) -> None:
+        self.delivery.forget()
+        self._typed.stand_by()
 
     def request_keyframe(self, request: KeyframeRequest) -> None:
         self._thread.submit(lambda: self._studio.result().request_keyframe(request))
@@ -121,7 +130,7 @@ class PacedStudio:
         self, frame: int, ladder: Ladder | None = None, *, standing_by: bool = False
     ) -> list[EncodedPicture]:
         """Those that leave the encoder in this frame. None is made for frames that were missed."""
-        self._ladder = ladder
+        self._ladder, self._frame = ladder, frame
         if not self._studio.done():
             return []
         self._attend_to_sources(standing_by)

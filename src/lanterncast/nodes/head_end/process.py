@@ -162,9 +162,9 @@ class _Shell:
             self._choose(message.source, message.at_ns)
 
     def _hear_captioner(self, line: Typed, answer: Callable[[Fate], None]) -> None:
-        is_airing = (station := self._station) and station.ladder and not station.is_rehearsing
-        if is_airing and is_signed(line, self._signing_key):
-            self._studio.caption(line, answer, self._now_s)
+        station = self._station
+        if station and station.ladder and not station.is_rehearsing and is_signed(line, self._signing_key):
+            self._studio.caption(line, answer, self._now_s, is_by_air_time=station.is_second_format)
 
     def _choose(self, source: int | None, at_ns: int) -> None:
         if at_ns > self._chosen_at_ns:
@@ -188,6 +188,8 @@ class _Shell:
             self._cables.send(f"{CONTROLLER} {message.controller}", replace(message, answer=answer))
         elif self._station:
             self._lines.hear(message)
+            if isinstance(message, Report):
+                self._studio.delivery.hear(message)
             self._waits.hear(message)
             self._post(self._station.hear(message))
             if self._kept and isinstance(message, Heartbeat):
@@ -263,6 +265,7 @@ class _Shell:
             if (rows := station.take_rows()) and self._record:
                 self._record.send(rows)
             self._post(mail)
+            studio.delivery.note(frame, mail)
         if self._recording and is_rehearsal:
             self._recording.rehearse(pictures, is_aired=station.head_end is not None)
         elif self._recording:
@@ -271,6 +274,8 @@ class _Shell:
             studio.request_keyframe(request)
         if (active := station.head_end is not None) != self._active:
             self._active = active
+            if not active:
+                studio.end_tenure()
             tell_conductor(Active(active, frame))
         wait = HeadEndWaits(self._waits.look(frame, station.head_end))
         if wait != self._told_wait:

@@ -132,6 +132,10 @@ class Station:
         """Whether it wants pictures only in case it takes over."""
         return False
 
+    @property
+    def is_second_format(self) -> bool:
+        return self.newest_commit is not None and self.newest_commit.orders.format >= SECOND
+
     def hear(self, message: Message) -> list[Mail]:
         if isinstance(message, Committed) and not self._can_use(message):
             return []
@@ -281,16 +285,12 @@ class PairedStation(Station):
         word = self._peer.word(self._frame)
         return not self.head_end and self.ladder is not None and not (word and word.leaving_ladder)
 
-    @property
-    def _is_second_format(self) -> bool:
-        return self.newest_commit is not None and self.newest_commit.orders.format >= SECOND
-
     def _successors_ladder(self) -> Ladder | None:
         """For a standby whose pictures may be aired, from the first keyframe on."""
         if (word := self._peer.word(self._frame)) and word.leaving_ladder:
             return word.leaving_ladder
         is_silent = self._frame - self._active_frame > self._silence_frames and not self._retiring
-        copy = self._copies.fresh(self._frame) if is_silent and self._is_second_format else None
+        copy = self._copies.fresh(self._frame) if is_silent and self.is_second_format else None
         return copy.ladder if copy else None
 
     def _waking_ladder(self) -> Ladder | None:
@@ -373,7 +373,7 @@ class PairedStation(Station):
         return mail
 
     def _marks(self, frame: int) -> bool:
-        return self._is_second_format and self._peer.may_copy(frame, self._head_end_index)
+        return self.is_second_format and self._peer.may_copy(frame, self._head_end_index)
 
     def _answer(self, claim: Claim) -> Iterator[Copy | Grant]:
         """A successor that counts this grant must hold all that its mark covers."""
@@ -534,7 +534,7 @@ class PairedStation(Station):
         quiet = head_end.packetizer.backlog_frames <= radio.frames(SHORT_BACKLOG_S)
         quiet &= not self._lines.is_catching_up(frame)
         ready = word is not None and word.can_take_over(head_end.epoch)
-        if word and self._is_second_format and waited_frames < radio.frames(1.5 * PATIENCE_S):
+        if word and self.is_second_format and waited_frames < radio.frames(1.5 * PATIENCE_S):
             ready &= word.is_awake is True
         return ready and (quiet or waited_frames >= radio.frames(PATIENCE_S))
 
@@ -545,7 +545,7 @@ class PairedStation(Station):
         head_end, word = self.head_end, self._peer.word(frame)
         baton = self._given if self._given and frame < self._given.frame + self._term_frames else None
         leaving = head_end.ladder if head_end and self._leaving else baton.ladder if baton else None
-        is_waking = self._asked_frame is not None and self._is_second_format
+        is_waking = self._asked_frame is not None and self.is_second_format
         yield Word(
             frame=frame,
             active=head_end is not None,

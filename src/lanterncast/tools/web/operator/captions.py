@@ -1,6 +1,6 @@
 """A captioner's line, as `POST /captions` takes it.
 
-Invariant: a line is confirmed only once a head-end has said that it went with a picture.
+Invariant: a line is confirmed only once a head-end has said that a gateway has had it.
 """
 
 import asyncio
@@ -26,7 +26,7 @@ from lanterncast.video.stream.captions import (
 )
 
 RESEND_S = 0.2
-NOT_AIRED = "no head-end is making pictures, so nobody has seen this line"
+NOT_AIRED = "no head-end has confirmed this line in 3 s, so viewers may not get it"
 
 
 class _Line(Struct, forbid_unknown_fields=True):

@@ -8,12 +8,12 @@ gateway k restarts. Later g is killed, which leaves k as the only way in.
 import time
 
 from clocks import set_clock
-from rig import CABLED, CONTROL, City, main
+from rig import CONTROL, City, main
 
 
 def story(folder):
-    city = City(folder, [("g", "a"), ("a", "b"), ("b", "k")], gateways=("g", "k"), plain="all")
-    machines = [*CABLED, *city.roofs]
+    city = City(folder, [("g", "a"), ("a", "b"), ("b", "k")], ["g", "k"], imported=True)
+    machines = [*city.cabled, *city.roofs]
     for name in machines:
         set_clock(city, name, 0)
     city.launch(watched=["a", "k"], settle_s=5)

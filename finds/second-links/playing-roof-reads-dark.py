@@ -17,7 +17,7 @@ def counter():
 
 
 def story(folder):
-    city = City(folder, [("g", "b")])
+    city = City(folder, [("g", "b")], ["g"], plain=(), imported=True)
     city.launch(settle_s=5)
     city.healthy(3)
     before = city.statuses[-1][1]["dark_ap_s"]

@@ -161,7 +161,10 @@ class Webm:
 
 
 class City:
-    """`links` is a list of (a, b) or (a, b, {field: value}). Those in `plain` have no wire."""
+    """`links` is a list of (a, b) or (a, b, {field: value}). Those in `plain` have no wire.
+
+    An `imported` mesh is made by `import --over-ip`, which gives it five layers and its own frames.
+    """
 
     def __init__(
         self,
@@ -174,6 +177,7 @@ class City:
         head_ends=1,
         frame_ms=20,
         program="lanterncast",
+        imported=False,
     ):
         self.folder, self.gateways, self.running, self.boots = folder, gateways, {}, {}
         links = [(*link, {})[:3] for link in links]
@@ -184,18 +188,8 @@ class City:
         self.programs, self.program, self.cabled = {}, program, dict(CABLED)
         if head_ends == 1:
             del self.cabled["h1"]
-        self.mesh = {
-            "name": "town",
-            "radio": {"frame_ms": frame_ms, "slots": 120, "slot_bytes": 40 + 50 * frame_ms},
-            "layers": [{"mbps": 0.4, "slots": 1}, {"mbps": 1.2, "slots": 2}, {"mbps": 2.0, "slots": 2}],
-            "relays": [
-                {"id": r, "x": 2000 * n, "y": 0, "gateway": r in gateways} for n, r in enumerate(self.roofs)
-            ],
-            "links": [],
-            "backhaul": [{"ends": [a, b], "mbps": 20, **more} for a, b, more in links],
-            "access_points": [{"id": f"ap-{r}", "relay": r, "asks": 3} for r in self.roofs],
-        }
-        (folder / "mesh.json").write_text(json.dumps(self.mesh))
+        self.layers = 5 if imported else 3
+        self._import(links) if imported else self._write_mesh(links, frame_ms)
         (folder / "addresses.txt").write_text("".join(f"{r} {self.address(r)}:{PORT}\n" for r in self.roofs))
         self.set_up = sh(
             program,
@@ -273,6 +267,36 @@ class City:
         for roof in self.roofs:
             (folder / roof).mkdir()
             shutil.copy(folder / "page" / "sites" / f"{roof}.json", folder / roof / "site.json")
+
+    def _write_mesh(self, links, frame_ms):
+        mesh = {
+            "name": "town",
+            "radio": {"frame_ms": frame_ms, "slots": 120, "slot_bytes": 40 + 50 * frame_ms},
+            "layers": [{"mbps": 0.4, "slots": 1}, {"mbps": 1.2, "slots": 2}, {"mbps": 2.0, "slots": 2}],
+            "relays": [
+                {"id": r, "x": 2000 * n, "y": 0, "gateway": r in self.gateways}
+                for n, r in enumerate(self.roofs)
+            ],
+            "links": [],
+            "backhaul": [{"ends": [a, b], "mbps": 20, **more} for a, b, more in links],
+            "access_points": [{"id": f"ap-{r}", "relay": r, "asks": 3} for r in self.roofs],
+        }
+        (self.folder / "mesh.json").write_text(json.dumps(mesh))
+
+    def _import(self, links):
+        sites, table = self.folder / "sites.csv", self.folder / "links.csv"
+        columns = sorted({key for *_, more in links for key in more})
+        sites.write_text(
+            "id,x,y,gateway\n"
+            + "".join(
+                f"{r},{300 * (n % 5)},{300 * (n // 5)},{'yes' if r in self.gateways else 'no'}\n"
+                for n, r in enumerate(self.roofs)
+            )
+        )
+        rows = [["source", "target", *columns]]
+        rows += [[a, b, *(str(more.get(c, "")) for c in columns)] for a, b, more in links]
+        table.write_text("".join(",".join(row) + "\n" for row in rows))
+        sh(self.program, "import", sites, table, "--over-ip", "--units=m", "--out", self.folder / "mesh.json")
 
     def address(self, roof, net=1):
         return f"10.{net}.0.{self.roofs.index(roof) + 1}"
@@ -356,14 +380,14 @@ class City:
         print("$", name, *words, "->", done.returncode, (done.stdout + done.stderr)[-400:].strip())
         return done.returncode
 
-    def launch(self, watched=None, layers=3, within_s=90, settle_s=12, left_off=()):
+    def launch(self, watched=None, within_s=150, settle_s=12, left_off=()):
         """Returns once every watched roof has had pictures for `settle_s`."""
         for name in (*self.cabled, *self.roofs, "page"):
             if name not in left_off:
                 self.start(name)
         self.watched = watched or self.roofs
         for roof in self.watched:
-            threading.Thread(target=self._watch, args=(roof, layers), daemon=True).start()
+            threading.Thread(target=self._watch, args=(roof,), daemon=True).start()
         threading.Thread(target=self._read_page, daemon=True).start()
         began = time.monotonic()
         while not all(self.pictures[roof] for roof in self.watched):
@@ -372,18 +396,18 @@ class City:
             time.sleep(0.2)
         time.sleep(settle_s)
 
-    def watch(self, roof, layers=3):
+    def watch(self, roof):
         self.watched.append(roof)
-        threading.Thread(target=self._watch, args=(roof, layers), daemon=True).start()
+        threading.Thread(target=self._watch, args=(roof,), daemon=True).start()
 
-    def _watch(self, roof, layers):
+    def _watch(self, roof):
         """A roof with no link serves on the network's usual port, whatever the address file says."""
         port = PORT if any(roof in link for link in self.links) else PORT + 10
         while True:
             with suppress(OSError, http.client.HTTPException):
                 line = http.client.HTTPConnection(self.address(roof, 9), port, timeout=30)
                 try:
-                    line.request("GET", f"/watch/ap-{roof}?layers={layers}")
+                    line.request("GET", f"/watch/ap-{roof}?layers={self.layers}")
                     answer, reader = line.getresponse(), Webm()
                     while answer.status == 200 and (data := answer.read1(1 << 18)):
                         self.pictures[roof] += [(time.monotonic(), size) for size in reader.feed(data)]

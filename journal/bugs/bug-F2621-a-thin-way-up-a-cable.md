@@ -24,8 +24,15 @@ None of it needs format 2. A cable to a node of 0.5.0 keeps all its beats.
 | 0.7 and 0.7 | Not run by me | 0.32 | The base layer, with no gap over 0.1 s once it had fallen |
 | 0.55 and 0.55 | Not run | 0.33 | The same |
 
+**Two head-ends needed more.** Their claims and grants come 33 times a second each. With the fix above, 0.7 Mbps each way still froze the viewer for up to 1.8 s in every 5 s. Two more steps were tried together:
+
+- What goes with no copy is deflated against the messages before it, if the other end has said that it can read that.
+- While a lean gateway's feeds are cut down, its cables are slow ones, as among many gateways. The controllers then beat a fifth as often.
+
+Such a gateway now sends 0.23 Mbps up where it sent 0.61, and plays without a gap on 0.55 each way. The fall from a wide line to 0.7 Mbps cost it 2.4 s.
+
 **Ruled out, by reasoning.** Loss or a backlog alone is no sign of a thin line. A long, lossy one has both, and needs its copies most.
 
-**Cost.** A lean gateway waits for TCP to make up for a lost report, and a controller that restarts learns a large city's facts over some seconds instead of one. A line whose delay wanders by over 30 ms may count as lean. A line that drops packets with no queue at all is not noticed.
+**Cost.** A lean gateway waits for TCP to make up for a lost report, and a controller that restarts learns a large city's facts over some seconds instead of one. On a thin line one cut cable is noticed after 0.3 s, so its controller may take the gateway for dead for a moment. A line whose delay wanders by over 30 ms may count as lean. A line that drops packets with no queue at all is not noticed.
 
-**Test.** tests/net/test_way_up.py.
+**Test.** tests/net/test_way_up.py, and `test_f2621` in tests/net/test_fec_channel.py.

@@ -161,3 +161,22 @@ def test_an_idle_channel_between_machines_sends_empty_messages_that_nobody_hears
         await channel.until_closed()
 
     asyncio.run(asyncio.wait_for(story(), 60))
+
+
+@pytest.mark.parametrize("is_0_5_0", [False, True])
+def test_f2621_what_goes_once_is_deflated_unless_the_other_end_could_not_read_that(is_0_5_0, monkeypatch):
+    async def story():
+        async with two_ends() as (sender, receiver, heard):
+            streamed, updated = [], receiver.buffer_updated
+            receiver.buffer_updated = lambda count: (streamed.append(count), updated(count))
+            for message in (random.Random(1).randbytes(200) + bytes([frame]) for frame in range(50)):
+                sender.send_once(packed(message))
+                assert await heard.get() == message
+            assert (sum(streamed) > 50 * 200) == is_0_5_0 and sum(streamed) < 50 * (230 if is_0_5_0 else 40)
+
+    note = FecChannel._note
+    if is_0_5_0:
+        monkeypatch.setattr(
+            FecChannel, "_note", lambda end, kind, n, *body: note(end, kind, kind and n, *body)
+        )
+    asyncio.run(asyncio.wait_for(story(), 60))

@@ -1,15 +1,18 @@
 """F2621, W2622: a gateway sends no more than its line can carry up."""
 
 from types import SimpleNamespace
+from unittest.mock import MagicMock
 
 import pytest
 
 from lanterncast.nodes.controller.beliefs import Beliefs
 from lanterncast.nodes.relay import collector
 from lanterncast.nodes.relay.collector import Collector
-from lanterncast.protocol.messages.cable import CONTROLLER, AskFact, Report
+from lanterncast.nodes.relay.uplink import Uplink
+from lanterncast.protocol.messages.cable import CONTROLLER, LEAN, AskFact, Feed, Report, Stamp
 from lanterncast.protocol.net import cables
 from lanterncast.protocol.net.way_up import LEAN_S, STANDING_S, WayUp
+from tests.mac.shadow import config_of
 from tests.net.test_routes import CONTROLLERS, GATEWAYS, LEADER, NOTICED_BEATS, End, Wiring
 from tests.simulation.stories import sketch
 
@@ -99,3 +102,15 @@ def test_w2622_a_gateway_whose_reports_are_late_is_fed_for_as_long_as_they_say_s
         assert beliefs.is_fed(frame) == (frame <= 320)
     beliefs.hear(400, Report(0, 200, [], fed_frame=200))  # It has come again, by a detour.
     assert not beliefs.is_fed(400)
+
+
+@pytest.mark.parametrize(("cap", "trip_s", "beats"), [(LEAN, 0.2, 4), (None, 0.2, 20), (LEAN, 0.01, 20)])
+def test_f2621_controllers_beat_seldom_on_a_line_that_has_a_queue_and_lacks_layers(line, cap, trip_s, beats):
+    wiring, uplink = Wiring(), Uplink(None, MagicMock(config=config_of(sketch("ga"), 0, 2.5)))
+    uplink.cables, line.trip_s = wiring.nodes[GATEWAY], trip_s
+    wiring.beat(1)
+    uplink.hear(Feed(Stamp(1, 0, 9, 0), (), [], 0, 1, cap))
+    wiring.beat(NOTICED_BEATS)
+    wiring.ways_used.clear()
+    wiring.beat(20)
+    assert wiring.ways_used[LEADER, GATEWAY] == beats and not uplink.cables._detours

@@ -14,7 +14,7 @@ class Uplink:
     def __init__(self, cluster: Cluster, relay: Relay) -> None:
         self._relay, self._gateway = relay, Gateway(relay)
         self.cables = Cables(cluster, "gateway", relay.config.index, self.hear)
-        self._feed_frames = 1
+        self._feed_frames, self._reports_seldom = 1, False
         self.cables.on_plug = relay.replay_facts_soon
 
     def report(self) -> None:
@@ -26,8 +26,11 @@ class Uplink:
     def hear(self, message: Message) -> None:
         if isinstance(message, Feed) and message.every_frames != self._feed_frames:
             self._feed_frames = message.every_frames
-            self.cables.set_slow(has_slow_cables(message.every_frames, self._relay.config.radio))
+            self._reports_seldom = has_slow_cables(message.every_frames, self._relay.config.radio)
             self._join_the_many()
+        if isinstance(message, Feed):  # On a thin line, the controllers' beats would crowd out the video.
+            is_thin = message.cap is not None and self.cables.way_up.is_lean
+            self.cables.set_slow(self._reports_seldom or is_thin)
         if answer := self._gateway.hear(message):
             self.cables.send(
                 HEAD_END if isinstance(answer, Voucher) else f"{HEAD_END} {answer.head_end_index}", answer

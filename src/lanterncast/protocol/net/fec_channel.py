@@ -6,6 +6,9 @@ the connection carries only word of a long one, which the other end asks for if 
 That needs credit, which is given only while datagrams arrive. So where they do not pass, the connection
 carries everything.
 
+On a line with no room for copies a message goes on the connection alone, and deflated against those before
+it. Most are then a few bytes, since they differ only in their frames.
+
 Invariant: each message is heard once and in order, from whichever way brings it first, unless its sender has
 given it up.
 """
@@ -14,13 +17,15 @@ import asyncio
 import secrets
 import socket
 import struct
+import zlib
 from collections.abc import Callable
 from contextlib import suppress
+from functools import cached_property
 from typing import Any, TypeVar
 
 from lanterncast.protocol.net import fec_datagrams
 from lanterncast.protocol.net.tls import Seal
-from lanterncast.protocol.net.transport import LENGTH, Channel, framed
+from lanterncast.protocol.net.transport import LENGTH, MAX_MESSAGE_BYTES, Channel, framed
 
 CREDIT = 64
 """How many messages past the last one heard may go as datagrams alone."""
@@ -28,7 +33,9 @@ MAX_DATAGRAM_BYTES = 4096
 
 _NOTE = struct.Struct("!BQ")
 """What opens all that is sent on the connection: one of the kinds below, and a message's number."""
-_KEY, _MESSAGE, _SENT, _WANTED, _HEARD = range(5)
+_KEY, _MESSAGE, _SENT, _WANTED, _HEARD, _DEFLATED = range(6)
+_INFLATES = 1
+"""The number of a `_KEY` whose sender reads the last kind. Release 0.5.0 sends 0, and ignores it."""
 _UDP_SEGMENT = 103
 _RECEIVE_BYTES = 1 << 20
 _READS_AT_A_TIME = 256
@@ -51,13 +58,22 @@ class FecChannel(Channel[T]):
         self._heard = self._next_credit = 0
         self._fec_datagrams: dict[int, fec_datagrams.FecDatagram] = {}
         self._ahead: dict[int, bytes] = {}
+        self._may_deflate = False
+
+    @cached_property
+    def _deflater(self) -> "zlib._Compress":
+        return zlib.compressobj(wbits=-zlib.MAX_WBITS)
+
+    @cached_property
+    def _inflater(self) -> "zlib._Decompress":
+        return zlib.decompressobj(-zlib.MAX_WBITS)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
         if self._connection.family != socket.AF_UNIX:
             self._ours = Seal(key := secrets.token_bytes(Seal.KEY_BYTES))
             self._datagrams = _beside(self._connection)
-            self._note(_KEY, 0, key)
+            self._note(_KEY, _INFLATES, key)
         if self._datagrams:
             asyncio.get_running_loop().add_reader(self._datagrams, self._read_datagrams)
 
@@ -91,11 +107,15 @@ class FecChannel(Channel[T]):
             self._note(_MESSAGE, self._sent, payload)
 
     def send_once(self, data: bytes) -> None:
-        if self._ours:
-            self._sent += 1
-            self._note(_MESSAGE, self._sent, data[LENGTH.size :])
-        else:
+        if not self._ours:
             super().send_packed(data)
+            return
+        self._sent, payload = self._sent + 1, data[LENGTH.size :]
+        if self._may_deflate:
+            deflated = self._deflater.compress(payload) + self._deflater.flush(zlib.Z_SYNC_FLUSH)
+            self._note(_DEFLATED, self._sent, deflated)
+        else:
+            self._note(_MESSAGE, self._sent, payload)
 
     def give_up_lost(self) -> None:
         self._kept = dict.fromkeys(self._kept, b"")
@@ -112,7 +132,9 @@ class FecChannel(Channel[T]):
 
     def _take_note(self, kind: int, number: int, *, body: bytes) -> None:
         if kind == _KEY and len(body) == Seal.KEY_BYTES:
-            self._theirs = Seal(body)
+            self._theirs, self._may_deflate = Seal(body), number >= _INFLATES
+        elif kind == _DEFLATED:
+            self._inflate(number, body)
         elif kind == _MESSAGE:
             self._hand_on(number, body)
         elif kind == _SENT and number > self._heard and number not in self._ahead:
@@ -122,6 +144,17 @@ class FecChannel(Channel[T]):
         elif kind == _HEARD:
             self._may_send = number + CREDIT
             self._kept = {later: payload for later, payload in self._kept.items() if later > number}
+
+    def _inflate(self, number: int, body: bytes) -> None:
+        """Every later message rests on this one, so it hangs up if that is unsound."""
+        try:
+            payload = self._inflater.decompress(body, MAX_MESSAGE_BYTES)
+        except zlib.error:
+            payload = b""
+        if payload and not self._inflater.unconsumed_tail:
+            self._hand_on(number, payload)
+        else:
+            self.close()
 
     def _send_datagrams(self, seal: Seal, payload: bytes) -> int:
         """Returns how many. None go while the connection is backed up, so they cannot swamp a thin link."""

@@ -1,9 +1,19 @@
-# F2340: roofs behind very slow backhaul are dark for over 3 s after a head-end restarts (open)
+# F2340: roofs behind very slow backhaul are dark for over 3 s after a head-end restarts (partly open)
 
-**Found by** a model as developer, in simulation, while mending [F2046](bug-F2046-a-slow-dead-end-darkens-everybody.md). Behind a link of 1,500 ms the outage is 3.95 s, and behind one of 2,000 ms it is 5.2 s. The rest of the town keeps the promise.
+**Found by** a model as developer, in simulation, while mending [F2046](bug-F2046-a-slow-dead-end-darkens-everybody.md).
 
-**Cause.** The head-end waits out a lease that covers the link's delay, and its video must then cross the link.
+**Cause.** The head-end waited out a lease that covers the link's delay, however long ago its predecessor had died. Its video then had to cross the link.
 
-**What might cure it.** Neither was built. The lease could leave the island out, if each commit named the frame by which its own longer notice ends, and a successor waited for that. Or the gateways could tell a restarted head-end the last horizon that they took. Both change what the exhaustive models of takeovers and fallback rescues prove.
+**Fix.** The gateways know when the last lease really ends, and the fallback rescue already starts there. It used to run only when no commit came within 0.5 s. Now a restarted head-end drops a commit whose lease is over 1 s, asks the gateways at once, and takes the commit when the leader sends it again. If some gateway does not answer, it takes the commit after 1 s, which is before that lease would end. To the safety rules this is a commit that came late, so their models are unchanged.
 
-**Test.** `test_f2340` in `tests/simulation/test_slow_dead_ends.py` is expected to fail.
+| Longest outage, simulated | Before | After |
+|---|---|---|
+| 1,500 ms | 3.95 s | 2.58 s |
+| 2,000 ms, with or without radios beyond it | 5.2 s | 3.08 s |
+| 2,000 ms, when both of two head-ends were lost | Over 3 s beside the gateway too | 3.08 s, and only beyond the link |
+
+**What is left.** The head-end now stamps 0.06 s after its start. The rest is that start and its encoder's, which are charged 0.85 s, the first keyframe, and the link's 2 s. So the promise holds for links of up to about 1.9 s.
+
+**Not built.** A lease that leaves the island out would change what the models of takeovers prove, and could gain no more.
+
+**Tests.** The two `test_f2340` in `tests/simulation/test_slow_dead_ends.py`. That for 2,000 ms is expected to fail.

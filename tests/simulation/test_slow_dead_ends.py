@@ -6,8 +6,8 @@ from tests.simulation.stories import unaudited
 from tests.simulation.test_backhaul import layers, wired
 
 
-def lit_in_time(island, names, folder):
-    with unaudited(wired("gabcde", island, gi={"mbps": 20, "delay_ms": 1500}), folder) as city:
+def lit_in_time(island, names, folder, delay_ms=1500):
+    with unaudited(wired("gabcde", island, gi={"mbps": 20, "delay_ms": delay_ms}), folder) as city:
         city.do("kill", head_end=True)
         city.wait(4)
         city.do("restart", head_end=True)
@@ -19,6 +19,11 @@ def test_f2046_radios_on_the_island_do_not_keep_the_town_dark(tmp_path):
     assert lit_in_time("ij", "gabcde", tmp_path)
 
 
+@pytest.mark.parametrize("island", ["i", "ij"])
+def test_f2340_the_island_itself_is_lit_in_time(island, tmp_path):
+    assert lit_in_time(island, island, tmp_path)
+
+
 @pytest.mark.xfail(strict=True, reason="bug F2340 is open")
-def test_f2340_the_island_itself_is_lit_in_time(tmp_path):
-    assert lit_in_time("i", "i", tmp_path)
+def test_f2340_so_is_one_that_is_two_seconds_away(tmp_path):
+    assert lit_in_time("i", "i", tmp_path, 2000)

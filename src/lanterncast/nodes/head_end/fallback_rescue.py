@@ -8,6 +8,9 @@ rescue has that commit's lease for a rescue, or a later one's, which allows for 
 since allows for that lease, until a gateway has run a newer epoch (`HeadEndStatus.running_epoch`). From then
 on the vouchers name that one.
 
+Vouchers tell when the last lease really ends, where a commit tells only how long it can be. So a commit with
+a very long one, as for slow backhaul, is put off until the fallback rescue has had its chance.
+
 One of two head-ends stamps it only if both have restarted (`Tenure.have_both_forgotten`).
 
 An added gateway starts only once an earlier one has been fed its epoch, so that one's voucher tells of it.
@@ -15,11 +18,12 @@ So does one that comes back. One that every voucher calls removed has taken no f
 """
 
 from lanterncast.model.mesh import Mesh
-from lanterncast.protocol.messages.cable import STATUS_EVERY_FRAMES, Feed, Inquiry, Voucher, is_rescue
+from lanterncast.protocol.messages.cable import STATUS_EVERY_FRAMES, Commit, Feed, Inquiry, Voucher, is_rescue
 from lanterncast.protocol.messages.leases import Lessor
 
 WAIT_S = 0.5
 """A majority is usually much quicker. It is also more than nothing, so no predecessor's feed is as new."""
+LONG_LEASE_S = 2 * WAIT_S
 
 
 class FallbackRescue:
@@ -29,6 +33,8 @@ class FallbackRescue:
         """As all the gateways were last fed."""
         self._gateways, self._nonce = len(mesh.gateways), nonce
         self._ask_frame = first_frame + max(1, mesh.radio.frames(WAIT_S))
+        self._first_frame = self._frame = first_frame
+        self._long_frames = mesh.radio.frames(LONG_LEASE_S)
         self._vouchers: dict[str, Voucher] = {}
 
     @property
@@ -46,7 +52,17 @@ class FallbackRescue:
             *[voucher.removed for voucher in self._vouchers.values()] or [frozenset()]
         )
 
+    def puts_off(self, commit: Commit) -> bool:
+        """Returns whether the commit is to be dropped for now. The leader sends it again."""
+        is_long = commit.rescue_lease_frames > 0 and commit.longest_lease_frames > self._long_frames
+        if self.lessor or not is_long or self._frame >= self._first_frame + self._long_frames:
+            return False
+        self._ask_frame = min(self._ask_frame, self._frame + 1)
+        return True
+
     def inquiry(self, frame: int) -> Inquiry | None:
+        """Call in every frame."""
+        self._frame = frame
         if self.lessor or frame < self._ask_frame:
             return None
         self._ask_frame = frame + STATUS_EVERY_FRAMES

@@ -137,7 +137,7 @@ class Station:
         return self.newest_commit is not None and self.newest_commit.orders.format >= SECOND
 
     def hear(self, message: Message) -> list[Mail]:
-        if isinstance(message, Committed) and not self._can_use(message):
+        if isinstance(message, Committed) and (not self._can_use(message) or self._puts_off(message)):
             return []
         if isinstance(message, Committed) and message.commit.plan.epoch > self._newest_epoch:
             self._follow_mesh(message.commit)
@@ -152,6 +152,12 @@ class Station:
         if isinstance(message, Report) and self._lines.hear(message) and self.head_end:
             self.head_end.hear(Alarm(message.frame, rescue=False))
         return []
+
+    def _puts_off(self, committed: Committed) -> bool:
+        head_end = self.head_end
+        if not (head_end and head_end.may_stop_the_gap and head_end.fallback_rescue) or head_end.epoch:
+            return False
+        return head_end.fallback_rescue.puts_off(committed.commit)
 
     def tick(self, frame: int, pictures: Iterable[EncodedPicture]) -> list[Mail]:
         """Put `take_rows` on record before any of the mail goes."""

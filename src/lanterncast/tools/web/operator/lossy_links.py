@@ -1,6 +1,7 @@
 """The links that the controllers believe to lose packets, and what each costs in the running plan."""
 
 from collections.abc import Container, Mapping
+from functools import lru_cache
 from heapq import nsmallest
 
 import numpy as np
@@ -70,8 +71,14 @@ def worsened(monitor: Monitor) -> dict[Link, float]:
 
 def both_ways(monitor: Monitor, ends: Link) -> tuple[float, float]:
     """From its first relay, and back."""
-    there, back = (round(monitor.run.way_losses.get(way, 0), 3) for way in ways_of(ends))
-    return there, back
+    losses, (there, back) = monitor.run.way_losses, ways_of(ends)
+    return _rounded(losses.get(there, 0)), _rounded(losses.get(back, 0))
+
+
+@lru_cache(1024, typed=True)
+def _rounded(loss: float) -> float:
+    """A large city has 30,000 of them, in few steps."""
+    return round(loss, 3)
 
 
 def _is_one_way(there: float, back: float) -> bool:
@@ -116,7 +123,7 @@ def costed(
         return LossyLink(
             (mesh.relays[ends[0]].id, mesh.relays[ends[1]].id),
             is_backhaul(ends),
-            round(losses[ends], 3),
+            _rounded(losses[ends]),
             each_way := both_ways(monitor, ends),
             _is_one_way(*each_way),
             slots.get(ends, 0),

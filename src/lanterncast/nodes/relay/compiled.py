@@ -23,8 +23,8 @@ LOADED_RELAY_S, COMPILED_RELAY_S = 1000, 25_000
 compiled relay that is there. From the second it gains more than compiling one takes."""
 _MODULES = {
     "nodes.relay": "access_points account backoff clock clock_rate collector feed_timing inflow link_delay "
-    "link_loss long_stands neighbours outlets pieces relay reports shedding shell stands steadiness streams "
-    "table_sync timekeeping timetable viewers.line",
+    "link_loss long_stands neighbours observer outlets pieces raises relay reports shedding shell stands "
+    "steadiness streams table_sync timekeeping timetable viewers.line",
     "video.stream": "playout reassembly records",
     "protocol.messages": "facts leases stamps tables",
     "protocol.mac": "radio",

@@ -10,7 +10,6 @@ only under a lease on an epoch whose row it holds. An order stands no longer tha
 
 from collections import deque
 from collections.abc import Sequence
-from typing import Literal
 
 from msgspec.structs import replace
 
@@ -22,7 +21,9 @@ from lanterncast.nodes.relay.config import RelayConfig
 from lanterncast.nodes.relay.link_loss import SILENT_BEATS
 from lanterncast.nodes.relay.long_stands import LongStands
 from lanterncast.nodes.relay.neighbours import JOIN_FRAMES, Neighbours
+from lanterncast.nodes.relay.observer import Observer
 from lanterncast.nodes.relay.outlets import Outlets
+from lanterncast.nodes.relay.raises import AskState, Raises
 from lanterncast.nodes.relay.reports import Reports
 from lanterncast.nodes.relay.shedding import CLEAN_LOSS
 from lanterncast.nodes.relay.stands import Stands
@@ -72,7 +73,6 @@ from lanterncast.protocol.messages.tenure import term_frames
 YOUTH_S = 0.5
 """For this long after joining, a sender passes on the freshest time, for the relays still to join. It then
 thinks in every frame, which triples the load of a city that has just started."""
-RAISE_WAIT_S = 2
 MAX_WAITING_FEEDS = 32
 FEEDERS_EVERY_FRAMES = 32
 LAUNCH_FRAMES = 4
@@ -112,7 +112,6 @@ class Relay:
         self._neighbours = Neighbours(radio, config.neighbours)
         self._outlets = Outlets(config, self._outbox)
         self._reports = Reports(radio, config.index, self._neighbours, config.asks, layer_count)
-        self._key_serial = 0
         self.account: Account | None = None
         """Only a real roof is given one. The emulator has its record."""
         self._streams = Streams(config, self._outbox, self._reports.asks)
@@ -120,12 +119,14 @@ class Relay:
         self._stands = (LongStands if config.long_naps else Stands)(
             config.site, self._streams, self._neighbours, self._timetable, self._sync, self._reports
         )
+        self._observer = Observer(
+            self._reports, self._streams, self._neighbours, self._timetable, self._outlets
+        )
         self._collector = _collector_for(config) if config.gateway else None
         self._has_uplink = config.gateway
         self._layer_count = layer_count
         self._feeds: deque[Feed] = deque(maxlen=MAX_WAITING_FEEDS)
-        self._asked_frames = [[0] * ask for ask in config.asks]
-        """By access point, for each layer that it asks for: since when it has, without a break."""
+        self._raises = Raises(config, config.asks, 0)
         self._boot_ns: int | None = None
         self._rebooted = self._row_is_stale = self._leased = self._joined = False
         """It has joined once it has passed its first table on. Video would only queue behind that."""
@@ -162,7 +163,7 @@ class Relay:
     def state_release(self, release: ReleaseFact, key_serial: int = 0) -> None:
         """Has it say so among its facts from now on, and read no other formats."""
         self._table.spoken = release.oldest_format, release.newest_format
-        self._reports.release, self._key_serial = release, key_serial
+        self._reports.release, self._observer.key_serial = release, key_serial
 
     def take_served(self) -> list[tuple[int, int, int]]:
         """Returns the changes in what its viewers get, as `Reassembler.served` has them, and reports them."""
@@ -239,20 +240,15 @@ class Relay:
     def set_access_points(self, asks: Sequence[int]) -> None:
         """In place of those that it had. None has viewers yet."""
         self._reports.set_access_points(asks)
-        self._asked_frames, self._feeders_frame = [[self.frame] * ask for ask in asks], 0
+        self._raises, self._feeders_frame = Raises(self.config, asks, self.frame), 0
 
     def set_viewers(self, access_point: int, counts: Sequence[int]) -> None:
         if self._reports.set_viewers(access_point, counts):
             self._feeders_frame = 0
-            frames, ask = self._asked_frames[access_point], self._reports.asks[access_point]
-            frames[:] = (frames + [self.frame] * ask)[:ask]
+            self._raises.note(access_point, self._reports.asks[access_point], self.frame)
 
-    def ask_state(self, access_point: int) -> Literal["granted", "waiting", "refused"]:
-        """A raise that finds airtime is served within the delay and `RAISE_WAIT_S`, or else refused."""
-        if not (unserved := self._asked_frames[access_point][self.pictures.layers :]):
-            return "granted"
-        recent = self.frame - unserved[0] < self.config.radio.frames(RAISE_WAIT_S + self.config.delay_s)
-        return "waiting" if recent or not self.pictures.layers else "refused"
+    def ask_state(self, access_point: int) -> AskState:
+        return self._raises.state(access_point, self.pictures.layers, self.frame)
 
     def feed(self, feed: Feed) -> None:
         self.misconfigured |= feed.site_fingerprint != self.config.site.fingerprint
@@ -470,7 +466,9 @@ class Relay:
             self._lose_touch()
         else:
             neighbours.judge(frame, self._cycle_frames, streaming, self._layers_of)
-            self._report(soon)
+            self._observer.look(frame, has_rebooted=self._rebooted)
+            if soon:
+                self._report()
         if soon and timetable.lacking and neighbours.next_hop != mac.NOBODY:
             self._sync.want(frame, timetable.lacking, neighbours.next_hop)
         if timetable.rescuing:  # Every neighbour has its row already.
@@ -480,44 +478,12 @@ class Relay:
         if streaming and neighbours.idle:
             self._sync.offer(mac.CALL, neighbours.idle, frame)
 
-    def _report(self, soon: bool) -> None:
-        frame, timetable, held = self.frame, self._timetable, self._table.whole_epoch
-        blank = held < timetable.epoch - 1 if timetable.rescuing else self._rebooted and not held
-        self._reports.note_refusal(frame, self._table.unread_format > 0)
-        while self._outlets.findings:
-            far, (layers, delay_ms) = self._outlets.findings.popitem()
-            self._reports.note_capacity(frame, far, layers, delay_ms)
-        self._reports.note_strain(frame, self._streams.is_strained, self._streams.failing_feeder)
-        self._reports.look(
-            frame, dark=self._streams.is_dark(frame), serving=not self.pictures.is_seeking, blank=blank
-        )
-        self.pictures.playout.is_lossy = self.pictures.is_seeking and self._neighbours.is_lossy
-        self.pictures.is_hurried = self.pictures.is_seeking and (
-            self.pictures.is_hurried or self._reports.is_overdue
-        )
-        for route, kind, body in self._take_facts() if soon else ():
+    def _report(self) -> None:
+        for route, kind, body in self._observer.take_facts(self.frame, self.account):
             if self._collector:
-                self._collector.hear(kind, body, frame, route == mac.ALERT)
+                self._collector.hear(kind, body, self.frame, route == mac.ALERT)
             if not self._has_uplink:
                 self._outbox.append(item(route, kind, 0, body))
-
-    def _take_facts(self) -> list[tuple[int, int, bytes]]:
-        frame, account, streams = self.frame, self.account, self._streams
-        if self._key_serial:
-            self._reports.note_key(frame, self._key_serial if self._table.format >= SECOND else 0)
-        facts = self._reports.take(frame)
-        if account is not None and self._table.format >= SECOND:
-            if frame >= account.due_frame:
-                near, feeder = self._neighbours.relays, mac.FEEDERS.unpack(streams.feeders)[0]
-                base_age = -1 if streams.is_dark(frame) else streams.base_age
-                facts += account.take(
-                    frame,
-                    near.index(feeder) if feeder in near else -1,
-                    base_age,
-                    self._neighbours.bursty_losses(),
-                )
-            self._reports.due_frame = min(self._reports.due_frame, account.due_frame)
-        return facts
 
     def _use_timetable(self, leases: Leases) -> None:
         timetable, switched, self._row_is_stale = self._timetable, leases.epoch != self.epoch, False

@@ -34,3 +34,14 @@ Three more checks allow more than they did.
 | `head_end/test_many_gateways.py`, the lag | Looser in time. It allows slightly fewer wakes a frame. | A gateway that takes 1,800 frames to wake just after its feeds again. The limit was 800. |
 | `net/test_routes.py`, many gateways | Looser in time, by the slow beats. | A way round that is found later. A new test holds a single cut to the time in which a gateway is taken for dead. |
 | `controller/test_lost_orders.py`, D2407 | As strict, and it now checks the offer to a new leader too. | The greeting is given by hand. A head-end that has had no greeting offers its file at once, and that is not tested against an old leader. |
+
+## With planted faults
+
+Another model, which wrote none of them, read three more changes and planted faults in each. None is kinder than what it replaced, but two had no test that could fail.
+
+| Change | Planted | Result |
+|---|---|---|
+| The audit reads the weather 10 s ahead (`audit/causes.py`, `weather.py`) | It never reads again | The ten tests of losses' causes all pass. |
+| The same | It ignores a new event, a window before what it has read, or one after it; or it reads less than it thinks | The new tests/audit/test_weather_ahead.py catches all four. The unchanged code agrees with a plain look-up in each of 2,000 windows. |
+| The simulator charges 0.34 s for a way round a slow cable (`simulation/costs.py`) | The old charge of 0.13 s; or real cables that wait one beat longer | No test named either figure. The new tests/net/test_cost_of_detours.py catches both. The real `Cables` take 7 to 11 beats, or at most 0.33 s, and 4 on an ordinary cable. Like the simulator, they send again what went down the cut. |
+| The `trickle` disaster (`benchmarks/disasters.py`) | None: its draws were only checked | In seeds 0 to 7 it takes 5 to 9 gateways, every roof returns, the weather lasts to the end, and 7 s follow the last return. The leader never returns. |

@@ -16,6 +16,6 @@ The other half of fd975626 is sound. The page may list a roof whose viewer has j
 
 **Read again** by a model that wrote none of it. The change from `maintenance` to `cut off` excuses nothing more than 0.5.0 did. A roof is reachable exactly while its reason is `outage`, and that is decided before either of the two is. They only say to whom darkness is charged, and a failure now gets what a drain got.
 
-An `apply` that is taken back still passes both judges with no cause, since the contract allows a refusal and a slow machine leaves no event. One that a later `apply` replaced still passes as in W901.
+An `apply` that was taken back with no cause still passed, which is [W2784](bug-W2784-a-take-back-needed-no-cause.md), and so did some that a later one had replaced ([W901](bug-W901-a-replaced-move-is-called-late.md)).
 
 **Tests.** tests/simulation/test_judges_of_causes.py, and those named W2036 in tests/outside.

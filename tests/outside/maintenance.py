@@ -64,15 +64,38 @@ def check_applied(record: Record, world: World) -> Iterator[Breach]:
         orders = [each for each in applies[place:] if each["frame"] <= due]
         wanted = [_contents(each["mesh"]) for each in orders]
         newest = max((epoch for epoch in record.meshes if epoch <= epochs[due]), default=None)
-        has_come = any(  # and been followed
-            _contents(each["mesh"]) in _meshes_in(record, epochs[each["frame"]], epochs[due])
-            for each in orders[:-1]
+        in_force = _contents(record.meshes.get(newest) or _at_launch(record))
+        has_come = any(
+            wanted[n] in _meshes_in(record, epochs[each["frame"]], epochs[due])
+            and any(_paths(later) <= _paths(in_force) for later in wanted[n + 1 :])
+            and _paths(in_force) <= set().union(*map(_paths, wanted[n:]))
+            for n, each in enumerate(orders[:-1])
         )
-        if not has_come and _contents(record.meshes.get(newest) or _at_launch(record)) not in wanted:
+        if not has_come and in_force not in wanted:
             yield Breach("apply in-force-in-3-s", f"that of frame {start} is not in meshes/")
         kept = [record.index[name] for name in set.intersection(*(set(roofs) for roofs, *_ in wanted))]
         if chance is able and world.unstarted[kept, due].any():
             yield Breach("apply starts-its-roofs", f"that of frame {start} left one off")
+
+
+def check_taken_back(record: Record, world: World) -> Iterator[Breach]:
+    """The contract lets any `apply` be refused. But a simulation has no slow machine, so it must show why."""
+    limit, faults = OUTAGE_S * record.second, [e for e in world.faults if e not in world.maintenance]
+    orders = [e for e in world.maintenance if e["do"] in ("apply", "drain", "undrain")]
+    for refusal in (line for line in record.refused if "taken_back" in line and record.is_simulated):
+        given, refused = refusal["taken_back"], refusal["frame"]
+        during = slice(max(0, given - limit), refused)
+        roofs = [record.index[each["id"]] for each in refusal["mesh"]["relays"]]
+        causes = (
+            any(given - CALM_SETTLE_S * record.second <= each["frame"] <= refused for each in faults),
+            sum(during.start <= each["frame"] < refused for each in orders) > 1,
+            world.troubled[during].any() or not world.live[roofs, refused - 1].all(),
+            world.loss[:, during].any() or (world.cut & ~world.unbuilt)[:, max(0, given - 1)].any(),
+            world.drained[:, during].any(),
+            refusal["mesh"].get("link_loss") or refusal["mesh"].get("backhaul"),
+        )
+        if not any(causes):
+            yield Breach("apply taken-back-for-a-cause", f"that of frame {given} had none")
 
 
 def check_switched_off(record: Record) -> Iterator[Breach]:
@@ -139,6 +162,12 @@ def _contents(mesh):
     roofs = {relay["id"]: bool(relay.get("gateway")) for relay in mesh["relays"]}
     backhaul = {(frozenset(e["ends"]), e["mbps"], e.get("delay_ms", 0)) for e in mesh.get("backhaul", ())}
     return roofs, set(map(frozenset, mesh["links"])), spots, backhaul
+
+
+def _paths(contents):
+    roofs, links, _, backhaul = contents
+    cables = {("cable", name) for name, is_gateway in roofs.items() if is_gateway}
+    return {*roofs, *cables, *links, *(("backhaul", ends) for ends, *_ in backhaul)}
 
 
 def with_maintenance(seed: int, mesh: dict, schedule: Schedule) -> Schedule:

@@ -109,6 +109,7 @@ class Record:
         self.takeovers = read_lines(folder / "takeovers.jsonl")
         run = json.loads((folder / "run.json").read_text())
         self.controllers, self.head_ends = run["controllers"], run.get("head_ends", 1)
+        self.is_simulated = run.get("mode") == "simulate"
         self.has_rescues = run.get("version", 1) >= 3
         plans = {path.stem: json.loads(path.read_text()) for path in folder.glob("epochs/*.json")}
         self.plans = {int(name): plan for name, plan in plans.items() if name.isdigit()}

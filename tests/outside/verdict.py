@@ -8,7 +8,7 @@ from .districts import check_districts, far_from_lone_failures
 from .figures import check_figures, check_verdict, recompute
 from .hearing import LEAST_BUDGET_SHARE, Hearing
 from .ladders import check_ladders
-from .maintenance import check_applied, check_drains, check_switched_off, house_everywhere
+from .maintenance import check_applied, check_drains, check_switched_off, check_taken_back, house_everywhere
 from .orders import check_causes, check_named, check_orders
 from .record import COVERS, Breach, Record, World, read_lines
 from .rescue import check_rescue, rescue_figures
@@ -36,6 +36,7 @@ def judge(record: Record, trial: Path | None = None) -> tuple[list[Breach], dict
         *check_drains(record, world, service),
         *check_causes(world),
         *check_applied(record, world),
+        *check_taken_back(record, world),
         *check_switched_off(record),
         *check_figures(record, world, service, figures),
         *check_verdict(record),

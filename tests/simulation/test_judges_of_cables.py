@@ -11,6 +11,7 @@ from tests.outside.verdict import judge_folder
 from tests.simulation.stories import running, sketch, unaudited
 from tests.simulation.test_maintenance import clauses, document
 from tests.simulation.test_recabling import cable, cabled
+from tests.simulation.test_rollouts import events
 
 STREET = sketch("gabcd", gateways="gd")
 
@@ -59,7 +60,46 @@ def test_an_apply_that_is_not_in_force_in_3_s_must_be_refused_by_then(
     refusal = order | {"frame": frame + after_frames, "refused": "too slow", "taken_back": frame + of_frame}
     forge(tmp_path, order, refusal)
     assert run_audit(tmp_path).breach_counts == ({"apply-not-in-force": 1} if is_late else {})
-    assert clauses(tmp_path) == ({"apply in-force-in-3-s"} if is_late else set())
+    assert clauses(tmp_path) == {"apply taken-back-for-a-cause", *["apply in-force-in-3-s"] * is_late}
+
+
+@pytest.mark.parametrize("has_cause", [False, True])
+def test_w2784_an_apply_that_is_taken_back_needs_a_cause(tmp_path, has_cause):
+    with unaudited(STREET, tmp_path) as city:
+        frame = city.frame
+        if has_cause:
+            city.do("kill", controllers=["leader"])
+        city.wait(6)
+    order, refusal = taken_back(frame, STREET.with_gateways([0]))
+    forge(
+        tmp_path,
+        *events(tmp_path),
+        order,
+        order | {"frame": refusal["frame"], "mesh": document(STREET)},
+        refusal,
+    )
+    assert [each.clause for each in run_audit(tmp_path).not_judged] == ["apply-not-in-force"] * (
+        not has_cause
+    )
+    assert clauses(tmp_path) == (set() if has_cause else {"apply taken-back-for-a-cause"})
+
+
+def test_w901_an_apply_that_came_and_was_lost_is_not_excused_by_a_later_one(tmp_path):
+    """The forged record lacks the order that put the cable back, and has another before the deadline."""
+    with unaudited(STREET, tmp_path) as city:
+        for mesh, seconds in (STREET.with_gateways([0]), 1.5), (STREET, 6):
+            city.do("apply", mesh=document(mesh))
+            city.wait(seconds)
+    first, _ = events(tmp_path)
+    later = document(replace(STREET.with_gateways([0]), access_points=STREET.access_points[:2]))
+    forge(tmp_path, first, first | {"frame": first["frame"] + 290, "mesh": later})
+    late = [each.frame for each in run_audit(tmp_path).breaches if each.clause == "apply-not-in-force"]
+    assert first["frame"] + 300 in late
+    assert any(
+        f"frame {first['frame']} " in each[1]
+        for each in judge_folder(tmp_path)[0]
+        if "in-force" in each.clause
+    )
 
 
 def test_w901_a_later_move_that_never_came_excuses_no_earlier_one(tmp_path):
@@ -102,7 +142,7 @@ def test_a_refused_apply_must_not_stay_in_force(tmp_path, says_so):
         city.wait(7)
     forge(tmp_path, order, *[order | {"frame": refusal["frame"]}] * says_so, refusal)
     assert run_audit(tmp_path).breach_counts == {"apply-not-in-force": 1}
-    assert clauses(tmp_path) == {"apply in-force-in-3-s"}
+    assert clauses(tmp_path) == {"apply in-force-in-3-s", "apply taken-back-for-a-cause"}
 
 
 def test_an_access_point_that_a_refused_apply_removes_is_owed_video_meanwhile(tmp_path):

@@ -38,10 +38,12 @@ def events(folder):
     return [json.loads(line) for line in (folder / "events.jsonl").read_text().splitlines()]
 
 
-def was_taken_back(city, folder):
-    """With nobody the worse for it, by either judge."""
-    assert city.order_client.is_stored and not (
-        city.report.longest_outage_s or city.report.not_judged or clauses(folder)
+def was_taken_back(city, folder, *, is_cause_on_record=True):
+    """With nobody the worse for it, by either judge. W2784: both name one that has no cause on record."""
+    assert city.order_client.is_stored and not city.report.longest_outage_s
+    named = [each.clause for each in city.report.not_judged], clauses(folder)
+    assert named == (
+        ([], set()) if is_cause_on_record else (["apply-not-in-force"], {"apply taken-back-for-a-cause"})
     )
     ordered, *_, refusal = (event for event in events(folder) if event["do"] == "apply")
     return refusal.get("taken_back") == ordered["frame"] and refusal["frame"] <= ordered["frame"] + 300
@@ -154,7 +156,8 @@ def test_w1000_the_only_cable_stays_unless_the_next_carries_video(tmp_path, bad_
         city.do("apply", mesh=with_roof(file, "n", "d", gateway=True) if is_added else file)
         city.wait(7)
         assert city.world.gateways == {0} and not city.dark()
-    assert {point.ap for point in city.report.dark} == set() and was_taken_back(city, tmp_path)
+    assert {point.ap for point in city.report.dark} == set()
+    assert was_taken_back(city, tmp_path, is_cause_on_record=False)
 
 
 def test_w1000_nor_is_it_removed_once_a_thin_one_has_been_added(tmp_path, bad_line):

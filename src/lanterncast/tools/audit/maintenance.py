@@ -5,6 +5,7 @@ from collections.abc import Iterable, Iterator
 from functools import lru_cache
 
 from lanterncast.model.alteration import differences
+from lanterncast.model.backhaul import is_backhaul
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.mesh_file import load_mesh
 from lanterncast.model.world import Why
@@ -31,6 +32,7 @@ from lanterncast.tools.audit.spans import (
 
 LOSSY = "its path lost enough to cost a picture by itself"
 NO_DISKS = "the controllers said that their disks took no writes"
+TAKEN_BACK = "it was taken back, and the record shows no cause"
 
 
 class Maintenance:
@@ -118,10 +120,10 @@ class Maintenance:
             is_late = newest not in growth.lacking and all(
                 left := [differences(in_force, each) for each in wanted]
             )
-            # Any but the last may have come and gone, if a later one has since kept an old path standing.
             came = (
-                not differences(mesh_from(epoch), each)
-                for frame, each in orders[:-1]
+                _is_on_the_way(in_force, each, wanted[place + 1 :])
+                and not differences(mesh_from(epoch), each)
+                for place, (frame, each) in enumerate(orders[:-1])
                 for epoch in (0, *files)
                 if reached(frame, must_run) <= epoch < newest
             )
@@ -140,6 +142,18 @@ class Maintenance:
                     for relay, what in found:
                         self._findings.add(Clause.NOT_APPLIED, due, relay, what)
                     break
+
+    def check_taken_back(self, quiet: list[Span]) -> None:
+        """Any `apply` may be refused, and a slow machine leaves no event. So this is only named."""
+        history = self._history
+        orders = [frame for frame, action in history.besides_loss.values() if action.do in ("apply", "drain")]
+        for back in history.events.take_backs:
+            ordered, mesh = history.applied[back.refused[0]]
+            now = history.situation_at(max(ordered, back.frame - 1))
+            is_amiss = (now.down | now.drained) - mesh.retired or now.cut - mesh.retired_links or now.is_lossy
+            is_alone = sum(ordered - self._limit <= frame < back.frame for frame in orders) == 1
+            if is_alone and not is_amiss and not subtract([(ordered, back.frame)], quiet):
+                self._pass_over(Clause.NOT_APPLIED, TAKEN_BACK, back.frame - ordered)
 
     def check_switched_off(self) -> None:
         """No roof is switched off for an `apply` that is then refused, since it is owed video throughout.
@@ -223,3 +237,17 @@ class Maintenance:
 
     def _seconds(self, frames: int) -> float:
         return round(frames * self._mesh.radio.frame_ms / 1000, 3)
+
+
+def _is_on_the_way(in_force: Mesh, earlier: Mesh, later: list[Mesh]) -> bool:
+    """Whether it is one of the `later`, beside old paths that only `earlier` or those have had."""
+    has, had = _paths(in_force), _paths(earlier).union(*map(_paths, later))
+    return has <= had and any(_paths(each) <= has for each in later)
+
+
+def _paths(mesh: Mesh) -> set[object]:
+    """Returns its roofs, links and cables, by id."""
+    ids = [site.id for site in mesh.relays]
+    roofs = set(range(len(ids))) - mesh.retired
+    links = {(is_backhaul((a, b)), frozenset((ids[a], ids[b]))) for a, b in mesh.all_standing}
+    return {*(ids[r] for r in roofs), *(("cable", ids[r]) for r in roofs.intersection(mesh.gateways)), *links}

@@ -258,6 +258,7 @@ class Audit:
             maintenance.check_harm(self._outages, paths, self._aired, self._quiet(servers), self.counted)
             judged = max(extent.start, extent.unchecked_before), extent.end
             maintenance.check_applied(extent.info.access_points, self.running, judged)
+            maintenance.check_taken_back(self._quiet(servers))
             maintenance.check_switched_off()
 
     def _quiet(self, servers: Servers) -> list[Span]:

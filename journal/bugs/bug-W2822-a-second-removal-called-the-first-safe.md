@@ -1,4 +1,4 @@
-# W2822: a second removal had the first called safe
+# W2822, F2823: a second removal had the first called safe
 
 **Found by** a tester, a model, on real roofs over IP. While the way round of one `apply` was watched, a second removed an idle link. The first said at once that its roof might be switched off, and nothing was taken back when its way round failed. So it was when a drained roof was removed.
 

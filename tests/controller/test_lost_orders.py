@@ -148,7 +148,12 @@ def test_d2403_a_format_that_the_leader_refuses_costs_no_other_order(tmp_path):
 
 @pytest.mark.parametrize(
     ("lost", "since", "drained"),
-    [("a", "b", ("b",)), ("a", "d", ("a", "d")), pytest.param("ad", "b", ("b", "d"), id="D2821")],
+    [
+        ("a", "b", ("b",)),
+        ("a", "d", ("a", "d")),
+        pytest.param("ad", "b", ("b", "d"), id="D2821"),
+        pytest.param("c", "a", ("a", "c"), id="D2827"),
+    ],
 )
 def test_f2643_no_drain_is_given_back_that_would_strand_somebody_together_with_a_later_one(
     tmp_path, lost, since, drained

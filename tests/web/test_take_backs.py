@@ -20,6 +20,7 @@ from tests.standalone.test_apply import Roofs, no_wall_clock_or_thread  # noqa: 
 from tests.web.test_ordering import MESH, Network, drain
 from tests.web.test_waiting_orders import (
     confirmed,
+    controllers_of_real_roofs,  # noqa: F401
     guarantee,
     restarted,
     told_to_wait,
@@ -41,7 +42,7 @@ class Watch:
         detours = SimpleNamespace(drains=dict.fromkeys(world.drained, detour), of_removal=lambda _: [detour])
         frame = self.network.room.frame
         monitor = SimpleNamespace(
-            run=self.page, mesh=world.mesh, frame=frame, detours=detours, is_current=True
+            run=self.page, mesh=world.mesh, frame=frame, detours=detours, is_current=True, majority=True
         )
         self.take_backs.sample(
             monitor, self.page.belief.watches, self.page.ordering.line.stored.goal_in(world.mesh)
@@ -190,7 +191,9 @@ async def test_f2541_of_two_pages_one_ends_the_watch_and_both_say_what_became_of
 
 
 @story
-async def test_w2823_no_order_on_another_thing_stops_a_take_back_and_nor_does_whose_the_drain_is(in_format):
+async def test_f2825_w2826_no_order_on_another_thing_stops_a_take_back_and_nor_does_whose_the_drain_is(
+    in_format,
+):
     [page] = (network := Network()).pages
     await confirmed(network, page.ordering.use_format(in_format))
     await confirmed(network, page.ordering.give_order(Order(drain("a"), is_by_restart=True, takes_back=True)))
@@ -201,7 +204,7 @@ async def test_w2823_no_order_on_another_thing_stops_a_take_back_and_nor_does_wh
 
 
 @story
-async def test_w2823_a_take_back_that_is_refused_for_want_of_a_majority_is_asked_for_again(tmp_path):
+async def test_f2824_a_take_back_that_is_refused_for_want_of_a_majority_is_asked_for_again(tmp_path):
     watch = Watch(roofs := Roofs(tmp_path))
     roofs.remove("a")
     removal = Order(Event(0, "apply", mesh=roofs.file, may_strand=()), takes_back=True)
@@ -221,6 +224,29 @@ async def test_in_format_1_nothing_is_stored_that_0_5_0_has_no_field_for(in_form
     new = {"last_orders", "drained_by_restart", "watches"}
     stored = msgpack.decode(msgpack.encode(network.room.newest.orders))
     assert new & stored.keys() == (new if in_format == 2 else set()) and stored["drained"] == ["a"]
+
+
+@pytest.mark.parametrize("is_insisted_on", [False, True])
+@story
+async def test_f2828_a_proof_that_is_stored_long_after_the_way_round_has_failed_does_not_save_the_order(
+    in_format, is_insisted_on
+):
+    prover, watch = Watch(network := Network(pages=2)), Watch(network, 1)
+    await confirmed(
+        network, watch.page.ordering.use_format(in_format), watch.page.ordering.give_order(GUARDED)
+    )
+    network.mute = {watch.page}
+    for _ in range(2):
+        watch.looks(FAILED)
+        network.room.wait(150)
+    await prover.sees(WORKING)
+    if is_insisted_on:
+        await confirmed(network, prover.page.perform(Event(0, "drain", relays=("a",))))
+    await watch.is_answered()
+    network.mute = set()
+    network.room.wait(150)
+    assert await watch.sees(FAILED) == [OVERTAKEN * is_insisted_on] and not watch.take_backs._overdue
+    assert bool(network.room.newest.orders.drained) == is_insisted_on
 
 
 @story

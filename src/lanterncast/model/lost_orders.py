@@ -66,6 +66,16 @@ def is_untried(wanted: StandingOrders, copy: StandingOrders, stored: StandingOrd
     return paths[0] not in paths[1:]
 
 
+def accepted_dark(copy: StandingOrders, stored: StandingOrders, mesh: Mesh) -> tuple[str, ...]:
+    """Returns the access points that either leaves without a path by itself, as an operator has allowed."""
+    dark = set[str]()
+    for orders in (copy, stored):
+        goal = orders.goal_in(mesh)
+        joined = goal.hops(goal.retired_links, goal.retired, drained=orders.drained_in(goal))
+        dark.update(point.id for point in goal.access_points if point.relay not in joined)
+    return tuple(sorted(dark))
+
+
 def merged(
     copy: StandingOrders, stored: StandingOrders, mesh: Mesh, now_s: float, without: Container[Subject] = ()
 ) -> StandingOrders:

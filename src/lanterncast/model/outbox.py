@@ -47,6 +47,8 @@ class Order(Struct, frozen=True, omit_defaults=True):
     ends: Watch | None = None
     taken_back: TakenBack | None = None
     """With that, the watched order is undone. Without, its detour has been seen to work."""
+    is_overdue: bool = False
+    """The detour failed well before any proof was stored, so that no page can have called it safe."""
 
     def __str__(self) -> str:
         if self.ends:

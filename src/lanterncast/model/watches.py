@@ -3,7 +3,7 @@
 Such an order is stored together with its *watch*, so any page can finish the job, whenever it starts.
 
 Invariant: a watch ends once, by a request of its own or by a later order on the same thing. Nothing is called
-safe to switch off while its watch stands, and nothing is taken back without one.
+safe to switch off while its watch stands, and nothing is taken back that had not failed by then.
 """
 
 from msgspec import Struct

@@ -96,7 +96,7 @@ class KeptOrders:
                 self._number,
                 stored.serial,
                 wanted,
-                () if is_judged else None,
+                lost_orders.accepted_dark(own, stored, mesh) if is_judged else None,
                 about=tuple(last.subject for last in lost_orders.missed(own, stored) if claim.is_final),
                 given_frame=max((last.frame for last in own.last_orders), default=0),
             )

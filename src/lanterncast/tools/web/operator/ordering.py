@@ -162,7 +162,7 @@ class Ordering:
         return replace(stored.intent, format=order.format), None
 
     def _ending(self, order: Order, watch: Watch, stored: StandingOrders, world: World) -> StandingOrders:
-        if watch not in stored.watches.standing:
+        if watch not in stored.watches.standing and not (order.is_overdue and _is_last(watch, stored)):
             is_done = any(each.number == watch.number for each in stored.watches.taken_back)
             raise UserError(TAKEN_BACK_ALREADY if is_done else OVERTAKEN)
         wanted = stored.intent
@@ -217,6 +217,12 @@ class Ordering:
         if not self._world.gateways - self._world.down_relays():
             raise UserError("no gateway is running to put it on the air; that takes `setup` and a restart")
         return self.issuing.folder.addresses_for(goal, stored.addresses, text)
+
+
+def _is_last(watch: Watch, stored: StandingOrders) -> bool:
+    """Whether nothing has been ordered on the same things since the order that it watched."""
+    rivals = [last for last in stored.last_orders if any(map(last.subject.overlaps, watch.subjects))]
+    return bool(rivals) and rivals[-1].sender == watch.number
 
 
 def _with_more_guarantees(wanted: StandingOrders, more: dict[str, float], mesh: Mesh) -> StandingOrders:

@@ -20,7 +20,7 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.lineage import founding
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.mesh_file import mesh_json
-from lanterncast.model.outbox import Order
+from lanterncast.model.outbox import OVERTAKEN, Order
 from lanterncast.model.plan import Plan
 from lanterncast.model.scenario import Event
 from lanterncast.model.waiting_orders import KEPT_OUTCOMES, in_words
@@ -49,8 +49,10 @@ class TakeBacks:
     def __init__(self, give: Callable[[Order], Awaitable[object]]) -> None:
         self._give, self._listed = give, dict[int, Listed]()
         self._asking: dict[int, asyncio.Task[None]] = {}
+        self._overdue: dict[int, Watch] = {}
+        """Those that have long been due to be taken back. A proof that has waited may yet end their watch."""
         self._again_at: dict[int, int] = {}
-        """All three are by the watch's number."""
+        """All four are by the watch's number."""
 
     @property
     def listed(self) -> list[Listed]:
@@ -60,15 +62,26 @@ class TakeBacks:
         """Call after the monitor has sampled with these watches."""
         for stored in watches.taken_back:
             self._list(stored, monitor.frame, is_answered=True)
+            self._overdue.pop(stored.number, None)
         self._again_at = {number: at for number, at in self._again_at.items() if at > monitor.frame}
-        for watch in reversed(watches.standing) if monitor.is_current else ():
-            is_due = watch.number not in self._asking and watch.number not in self._again_at
-            if is_due and (order := _verdict(watch, monitor, applied)):
-                if entry := order.taken_back:
-                    self._list(entry, monitor.frame, is_answered=False)
-                    dark = named(entry.darkened)
-                    log.warning("`%s` is taken back: its way round brings no video to %s", entry.order, dark)
-                self._asking[watch.number] = asyncio.create_task(self._end(watch.number, order, monitor))
+        again_frames = monitor.mesh.radio.frames(AGAIN_S)
+        standing = {watch.number: watch for watch in watches.standing}
+        for number, watch in reversed((self._overdue | standing).items()) if monitor.is_current else ():
+            order = _verdict(watch, monitor, applied)
+            if not (order and order.taken_back):
+                self._overdue.pop(number, None)
+                order = order if number in standing and monitor.majority else None
+            elif number in self._listed and monitor.frame >= self._listed[number].frame + again_frames:
+                self._overdue[number], order = watch, structs.replace(order, is_overdue=True)
+            if order and number not in self._asking and number not in self._again_at:
+                self._ask(number, order, monitor)
+
+    def _ask(self, number: int, order: Order, monitor: Monitor) -> None:
+        if entry := order.taken_back:
+            self._list(entry, monitor.frame, is_answered=False)
+            dark = named(entry.darkened)
+            log.warning("`%s` is taken back: its way round brings no video to %s", entry.order, dark)
+        self._asking[number] = asyncio.create_task(self._end(number, order, monitor))
 
     async def _end(self, number: int, order: Order, monitor: Monitor) -> None:
         trouble = ""
@@ -79,6 +92,8 @@ class TakeBacks:
         finally:
             del self._asking[number]
             self._again_at[number] = monitor.frame + monitor.mesh.radio.frames(AGAIN_S)
+        if order.is_overdue and trouble in ("", OVERTAKEN):
+            self._overdue.pop(number, None)
         if entry := order.taken_back:
             if trouble:
                 log.warning("`%s` could not be taken back: %s", entry.order, trouble)

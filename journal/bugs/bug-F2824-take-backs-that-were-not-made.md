@@ -1,4 +1,4 @@
-# W2823: three ways in which an order was not taken back
+# F2824, F2825, W2826: three ways in which an order was not taken back
 
 **Found by** a tester, a model, on real roofs over IP.
 
@@ -8,6 +8,8 @@
 | In format 1, `--anyway` on another roof stopped the take-back. | The mark did not say what it was about. |
 | `drain` said "has been taken back" of a roof that `restart` had drained first, and the drain stood. | The take-back was `restart`'s undrain, which leaves an operator's drain alone. |
 
-**Fix.** That of [F2541](bug-F2541-a-restarted-page-takes-nothing-back.md). A watch stands in the store until it has been ended, and the page asks again each second.
+**Fix.** That of [F2541](bug-F2541-a-restarted-page-takes-nothing-back.md). A watch stands in the store until it has been ended, and the page asks again each second. The tester's three scripts pass.
 
-**Tests.** `test_w2823_...` in tests/web/test_take_backs.py.
+**Left as it is.** Any file that is applied with `--anyway` ends the watch on an earlier `apply`, since it is the whole mesh as it is to be. The manual now says so.
+
+**Tests.** `test_f2824_...` and `test_f2825_...` in tests/web/test_take_backs.py.

@@ -118,6 +118,11 @@ A shard now takes about 2.5 ms a frame on one machine, and the hub 3 to 4. No cl
 | The borders' trip | Unchanged. The recorder now unpacks them in its threads, which was not measured. |
 | The heaviest shard | A fifth less in `play`. |
 
+## Do the tests fail?
+
+The tests of this work and of [D2563](bugs/bug-D2563-a-faster-air-outran-its-recorder.md) had never been seen to fail, so eleven faults were planted, one at a time. Nine were caught: files encoded in turn or with the wrong content, three of a shard's naps, answers left unread, and three of the cores and priorities.
+Two were not. A shard could sleep while a relay's line was too full for its inbox, and in a city of one district. tests/air/test_shards_wakes.py now catches both.
+
 ## What stands in the way
 
 - **A district's frame is flat.** `play` has about 140 ns for each reception, against a limit of 40, and no part of it stands out.

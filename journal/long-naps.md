@@ -56,6 +56,18 @@ Those seeds may not be changed, and a small city needs no cheaper relays. Nor do
 So the emulator turns long naps on in a city of eight districts or more, in `run` and `simulate` alike. The 22 runs of `benchmarks.same_records` are the same. The price is that a large emulated city sleeps more than its real roofs would.
 `Options.long_naps` turns them on or off in any simulation.
 
+### One class, and one decision
+
+At first a flag was tested in nine places of `Stands`, and each of the emulator's two drivers set it on a relay after making it. Now `LongStands` holds all that such a relay does differently, and `emulator/machines/naps.py` alone says which cities have it.
+Two runs of the swarm gave the same transmissions and service before and after, with long naps and without.
+
+One mechanism for all was the other choice. Without long naps a crowded city needs about two cores more. With them everywhere, real roofs would report a changed ask a cycle later for no gain, and relays of 0.5.0 would meet the new clock bounds in mid-show, which nothing has tested.
+
+I first made the choice a field of `RelayConfig`. Every field of that is in a real roof's site file, so all roofs of an upgraded network became due for a restart. The test of a network of 0.5.0 caught it, after it had landed.
+
+No test had put faults on long naps in a small city, and none had run them in the compiled relay, which is how every large city runs them. tests/simulation/test_long_naps.py now plays each of the swarm's eight kinds with them, the compiled relay's twin test has them, and so has one cluster of real processes.
+`lanterncast swarm --long-naps` searches further.
+
 ## What it costs
 
 These are pairs on new seeds, with long naps forced on. Each cell has the mean without, the mean with, and the standard error of the difference.

@@ -18,10 +18,11 @@ from lanterncast.protocol.net.transport import framed
 
 
 @pytest.mark.parametrize(
-    ("far", "lead_frames", "sleeps"), [(False, 0, True), (True, 0, False), (False, 1, False)]
+    "hurry", [None, "it is far", "it has a lead", "the city is one district", "a line is full"]
 )
-def test_answers_wait_for_the_next_frame_if_nobody_needs_them(ladder, monkeypatch, far, lead_frames, sleeps):
-    monkeypatch.setattr(districts, "DISTRICT_RELAYS", 3)
+def test_answers_wait_for_the_next_frame_if_nobody_needs_them(ladder, monkeypatch, hurry):
+    far, lead_frames, sleeps = hurry == "it is far", int(hurry == "it has a lead"), not hurry
+    monkeypatch.setattr(districts, "DISTRICT_RELAYS", 500 if hurry == "the city is one district" else 3)
     monkeypatch.setattr("lanterncast.emulator.air.shard._LONG_NAP_S", 3600)
     mesh, told = load_mesh(ladder), []
 
@@ -39,6 +40,8 @@ def test_answers_wait_for_the_next_frame_if_nobody_needs_them(ladder, monkeypatc
             await shard.attach(f"relay {relay} 1@run", ours)
         shard._hear(air.Advance(0, b"", []))
         shard._hear(air.Lead(lead_frames))
+        if hurry == "a line is full":
+            shard._blocked.add(relays[0])
         shard._hear(air.Advance(1, b"", [air.Switch(relay, "boot", 1) for relay in relays]))
         for _, theirs in lines:
             assert theirs.recv(1 << 16, socket.MSG_DONTWAIT)

@@ -38,7 +38,7 @@ second slower than its file says, may be taken back; `--anyway` goes through wit
 
 ## Who takes an order back
 
-The request that stores a guarded order also stores its *watch* (`model/watches.py`). Every page follows every watch, and asks to end it, with the opposite order or without. That is a compare-and-swap on the watch, so of two pages that disagree only one is granted. A page says "safe" only once the watch has gone from the store, so nothing is taken back after anybody was told so. The one exception is [a proof that is stored late](bugs/bug-F2828-a-late-proof-ended-the-watch.md). The last four take-backs are stored too, or an `apply` that another page had undone would read as one with nothing left to prove.
+The request that stores a guarded order also stores its *watch* (`model/watches.py`). Every page follows every watch, and asks to end it, with the opposite order or without. That is a compare-and-swap on the watch, so of two pages that disagree only one is granted. A page says "safe" only once the watch has gone from the store, so nothing is taken back after anybody was told so. The one exception is [a proof that is stored late](bugs/bug-F2829-a-late-proof-ended-the-watch.md). The last four take-backs are stored too, or an `apply` that another page had undone would read as one with nothing left to prove.
 
 - **What a page that starts cannot know** is in the watch: who was fed by whom, and who was dark already. Without the old tree it would blame a reboot on the way round, and would miss those behind a witness that has no access point.
 - **The end of a watch never waits** as other orders do. A verdict of "works" that was stored a minute later could end the watch on a way round that had failed meanwhile.

@@ -228,7 +228,7 @@ async def test_in_format_1_nothing_is_stored_that_0_5_0_has_no_field_for(in_form
 
 @pytest.mark.parametrize("is_insisted_on", [False, True])
 @story
-async def test_f2828_a_proof_that_is_stored_long_after_the_way_round_has_failed_does_not_save_the_order(
+async def test_f2829_a_proof_that_is_stored_long_after_the_way_round_has_failed_does_not_save_the_order(
     in_format, is_insisted_on
 ):
     prover, watch = Watch(network := Network(pages=2)), Watch(network, 1)

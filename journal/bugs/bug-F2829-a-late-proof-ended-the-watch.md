@@ -1,4 +1,4 @@
-# F2828: a proof that was stored late ended the watch on a way round that had failed
+# F2829: a proof that was stored late ended the watch on a way round that had failed
 
 **Found by** a tester, a model, in the fix of F2541. Two controllers went away after a drain. The way round worked at first, so the page asked to end the watch. It then failed, but the remaining controller still had that request, and stored it when the majority was back.
 
@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_f2828_...` in tests/web/test_take_backs.py.
+**Test.** `test_f2829_...` in tests/web/test_take_backs.py.

@@ -52,6 +52,16 @@ def test_it_counts_what_was_seen_once_and_says_what_was_not(writer, tmp_path, ca
         assert page.read().count("1 dark for up to") == 1
 
 
+@pytest.mark.parametrize("last_s", [8, 18])
+def test_w2848_what_only_the_second_page_saw_counts_after_the_first_has_stopped(
+    writer, tmp_path, capsys, last_s
+):
+    for start_s, end_s in [(0, 5), *((at_s, at_s + 5) for at_s in range(3, last_s, 5))]:
+        writer.write(Stretch(START_S + start_s, START_S + end_s, "town", dark_s={"yard": 5}))
+    night = report(tmp_path, capsys)
+    assert (night["seen_s"], night["unseen_s"], night["dark_s"]) == (last_s, 0, {"yard": last_s})
+
+
 def test_a_torn_line_costs_only_itself_and_names_stay_text(writer, tmp_path, capsys):
     writer.write(Stretch(START_S, START_S + 5, "<b>", dark_s={"<i>": 1}))
     with night_files(tmp_path)[0].open("ab") as file:

@@ -97,7 +97,8 @@ async def test_w2642_so_it_is_with_an_apply_and_in_format_1(tmp_path, in_format,
     watch = Watch(roofs := Roofs(tmp_path))
     roofs.pages.append(other := roofs.new_page())
     other.hear_commit(roofs.room.newest)
-    other.ordering.issuing, other.ordering.line.shared_frame = roofs.issuing, lambda: roofs.room.frame
+    other.ordering.issuing = roofs.issuing
+    other.ordering.line.clock = SimpleNamespace(frame=lambda: roofs.room.frame)
     roofs.remove("a")
     first, again = (Event(0, "apply", mesh=roofs.file, may_strand=each) for each in ((), may_strand))
     await confirmed(roofs, other.ordering.use_format(in_format))

@@ -17,7 +17,7 @@ from lanterncast.model.waiting_orders import NOT_STORED_YET
 from lanterncast.model.world import State, World
 from lanterncast.nodes.controller.controller import Controller
 from lanterncast.nodes.controller.releases import Releases
-from lanterncast.tools.web.operator import captions, order_line
+from lanterncast.tools.web.operator import captions, network_clock, order_line
 from lanterncast.tools.web.operator.captions import NOT_AIRED, read_line
 from lanterncast.tools.web.operator.order_files import OrderFiles
 from tests.faults.test_order_client import story
@@ -316,7 +316,7 @@ async def test_d2400_of_two_pages_waiting_orders_the_one_that_was_given_later_st
     network.deaf = network.mute = set(pages)
     for page, order in (one, drain("a")), (other, undrain("a")):
         network.room.wait(10)
-        page.ordering.line.shared_frame = lambda: network.room.frame
+        page.ordering.line.clock = SimpleNamespace(frame=lambda: network.room.frame)
         await told_to_wait(page.perform(order))
     for page in pages[first_back], pages[1 - first_back]:
         network.deaf = network.mute = network.deaf - {page}
@@ -327,6 +327,35 @@ async def test_d2400_of_two_pages_waiting_orders_the_one_that_was_given_later_st
     assert not network.room.newest.orders.drained
     assert outcomes(other) == [("undrain a", "carried out", "")]
     assert outcomes(one)[0][1] == ("refused" if first_back else "carried out")
+
+
+@pytest.mark.parametrize("wrong_by_s", [-3600, 0, 3600])
+@pytest.mark.parametrize("is_overtaken", [False, True])
+@story
+async def test_w2846_an_order_given_before_the_time_is_known_gives_way_only_to_a_later_one(
+    monkeypatch, wrong_by_s, is_overtaken
+):
+    def air_s():
+        return network.room.frame * MESH.radio.frame_ms / 1000
+
+    [other] = (network := Network()).pages
+    clocks = SimpleNamespace(time=lambda: 1e6 + wrong_by_s + air_s(), monotonic=air_s)
+    monkeypatch.setattr(network_clock, "time", clocks)
+    await confirmed(network, other.perform(guarantee("at-c", 0.8)))
+    network.room.wait(100)
+    line = (page := network.new_page()).ordering.line
+    line.clock = network_clock.NetworkClock(MESH.radio, began_s=10**6)
+    await told_to_wait(page.perform(guarantee("at-c", 1.2)))
+    network.room.wait(100)
+    if is_overtaken:
+        await confirmed(network, other.perform(guarantee("at-c", 0.4)))
+    network.pages.append(page)
+    page.hear_commit(network.room.newest)
+    line.clock.hear(SimpleNamespace(frame=network.room.frame))
+    line.hear_time()
+    await network.until_nothing_waits(page)
+    assert network.room.newest.orders.least_mbps == (("at-c", 0.4 if is_overtaken else 1.2),)
+    assert outcomes(page)[0][2] == OVERTAKEN * is_overtaken
 
 
 @story

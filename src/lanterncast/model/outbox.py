@@ -85,6 +85,8 @@ class Pending(Struct):
     """Whether a request for it may follow `against`."""
     given_frame: int = 0
     """When it was given, or 0 if the air time was not known."""
+    undated_s: float = 0
+    """When it was given by the page's own clock, until the page has learnt the network's time."""
 
 
 def outcome(pending: Pending, stored: StandingOrders, earlier: Container[int]) -> str | None:

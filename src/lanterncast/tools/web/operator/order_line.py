@@ -12,7 +12,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 
-from msgspec.structs import replace
+from msgspec.structs import force_setattr, replace
 
 from lanterncast.model import annex
 from lanterncast.model.errors import UserError
@@ -20,6 +20,7 @@ from lanterncast.model.outbox import Order, Pending, outcome
 from lanterncast.model.standing_orders import Request, StandingOrders
 from lanterncast.model.waiting_orders import NOT_STORED_YET, STORED_S, Outcome, WaitingOrders
 from lanterncast.system.disk_threads import DiskQueue
+from lanterncast.tools.web.operator.network_clock import NetworkClock
 from lanterncast.tools.web.operator.order_files import OrderFile, OrderFiles
 
 MOST_WAITING = 256
@@ -42,8 +43,8 @@ class OrderLine:
         """Unpacked."""
         self.frame = 0
         """Air time, or a little less."""
-        self.shared_frame: Callable[[], int] = lambda: 0
-        """Air time as all pages have it, or 0. Unlike `frame`, it does not drift."""
+        self.clock: NetworkClock | None = None
+        """Air time as all pages have it. Unlike `frame`, it does not drift."""
         self._wish, self._send = wish, send
         self._line: list[Pending] = []
         self._answers: dict[int, asyncio.Future[str]] = {}
@@ -77,7 +78,7 @@ class OrderLine:
 
     def hear(self, stored: StandingOrders) -> None:
         self.stored = stored
-        for pending in list(self._line):
+        for pending in [each for each in self._line if self._date(each)]:
             earlier = {each for each, place in self._places.items() if place < self._places[pending.sender]}
             earlier.update([*map(_probe_of, earlier), _probe_of(pending.sender)])
             pending.is_told_to_wait |= time.monotonic() > self._due_s.get(pending.sender, 0)
@@ -86,6 +87,20 @@ class OrderLine:
         if self._line:  # Later commits may have come with this one.
             asyncio.get_running_loop().call_soon(self._ask)
 
+    def hear_time(self) -> None:
+        """Call when the clock has heard a survey."""
+        if self.stored and any(pending.undated_s for pending in self._line):
+            self.hear(self.stored)
+
+    def _date(self, pending: Pending) -> bool:
+        """Returns whether it has a date. Without one, nothing can tell which stored orders are later."""
+        if pending.undated_s and self.clock and self.clock.frame():
+            given_s, pending.undated_s = self.clock.corrected(pending.undated_s), 0
+            pending.given_frame = self.clock.frame_at(given_s)
+            pending.frame = 0 if pending.against else pending.given_frame
+            force_setattr(pending.order, "given_s", given_s)  # The page knows an order by its identity.
+        return not pending.undated_s
+
     async def give(self, order: Order) -> None:
         """Raises UserError unless it is stored in time. It goes on waiting after an answer that says so.
 
@@ -93,7 +108,10 @@ class OrderLine:
         """
         if len(self._line) >= MOST_WAITING:
             raise UserError(f"{MOST_WAITING} orders are waiting already, so this one is not taken")
-        pending = Pending(2 * secrets.randbits(61), order, given_frame=self.shared_frame())
+        pending = Pending(2 * secrets.randbits(61), order)
+        if self.clock:
+            pending.given_frame = self.clock.frame()
+            pending.undated_s = 0 if pending.given_frame else self.clock()
         pending.against, pending.frame = (self.stored.serial, 0) if self.stored else (0, self.frame)
         self._places[pending.sender] = max(self._places.values(), default=0) + 1
         self._line.append(pending)
@@ -157,6 +175,8 @@ class OrderLine:
     def _ask(self) -> None:
         while (stored := self.stored) and self._line and self._asked != (self._line[0].sender, stored.serial):
             pending, self._number = self._line[0], self._number + 1
+            if pending.undated_s:
+                return
             try:
                 orders, may_darken = self._wish(pending, stored)
                 request = Request(pending.sender, self._number, stored.serial, orders, may_darken)

@@ -99,7 +99,7 @@ class Page:
             ordering.issuing = issuing
             began_s = load(self._network / KEYS_FILE, Keys).began_s
             reported_view.world.clock = clock = NetworkClock(self._mesh.radio, began_s)
-            ordering.line.shared_frame = clock.frame
+            ordering.line.clock = clock
             ordering.has_mute_head_end = lambda: never_answers(
                 reported_view.active_head_end, reported_view.belief.releases
             )
@@ -122,8 +122,9 @@ class Page:
                     reported_view.hear(node, bulletin, heard_s)
                     if issuing and bulletin.survey:
                         issuing.hear_survey(node.number, bulletin.survey)
-                    if clock and bulletin.survey:
+                    if clock and ordering and bulletin.survey:
                         clock.hear(bulletin.survey)
+                        ordering.line.hear_time()
                     if bulletin.survey:
                         surveyed.set()
 

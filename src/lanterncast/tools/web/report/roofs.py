@@ -42,8 +42,11 @@ class RoofsNight:
         self.broken: dict[str, str] = {}
         self.releases: set[str] = set()
         self.news: dict[str, News] = {}
+        self._passed_over = stretches[0]
+        """Of the stretches that overlapped one that counts, that which reaches furthest."""
         for stretch in stretches:
             self._add(stretch)
+        self._count(self._passed_over, self.end_s, self._passed_over.end_s)
 
     def _read(self, file: Path) -> Iterator[Stretch]:
         with file.open("rb") as lines:
@@ -54,19 +57,28 @@ class RoofsNight:
                     self.damaged_lines += 1
 
     def _add(self, stretch: Stretch) -> None:
-        """Where two pages saw the same time, the one whose stretch began first counts."""
+        """Where two pages saw the same time, the stretch that began first counts. The other fills gaps."""
         self.broken |= stretch.broken
         self.news |= {each.key: each for each in stretch.news}
-        if stretch.end_s <= stretch.start_s or stretch.start_s < self.end_s - LEAST_GAP_S / 10:
+        if stretch.start_s < self.end_s - LEAST_GAP_S / 10:
+            self._passed_over = max(self._passed_over, stretch, key=lambda each: each.end_s)
+        elif stretch.end_s > stretch.start_s:
+            self._count(self._passed_over, self.end_s, min(self._passed_over.end_s, stretch.start_s))
+            if stretch.start_s > self.end_s + LEAST_GAP_S:
+                self.gaps.append((self.end_s, stretch.start_s))
+            self._count(stretch, stretch.start_s, stretch.end_s)
+
+    def _count(self, stretch: Stretch, from_s: float, until_s: float) -> None:
+        """A part of a stretch has its share of the totals."""
+        if until_s <= from_s:
             return
-        if stretch.start_s > self.end_s + LEAST_GAP_S:
-            self.gaps.append((self.end_s, stretch.start_s))
-        self.end_s, self.peak_viewers = stretch.end_s, max(self.peak_viewers, stretch.peak_viewers)
-        self.viewer_s += stretch.viewer_s
-        self.unknown_s += stretch.unknown_s
+        share = (until_s - from_s) / (stretch.end_s - stretch.start_s)
+        self.end_s, self.peak_viewers = until_s, max(self.peak_viewers, stretch.peak_viewers)
+        self.viewer_s += share * stretch.viewer_s
+        self.unknown_s += share * stretch.unknown_s
         self.releases.update(stretch.releases)
         for name, dark_s in stretch.dark_s.items():
-            self.dark_s[name] += dark_s
+            self.dark_s[name] += share * dark_s
             self.spells_s[name] = max(self.spells_s[name], stretch.longest_spell_s.get(name, 0))
 
     @property

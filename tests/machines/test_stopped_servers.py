@@ -148,3 +148,24 @@ def test_w5_every_missing_cable_between_live_nodes_is_named(ladder):
     }
     world.apply(resolve(world, Event(0, "kill", controllers=[1])))
     assert [found.name for found in ailments.look(210, store_waits=False)] == ["head-end to controller 0"]
+
+
+def test_f2703_servers_that_die_together_cost_one_search_and_start_in_separate_turns(monkeypatch):
+    """The air waits for this loop, and each search reads all the thousands of processes on the machine."""
+    supervisor, turn, forked_in = Supervisor(), [0], []
+
+    async def story():
+        supervisor._notice_changes()
+        while len(forked_in) < 4:
+            turn[0] += 1
+            await asyncio.sleep(0)
+
+    for number in range(4):
+        supervisor.start(f"viewers:0.{number}", Server(lambda _: asyncio.sleep(600)))
+    for pid in supervisor._running:
+        os.kill(pid, signal.SIGKILL)
+        os.waitid(os.P_PID, pid, os.WEXITED | os.WNOWAIT)
+    monkeypatch.setattr("lanterncast.emulator.machines.supervisor.end_groups", searches := Mock())
+    monkeypatch.setattr(supervisor, "_fork", lambda _: forked_in.append(turn[0]))
+    asyncio.run(story())
+    assert searches.call_count == 1 and len(set(forked_in)) == 4

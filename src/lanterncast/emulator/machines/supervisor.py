@@ -7,6 +7,7 @@ import os
 import signal
 import socket
 import time
+from collections import deque
 from collections.abc import Callable, Collection, Coroutine
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -78,6 +79,8 @@ class Supervisor:
         self._running: dict[int, tuple[_Part, socket.socket]] = {}
         """By process id, with the line that carries its last words."""
         self._parts: list[_Part] = []
+        self._ended: set[int] = set()
+        self._due: deque[_Part] = deque()
         self._strangers = {child.pid for child in psutil.Process().children()}
         self._conductor = FecChannel[messages.ToLauncher](messages.ToLauncher, self._obey)
         self._over, self._call = False, 0
@@ -113,6 +116,7 @@ class Supervisor:
         self._on_failure, self._over = on_failure, False
         asyncio.get_running_loop().add_signal_handler(signal.SIGCHLD, self._notice_changes)
         adopt_orphans(True)
+        self._due.clear()
         for part in set(self._parts).difference(part for part, _ in self._running.values()):
             self._restart(part)  # It was due as the last run ended.
         self._notice_changes()
@@ -154,7 +158,7 @@ class Supervisor:
             self._conductor = FecChannel[messages.ToLauncher](messages.ToLauncher, self._obey)
             self._call = 0
             await self._conductor.open(connection)
-            stuck = watch_main_threads(self._unnoticed, self._notice)
+            stuck = watch_main_threads(self._unnoticed, self._notice_alone)
             await first_of(self._conductor.until_closed(), self._beat(), stuck)
 
     async def _beat(self) -> None:
@@ -268,7 +272,22 @@ class Supervisor:
     def _restart_later(self, part: _Part, why: str) -> None:
         wait_s = part.back_off.next_wait_s()
         log.warning("%s; starting it again %s", why, when(wait_s))
-        asyncio.get_running_loop().call_later(wait_s, self._restart, part)
+        asyncio.get_running_loop().call_later(wait_s, self._restart_in_turn, part)
+
+    def _restart_in_turn(self, part: _Part) -> None:
+        """One in each turn of the loop, since the air waits for that."""
+        self._due.append(part)
+        if len(self._due) == 1:
+            self._restart_next()
+
+    def _restart_next(self) -> None:
+        self._restart(self._due[0])
+        asyncio.get_running_loop().call_soon(self._end_turn)
+
+    def _end_turn(self) -> None:
+        self._due.popleft()
+        if self._due:
+            self._restart_next()
 
     def _notice_changes(self) -> None:
         if not has_changed_child():
@@ -277,10 +296,15 @@ class Supervisor:
             changed, status = os.waitpid(pid, os.WNOHANG | os.WUNTRACED | os.WCONTINUED)
             if changed:
                 self._notice(pid, status)
+        self._end_remains()
 
     def _unnoticed(self) -> Collection[int]:
         self._notice_changes()
         return self._running
+
+    def _notice_alone(self, pid: int, status: int) -> None:
+        self._notice(pid, status)
+        self._end_remains()
 
     def _notice(self, pid: int, status: int) -> None:
         part, _ = self._running[pid]
@@ -308,10 +332,18 @@ class Supervisor:
             cause = cause_of_end(status) if status else "outside"
             self._conductor.send(messages.Died(part.name, "stall" if part.has_stalled else cause))
             self._restart_later(part, why)
-            # Its nodes have been sent SIGKILL, but hold their ports and disks until they are gone.
+            self._ended.add(pid)
+
+    def _end_remains(self) -> None:
+        """The nodes of an ended part have been sent SIGKILL, but hold their ports and disks until they go.
+
+        Looking for them reads every process of the machine, so it is done once for all that ended together.
+        """
+        ended, self._ended = self._ended, set()
+        if ended:
             with one_signal_for_all_children(), suppress(OSError):
                 children = {child.pid for child in psutil.Process().children()}
-                end_groups({pid, *children - self._strangers - self._running.keys()})
+                end_groups(ended | (children - self._strangers - self._running.keys()))
 
 
 def _kill_as_hung(pid: int, name: str) -> None:

@@ -76,6 +76,19 @@ def test_w8_a_pause_is_counted_once_though_its_relay_reports_it_afterwards(
     assert max(line["dark_longest_s"] for line in look(monitor, log)["failures"]) <= 9.01
 
 
+@pytest.mark.parametrize(("dark_s", "promise"), [(2.8, "holding"), (3.2, "broken")])
+def test_w2704_an_outage_counts_from_the_restart_and_not_from_the_sample_before(
+    run, monitor, log, dark_s, promise
+):
+    """A large city is sampled only twice a second."""
+    run.do("kill", relays=["far"])
+    wait(monitor, 5, log)
+    run.frame += 40
+    run.world.apply(Action("restart", (run.frame - run.first_frame) / 100, relays=(2,)))
+    wait(monitor, dark_s, log)
+    assert (look(monitor, log)["longest_outage_s"], monitor.promises()[-1].state) == (dark_s, promise)
+
+
 def counted(monitor):
     """By the Prometheus counter, which would take a fall for a restart."""
     rows = metrics_text(monitor).splitlines()

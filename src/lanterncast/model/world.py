@@ -103,6 +103,8 @@ class World:
         self.point_ids: dict[int, tuple[str | None, ...]] = {}
         """For each relay whose access points an `apply` has changed, as `point_ids_at` gives them."""
         self._reachable: frozenset[int] | None = None
+        self.changed_at = 0.0
+        """The `at` of the last action that may have changed who is reachable."""
         self._take_backhaul(mesh.backhaul)
 
     @property
@@ -202,7 +204,7 @@ class World:
                     self.controllers[controller] = after
                 for head_end_index in action.head_ends:
                     self.head_ends[head_end_index] = after
-        self._reachable = None
+        self._reachable, self.changed_at = None, action.at
 
     def point_ids_at(self, relay: int) -> tuple[str | None, ...]:
         """The ids of a relay's access points, by their positions there. One that has left leaves a gap."""

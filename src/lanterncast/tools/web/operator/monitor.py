@@ -456,8 +456,12 @@ class Monitor:
             self._firm_for, self._firm[:] = world.reachable(), False
             self._firm[list(past_no_long_bursts(world))] = True
         firm = self._firm[self.homes]
-        self._outages.sample(darkness.now, added_s, reachable & ready, passed_s)
-        self._overdue.sample(darkness.now, added_s, firm & (majority and self.run.is_emulated), passed_s)
+        changed_s = math.inf
+        if self.run.is_emulated and self.run.first_frame is not None and world.changed_at:
+            changed_s = max(0.0, self.seconds(self.frame - self.run.first_frame) - world.changed_at)
+        self._outages.sample(darkness.now, added_s, reachable & ready, passed_s, changed_s)
+        is_owed = firm & (majority and self.run.is_emulated)
+        self._overdue.sample(darkness.now, added_s, is_owed, passed_s, changed_s)
         if launching:
             self._overdue.excuse()
         self.sure_outages.sample(self.run, darkness, firm & ready, passed_s)

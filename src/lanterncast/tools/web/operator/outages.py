@@ -1,5 +1,7 @@
 """The longest time for which an access point has been dark while it was owed the base layer."""
 
+import math
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -25,12 +27,22 @@ class Outages:
         """It can fall, when news comes that an outage had ended before the last sample."""
         self.longest_over_s = 0.0
         self._lasted_s, self._owed_s = np.zeros(access_points), np.zeros(access_points)
+        self._was_owed = np.zeros(access_points, dtype=bool)
 
     def sample(
-        self, dark: NDArray[np.bool_], added_s: NDArray[np.float64], owed: NDArray[np.bool_], passed_s: float
+        self,
+        dark: NDArray[np.bool_],
+        added_s: NDArray[np.float64],
+        owed: NDArray[np.bool_],
+        passed_s: float,
+        changed_s: float = math.inf,
     ) -> None:
-        """`added_s` is the darkness that this sample has brought to light, or taken back."""
-        self._owed_s = (self._owed_s + passed_s) * owed
+        """`added_s` is the darkness that this sample has brought to light, or taken back.
+
+        One that has come to be owed counts from the run's last change, which was `changed_s` ago.
+        """
+        self._owed_s = (self._owed_s + np.where(self._was_owed, passed_s, min(passed_s, changed_s))) * owed
+        self._was_owed = owed
         lasted_s = np.where(
             owed, np.minimum(self._lasted_s + added_s, self._owed_s), self._lasted_s + np.minimum(added_s, 0)
         )
@@ -41,6 +53,7 @@ class Outages:
 
     def move(self, move: Moves) -> None:
         self._lasted_s, self._owed_s = move(self._lasted_s), move(self._owed_s)
+        self._was_owed = move(self._was_owed)
 
     def excuse(self) -> None:
         """Those that are over do not count."""

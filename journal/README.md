@@ -129,6 +129,7 @@ designs that lost a trade-off, as patches. Files name packages as they were at t
 - [A restarted head-end that made no picture for 4 to 10 s](slow-head-end-start.md)
 - [A standby head-end](standby-head-end.md)
 - [Surviving takeovers](surviving-takeovers.md)
+- [A standby goes on with the stream](going-on-with-the-stream.md)
 - [Upgrades, `apply` and the report on real roofs](upgrades-during-a-show.md)
 - [Nodes without the emulator](without-the-emulator.md)
 

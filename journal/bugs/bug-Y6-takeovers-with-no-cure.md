@@ -1,4 +1,11 @@
-# Y6: two patterns of failure still break the 3 s (open)
+# Y6: two patterns of failure broke the 3 s (one is fixed, and one has no cure)
+
+**Repeated takeovers are fixed** in format 2: [the standby goes on with the stream](../going-on-with-the-stream.md). The tests are those named Y6 in tests/head_end/test_copies.py and tests/simulation, of which seven were expected failures.
+
+**The survivor's wait is open.** The contract excuses it while a gateway is away. It does not once the gateways and the other head-end have restarted, though they then remember nothing, so the survivor knows no more than before.
+Seed 31061 of the swarm shows that, for 5 s, and is a strict expected failure in tests/simulation/test_known_breaches.py. A lone head-end waits in the same case, and is excused.
+
+What follows was written before the fix.
 
 **Found by** the simulator's swarm, in the first build of 0.3.0.
 
@@ -48,4 +55,4 @@ Those pictures would have been made outside its tenure, which changes what keeps
 
 **Weighed.** A longer term after a recent takeover would let short isolations pass, as they do for a lone head-end. It does nothing for pauses, and isolations of that longer length would break the promise in the same way.
 
-`test_y6_two_...` in tests/simulation/test_known_breaches.py holds all six, as strict expected failures.
+`test_y6_two_...` in tests/simulation/test_known_breaches.py holds all six.

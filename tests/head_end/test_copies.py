@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from benchmarks.takeovers import Freezes
 from lanterncast.nodes.head_end.copies import Copies
-from lanterncast.nodes.head_end.station import PairedStation
+from lanterncast.nodes.head_end.paired_station import PairedStation
 from lanterncast.protocol.messages.cable import Claim, Grant, Word
 from lanterncast.protocol.messages.copies import Copy, Mark
 from lanterncast.protocol.messages.formats import FIRST

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from lanterncast.nodes.head_end.station import PairedStation
+from lanterncast.nodes.head_end.paired_station import PairedStation
 from lanterncast.protocol.messages.cable import Baton
 from lanterncast.protocol.messages.signing import is_signed, signed
 from tests.simulation.stories import running, sketch

@@ -9,8 +9,9 @@ import pytest
 
 from lanterncast.model.mesh import DEFAULT_LAYERS
 from lanterncast.nodes.head_end.lines import RETRY_S, Lines
+from lanterncast.nodes.head_end.paired_station import PairedStation
 from lanterncast.nodes.head_end.peer import Peer
-from lanterncast.nodes.head_end.station import PairedStation, Station
+from lanterncast.nodes.head_end.station import Station
 from lanterncast.nodes.relay.collector import Collector
 from lanterncast.protocol.messages.cable import (
     DRAINING,

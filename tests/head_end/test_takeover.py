@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from lanterncast.model.plan import Plan
 from lanterncast.model.row import Row
 from lanterncast.nodes.head_end.head_end import HeadEnd
-from lanterncast.nodes.head_end.station import PairedStation
+from lanterncast.nodes.head_end.paired_station import PairedStation
 from lanterncast.protocol.messages.cable import Commit, Committed, Detour, Grant, Word
 from lanterncast.tools.maps.generate import generate_city
 from tests.messages.pages import asking, page_of, take

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from lanterncast.model.mesh import Radio
 from lanterncast.model.plan import Plan
 from lanterncast.model.row import Row
-from lanterncast.nodes.head_end.station import open_station
+from lanterncast.nodes.head_end.paired_station import open_station
 from lanterncast.protocol.mac.radio import FLOOD_HEAD
 from lanterncast.protocol.messages.cable import Commit, Committed, Detour, Message
 from lanterncast.protocol.messages.signing import public_key, signed

@@ -11,7 +11,8 @@ from lanterncast.model.errors import UserError
 from lanterncast.model.standing_orders import StandingOrders
 from lanterncast.nodes.controller.controller import Controller
 from lanterncast.nodes.controller.releases import Releases
-from lanterncast.nodes.head_end.station import PairedStation, Station
+from lanterncast.nodes.head_end.paired_station import PairedStation
+from lanterncast.nodes.head_end.station import Station
 from lanterncast.protocol.messages.cable import Committed, Light, LinksFact, ReleaseFact
 from lanterncast.protocol.messages.facts import RELEASE_PAGE, head, read_fact, release_summary
 from lanterncast.protocol.messages.notes import RELEASE

@@ -9,7 +9,8 @@ from lanterncast.emulator.simulation.agenda import Agenda, Process
 from lanterncast.model.world import Action, World
 from lanterncast.nodes.head_end.line_watch import LineWatch
 from lanterncast.nodes.head_end.lines import Mail
-from lanterncast.nodes.head_end.station import Station, open_station
+from lanterncast.nodes.head_end.paired_station import open_station
+from lanterncast.nodes.head_end.station import Station
 from lanterncast.protocol.messages.cable import CONTROLLER, HEAD_END, Message, Report, is_among
 from lanterncast.protocol.messages.cadence import feed_every_frames, has_slow_cables
 from lanterncast.record.lines import LineChange

@@ -18,8 +18,9 @@ from lanterncast.nodes.head_end.launch import videos_of
 from lanterncast.nodes.head_end.line_watch import LineWatch
 from lanterncast.nodes.head_end.lines import Mail
 from lanterncast.nodes.head_end.paced_studio import PacedStudio
+from lanterncast.nodes.head_end.paired_station import PATIENCE_S, open_station
 from lanterncast.nodes.head_end.recording import Recording
-from lanterncast.nodes.head_end.station import PATIENCE_S, Station, open_station
+from lanterncast.nodes.head_end.station import Station
 from lanterncast.nodes.head_end.wait_watch import WaitWatch
 from lanterncast.nodes.head_end.wall_time import WallTime
 from lanterncast.nodes.head_end.watch_process import MANY_RELAYS, WatchProcess

@@ -1,7 +1,9 @@
 """Y6: a successor goes on from its copy of the base layer, and only when that has all that can have left."""
 
 import random
+from functools import partial
 
+import pandas as pd
 import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
@@ -15,6 +17,7 @@ from lanterncast.protocol.messages.formats import FIRST
 from lanterncast.protocol.messages.signing import signed
 from lanterncast.video.encoding.synthetic import SyntheticSource
 from lanterncast.video.stream.packets import Packetizer
+from lanterncast.video.stream.picture import tick_at
 from tests.simulation.stories import running, sketch
 from tests.simulation.watching import play_out
 
@@ -104,6 +107,17 @@ def test_y6_a_standby_that_has_missed_pictures_numbers_afresh(tmp_path, monkeypa
     assert city.head_ends[1].head_end and 0 < city.report.longest_outage_s < 1.5
 
 
+@pytest.mark.parametrize("wait_s", [0, 0.21, 0.42, 0.63, 0.84])
+def test_d2246_a_planned_hand_over_leaves_out_no_picture_of_the_source(tmp_path, wait_s):
+    with running(MESH, tmp_path, head_ends=2) as city:
+        city.wait(wait_s)
+        city.do("hand_over")
+        city.wait(2)
+        assert city.head_ends[1].head_end
+    base = pd.read_parquet(tmp_path / "pictures").query("layer == 1").sort_values("picture")
+    assert set(base["frame"].map(partial(tick_at, MESH.radio)).diff().dropna()) == {1}
+
+
 def test_y6_in_format_1_no_message_has_anything_new(tmp_path, monkeypatch):
     follow, mail = PairedStation._follow_mesh, []
 
@@ -120,5 +134,5 @@ def test_y6_in_format_1_no_message_has_anything_new(tmp_path, monkeypatch):
         city.wait(2)
         assert city.head_ends[0].head_end
     assert {Claim, Grant, Word} <= set(map(type, mail)) and Copy not in map(type, mail)
-    for name in "mark", "waking_ladder", "is_awake":
+    for name in "mark", "waking_ladder", "is_awake", "cut_tick":
         assert all(getattr(message, name, UNSET) is UNSET for message in mail)

@@ -4,8 +4,8 @@ Invariant: pictures, stamps and packets leave only in frames of a tenure. A tenu
 frame, above all that came before, unless it holds a `Baton` that nobody else can have used, or `Copies` of
 all that can have left.
 
-In a planned hand-over the standby starts its encoder, and once that runs the active one takes no more
-pictures. It sends what it has queued, resigns, and passes the baton. Relays then see nothing but a keyframe.
+In a planned hand-over the standby starts its encoder, and once that runs the active one names the picture
+at which they change. It sends those before, resigns, and passes the baton. Relays then see only a keyframe.
 
 A standby also starts its encoder as soon as the active one falls silent. So when that one's term is over, it
 has pictures that follow closely on those in its copy, and the delay hides the takeover.
@@ -61,6 +61,8 @@ SHORT_BACKLOG_S = 0.08
 """A hand-over waits for a backlog this short, so that its keyframe does not queue behind another."""
 PATIENCE_S = 1.0
 """It waits no longer than this for that. A request that no standby can meet in twice the time is dropped."""
+NOTICE_S = 0.1
+"""The picture at which they change is so far ahead that the standby has not yet begun it."""
 SILENCE_S = 0.07
 """With an encoder's start and a picture's interval on either side, this is less than `GAP_S`."""
 
@@ -86,6 +88,7 @@ class PairedStation(Station):
         self._commits: dict[int, Commit] = {}
         self._frame = self._idle_since = first_frame
         self._asked_frame: int | None = None
+        self._cut_tick: int | None = None
         self._leaving = self._retiring = self._shooting = False
         self._given: Baton | None = None
         self._offered: Baton | None = None
@@ -166,7 +169,7 @@ class PairedStation(Station):
         self._frame, self._held = frame, [*self._held, *pictures][-PICTURES_PER_S:]
         self._woken_pictures = self._woken_pictures + len(pictures) if self._waking_ladder() else 0
         self._darkness_alarm.tick(frame)
-        was_leaving = self._leaving
+        was_leaving = self._leaving, self._cut_tick
         self._change_over(frame)
         self._keep_recording(frame)
         mail: list[Mail] = []
@@ -180,12 +183,13 @@ class PairedStation(Station):
             self._tenure.remove_gateways(head_end.gateways_removed(self._tenure.removals.leaving), frame)
             self._held, self._active_frame = [], frame
             self._copies.note_frame(head_end.packetizer)
-            self._leaving |= self._should_leave(frame, head_end)
+            self._begin_to_leave(frame, head_end)
             if feeds := {to: feed for to, feed in mail if isinstance(feed, Feed)}:
                 mail += self._to_peer(self._peer.forwards(frame, feeds))
         shooting = (self.ladder if head_end else self._successors_ladder()) is not None
-        if shooting and not self._shooting:
-            self._keyframe_tick = tick_at(self._mesh.radio, frame)
+        cut_tick = word.cut_tick if (word := self._peer.word(frame)) and word.cut_tick is not UNSET else 0
+        if shooting and (not self._shooting or cut_tick > self._keyframe_tick):
+            self._keyframe_tick = max(tick_at(self._mesh.radio, frame), cut_tick)
             self._keyframe_requests.append(KeyframeRequest(self._keyframe_tick, urgent=True))
         self._shooting = shooting
         marks = self._marks(frame)
@@ -195,7 +199,7 @@ class PairedStation(Station):
             mail += self._copies_to_peer(frame, head_end, has_claim=claim is not None)
         else:
             self._copies.send_again()
-        if claim or self._leaving != was_leaving:
+        if claim or (self._leaving, self._cut_tick) != was_leaving:
             mail += self._to_peer(self._words(frame))
         if claim:
             mail += self._to_peer([claim])
@@ -274,7 +278,7 @@ class PairedStation(Station):
 
     def _end_tenure(self, frame: int) -> None:
         self.head_end, self._idle_since = None, frame
-        self._leaving, self._asked_frame = False, None
+        self._leaving, self._asked_frame, self._cut_tick = False, None, None
 
     def _change_over(self, frame: int) -> None:
         """Begins and ends tenures."""
@@ -319,7 +323,11 @@ class PairedStation(Station):
             self._number, self._picture_frame = copy.rows[-1].picture + 1, copy.rows[-1].frame
             if self.signer:
                 self.signer.unsigned = copy.unsigned
-        self._held = [picture for picture in self._held if picture.frame > self._picture_frame]
+        self._held = [
+            picture._replace(frame=max(picture.frame, self._picture_frame))
+            for picture in self._held
+            if picture.frame > self._picture_frame or (baton and (picture.tick or -1) >= self._keyframe_tick)
+        ]
         lacks_keyframe = bool(self._held) and not any(picture.keyframe for picture in self._held)
         self._shooting &= bool(baton or (copy and not lacks_keyframe))
         self._has_keyframe = False
@@ -343,11 +351,24 @@ class PairedStation(Station):
             self.head_end.hear(Committed(commit))
 
     def _numbered(self, pictures: Iterable[EncodedPicture]) -> Iterator[EncodedPicture]:
-        for picture in () if self._leaving else pictures:
-            self._has_keyframe |= picture.keyframe and (picture.tick or math.inf) >= self._keyframe_tick
-            if self._has_keyframe:
+        for picture in pictures:
+            tick = picture.tick or tick_at(self._mesh.radio, picture.frame)
+            self._has_keyframe |= picture.keyframe and tick >= self._keyframe_tick
+            if self._has_keyframe and not self._leaving and tick < (self._cut_tick or math.inf):
                 self._number, self._picture_frame = self._number + 1, picture.frame
                 yield picture._replace(number=self._number - 1)
+            self._leaving |= tick + 1 >= (self._cut_tick or math.inf)
+
+    def _begin_to_leave(self, frame: int, head_end: HeadEnd) -> None:
+        """In format 1 it takes no more pictures at once."""
+        radio = self._mesh.radio
+        if self._cut_tick is not None:  # Its encoder may have stalled.
+            self._leaving |= tick_at(radio, frame - radio.frames(GAP_S)) >= self._cut_tick
+        elif self._should_leave(frame, head_end):
+            self._cut_tick = (
+                tick_at(radio, frame + radio.frames(NOTICE_S)) + 1 if self.is_second_format else None
+            )
+            self._leaving = not self.is_second_format
 
     def _should_leave(self, frame: int, head_end: HeadEnd) -> bool:
         radio, word = self._mesh.radio, self._peer.word(frame)
@@ -374,7 +395,8 @@ class PairedStation(Station):
     def _words(self, frame: int) -> Iterator[Word | Committed]:
         head_end, word = self.head_end, self._peer.word(frame)
         baton = self._given if self._given and frame < self._given.frame + self._term_frames else None
-        leaving = head_end.ladder if head_end and self._leaving else baton.ladder if baton else None
+        is_leaving = self._leaving or self._cut_tick is not None
+        leaving = head_end.ladder if head_end and is_leaving else baton.ladder if baton else None
         is_waking = self._asked_frame is not None and self.is_second_format
         yield Word(
             frame=frame,
@@ -393,6 +415,7 @@ class PairedStation(Station):
             live_playlists=self.live_playlists,
             records=self._records,
             waking_ladder=head_end.ladder if head_end and is_waking else UNSET,
+            cut_tick=self._cut_tick or UNSET,
             is_awake=self._woken_pictures >= SPACING_TICKS or UNSET,
         )
         # One that was away needs the running commit, and no controller may be there to send it.

@@ -479,6 +479,8 @@ class Word(Struct, frozen=True, tag=True):
     """From format 2: it will soon hand over, so the other is to start encoding for this."""
     is_awake: bool | UnsetType = UNSET
     """The answer, once that encoder runs."""
+    cut_tick: int | UnsetType = UNSET
+    """From format 2, with `leaving_ladder`: the tick of the first picture that it leaves to the other."""
 
     def can_take_over(self, epoch: int) -> bool:
         return self.remembers and self.epoch >= epoch and bool(self.gateways) and not self.retiring

@@ -38,14 +38,22 @@ It cured every known seed at once. A sweep of 48 rhythms of nine losses, from 0.
 
 ## Figures
 
-FIGURES
+| | Before | After |
+|---|---|---|
+| Swarm seeds 31000 to 31199, two head-ends, up to 20 relays: runs with a breach | 4 | 1, the survivor's wait |
+| Those with an outage or starvation of over 2 s | 8 | 1 |
+| Access-point seconds dark, reachable or not | 8,564 | 6,433 |
+| The 48 rhythms: those with a breach, and with any darkness | 17, 39 | 0, 7 |
+
+The swarm's second column is of the first version. Two real runs of 27 s, one that encoded live and one that replayed, each had nine takeovers and two hand-overs, eight of them a second apart. Nobody was dark, and no two pictures were over 0.22 s apart.
+On real roofs with frames of 25 ms, on three busy cores, FFmpeg as a viewer missed three or four pictures at each of eight takeovers.
 
 ## Cost
 
 - About 0.5 Mbps between the head-ends. If the standby's answers turn slow, the copies stop for 30 s.
 - With two head-ends, a picture waits for the next claim and its grant.
-- A planned hand-over begins 0.3 s later, since it waits for the standby's encoder.
-- One message and four fields, all in format 2.
+- A planned hand-over begins 0.4 s later, since it waits for the standby's encoder.
+- One message and five fields, all in format 2.
 
 ## What remains
 

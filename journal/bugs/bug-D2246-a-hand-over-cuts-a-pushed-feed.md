@@ -10,8 +10,19 @@ About half of all hand-overs lost 9 to 13 of the camera's pictures, for viewers 
 
 **What failed.** Reading ahead was not enough by itself. Five seams then lacked -2, -3, 10, -8 and 11 pictures, where a negative number is a repeat. With the place they lacked 2, 1, 0, 0 and 1, and in another run 1, 1, 2, 0 and 0.
 
-**What stays.** Up to two pictures are still lost at a seam, as with live HLS. That was not traced. Head-ends that get different encodings of one camera have no common place, and nor does one of 0.5.0.
+**What stays.** In format 1, up to two pictures are still lost at a seam. Head-ends that get different encodings of one camera have no common place, and nor does one of 0.5.0.
 
 **Cost.** One checksum for each keyframe.
 
 **Tests.** Those named D2246 in tests/sources/test_new_head_ends.py.
+
+## The last two pictures
+
+**Cause.** The active head-end dropped the pictures that were still in its encoder, and the standby began only once it had heard of that.
+
+**Fix.** In format 2 the active one names a tick 0.1 s ahead. It airs every picture before that, and the standby's keyframe has that tick.
+On real roofs with a film as their source, three seams of a recording lacked 1, 1 and 2 pictures before, and none after. The tester's live feed was not run again.
+
+**Cost.** A hand-over takes 0.1 s longer, and the head-ends' word has one more field.
+
+**Test.** `test_d2246_` in tests/head_end/test_copies.py. Four of its five cases failed before.

@@ -18,3 +18,5 @@
 **Cost.** A table that has `tx_mbps` beside a capacity in one row, and means it as the capacity in another, now gets the assumed 100 Mbps there, marked as assumed, as in 0.5.0. J2601's test said otherwise for that table, and was changed to check both tables.
 
 **Tests.** tests/maps/test_backhaul.py, where 24 cases failed before the fix.
+
+**J2861**, a lead of the same tester, was the same dropping of brackets: `Latency (RTT)` was read as one way, and so doubled. A delay whose heading names a round trip anywhere is now one.

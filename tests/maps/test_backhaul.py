@@ -56,6 +56,11 @@ def test_a_capacity_is_read_in_any_usual_unit(imported, heading, value, mbps):
         ("delay", "250 \N{MICRO SIGN}s", 0.25),
         ("delayUs", "250", 0.25),
         ("rtt_ms", "8", 4),
+        ("Latency (RTT)", "8 ms", 4),  # J2861
+        ("RTT latency (ms)", "8", 4),
+        ("Round-trip delay [ms]", "8", 4),
+        ("Latency (ping)", "8 ms", 4),
+        ("Latency (under load)", "8 ms", 8),
         ("ping", "8.5ms", 4.25),
     ],
 )

@@ -115,6 +115,7 @@ _BACKWARD = _UPWARD | vocabulary(f"{_BACK} receive ingress inbound incoming")
 """The two directions of a capacity. Which is which does not matter, since the lower counts."""
 _OF_A_LINE = vocabulary("downstream upstream ds us download upload")
 _OF_TRAFFIC = vocabulary("out ingress egress inbound outbound incoming outgoing")
+_DELAYS, _ROUND_TRIP = vocabulary(_AMOUNTS["delay"]), vocabulary("rtt roundtrip round trip ping")
 _SAMPLED = vocabulary("avg average mean peak current now")
 _USED = vocabulary("used use usage utilised utilized utilisation utilization traffic load consumed")
 AMOUNTS = tuple(_AMOUNTS)
@@ -274,14 +275,16 @@ def _measured(heading: str) -> Meaning | None:
     """An amount, by its name or by a rate's unit alone. UISP gives capacities inside a link's ends."""
     if (key := plain(heading.rpartition(".")[2])) in ("downlinkcapacity", "uplinkcapacity"):
         return _MEASURED[key]
-    if not _USED.isdisjoint(_all_words_in(heading)):
-        return None
-    for name in AMOUNTS:
+    said = set(_all_words_in(heading))
+    for name in (name for name in AMOUNTS if name not in CAPACITIES or said.isdisjoint(_USED)):
         unit = unit_named(heading, name)
         words = words_in("".join(heading.rsplit(unit, 1)) if unit else heading)
         words = [word for word in words if word not in _BAGS | _QUALIFIERS]
         if name == "capacity" and (found := _one_direction(heading, words, unit)):
             return found
+        rest = "".join(word for word in words if word not in _ROUND_TRIP)
+        if name == "delay" and rest in _DELAYS and not said.isdisjoint(_ROUND_TRIP):
+            return _MEASURED["rtt"]
         found = _MEASURED.get("".join(words) or ("rate" if len(unit) > 3 else ""))
         if found and found.field == name:
             return found

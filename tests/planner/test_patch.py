@@ -122,3 +122,14 @@ def test_f1360_a_patch_for_a_relay_that_hears_two_senders_costs_nobody_else_a_la
     plan = Plan(1, 5, tuple(Row(p, slots[r], ((r, 6),)) for r, p in enumerate((None, 0, 0, 0, 1))))
     patched = patch(mesh, plan, Conditions.of(mesh), {2}, urgent=urgent)
     assert [heard_layers(mesh, patched, ())[relay] for relay in (1, 3, 4)] == [2, 2, 2]
+
+
+def test_f2055_the_only_way_into_the_dark_gets_a_slot_to_spare_though_that_costs_a_layer():
+    """Relay b has lost its parent a. The frame has one free slot, and c's link to b loses 15%."""
+    mesh = sketch("gab", "gcb", "gde", asks=2, radio=Radio(slots=8))
+    mesh = dataclasses.replace(mesh, layers=mesh.layers[:2]).with_way_loss({(3, 2): 0.15, (2, 3): 0.15})
+    slots = ((0,), (1, 2)), (), (), (), ((3,), (4, 5)), ()
+    plan = Plan(1, 6, tuple(Row(p, slots[r], ((r, 7),)) for r, p in enumerate((None, 0, None, 0, 0, 4))))
+    patched = patch(mesh, plan, replace(Conditions.of(mesh), down_links=frozenset({(1, 2)})), {2})
+    assert broken_rules(mesh, patched) == []
+    assert sum(map(len, patched.rows[3].slots)) == 2

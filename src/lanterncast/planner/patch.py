@@ -84,6 +84,9 @@ def patch(
         if not urgent and (lit | (may_wait & beside))[draft.live].all():
             break
     _widen(city, zone, base + 1, np.ones(len(unlit)))  # For tables, reports and what the dark have missed.
+    if draft.is_lossy:
+        every = without(draft.network.links, frozenset(mesh.links_at(unheard)))
+        _widen_ways_in(city, every, unlit & ~may_wait, PRICES if urgent else PRICES[:-1])
     draft.grow_tree()
     return silenced(mesh, draft.finish(), conditions.drained)
 
@@ -102,6 +105,24 @@ def _serve_crowds(city: _City, zone: Ints, crowd: Floats, stake: Floats) -> None
         busy, slots = zone[crowd[zone] >= LISTENERS_FACTOR**extra], (1 + extra) * base
         _widen(city, busy, slots, stake / LISTENERS_FACTOR ** (extra - 1))
         city.due[busy], city.slack[busy] = np.maximum(city.due[busy], slots), stake[busy]
+
+
+def _widen_ways_in(city: _City, links: Links, dark: Flags, prices: tuple[float, ...]) -> None:
+    """Buys a spare slot for each sender, hop by hop, until the `dark` are reached by senders that have one.
+
+    With none, a sender on lossy links can neither mend the base layer nor make the break good.
+    """
+    size, slots = len(dark), city.ends[1] + 1
+    near = np.repeat(np.arange(size), np.diff(links.start))
+    for most in prices:
+        tried = np.zeros(size, bool)
+        while True:
+            reached = flood(links, city.level.clip(0, 1) * (city.air.held >= slots), 1) > 0
+            ways_in = np.unique(near[(reached & ~tried)[near] & (dark & ~reached)[links.to]])
+            if not len(ways_in):
+                break
+            tried[ways_in] = True
+            _widen(city, ways_in, slots, np.full(size, most))
 
 
 @native

@@ -35,7 +35,13 @@ ENCODER_START_S = 0.35
 ENCODER_WAKE_S = 0.1
 """From when a standby is wanted until its first picture."""
 
-JOB_S = {"repair": (0.08, 0.3), "improve": (0.23, 0.3), "search": (0.18, 0.3), "renew": (1.0, 0.3)}
+JOB_S = {
+    "repair": (0.08, 0.3),
+    "patch": (0.04, 0.1),
+    "improve": (0.23, 0.3),
+    "search": (0.18, 0.3),
+    "renew": (1.0, 0.3),
+}
 """Once, and for each thousand rows that it changes."""
 RENEWAL_S = (2.0, 0.8, 1.3)
 """The least for a renewal's work: for each thousand relays, and links, and the power of the relays."""
@@ -85,7 +91,7 @@ def planning_s(mesh: Mesh, done: PlanDone | PlanFailed) -> float:
         relays_s, links_s, growth = RENEWAL_S
         thousands = relays / 1000
         work_s = max(work_s, relays_s * max(thousands, thousands**growth) + links_s * links / 1000)
-    patch_s = bool(job.dark) * (once_s + RELAYS_S * relays / 1000)
+    patch_s = bool(job.dark and job.kind != "patch") * (once_s + RELAYS_S * relays / 1000)
     return float(once_s + size_s + work_s + patch_s)
 
 

@@ -23,6 +23,7 @@ from lanterncast.nodes.controller.births import with_births
 from lanterncast.nodes.controller.darkness import CURE_S
 from lanterncast.nodes.controller.deciding import Decider
 from lanterncast.nodes.controller.effects import (
+    CURES,
     Answer,
     Effect,
     PlanDone,
@@ -87,7 +88,7 @@ class Controller:
         self._resend_at = self._head_end_at = self._gateways_epoch = 0
         self._order_waits_since = self._unanswered_since = 0
         self._asked_at: dict[type, int] = {}
-        """When it asked for the repair and the swap that are under way."""
+        """When it asked for the swap that is under way, and for the repair or the patch that overtakes it."""
         self._resend_frames = max(1, mesh.radio.frames(RESEND_S))
 
     @property
@@ -161,7 +162,7 @@ class Controller:
                 self._decider.hear(event)
             case PlanDone() | PlanFailed():
                 mesh = self._installation.mesh
-                if event.job.kind == "repair":
+                if event.job.kind in CURES:
                     self._asked_at.pop(PlanJob, None)
                 then = event.job.orders.mesh_in(mesh)
                 if then is mesh or (event.job.kind == "search" and descends_from(mesh, then)):
@@ -176,7 +177,7 @@ class Controller:
             # The store may be electing a leader of its own, which is time enough to plan a repair.
             effects += filter(None, [self._job(frame, self.commit)])
         for effect in effects:
-            if isinstance(effect, PlanJob) and effect.kind == "repair" and not effect.is_trial:
+            if isinstance(effect, PlanJob) and effect.kind in CURES and not effect.is_trial:
                 self._asked_at[PlanJob] = frame
             elif isinstance(effect, SwapStore):
                 self._asked_at[SwapStore] = frame

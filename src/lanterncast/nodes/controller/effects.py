@@ -10,7 +10,9 @@ from lanterncast.model.standing_orders import Request, StandingOrders
 from lanterncast.planner.work import Kind
 from lanterncast.protocol.messages.cable import Alarm, Commit, Committed, Heartbeat
 
-JobKind = Literal["first", "repair", "improve", "search", "renew"]
+JobKind = Literal["first", "repair", "patch", "improve", "search", "renew"]
+CURES: tuple[JobKind, ...] = ("repair", "patch")
+"""The jobs for which the dark may be waiting."""
 
 
 class Head(Struct, frozen=True):
@@ -67,7 +69,7 @@ class PlanJob(Struct, frozen=True):
     seed: int
     ends_rescue: bool = False
     dark: frozenset[int] = frozenset()
-    """A repair's result is also to be patched for these relays."""
+    """A repair's result, or in a patch's job the plan as it is, is to be patched for these relays."""
     urgent: bool = False
     """Some of them are overdue, so the patch may take any upper layer."""
     unheard: frozenset[int] = frozenset()

@@ -106,18 +106,21 @@ def _as_fed(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> PlanDone:
 
 
 def _with_patch(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> PlanDone:
+    if job.kind == "patch":
+        assert job.plan
+        over = _patched(mesh, job, job.plan)
+        return structs.replace(over, plan=job.plan, patched=over.plan)
     sure = structs.replace(job.conditions, down_links=job.conditions.down_links | mesh.links_at(job.unheard))
     done = structs.replace(_obey(mesh, structs.replace(job, conditions=sure), options), job=job)
     if not job.dark:
         return done
-    over = vet(
-        mesh,
-        job,
-        changed(
-            patch, mesh, done.plan, job.conditions, dark=job.dark, urgent=job.urgent, unheard=job.unheard
-        ),
-    )
+    over = _patched(mesh, job, done.plan)
     return structs.replace(done, patched=over.plan, lease_frames=over.lease_frames)
+
+
+def _patched(mesh: Mesh, job: PlanJob, plan: Plan) -> PlanDone:
+    over = changed(patch, mesh, plan, job.conditions, dark=job.dark, urgent=job.urgent, unheard=job.unheard)
+    return vet(mesh, job, over)
 
 
 def _obey(mesh: Mesh, job: PlanJob, options: PlannerOptions) -> PlanDone:

@@ -1,14 +1,14 @@
 """When the leader plans, and which results it commits.
 
 While `State.SERVING`, failures are repaired, and otherwise the plan is improved. While `PATCHING`, each
-repair is committed with a patch over it, and the next sets out from the plan beneath. While `RESCUING`,
-nothing is committed, unless an order waits, or a storm holds the rescue and the plan beneath has lost a link.
-Once `RETURNING`, the next repair is committed whatever it changes, and ends the rescue.
+repair is committed with a patch over it, and the next sets out from the plan beneath (`patches`). While
+`RESCUING`, nothing is committed, unless an order waits, or a storm holds the rescue and the plan beneath has
+lost a link. Once `RETURNING`, the next repair is committed whatever it changes, and ends the rescue.
 
 Invariant: every proposal was planned from the newest commit, and takes the next ordinary epoch. A repair
 that brings anybody the base layer waits only for the rest of the same news and for the repair before it. It
-is dropped only if later news shows that it would leave many dark. Improvements delay no repair, and are
-not committed if the plan has moved, or if they lean on a link that has failed since.
+is dropped only if a patch overtakes it, or later news shows that it would leave many dark. Improvements delay
+no repair, and are not committed if the plan has moved, or if they lean on a link that has failed since.
 """
 
 import logging
@@ -17,16 +17,17 @@ from typing import NamedTuple
 from msgspec import structs
 
 from lanterncast.model.mesh import Link, Losses
-from lanterncast.model.plan import Capacities, Conditions, Plan, ladder_of, padded
+from lanterncast.model.plan import Capacities, Conditions, Plan, ladder_of
 from lanterncast.model.score import rate_table, reachable
 from lanterncast.model.standing_orders import StandingOrders
 from lanterncast.nodes.controller.beliefs import Beliefs
 from lanterncast.nodes.controller.cables import radio_links
-from lanterncast.nodes.controller.effects import JobKind, PlanDone, PlanFailed, PlanJob
+from lanterncast.nodes.controller.effects import CURES, JobKind, PlanDone, PlanFailed, PlanJob
 from lanterncast.nodes.controller.improving import IMPROVEMENTS, Improving, is_untouched
 from lanterncast.nodes.controller.installation import Installation
 from lanterncast.nodes.controller.lease_length import sender_hops
 from lanterncast.nodes.controller.obeying import Obeying
+from lanterncast.nodes.controller.patches import Patches
 from lanterncast.nodes.controller.reasons import Reasons
 from lanterncast.nodes.controller.watch import State, Watch
 from lanterncast.nodes.relay.neighbours import NEWS_S
@@ -79,9 +80,7 @@ class Policy:
         self._repair_at = self._retry_at = self._returned_by = 0
         self._cable_frames = beliefs.cable_frames
         self._received: tuple[int, ...] = ()
-        self._patched: PlanJob | None = None
-        """The last repair, if it was to be patched."""
-        self._proposed: PlanDone | None = None
+        self._patches = Patches(mesh.radio, self.watch.darkness)
         self._surveyed = reachable(mesh, Conditions.of(mesh)).keys()
         """The relays that usable links reach, by the mesh file."""
 
@@ -100,9 +99,7 @@ class Policy:
         self._settled, self._received = None, ()
         self._repair_at = self._retry_at = 0
         self._surveyed = reachable(mesh, Conditions.of(mesh)).keys()
-        if (done := self._proposed) and done.patched:
-            plan, patched = padded(done.plan, mesh), padded(done.patched, mesh)
-            self._proposed = structs.replace(done, plan=plan, patched=patched)
+        self._patches.take_mesh(mesh)
 
     def is_running(self, commit: Commit | None) -> bool:
         """Whether it was made in this run, for this installation."""
@@ -120,6 +117,8 @@ class Policy:
         self.improving.finished(frame, result)
         self._reasons.note(self._mesh, job, self._beliefs.asks)
         if job.kind == "repair":
+            self._patches.note_repair_ended(frame)
+        if job.kind in CURES:
             self.can_repair = isinstance(result, PlanDone)
         if isinstance(result, PlanDone):
             self._results[job.kind] = result
@@ -128,7 +127,7 @@ class Policy:
         if job.plan and job.kind not in IMPROVEMENTS:
             # It would fail again. Whoever is left dark calls for the rescue, whose end is tried more slowly.
             self._settle(job.plan.epoch, job)
-            self._patched = job if job.dark else None
+            self._patches.job = job if job.dark else None
             self._retry_at = frame + self._frames(NEWS_S) * job.ends_rescue
 
     def proposal(self, frame: int, newest: Commit | None, head_end: HeadEndStatus | None) -> Commit | None:
@@ -140,9 +139,13 @@ class Policy:
             return self._commit(
                 structs.replace(running, keyframe=True), newest, head_end
             )  # The planner failed.
-        for kind in ("first", "repair", *IMPROVEMENTS):
+        for kind in ("first", *CURES, *IMPROVEMENTS):
             done = self._results.pop(kind, None)
             if done is None:
+                continue
+            if running and kind == "repair" and self._is_overtaken(done, running):
+                self.improving.dropped(done)
+                self._settled = None
                 continue
             if not self._is_current(done.job, running) or (
                 kind in IMPROVEMENTS and self._is_untimely(frame, done)
@@ -154,14 +157,14 @@ class Policy:
             self._received, ends = done.received, self._state is State.RETURNING
             if kind == "search" and done.plan == done.job.plan:
                 continue  # That plan may still need a repair.
-            if running and self._patch_stands(done, running):
+            if running and kind != "patch" and self._patch_stands(done, running):
                 self._settle(running.plan.epoch, done.job)
                 continue
             lease_frames = done.lease_frames + self._cable_frames
-            plan, lifted = done.patched or done.plan, bool(self._proposed and self._proposed.patched)
-            self._proposed, self._patched = done, done.job if done.job.dark else None
+            plan, lifted = done.patched or done.plan, self._patches.is_laid
             as_ordered = running and running.orders == done.job.orders
             if running and as_ordered and not ends and not self._differs(plan, lease_frames, running):
+                self._patches.note_proposal(done, running.plan.epoch)
                 if kind not in IMPROVEMENTS:  # A later repair may have settled newer losses.
                     self._settle(running.plan.epoch, done.job)
                 continue
@@ -176,6 +179,7 @@ class Policy:
                 orders=done.job.orders,
             )
             commit = self._commit(draft, newest, head_end, done)
+            self._patches.note_proposal(done, commit.plan.epoch)
             self._settle(commit.plan.epoch, done.job)
             self.improving.proposed(frame, done)
             if running and kind == "repair":
@@ -199,8 +203,9 @@ class Policy:
         self._notice(frame)
         if self._state is State.RETURNING:
             self._repair_within(frame, 0)
-        if beneath := self._beneath(newest):
-            newest = structs.replace(newest, plan=structs.replace(beneath.plan, epoch=newest.plan.epoch))
+        is_patch_due, newest = self._is_patch_due(frame, newest), self._patches.start(newest)
+        if is_patch_due:
+            return self._start("patch", newest, frame)
         settled = self._is_patched_as_needed() and self._settled == (newest.plan.epoch, self._links)
         wanted = self._is_broken_beneath(newest) if self._state is State.RESCUING else not settled
         due = wanted and frame >= max(self._repair_at, self._retry_at) and not self._can_wait(frame, newest)
@@ -228,20 +233,33 @@ class Policy:
         return any(child in reachable and rows[child].parent == parent for parent, child in ways)
 
     def _is_patched_as_needed(self) -> bool:
-        darkness, job = self.watch.darkness, self._patched
-        if job and self._state is State.PATCHING:
-            return darkness.to_patch <= job.dark and darkness.is_urgent <= job.urgent
-        return self._state is State.SERVING and not job
+        if self._state is State.PATCHING:
+            return self._patches.covers(self._patches.job)
+        return self._state is State.SERVING and not self._patches.job
 
-    def _beneath(self, commit: Commit) -> PlanDone | None:
-        """The repair over which that plan is a patch, if this leader made it so."""
-        done = self._proposed
-        return done if done and done.patched and done.patched.rows == commit.plan.rows else None
+    def _is_busy_with(self, kind: JobKind) -> bool:
+        return kind in self._under_way or kind in self._results
+
+    def _is_patch_due(self, frame: int, newest: Commit) -> bool:
+        """Only a repair can carry an order out."""
+        if (
+            self._state is not State.PATCHING
+            or "repair" not in self._under_way
+            or self._is_busy_with("patch")
+        ):
+            return False
+        return (
+            self.can_repair and newest.orders == self.obeying.orders and self._patches.is_due(frame, newest)
+        )
+
+    def _is_overtaken(self, repair: PlanDone, running: Commit) -> bool:
+        is_coming = self._is_busy_with("patch")
+        return self._state not in _IN_RESCUE and self._patches.overtakes(repair, running, is_coming=is_coming)
 
     def _patch_stands(self, done: PlanDone, running: Commit) -> bool:
         """Whether the running patch will do. Each new one costs the whole city a table and a keyframe."""
-        job, last = done.job, self._patched
-        if not (done.patched and last and (beneath := self._beneath(running))):
+        job, last, beneath = done.job, self._patches.job, self._patches.beneath(running)
+        if not (done.patched and last and beneath) or self._patches.overtaken:
             return False
         is_same = not done.rows and done.plan.ladder == running.plan.ladder and job.orders == running.orders
         covers = job.dark <= last.dark and job.urgent <= last.urgent and self._reach.stranded <= job.unheard
@@ -341,7 +359,7 @@ class Policy:
     def _is_lighting_up(self, frame: int) -> bool:
         """Whether relays are fetching their first table or keyframe, which a new epoch would hold up."""
         beliefs = self._beliefs
-        if frame < self._returned_by or (self._patched and self._reach.stranded <= self._reach.cut_off):
+        if frame < self._returned_by or (self._patches.job and self._reach.stranded <= self._reach.cut_off):
             return True
         if frame >= max(beliefs.newcomer_at, beliefs.fed_since) + self._frames(NEWS_S):
             return False
@@ -387,10 +405,10 @@ class Policy:
     def _settle(self, epoch: int, job: PlanJob) -> None:
         now = job.conditions
         links = _Links(now.down_links, now.losses, job.orders, now.least_mbps, job.unheard, now.capacities)
-        self._settled = epoch, links
+        self._settled = None if job.kind == "patch" else (epoch, links)
 
     def _start(self, kind: JobKind, newest: Commit | None, frame: int) -> PlanJob | None:
-        if kind in self._under_way or kind in self._results:
+        if self._is_busy_with(kind):
             return None
         self._under_way.add(kind)
         if newest is None:
@@ -398,7 +416,10 @@ class Policy:
             return PlanJob(kind, None, conditions, seed=0, orders=self.obeying.orders)
         self._jobs += 1
         conditions, ends = self._conditions(), self._state is State.RETURNING
-        rival = self.improving.start_for_repair(frame, newest, conditions, ends, bool(self._reach.stranded))
+        rival, is_urgent = None, bool(self._reach.stranded)
+        if kind == "repair":
+            self._patches.note_repair_began(frame)
+            rival = self.improving.start_for_repair(frame, newest, conditions, ends, is_urgent)
         dark, orders = (
             self.watch.darkness.begin_patch(frame, newest.lease_frames),
             self.obeying.orders,

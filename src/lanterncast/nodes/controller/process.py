@@ -48,9 +48,9 @@ from lanterncast.protocol.net.reporting import Leading, MemberState, StoreWaits,
 from lanterncast.protocol.net.watermark import Watermark
 from lanterncast.system.garbage import collect_in_short_pauses
 
-NICENESS = {"first": 0, "repair": None, "improve": 10, "search": 10, "renew": 19}
+NICENESS = {"first": 0, "repair": None, "patch": None, "improve": 10, "search": 10, "renew": 19}
 """Each kind of job has a process to itself, so a repair waits behind no other kind. Trials take that of the
-first plan, which is idle by then. Only a repair shares a priority that the controller has been given."""
+first plan, which is idle by then. Only repairs and patches share a priority that the controller has."""
 TURNOVER_LOOK_S = 0.5
 SWITCH_S = 0.0003
 """For so long the state machine may keep the interpreter from the loop, which asks after each system call."""

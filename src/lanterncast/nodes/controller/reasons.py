@@ -17,7 +17,7 @@ from lanterncast.model.plan import Conditions, ladder_of
 from lanterncast.model.reason import Change, Kind, Reason
 from lanterncast.model.score import rate_table
 from lanterncast.model.standing_orders import StandingOrders
-from lanterncast.nodes.controller.effects import PlanDone, PlanJob
+from lanterncast.nodes.controller.effects import CURES, PlanDone, PlanJob
 from lanterncast.protocol.messages.cable import Commit
 
 MOST_NAMED = 8
@@ -75,7 +75,7 @@ class Reasons:
         ]
         changes += _guarantees_served(before, now, {ap for change in changes for ap in change.aps})
         changes += _demand(before, now)
-        if job.kind != "repair":
+        if job.kind not in CURES:
             lifts = job.kind == "search" and done.floor_mbps > running.floor_mbps
             changes.append(Change("search", after=before.fell_in if lifts else None))
         elif not changes:

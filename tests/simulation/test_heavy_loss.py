@@ -89,7 +89,7 @@ def test_heavy_bursts_20_hops_deep_break_no_rule(seed, tmp_path):
     assert not under_bursts(Line(hops=20, leaves=4), tmp_path, 0.2, 30, seed=seed).breaches
 
 
-@pytest.mark.parametrize("seed", [4, 6])
+@pytest.mark.parametrize("seed", [4, 6, 8, 10])
 def test_f64_the_lease_grows_before_those_whom_bursts_darken_have_reported_their_loss(seed, tmp_path):
     assert not under_bursts(Line(hops=20, leaves=4), tmp_path, 0.2, 4, seed=seed).breaches
 

@@ -37,7 +37,7 @@ BURST_NEWS_S = 0.4
 """Within this long of a link's going down in a burst, it is reported up again."""
 HEAVY_LOSS = 0.08
 LAPSING_SHARE = 0.2
-"""If bursts are about and no failure explains why so many relays are dark, the lease is too short."""
+"""If no failure explains why so many relays are dark or have just had a burst, the lease is too short."""
 
 _UNSAID = -1, None
 
@@ -81,6 +81,8 @@ class Links:
         self._review_at: int | None = 0
         self._burst_frames = mesh.radio.frames(BURST_NEWS_S)
         self._last_burst: tuple[Link | None, int] = None, 0
+        self._burst_at: dict[int, int] = {}
+        """When each relay last had a link that came back so soon, if that was lately."""
         self._lapsing_until = self._wary_until = 0
         """Two links have lately come back so soon, and lossy."""
 
@@ -209,9 +211,10 @@ class Links:
         before, self._gateways = self._gateways, (silent_gateways, unfed_gateways)
         if before != self._gateways or (self._review_at is not None and frame >= self._review_at):
             self._review(frame)
-        is_unexplained = len(dark) >= LAPSING_SHARE * len(self._alive_at) and len(self.reported) < WITNESSES
-        if is_unexplained and frame < self._wary_until:
-            self._lapsing_until = frame + self._mesh.radio.frames(PROMISE_S)
+        if frame < self._wary_until and len(self.reported) < WITNESSES:
+            self._burst_at = {r: at for r, at in self._burst_at.items() if frame < at + self._news_frames}
+            if len(self._burst_at.keys() | dark) >= LAPSING_SHARE * len(self._alive_at):
+                self._lapsing_until = frame + self._mesh.radio.frames(PROMISE_S)
 
     def lost_since(self, frame: int) -> set[Link]:
         """The links that are down, and were first reported so after that frame."""
@@ -367,6 +370,7 @@ class Links:
         if pair == self._failed_alone and pair in self.reported and down_frames < frames(PROMISE_S):
             self._flapping_until[pair], self._lost_at_last = until, 0
         if down_frames <= self._burst_frames and pair not in self.losses.unusable:
+            self._burst_at |= dict.fromkeys(pair, frame)
             (other, others_until), self._last_burst = self._last_burst, (pair, until)
             if other != pair and frame < others_until:
                 self._wary_until = until

@@ -75,14 +75,14 @@ def test_l108_an_apply_leaves_a_patch_standing_over_the_plan_beneath(tmp_path, g
         city.do("kill", relays=parents)
         leader = city.controllers[city.controllers.leader]
         for _ in range(200):
-            if leader._policy._beneath(leader.commit):
+            if leader._policy._patches.beneath(leader.commit):
                 break
             city.step()
         assert (patched := set(leader._policy.watch.darkness.to_patch))
         add(city, "dn") if grows else city.do("apply", mesh=document(mesh, points=[("tent", "d")]))
         city.wait(0.02)
         assert patched <= leader._policy.watch.darkness.to_patch
-        assert leader._policy._beneath(leader._padded(leader.commit))
+        assert leader._policy._patches.beneath(leader._padded(leader.commit))
         city.wait(6)
         assert not city.dark()
 

@@ -38,6 +38,8 @@ BURST_NEWS_S = 0.4
 HEAVY_LOSS = 0.08
 LAPSING_SHARE = 0.2
 """If no failure explains why so many relays are dark or have just had a burst, the lease is too short."""
+LAPSING_DEPTHS = 5
+"""Bursts count only if they are at so many distances from the gateways, so that a stamp may meet several."""
 
 _UNSAID = -1, None
 
@@ -213,7 +215,9 @@ class Links:
             self._review(frame)
         if frame < self._wary_until and len(self.reported) < WITNESSES:
             self._burst_at = {r: at for r, at in self._burst_at.items() if frame < at + self._news_frames}
-            if len(self._burst_at.keys() | dark) >= LAPSING_SHARE * len(self._alive_at):
+            depths = {self._by_radio.hops[relay] for relay in self._burst_at}
+            bursty = self._burst_at.keys() if len(depths) >= LAPSING_DEPTHS else frozenset[int]()
+            if len(bursty | dark) >= LAPSING_SHARE * len(self._alive_at):
                 self._lapsing_until = frame + self._mesh.radio.frames(PROMISE_S)
 
     def lost_since(self, frame: int) -> set[Link]:

@@ -37,7 +37,7 @@ ENCODER_WAKE_S = 0.1
 
 JOB_S = {
     "repair": (0.08, 0.3),
-    "patch": (0.04, 0.1),
+    "patch": (0.06, 0.15),
     "improve": (0.23, 0.3),
     "search": (0.18, 0.3),
     "renew": (1.0, 0.3),

@@ -30,13 +30,10 @@ def test_f2052_nobody_stays_dark_behind_a_hopeless_link_while_there_is_a_better_
     assert [*map(str, report_of(name, tmp_path).breaches)] == []
 
 
-@open_bug("F2052")
 @pytest.mark.long
 def test_f2052_layers_are_steady_behind_slow_and_lossy_backhaul(tmp_path):
     report = report_of("slow-backhaul-layers-flap", tmp_path)
-    assert report.breach_counts.keys() <= {"unasked-switches"} and report.unasked_switches_per_min_max <= 20
-    if report.breaches:
-        raise KnownBreachError(report.breaches[0])
+    assert not report.breaches and report.unasked_switches_per_min_max <= 20
 
 
 @open_bug("F2053")

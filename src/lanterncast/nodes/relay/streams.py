@@ -35,6 +35,9 @@ CROSSING_FRAMES = 6
 """For each hop of a plan. A detour may be twice as long."""
 TIMELY_SHARE = 0.7
 """While layers flicker, one rises only if it lacks nothing that is older than this share of the delay."""
+PROOF_S, PROOF_SHARE = 3.0, 0.85
+"""If it plays sooner than the delay, that layer must also have kept within this share of its lag for so long.
+As the lag eases back, one that takes long to mend would otherwise rise and fall at every other keyframe."""
 OWED_LOSS = 1.5 * USABLE_LOSS
 """A listener that loses more from its feeder gets upper layers only from slots that would be idle."""
 HOPELESS_LOSS = 1.15 * WEAK_LOSS
@@ -96,6 +99,7 @@ class Streams:
         self._layers = self._newest = self._whole = 0
         self._flowing_frame = self._whole_frame = self._served_frame = 0
         self._tips, self._grown_frames = [0] * self._layer_count, [0] * self._layer_count
+        self._unproven_until, self._proof_frames = [0] * self._layer_count, radio.frames(PROOF_S)
         self._has_flowed = self._is_replanned = False
 
     @property
@@ -164,10 +168,9 @@ class Streams:
     def tend(self, frame: int, flows: list[Flow], lossy: bool = True) -> None:
         """Call at every wake."""
         pictures, base = self.pictures, flows[0]
-        pictures.timely = 1 if self.steadiness.is_flickering(frame) else len(flows)
-        while pictures.timely < len(flows) and flows[pictures.timely].whole_age < self._timely_frames:
-            pictures.timely += 1
-        pictures.timely = min(pictures.timely, self.steadiness.quota(frame, pictures.layers))
+        pictures.timely = min(
+            self._timely_layers(frame, flows), self.steadiness.quota(frame, pictures.layers)
+        )
         pictures.allowed = 1 if self.steadiness.most == 1 else self.steadiness.allowed
         pictures.least_rise = self.steadiness.least_rise(frame)
         pictures.flowing = self._flowing_layers(frame, flows, lossy)
@@ -197,6 +200,21 @@ class Streams:
                 self._slots,
                 lossy,
             )
+
+    def _timely_layers(self, frame: int, flows: list[Flow]) -> int:
+        """Those that may rise."""
+        unproven_until = self._unproven_until
+        if (lag_frames := self.pictures.lag_frames) < self._delay_frames:
+            for at, flow in enumerate(flows):
+                grows = flow.newest != self._tips[at] and frame - self._grown_frames[at] < self._dark_frames
+                if grows and flow.whole_age > PROOF_SHARE * lag_frames:
+                    unproven_until[at] = frame + self._proof_frames
+        if not self.steadiness.is_flickering(frame):
+            return len(flows)
+        for at in range(1, len(flows)):
+            if flows[at].whole_age >= self._timely_frames or frame < unproven_until[at]:
+                return at
+        return len(flows)
 
     def _flowing_layers(self, frame: int, flows: list[Flow], lossy: bool) -> int:
         """Those below the first that has stopped coming, while the base layer goes on.

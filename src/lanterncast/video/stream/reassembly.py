@@ -104,7 +104,7 @@ class Reassembler:
     @property
     def ripeness(self) -> int:
         """The age in frames from which it wants a picture's packets."""
-        lag = self._lag_frames - self._lead_frames - self._interval_frames
+        lag = self.lag_frames - self._lead_frames - self._interval_frames
         return 0 if self.is_seeking else max(1, lag)
 
     @property
@@ -121,7 +121,8 @@ class Reassembler:
         return self._least_lead_frames + (extra_frames if extra_frames and self.on_picture is None else 0)
 
     @property
-    def _lag_frames(self) -> int:
+    def lag_frames(self) -> int:
+        """From the encoder until its latest picture was due."""
         playout = self.playout
         return playout.due(self._encoded_frame) - self._encoded_frame if self.layers else playout.lag_frames
 

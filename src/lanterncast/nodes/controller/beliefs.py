@@ -109,7 +109,7 @@ class Beliefs:
             self.cut_off_at = last
         self._last_heard_at = max(last, frame)
         self._gateway_heard_at[report.gateway], self._fed_at[report.gateway] = frame, report.fed_frame
-        if report.fed_frame - self._fed_frame > self._break_frames:
+        if not self._flows(report.fed_frame, self._fed_frame):
             self.fed_since = report.fed_frame
         self._fed_frame = max(self._fed_frame, report.fed_frame)
         if report.fed_frame and report.frame > self._reported_at.get(report.gateway, 0):
@@ -167,7 +167,11 @@ class Beliefs:
 
     def is_fed(self, frame: int) -> bool:
         """Whether there is video to be had."""
-        return frame - self._fed_here_frame <= self._break_frames
+        return self._flows(frame, self._fed_here_frame)
+
+    def _flows(self, frame: int, fed_frame: int) -> bool:
+        """Whether video that last came in `fed_frame` has had no break by `frame`, on the same clock."""
+        return frame - fed_frame <= self._break_frames
 
     @property
     def cable_frames(self) -> int:
@@ -224,12 +228,11 @@ class Beliefs:
 
     def _hear_feeding(self, report: Report) -> None:
         """The wait lets a standby head-end forward the video first."""
-        is_fed = report.frame - self._fed_frame <= self._break_frames
-        another_is_fed = is_fed and self._last_fed != report.gateway
+        another_is_fed = self._flows(report.frame, self._fed_frame) and self._last_fed != report.gateway
         waited = report.frame - max(report.fed_frame, report.awake_since, self.fed_since)
         if self._is_doubted(report):
             self._unfed |= {report.gateway}
-        elif report.frame - report.fed_frame <= self._break_frames:
+        elif self._flows(report.frame, report.fed_frame):
             self._unfed.discard(report.gateway)
             self._last_fed = report.gateway
         elif another_is_fed and waited > self._break_frames + self._silence_frames:
@@ -244,7 +247,7 @@ class Beliefs:
             return False
         self._new_cables[gateway] |= report.feed_cap is not None or (report.feed_lag or 0) > QUEUED_FRAMES
         others = (at for other, at in self._fed_at.items() if other != gateway)
-        return self._new_cables[gateway] and report.frame - max(others, default=0) <= self._break_frames
+        return self._new_cables[gateway] and self._flows(report.frame, max(others, default=0))
 
     def _hear_light(self, frame: int, fact: LinksFact) -> None:
         relay, before = fact.origin, self.word_at[fact.origin]

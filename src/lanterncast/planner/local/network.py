@@ -33,6 +33,8 @@ class Network(NamedTuple):
     """Relays that `links` join to a gateway."""
     faint: Flags
     """Those of them that lie beyond a link which is not usable."""
+    ways_in: Ints = np.zeros((2, 0), np.int64)
+    """Every such link that is up and leads from a live relay to a faint one: a row for each of those ends."""
 
     def over(self, kept: Flags) -> "Network":
         """With only these entries of `links.to`."""
@@ -78,7 +80,8 @@ def network_of(mesh: Mesh, conditions: Conditions, parent: Ints) -> Network:
     nobody = np.zeros(len(parent), bool)
     worse, loss, back = map(np.copy, _loss_by_edge(mesh, conditions.losses, conditions.lesser_losses))
     every = Network(links_of(mesh), loss, back, nobody, nobody)
-    worse[_edges(mesh, list(conditions.down_links))] = 1
+    is_bad, down = worse > USABLE_LOSS, _edges(mesh, list(conditions.down_links))
+    worse[down], is_bad[down] = 1, False
     near, used = every.near, worse <= USABLE_LOSS
     joined = clear = _joined((network := every.over(used)).links)
     if ((worse < 1) & clear[near] & ~clear[every.links.to]).any():
@@ -87,13 +90,9 @@ def network_of(mesh: Mesh, conditions: Conditions, parent: Ints) -> Network:
         on_the_way = (worse < 1) & _joined(only(every.links, worse < 1))[near]
         network = every.over(used | _spanning(every.links, near, np.where(on_the_way, weight, 0)))
         joined = _joined(network.links)
-    return network._replace(live=joined & (np.diff(network.links.start) > 0), faint=joined & ~clear)
-
-
-def worse_losses(mesh: Mesh, conditions: Conditions, near: Ints, far: Ints) -> Floats:
-    """The loss of each of these links, in its worse direction."""
-    worse = _loss_by_edge(mesh, conditions.losses, conditions.lesser_losses)[0]
-    return worse[np.searchsorted(_edge_keys(mesh), near * len(mesh.relays) + far)]
+    live, faint, far = joined & (np.diff(network.links.start) > 0), joined & ~clear, every.links.to
+    leads_in = is_bad & live[near] & faint[far]
+    return network._replace(live=live, faint=faint, ways_in=np.array([near[leads_in], far[leads_in]]))
 
 
 def only(links: Links, kept: Flags) -> Links:

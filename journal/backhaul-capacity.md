@@ -48,7 +48,17 @@ The wrong guess was that a sender must know of the failure. Once the queue is bo
 
 ## Why viewers of 200 real relays had 4.3 of 5 layers
 
-This is not settled. The same mesh has every allowed layer in the simulator, before and after these changes.
+The present build has lacked layers only when the machine was full. Each row is one run on 14 cores, with nothing failing.
+
+| Relays | Cores busy | Viewers who lacked a layer in 20 s |
+|---|---|---|
+| 120 | 86% | None |
+| 120, with the benchmark's search back among the viewers | 70% | None. The search took 0.9 s. |
+| 200 | 98% | All, the gateway's own too, by 2.7 layers |
+
+So a roof with its viewer takes 0.08 to 0.1 cores, and 200 need 16 to 20. The benchmark's search, which was the chief suspect, is not enough by itself at 120. The first run's own cause cannot be shown any more, and W1701 and W1702 have been mended since. 200 have not been run again on enough cores.
+
+The same mesh has every allowed layer in the simulator, before and after these changes. These were the suspects.
 
 | Suspect | Evidence |
 |---|---|

@@ -52,6 +52,10 @@ Small packets get through such a link, so it loses only 12 to 18% of packets, wh
 
 `tests/standalone/ip_weather.py` draws a town of eight roofs from a seed. It has two gateways whose clocks are up to 0.19 s apart, and links of up to 150 ms that the map omits or overstates, with jitter, reordering, loss and queues of up to 2 s. Three changes follow: a download, a thin link, a step of delay or a one-way cut. On seeds 101 to 112 the longest starvation was 1.9 s, and with nothing failing every roof had every layer. Of seeds 1 to 12, two lacked a layer for a moment 10 to 15 s after the start, while roofs were still easing back to the delay. The stories now wait 20 s for that.
 
+After F2562 was mended, seeds 201 to 236 were played. None broke a promise or lacked a layer with nothing failing. Three starved a roof at all, for 0.7, 1.0 and 2.7 s.
+
+A download with no HyStart still starves roofs: for 2.0 to 5.0 s behind a queue of 1.2 s, and for 8 s behind one of 2 s. The link then loses over half its packets for seconds on end, so it is not usable, and a repair would come too late. Always sending four copies of the base layer gave 2.5 to 5.0 s and 3.9 to 6.1 s, and would keep a thin link's own queue from draining. It was left out.
+
 In the real download's script the queue dipped under the threshold, a probe passed, and layers came and went. A probe now waits 8 s after the queue was last long. The roofs behind then keep the base layer and 99% of pictures.
 
 | A relay that feeds three in the virtual town, at 5% loss, in three spans of 20 s | Before | After |
@@ -65,4 +69,4 @@ An upgrade from 0.5.0, one node at a time and back, passed with these changes. S
 
 ## The 200 relays that lacked a layer
 
-This is still not settled. The benchmark's own mesh of 200 was played in the virtual town, where nobody is short of CPU. From 12 to 20 s after the start no roof lacked a layer, before these changes or after. From 4 to 12 s, 192 and 56 did, while they eased back. So the roofs' logic does not by itself cause a lasting shortfall, which leaves the machine and the benchmark ([backhaul-capacity.md](backhaul-capacity.md)).
+The benchmark's own mesh of 200 was played in the virtual town, where nobody is short of CPU. From 12 to 20 s after the start no roof lacked a layer, before these changes or after. From 4 to 12 s, 192 and 56 did, while they eased back. So the roofs' logic does not by itself cause a lasting shortfall, and real processes have since shown one only when their machine was full ([backhaul-capacity.md](backhaul-capacity.md)).

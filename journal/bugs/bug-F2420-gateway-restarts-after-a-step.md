@@ -10,6 +10,6 @@ By reading, a gateway with a radio had the same bug. It needs the time to micros
 
 **Ruled out.** Having everybody follow in both cases is one rule fewer, but would stop a whole show over IP for one gateway's restart.
 
-**Cost.** With radios, that restart costs everybody the seconds that D2200 records, once. The feed's fields belong to format 2. In format 1 only a quick restart of a gateway with no radio is cured.
+**Cost.** With radios, that restart darkens everybody once, as in D2200. In a row of four it was for 3.6 to 5.9 s, with no overlap on the air. S3 keeps that open. The feed's fields belong to format 2. In format 1 only a quick restart of a gateway with no radio is cured.
 
-**Tests.** `test_f2420` in tests/standalone/test_rooftop.py, and tests/standalone/test_wall_time.py.
+**Tests.** `test_f2420` in tests/standalone/test_rooftop.py, and tests/standalone/test_wall_time.py. In the script the gateway's viewers wait 0.9 s, and 1.4 s after a reboot.

@@ -33,6 +33,8 @@ Such a gateway now sends 0.23 Mbps up where it sent 0.61, and plays without a ga
 
 **Ruled out, by reasoning.** Loss or a backlog alone is no sign of a thin line. A long, lossy one has both, and needs its copies most.
 
+**A wrong first rule.** A line that had only grown longer stayed lean for the whole minute. On one of 45 ms that lost 2 to 5%, the page then said "No controller leads" in 3 of 99 readings, and with 0.5.0 in none. A delay that stands for 3 s with no backlog now ends it at once.
+
 **Cost.** A lean gateway waits for TCP to make up for a lost report, and a controller that restarts learns a large city's facts over some seconds instead of one. On a thin line one cut cable is noticed after 0.3 s, so its controller may take the gateway for dead for a moment. A line whose delay wanders by over 30 ms may count as lean. A line that drops packets with no queue at all is not noticed.
 
 **Test.** tests/net/test_way_up.py, and `test_f2621` in tests/net/test_fec_channel.py.

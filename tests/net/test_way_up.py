@@ -75,7 +75,7 @@ def test_f2621_only_news_joins_a_backlog_or_goes_again_round_a_cut(line):
 @pytest.mark.parametrize("is_backed_up", [False, True])
 def test_a_line_that_has_only_grown_longer_gets_its_copies_back(is_backed_up):
     way_up = WayUp()
-    for now_s in range(round(LEAN_S + STANDING_S) + 4):
+    for now_s in range(round(STANDING_S) + 3):
         way_up.note(now_s, 0.2 if now_s else 0.01, is_backed_up=is_backed_up)
     assert way_up.is_lean == is_backed_up
 

@@ -11,7 +11,7 @@ import math
 
 QUEUE_S = 0.03
 """A report that is later by a beat may make its cable seem cut."""
-LEAN_S, STANDING_S = 60.0, 5.0
+LEAN_S, STANDING_S = 60.0, 3.0
 """The second: a delay that lasts so long with nothing left waiting here is not of the gateway's making."""
 MORE_FACTS_A_SECOND = 5
 """In each report, since the last queue."""
@@ -41,4 +41,4 @@ class WayUp:
         if is_backed_up or not has_queue:
             self._calm_s, self._standing_s = now_s, math.inf
         elif now_s > self._calm_s + STANDING_S:
-            self._least_s = self._standing_s
+            self._least_s, self._queued_s = self._standing_s, -math.inf

@@ -310,6 +310,19 @@ def test_k1721_a_page_is_not_ready_until_it_has_read_the_store():
     assert city.after(1)["ready"]
 
 
+def test_w2785_a_page_that_has_read_no_orders_waits_for_them_or_says_that_it_does_not_know_them():
+    city = City(has_hub=False)
+    plan = city.reported_view.commits.pop()
+    assert city.after(1)["health"]["text"].endswith("the orders are not known")
+    assert city.reported_view.awaits_the_store
+    notes, city.notes = city.notes, {node: each for node, each in city.notes.items() if node.number == 0}
+    city.after(5)
+    assert not city.reported_view.awaits_the_store
+    city.notes = notes
+    city.reported_view.commits.append(plan)
+    assert city.after(5)["ready"] and not city.reported_view.awaits_the_store
+
+
 def test_a_refused_relays_darkness_is_charged_to_its_refusal(city):
     city.verdicts = replace(city.verdicts, dead=frozenset([HILL]), cut=frozenset(MESH.links_at({HILL})))
     city.after(2)

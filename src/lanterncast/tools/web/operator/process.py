@@ -16,7 +16,7 @@ from lanterncast.nodes.controller.installation import install
 from lanterncast.nodes.controller.store.reader import committed
 from lanterncast.nodes.standalone.network import KEYS_FILE, NETWORK_FILE, Keys, Network, load
 from lanterncast.nodes.standalone.site_folder import SiteFolder
-from lanterncast.protocol.messages.cable import CONTROLLER, HEAD_END
+from lanterncast.protocol.messages.cable import CONTROLLER, HEAD_END, PROMISE_S
 from lanterncast.protocol.net.bulletins import EVERY_S, Bulletin, subscribe
 from lanterncast.protocol.net.config import Cluster
 from lanterncast.protocol.net.processes import first_of
@@ -151,6 +151,10 @@ class Page:
             await surveyed.wait()
             await asyncio.sleep(SILENT_S / 2)  # Or all who have yet to answer would be shown as down.
             look()
+            until_s = time.monotonic() + PROMISE_S
+            while reported_view.awaits_the_store and time.monotonic() < until_s:
+                await asyncio.sleep(EVERY_S / 10)
+                look()
             if ordering and self._network:
                 ordering.keep_in(OrderFiles(self._network))
             on_sample = logbook.sample if logbook else lambda monitor, log: None

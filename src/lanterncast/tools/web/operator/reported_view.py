@@ -33,7 +33,7 @@ from lanterncast.tools.web.operator.ailments import Ailments, Node
 from lanterncast.tools.web.operator.believed import Belief, Believed
 from lanterncast.tools.web.operator.ordering import Ordering
 from lanterncast.tools.web.operator.releases import refusals
-from lanterncast.tools.web.operator.run import Ailment, Boards, running_rescue
+from lanterncast.tools.web.operator.run import Ailment, Boards, has_majority, running_rescue
 from lanterncast.tools.web.operator.signs import signs_of
 from lanterncast.tools.web.operator.standing import Standing
 from lanterncast.tools.web.operator.tallies import NEWS_S, Sign, Tallies
@@ -123,6 +123,12 @@ class ReportedView:
     @property
     def rescue(self) -> Plan | None:
         return running_rescue(self._rescue, self.running_epoch, self.commits)
+
+    @property
+    def awaits_the_store(self) -> bool:
+        """Whether a plan is on the air whose orders it has yet to read, from a store that seems to work."""
+        is_unread = self.running_epoch > 0 and not self.commits
+        return is_unread and has_majority(self.world, self.ailments(), self.store_waits)
 
     def ailments(self) -> Sequence[Ailment]:
         store_waits = self.store_waits is not None

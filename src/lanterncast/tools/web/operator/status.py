@@ -48,6 +48,8 @@ def health(monitor: Monitor, log: Log) -> Health:
         return Health("failing", "The page has lost track of the run")
     if monitor.is_blind:
         return Health("failing", "No controller answers, so who is dark is not known")
+    if run.running_epoch and not (run.commits or run.is_emulated):
+        return Health("starting", "The store has not been read, so the orders are not known")
     if run.first_frame is None:
         return Health("starting", "Lighting up" if run.commits else "Planning")
     down = sum(fault.state != "too lossy" for fault in log.down_since_s) + len(monitor.ailments)

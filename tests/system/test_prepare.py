@@ -5,14 +5,18 @@ import os
 import subprocess
 import sys
 import tempfile
+from contextlib import suppress
 from pathlib import Path
 from types import SimpleNamespace
 
+import psutil
 import pytest
 
 from lanterncast.cli import prepare_command
 from lanterncast.cli.main import main
 from lanterncast.system import linked
+from lanterncast.system.translation import has_compiler
+from tests.cluster.rig import eventually
 
 
 @pytest.fixture
@@ -88,3 +92,41 @@ assert not loaded() - before, loaded() - before
 def test_t2702_it_leaves_nothing_for_the_first_large_run_to_compile():
     """In a process of its own, in which no other test has loaded anything."""
     subprocess.run([sys.executable, "-c", AFTER_PREPARING], check=True)
+
+
+COMPILING = {
+    "linked": "from lanterncast.system import linked; linked._object_code(linked, 'never-made.o')",
+    "translated": """
+from lanterncast.system.translation import Translation
+with Translation(["lanterncast.model.errors"]).making():
+    pass
+""",
+}
+
+
+@pytest.mark.skipif(not has_compiler(), reason="needs a C compiler")
+@pytest.mark.parametrize("kind", COMPILING)
+def test_t2862_a_compiler_and_its_files_go_with_a_command_that_is_killed(kind, tmp_path):
+    (compiler := tmp_path / "compiler").write_text(f"#!/bin/sh\nsleep 600 & echo $! >{tmp_path}/pid; wait\n")
+    compiler.chmod(0o700)
+    (scratch := tmp_path / "scratch").mkdir()
+    program = f"import sys; sys.executable = {str(compiler)!r}\n{COMPILING[kind]}"
+    environment = os.environ | {"TMPDIR": str(scratch), "XDG_CACHE_HOME": str(tmp_path / "cache")}
+    with subprocess.Popen([sys.executable, "-c", program], env=environment) as command:
+        try:
+            pid = eventually(lambda: "".join(map(Path.read_text, tmp_path.glob("pid"))), "the compiler")
+            grandchild = psutil.Process(int(pid))
+        finally:
+            command.kill()
+
+    def has_ended():
+        with suppress(psutil.NoSuchProcess):
+            return grandchild.status() == psutil.STATUS_ZOMBIE
+        return True
+
+    try:
+        eventually(has_ended, "the compiler's end")
+        eventually(lambda: not any(scratch.iterdir()), "its files to go")
+    finally:
+        with suppress(psutil.NoSuchProcess):
+            grandchild.kill()

@@ -30,6 +30,7 @@ from lanterncast.model.errors import UserError
 from lanterncast.system.cache import cache_folder, keep, users_folder, writable
 from lanterncast.system.durable import write_durably
 from lanterncast.system.memory_file import memory_file
+from lanterncast.system.scratch import scratch_group
 from lanterncast.system.source_digest import source_digest
 
 RAISED = -1 << 63
@@ -150,7 +151,9 @@ def _object_code(module: ModuleType, name: str) -> bytes:
                 return code
     log.info("compiling %s; `lanterncast prepare` does this once, so that no node has to", module.__name__)
     command = sys.executable, "-m", "lanterncast.system.linking", module.__name__
-    if (made := subprocess.run(command, capture_output=True)).returncode:
+    with scratch_group() as group:
+        made = subprocess.run(command, capture_output=True, process_group=group)
+    if made.returncode:
         raise UserError(
             f"could not compile {module.__name__}: {made.stderr.decode(errors='replace')[-2000:]}"
         )

@@ -1,8 +1,9 @@
-"""Scratch space that never outlasts its process."""
+"""Scratch space, and programs that work in it, that never outlast their process."""
 
 import fcntl
 import os
 import shutil
+import signal
 import subprocess
 import tempfile
 import time
@@ -46,6 +47,21 @@ def scratch_folder() -> Iterator[Path]:
         finally:
             shutil.rmtree(folder, ignore_errors=True)
             janitor.kill()
+
+
+@contextmanager
+def scratch_group() -> Iterator[int]:
+    """Yields a process group that is killed when the block ends, or this process does."""
+    command = "/bin/sh", "-c", "read -r _; kill -KILL 0"
+    quiet = subprocess.DEVNULL
+    with subprocess.Popen(
+        command, stdin=subprocess.PIPE, stdout=quiet, stderr=quiet, process_group=0
+    ) as first:
+        try:
+            yield first.pid
+        finally:
+            with suppress(ProcessLookupError):
+                os.killpg(first.pid, signal.SIGKILL)
 
 
 def _remove_abandoned() -> None:

@@ -12,11 +12,9 @@ import logging
 import os
 import shlex
 import shutil
-import signal
 import subprocess
 import sys
 import sysconfig
-import tempfile
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
@@ -28,6 +26,7 @@ from types import ModuleType
 from lanterncast.model.errors import UserError
 from lanterncast.system.cache import cache_folder, keep
 from lanterncast.system.rewriting import rewritten
+from lanterncast.system.scratch import scratch_folder, scratch_group
 from lanterncast.system.source_digest import source_digest
 
 LONGEST_S = 600
@@ -86,7 +85,7 @@ class Translation:
             return
         with ExitStack() as held:
             try:
-                workshop = Path(held.enter_context(tempfile.TemporaryDirectory(ignore_cleanup_errors=True)))
+                workshop = held.enter_context(scratch_folder())
                 build = held.enter_context(self._building(workshop))
             except OSError as error:
                 log.warning("the relay cannot be compiled, so relays need more CPU: %s", error)
@@ -106,14 +105,9 @@ class Translation:
             (workshop / file).write_text(text, "utf-8")
         log.info("compiling the relay; later runs will not need to")
         command = [sys.executable, "-c", _BUILD, *map(str, self._files)]
-        with (workshop / "log").open("wb") as words:
-            build = subprocess.Popen(command, cwd=workshop, stdout=words, stderr=words, process_group=0)
-        try:
-            yield build
-        finally:
-            if build.poll() is None:
-                os.killpg(build.pid, signal.SIGKILL)
-                build.wait()
+        with ExitStack() as after_the_group, scratch_group() as group, (workshop / "log").open("wb") as words:
+            build = subprocess.Popen(command, cwd=workshop, stdout=words, stderr=words, process_group=group)
+            yield after_the_group.enter_context(build)
 
     def _finish(self, build: "subprocess.Popen[bytes]", workshop: Path) -> None:
         with suppress(subprocess.TimeoutExpired):

@@ -8,6 +8,9 @@ In the village of twelve, 4.7 and 5.0 s became 3.6 and 3.8 s. The tests are `tes
 
 With no mark it still waits, and that expected failure is in `tests/standalone/test_precedence.py`. Taking the time from the air would end the wait, but would add an error that no relay's bound allows for.
 
+**The bound.** Relays keep their time, and their turns, for 3 s after a gateway's last word, so that they can play out what they hold. A gateway that sent by another time before then would collide with them, against promise 1.
+So video can return no sooner than 3 s after the old process ended. The wait ends as soon as the air is silent, so it is shorter by as long as the reboot took.
+
 **Many relays, fixed.** The time went in loading. A relay needed 1.1 core-seconds for imports, 0.3 for its compiled radio and 0.2 for its viewer server, and in a trial all share the cores.
 Restarting eleven commands cost 9.7 s. Killing only their relay processes, which the keepers fork again, cost 0.8 s, and 1.15 s with no state files.
 The loading now counts toward a restarted relay's wait for its buffer, but one roof's restart still took 2.8 to 3.35 s.

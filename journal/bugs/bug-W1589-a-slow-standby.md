@@ -6,6 +6,6 @@
 
 **Fix.** In format 2 the active one first asks the standby to start encoding, and goes on until that has made seven pictures. The standby's keyframe then comes from an encoder that is already running.
 
-**Cost.** A hand-over begins about 0.3 s later. It waits no longer than 1.5 s for the standby's encoder. On real processes that encoded live on three cores, two hand-overs left gaps of 0.16 and 0.17 s between pictures. The tester's load was not repeated.
+**Cost.** A hand-over begins about 0.4 s later. It waits no longer than 1.5 s for the standby's encoder. On real processes that encoded live on three cores, two hand-overs left gaps of 0.16 and 0.17 s between pictures. The tester's load was not repeated.
 
 **Test.** The one named W1589 in `tests/simulation/test_standby.py` was an expected failure, and passes.

@@ -2,8 +2,9 @@
 
 **Repeated takeovers are fixed** in format 2: [the standby goes on with the stream](../going-on-with-the-stream.md). The tests are those named Y6 in tests/head_end/test_copies.py and tests/simulation, of which seven were expected failures.
 
-**The survivor's wait is open.** The contract excuses it while a gateway is away. It does not once the gateways and the other head-end have restarted, though they then remember nothing, so the survivor knows no more than before.
+**The survivor's wait is open.** The contract excuses it while a gateway is away. It does not once a gateway and the other head-end have restarted, though they then remember nothing, so the survivor knows no more than before.
 Seed 31061 of the swarm shows that, for 5 s, and is a strict expected failure in tests/simulation/test_known_breaches.py. A lone head-end waits in the same case, and is excused.
+Seeds 53008 and 53016, with loss, maintenance, growth and notices, have the same events and last 5.0 and 4.2 s, as they did before the fix. They were not traced further.
 
 What follows was written before the fix.
 

@@ -9,6 +9,8 @@ With syncs of 4 s, two cuts were then each repaired in 8 to 9 s, with no change 
 
 **Open.** That is the time of two swaps. By reading, the leader retakes the lead as the gateway returns, and then proves its epoch to the head-end. One swap alone is over 3 s once a sync takes 1.5 s, and a drain waits for one too.
 
+**Weighed, and not built.** The proof changes nothing, so it could be a compare in etcd with no new revision, which needs no sync. Retaking the lead would still take two syncs of 1.4 s, and can begin only once the gateway is back. So the outage would stay over 3 s.
+
 **Test.** `test_t742_` in `tests/store/test_slow_disks.py`, beside the expected failure, and in `tests/controller/test_leadership_faults.py`.
 
 **Cost.** A leader that dies just after a slow write is replaced up to 3 s later. On slow disks a request may go unanswered for about a minute.

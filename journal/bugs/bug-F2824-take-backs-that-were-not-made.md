@@ -10,6 +10,6 @@
 
 **Fix.** That of [F2541](bug-F2541-a-restarted-page-takes-nothing-back.md). A watch stands in the store until it has been ended, and the page asks again each second. The tester's three scripts pass.
 
-**Left as it is.** Any file that is applied with `--anyway` ends the watch on an earlier `apply`, since it is the whole mesh as it is to be. The manual now says so.
+A file that was applied with `--anyway` at first still ended the watch on every earlier `apply`, though it only added an access point. Now it does so only if it repeats that file, or the mesh as it stands.
 
-**Tests.** `test_f2824_...` and `test_f2825_...` in tests/web/test_take_backs.py.
+**Tests.** Those named F2824 and F2825 in tests/web/test_take_backs.py.

@@ -134,6 +134,23 @@ def test_d2820_a_notice_that_two_access_points_share_comes_back_whole_beside_one
         )
 
 
+def test_d2786_a_guarantee_that_a_lost_apply_ended_stays_ended():
+    stale = after(StandingOrders(format=2), [Event(0, "guarantee", ap="at-a", least_mbps=0.8)])
+    copy = after(stale, [Event(0, "apply", mesh=document(MESH, without=roof)) for roof in ("a", "")])
+    assert not copy.least_mbps_in(MESH) and shown(lost_orders.merged(copy, leapt(stale), MESH, 0)) == shown(
+        copy
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug D2787 is open")
+def test_d2787_a_later_order_with_many_names_hides_no_lost_order_on_another(monkeypatch):
+    monkeypatch.setattr(subjects, "MOST_NAMED", 1)
+    stale = after(StandingOrders(format=2), [Event(0, "guarantee", ap="at-a", least_mbps=0.8)])
+    copy = after(stale, [Event(0, "notice", text={"en": "Lost"}, seconds=99, aps=("at-a",))])
+    stored = after(leapt(stale), [Event(0, "notice", text={"en": "Later"}, seconds=99, aps=("at-b", "at-c"))])
+    assert len(lost_orders.merged(copy, stored, MESH, 0).notices) == 2
+
+
 def test_f2541_a_lost_watch_comes_back_with_its_drain_and_an_ended_one_does_not():
     empty, watch = StandingOrders(format=2), Watch(1, MESH.digest, ("a",))
     watched = granted(empty, 1, replace(empty, drained=("a",), watches=Watches((watch,))), watch.subjects)

@@ -405,6 +405,23 @@ def test_w2822_an_apply_is_not_said_to_be_taken_back_with_an_earlier_one(tmp_pat
     assert taking_back(status, earlier) and not taking_back(status, earlier | {"mesh_edition": "a later one"})
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug F2541 is open under the emulator")
+def test_f2541_the_page_of_a_conductor_that_takes_over_takes_the_order_back_too():
+    class Unplanned(PlayingRun):
+        perform = StagedRun.perform
+
+    with serving(run := Unplanned(MESH, BY_A)) as url:
+        cluster = Remote(Namespace(url=url, pin=None, credential=None))
+        cluster.act({"do": "drain", "relays": ["a"], "may_strand": [], "take_back": True})
+    run.commit(BY_B)
+    run.unserve(C, D)
+    with serving(run):
+        until = run.frame + MESH.radio.frames(5)
+        while run.frame < until:
+            time.sleep(0.05)
+    assert not run.world.drained_by_order
+
+
 def test_a_drain_that_stood_before_the_command_is_not_taken_back(capsys):
     with serving(run := FalseWayRound(MESH, BY_A)) as url:
         assert main(["drain", "a", "--anyway", "--url", url]) == 0

@@ -137,14 +137,18 @@ async def test_d2402_an_apply_is_taken_back_with_its_guarantees_in_one_commit(tm
     assert watch.page.world.guaranteed == {"at-a", "at-d"}
 
 
+@pytest.mark.parametrize("second_may_strand", [(), pytest.param(None, id="F2825")])
 @story
-async def test_f2645_a_second_apply_neither_ends_the_watch_nor_is_undone_with_the_first(tmp_path):
+async def test_f2645_a_second_apply_neither_ends_the_watch_nor_is_undone_with_the_first(
+    tmp_path, second_may_strand
+):
     watch = Watch(roofs := Roofs(tmp_path))
     await confirmed(roofs, watch.page.perform(guarantee("at-a", 0.8)))
     roofs.remove("a")
     for more in ([], [{"id": "tent", "relay": "b", "asks": 1}]):
         file = roofs.file | {"access_points": roofs.file["access_points"] + more}
-        order = Order(Event(0, "apply", mesh=file, may_strand=()), takes_back=True)
+        may_strand = second_may_strand if more else ()
+        order = Order(Event(0, "apply", mesh=file, may_strand=may_strand), takes_back=may_strand is not None)
         await confirmed(roofs, watch.page.ordering.give_order(order))
         assert not await watch.sees(Detour(frozenset()))
     assert await watch.sees(FAILED) == [""]

@@ -83,7 +83,9 @@ def merged(
     copied, own, serial = copy.last_orders, stored.last_orders, copy.serial
     copy, in_force_now, stored = copy.intent, stored.mesh_in(mesh), stored.intent
 
-    def source(kind: str, name: str = "", *, or_kind: str = "") -> StandingOrders:
+    def source(
+        kind: str, name: str = "", *, or_kind: str = "", if_tied: StandingOrders = stored
+    ) -> StandingOrders:
         subjects = Subject(kind, name), Subject(or_kind or kind, name)
         if subjects[0] in without:
             return stored
@@ -91,7 +93,8 @@ def merged(
             max((last.serial for last in listed if any(map(last.subject.overlaps, subjects))), default=-1)
             for listed in (copied, own)
         )
-        return copy if (theirs if copied else serial) > ours else stored
+        theirs = theirs if copied else serial
+        return if_tied if theirs == ours else copy if theirs > ours else stored
 
     def drains(names_in: Callable[[StandingOrders], Iterable[str]]) -> frozenset[str]:
         return frozenset(
@@ -99,8 +102,12 @@ def merged(
         )
 
     def by_point(field: str) -> tuple[tuple[str, float], ...]:
+        """Where the last order on a guarantee is the same, only an `apply` can have ended it."""
         return tuple(
-            e for it in (copy, stored) for e in getattr(it, field) if source("guarantee", e[0]) is it
+            e
+            for it in (copy, stored)
+            for e in getattr(it, field)
+            if source("guarantee", e[0], if_tied=applied) is it
         )
 
     def watches_of(orders: StandingOrders) -> Iterable[Watch]:

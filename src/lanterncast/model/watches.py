@@ -6,6 +6,8 @@ Invariant: a watch ends once, by a request of its own or by a later order on the
 safe to switch off while its watch stands, and nothing is taken back that had not failed by then.
 """
 
+from collections.abc import Callable
+
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -57,8 +59,8 @@ class Watches(Struct, frozen=True, omit_defaults=True):
     taken_back: tuple[TakenBack, ...] = ()
     """Both have the oldest first."""
 
-    def after(self, event: Event, *, names_all: bool) -> "Watches":
-        """An order on the same thing ends a watch, unless it too may darken nobody."""
+    def after(self, event: Event, repeats: Callable[[Watch], bool], *, names_all: bool) -> "Watches":
+        """An undrain ends a watch. So does an order that `repeats` the watched one and may darken anybody."""
         if event.do == "undrain" or (event.do == "drain" and event.may_strand is None):
             named = event.relays or ()
             kept = ((w, tuple(r for r in w.roofs if not names_all and r not in named)) for w in self.standing)
@@ -66,7 +68,9 @@ class Watches(Struct, frozen=True, omit_defaults=True):
                 self, standing=tuple(replace(w, roofs=own) for w, own in kept if own or not w.roofs)
             )
         if event.mesh and event.may_strand is None:
-            return replace(self, standing=tuple(each for each in self.standing if each.roofs))
+            return replace(
+                self, standing=tuple(each for each in self.standing if each.roofs or not repeats(each))
+            )
         return self
 
     def plus(self, watch: Watch | None) -> "Watches":

@@ -149,7 +149,7 @@ class Ordering:
             return self._ending(order, order.ends, stored, world), None
         if order.event:
             wanted, may_darken = self._wish_for(order, order.event, stored, world)
-            watches = watches_after(stored.watches, order, world.mesh)
+            watches = watches_after(stored.watches, order, stored.goal_in(world.mesh))
             if order.takes_back:
                 meshes = stored.goal_in(world.mesh), wanted.goal_in(world.mesh)
                 watch = watch_for(pending.sender, order.event, world, self._plan, self.dark_relays(), *meshes)

@@ -10,6 +10,7 @@ import asyncio
 import json
 import logging
 from collections.abc import Awaitable, Callable, Iterator, Set
+from contextlib import suppress
 from typing import Any
 
 from msgspec import structs
@@ -22,6 +23,7 @@ from lanterncast.model.mesh import Mesh
 from lanterncast.model.mesh_file import mesh_json
 from lanterncast.model.outbox import OVERTAKEN, Order
 from lanterncast.model.plan import Plan
+from lanterncast.model.resolving import would_change
 from lanterncast.model.scenario import Event
 from lanterncast.model.waiting_orders import KEPT_OUTCOMES, in_words
 from lanterncast.model.watches import TakenBack, Watch, Watches
@@ -123,11 +125,18 @@ def _verdict(watch: Watch, monitor: Monitor, applied: Mesh) -> Order | None:
     return Order(ends=watch) if all(each.works for each in detours) else None
 
 
-def watches_after(watches: Watches, order: Order, mesh: Mesh) -> Watches:
-    """Returns those that an order leaves standing."""
-    assert order.event
-    names_all = "all" in (order.event.relays or ()) and "all" not in mesh.relay_index
-    return watches.after(order.event, names_all=names_all)
+def watches_after(watches: Watches, order: Order, applied: Mesh) -> Watches:
+    """Returns those that an order leaves standing. `applied` is the mesh that it found."""
+    event = order.event
+    assert event
+
+    def repeats(watch: Watch) -> bool:
+        with suppress(UserError):
+            return not all(would_change(event, mesh) for mesh in (applied, altered(applied, watch.after)))
+        return False
+
+    names_all = "all" in (event.relays or ()) and "all" not in applied.relay_index
+    return watches.after(event, repeats, names_all=names_all)
 
 
 def watch_for(

@@ -18,7 +18,9 @@ With every controller down, only the page's disk is left. It has one file for ea
 
 **Not chosen.** Refusing new orders while one waits breaks the promise that an order waits. Leaving them with the controllers that still run fails when none does, and needs the leader to apply changes, which 0.5.0 cannot.
 
-The cost is that only the page which took an order lists it or carries it out. Under the emulator the page is part of the run, and its waiting orders end with that, as the answer says. There one sender gives all orders in turn, so none can be overtaken. Both share the list of outcomes, the check of an `apply`, and all that the leader does.
+The cost is that only the page which took an order lists it or carries it out. Under the emulator the page is part of the run, and its waiting orders end with that, as the answer says. There one sender gives all orders in turn, so none can be overtaken. Both share the list of outcomes, the check of an `apply`, the rules of a take-back, and all that the leader does.
+
+One order client for both was weighed again, and not built. The emulator's world shows an order from when it is given, since the record dates the promises from then, and its client asks until the store agrees or 3 s are over. A page's world follows the store. One client would have to hold both rules.
 
 ## When an order gives way
 

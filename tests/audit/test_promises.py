@@ -109,6 +109,16 @@ class TestOneEpochNoCollision:
         report = stage.audit()
         assert report.ok if something_failed else first_breach(report) == (1, "ragged-switch", 550, "r1")
 
+    @pytest.mark.parametrize(("serves_from", "is_ragged"), [(1005, False), (905, True)])
+    def test_w2705_or_if_it_is_so_slow_to_start_that_it_has_no_video_yet(self, stage, serves_from, is_ragged):
+        stage.event(200, "kill", relays=["r5"])
+        stage.event(300, "restart", relays=["r5"])
+        stage.serve([5], (serves_from, 2))
+        stage.commit(900, SECOND_PLAN)
+        stage.play().packet(953, relay=5, layer=0).epoch = 1
+        counts = stage.audit().breach_counts
+        assert ("ragged-switch" in counts, "outage" in counts) == (is_ragged, True)
+
     def test_a_row_names_a_relay_that_does_not_exist(self, stage):
         stage.play().also_send(stage.packet(700, relay=1), relay=6)
         assert first_breach(stage.audit()) == (1, "impossible-row", 700, None)

@@ -13,6 +13,7 @@ from lanterncast.tools.audit.spans import (
     lasting,
     stacked,
     subtract,
+    touches,
     union,
     value_at,
 )
@@ -63,6 +64,11 @@ class Claims:
         if len(frame) and not self._block[0] <= frame.min() <= frame.max() < self._block[1]:
             self._hold(max(int(frame.min()) - BLOCK_FRAMES // 100, 0), int(frame.max()) + BLOCK_FRAMES)
         return np.asarray(self._layers[np.searchsorted(self._keys, relay << 32 | frame, side="right") - 1])
+
+    def is_starting_again(self, relay: int, frame: int) -> bool:
+        """Whether it has been killed, and has served nothing since. Its restart is dated from the order."""
+        killed = max((kill for kill in self.kills[relay] if kill <= frame), default=None)
+        return killed is not None and not touches(at_least(self.steps[relay], 1), (killed, frame + 1))
 
     def _hold(self, start: int, end: int) -> None:
         changes = (

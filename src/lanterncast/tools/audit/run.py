@@ -153,7 +153,7 @@ class Audit:
         self.counted = evidence.counted(self._first_frame)
         self._lines = Lines(extent, history)
         troubled = history.unsettled(by_weather=False) + extent.lacking("events.jsonl", "lost")
-        check_lags(aired.suspects, history, self._clear_of(troubled), findings)
+        check_lags(aired.suspects, history, self._claims, self._clear_of(troubled), findings)
         self._maintenance = Maintenance(extent, history, self.commits, findings)
         self._maintenance.check_silence(rows_of(aired.suspects.drained, 3), extent.lacking("events.jsonl"))
         self._received, servers = self._verify_service(chains), Servers(extent, mesh)

@@ -5,13 +5,13 @@ from functools import partial
 
 import pandas as pd
 import pytest
-from msgspec import UNSET
+from msgspec import UNSET, msgpack
 from msgspec.structs import replace
 
 from benchmarks.takeovers import Freezes
 from lanterncast.nodes.head_end.copies import Copies
 from lanterncast.nodes.head_end.paired_station import PairedStation
-from lanterncast.protocol.messages.cable import Claim, Grant, Word
+from lanterncast.protocol.messages.cable import HEAD_END, Claim, Grant, Word
 from lanterncast.protocol.messages.copies import Copy, Mark
 from lanterncast.protocol.messages.formats import FIRST
 from lanterncast.protocol.messages.signing import signed
@@ -136,3 +136,34 @@ def test_y6_in_format_1_no_message_has_anything_new(tmp_path, monkeypatch):
     assert {Claim, Grant, Word} <= set(map(type, mail)) and Copy not in map(type, mail)
     for name in "mark", "waking_ladder", "is_awake", "cut_tick":
         assert all(getattr(message, name, UNSET) is UNSET for message in mail)
+
+
+def narrow(city, monkeypatch, mbps):
+    """Returns a list that gets the wait of each message in the queue of the line between the head-ends."""
+    arrive, free_s, waits_s = city.head_ends._arrive, [0, 0], []
+
+    def queue(index, to, message):
+        if to != HEAD_END:
+            return arrive(index, to, message)
+        now_s = city.frame * MESH.radio.frame_ms / 1000
+        free_s[index] = max(free_s[index], now_s) + len(msgpack.encode(message)) * 8 / mbps / 1e6
+        waits_s.append(free_s[index] - now_s)
+        city._agenda.after(waits_s[-1], partial(arrive, index, to, message))
+
+    monkeypatch.setattr(city.head_ends, "_arrive", queue)
+    return waits_s
+
+
+@pytest.mark.parametrize("mbps", [0.3, 1])
+def test_y6_copies_leave_no_queue_on_a_thin_line_between_the_head_ends(tmp_path, monkeypatch, mbps):
+    with running(MESH, tmp_path, head_ends=2) as city:
+        waits_s = narrow(city, monkeypatch, mbps)
+        city.wait(4)
+        waits_s.clear()
+        city.wait(2)
+        assert max(waits_s) < 0.15
+        city.do("hand_over" if mbps < 1 else "kill", head_end=mbps >= 1)
+        city.wait(2.5)
+        assert city.head_ends[1].head_end
+        play_out(city)
+    assert city.report.dark_ap_s == 0

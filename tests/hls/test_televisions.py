@@ -128,6 +128,9 @@ def test_e2067_the_parts_of_a_cue_meet_and_make_up_its_whole_time():
         hear(server, "en", "A line", 500, 2500)
         return [await get(server, f"{number}-text-en.vtt") for number in range(3)]
 
-    parts = [re.findall(r":([\d.]+) --> .*:([\d.]+)", text) for text in asyncio.run(story())]
-    times_s = [float(time) for (part,) in parts for time in part]
-    assert [time_s - times_s[0] for time_s in times_s] == [0, 0.5, 0.5, 1.5, 1.5, 2]
+    def part_s(text):
+        zero_s = int(re.search(r"MPEGTS:(\d+),LOCAL:00:00:00.000", text)[1]) / 90_000
+        (times,) = re.findall(r":([\d.]+) --> .*:([\d.]+)", text)
+        return [zero_s + float(time) for time in times]
+
+    assert list(map(part_s, asyncio.run(story()))) == [[0.5, 1], [1, 2], [2, 2.5]]

@@ -73,6 +73,10 @@ def test_f1023_the_conductors_children_do_not_inherit_its_priority(monkeypatch):
     async def main():
         found.append(os.nice(0))
 
+    def fork(name, run, *sockets):
+        in_a_thread(run)
+        return os.getpid()
+
     def conduct():
         supervisor = Supervisor()
         with priority.going_second(Mock()):
@@ -80,7 +84,7 @@ def test_f1023_the_conductors_children_do_not_inherit_its_priority(monkeypatch):
         supervisor._running.popitem()[1][1].close()
 
     monkeypatch.setattr(signal, "set_wakeup_fd", Mock())
-    monkeypatch.setattr("lanterncast.emulator.machines.supervisor.fork", lambda _, run, *__: in_a_thread(run))
+    monkeypatch.setattr("lanterncast.emulator.machines.supervisor.fork", fork)
     in_a_crowded_city(monkeypatch, conduct)
     assert found == [0]
 

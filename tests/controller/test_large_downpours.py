@@ -7,6 +7,9 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from lanterncast.model.lineage import revised
+from lanterncast.model.mesh import Revision, Site
+from lanterncast.nodes.controller.beliefs import Beliefs
 from lanterncast.nodes.controller.downpour import Downpour
 from lanterncast.nodes.controller.installation import install
 from lanterncast.nodes.controller.rescue import Rescue
@@ -78,3 +81,12 @@ def test_f1641_a_rescue_goes_on_while_word_of_spoilt_links_pours_in(spoilt_a_sec
         for pair in islice(links, spoilt_a_second // 10):
             downpour.note_unusable(pair, 0.6)
     assert watch.frame - start == pytest.approx(100 * seconds, abs=10)
+
+
+def test_f2720_a_head_ends_beliefs_count_the_links_of_added_roofs():
+    """A head-end keeps its beliefs through an `apply`, and begins a new watch."""
+    beliefs = Beliefs(mesh := generate_city(12, 1))
+    links = tuple((relay, 12 + relay) for relay in range(6))
+    roofs = tuple(Site(f"new{relay}", 0, relay) for relay in range(6))
+    beliefs.take_mesh(revised(mesh, (Revision(roofs, links),)))
+    assert beliefs.links.losses.downpour.is_wide(links)

@@ -83,7 +83,7 @@ class Darkness:
         """The recent frames in which failures were new, each with their number."""
 
     def take_mesh(self, mesh: Mesh) -> None:
-        self._mesh = self._complaints.mesh = self._beliefs.links.losses.downpour.mesh = mesh
+        self._mesh = self._complaints.mesh = mesh
         self.many = _many_of(mesh)
 
     @property

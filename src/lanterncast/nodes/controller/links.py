@@ -182,7 +182,7 @@ class Links:
             self._listed, self._page_at, self._review_at = neighbours_by_age(mesh), {}, 0
         if mesh.gateways != self._mesh.gateways:  # Other links may now be lifelines.
             self._review_at = 0
-        self._mesh = mesh
+        self._mesh = self.losses.downpour.mesh = mesh
         self._begin_paths(mesh)
 
     def sign_of_life(self, relay: int, frame: int) -> None:

@@ -32,8 +32,9 @@ class Patches:
         self._repair_began = self._repair_frames = 0
 
     @property
-    def is_laid(self) -> bool:
-        return bool(self._proposed and self._proposed.patched)
+    def hide_gains(self) -> bool:
+        """Whether the air differs from the plan that jobs set out from, so a result needs a keyframe."""
+        return bool(self.overtaken or (self._proposed and self._proposed.patched))
 
     def take_mesh(self, mesh: Mesh) -> None:
         self.overtaken, self._epochs = None, range(0)

@@ -161,7 +161,7 @@ class Policy:
                 self._settle(running.plan.epoch, done.job)
                 continue
             lease_frames = done.lease_frames + self._cable_frames
-            plan, lifted = done.patched or done.plan, self._patches.is_laid
+            plan, lifted = done.patched or done.plan, self._patches.hide_gains
             as_ordered = running and running.orders == done.job.orders
             if running and as_ordered and not ends and not self._differs(plan, lease_frames, running):
                 self._patches.note_proposal(done, running.plan.epoch)

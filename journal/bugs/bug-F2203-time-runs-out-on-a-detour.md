@@ -12,6 +12,9 @@ had no radio link). Each hop adds half of it to a clock's bound.
 says so in two bytes after the packet (`standalone/allowance.py`). A hearer adds half of the largest that this sender has
 stated in the last 3 s. Release 0.5.0 ignores those bytes and allows for the site file's, so no format is needed.
 
+At first the hearer took half of each packet's own allowance off its arrival. By reading, the fit of the oscillators'
+rates would take a change of allowance for a rate, so only the clock's reading is corrected now.
+
 Radio roofs that are added to a network with none get the allowance of a mesh that is one hop deep. `apply` refuses
 radio links that `setup` would refuse, because the guard is too small for their depth.
 

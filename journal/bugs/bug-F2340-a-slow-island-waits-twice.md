@@ -4,7 +4,7 @@
 
 **Cause.** The head-end waited out a lease that covers the link's delay, however long ago its predecessor had died. Its video then had to cross the link.
 
-**Fix.** The gateways know when the last lease really ends, and the fallback rescue already starts there. It used to run only when no commit came within 0.5 s. Now a restarted head-end drops a commit whose lease is over 1 s, asks the gateways at once, and takes the commit when the leader sends it again. If some gateway does not answer, it takes the commit after 1 s, which is before that lease would end. To the safety rules this is a commit that came late, so their models are unchanged.
+**Fix.** The gateways know when the last lease really ends, and the fallback rescue already starts there. It used to run only when no commit came within 0.5 s. Now a restarted head-end drops a commit that uses backhaul and whose lease is over 1 s, asks the gateways at once, and takes the commit when the leader sends it again. If some gateway does not answer, it takes the commit after 0.25 s. A deep city of radios is left alone, since its rebooted relays use the wait to learn the time. To the safety rules this is a commit that came late, so their models are unchanged.
 
 | Longest outage, simulated | Before | After |
 |---|---|---|

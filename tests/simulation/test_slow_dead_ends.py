@@ -27,3 +27,12 @@ def test_f2340_the_island_itself_is_lit_in_time(island, tmp_path):
 @pytest.mark.xfail(strict=True, reason="bug F2340 is open")
 def test_f2340_so_is_one_that_is_two_seconds_away(tmp_path):
     assert lit_in_time("i", "i", tmp_path, 2000)
+
+
+def test_a_gateway_that_restarts_too_cannot_vouch_and_holds_nobody_up(tmp_path):
+    with unaudited(wired("gabcde", "i", gi={"mbps": 20, "delay_ms": 1200}), tmp_path) as city:
+        city.do("kill", head_end=True, relays=["g"])
+        city.wait(4)
+        city.do("restart", head_end=True, relays=["g"])
+        city.wait(3)
+        assert min(layers(city, "gabcde")) >= 1

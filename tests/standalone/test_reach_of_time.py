@@ -89,7 +89,7 @@ class Row:
             assert frames % RADIO.slots == slot.slot
             for near in self.mesh.neighbours[number]:
                 hearer = self.roofs[near].air
-                hearer._interface.arrivals = [(data, left_ns - late_ns // 2, late_ns)].copy
+                hearer._interface.arrivals = [(data, left_ns - air._config.lateness_ns // 2, late_ns)].copy
                 hearer.end_frame()
 
 

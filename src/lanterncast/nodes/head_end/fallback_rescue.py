@@ -9,7 +9,7 @@ since allows for that lease, until a gateway has run a newer epoch (`HeadEndStat
 on the vouchers name that one.
 
 Vouchers tell when the last lease really ends, where a commit tells only how long it can be. So a commit with
-a very long one, as for slow backhaul, is put off until the fallback rescue has had its chance.
+a very long one for slow backhaul is put off until the fallback rescue has had its chance.
 
 One of two head-ends stamps it only if both have restarted (`Tenure.have_both_forgotten`).
 
@@ -23,7 +23,8 @@ from lanterncast.protocol.messages.leases import Lessor
 
 WAIT_S = 0.5
 """A majority is usually much quicker. It is also more than nothing, so no predecessor's feed is as new."""
-LONG_LEASE_S = 2 * WAIT_S
+LONG_LEASE_S, ANSWER_S = 2 * WAIT_S, 0.25
+"""The second is for all the vouchers to come. A gateway that has restarted too sends none."""
 
 
 class FallbackRescue:
@@ -33,8 +34,8 @@ class FallbackRescue:
         """As all the gateways were last fed."""
         self._gateways, self._nonce = len(mesh.gateways), nonce
         self._ask_frame = first_frame + max(1, mesh.radio.frames(WAIT_S))
-        self._first_frame = self._frame = first_frame
-        self._long_frames = mesh.radio.frames(LONG_LEASE_S)
+        self._frame, self._put_off_until = first_frame, 0
+        self._long_frames, self._answer_frames = map(mesh.radio.frames, (LONG_LEASE_S, ANSWER_S))
         self._vouchers: dict[str, Voucher] = {}
 
     @property
@@ -55,10 +56,11 @@ class FallbackRescue:
     def puts_off(self, commit: Commit) -> bool:
         """Returns whether the commit is to be dropped for now. The leader sends it again."""
         is_long = commit.rescue_lease_frames > 0 and commit.longest_lease_frames > self._long_frames
-        if self.lessor or not is_long or self._frame >= self._first_frame + self._long_frames:
+        if self.lessor or not is_long or not any(row.backhaul for row in commit.plan.rows):
             return False
+        self._put_off_until = self._put_off_until or self._frame + self._answer_frames
         self._ask_frame = min(self._ask_frame, self._frame + 1)
-        return True
+        return self._frame < self._put_off_until
 
     def inquiry(self, frame: int) -> Inquiry | None:
         """Call in every frame."""

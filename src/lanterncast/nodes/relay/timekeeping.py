@@ -28,7 +28,7 @@ class Timekeeping:
         """Whether the clock's frame numbers mean anything yet."""
         self.has_leapt = False
         """Whether a reading has skipped frames, so that all it has heard seems old. The caller clears it."""
-        self._frame_ns = radio.frame_ns
+        self._frame_ns, self._lateness_ns = radio.frame_ns, lateness_ns
         self._young_until_ns = 0
         """Till then the clock measures its rate against its first copy, which was a poor one."""
         self._fits: dict[int, RateFit] = {}
@@ -80,6 +80,7 @@ class Timekeeping:
             fitted_ns, fit_noise_ns = fit.predict(true_ns)
             if fit_noise_ns < noise_ns:  # Arrival less apart is the sender's own reading, which has no noise.
                 arrival_ns, noise_ns = arrival_ns - apart_ns + fitted_ns, fit_noise_ns
-        if sender in lateness_ns:
+        if sender in lateness_ns:  # Only here, since the fits would take a change of it for a rate.
             clock.bias_ns = lateness_ns[sender] / 2
+            arrival_ns += self._lateness_ns // 2 - lateness_ns[sender] // 2
         clock.hear(true_ns, arrival_ns, noise_ns, bound)

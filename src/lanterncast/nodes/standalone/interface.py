@@ -147,10 +147,11 @@ class Interface:
                 self._shared[_SENT] += 1
 
     def arrivals(self) -> Iterator[tuple[bytes, int, int]]:
-        """The packets that wait, each with when it was due to leave, give or take half of the third."""
+        """The packets that wait, each with when it was due to leave if half the usual lateness is taken off,
+        and the lateness that it was allowed."""
         for data, at_ns in self._arrivals.take():
             lateness_ns = min(allowed_ns(data) or self._lateness_ns, self._lateness_ns)
-            yield unwrapped(data), at_ns - lateness_ns // 2, lateness_ns
+            yield unwrapped(data), at_ns - self._lateness_ns // 2, lateness_ns
 
 
 def run_in_real_time(priority: int) -> None:

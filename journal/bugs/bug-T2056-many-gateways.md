@@ -25,5 +25,20 @@
 
 It also brought [F2623](bug-F2623-a-feed-lost-as-the-cadence-shortens.md), which is fixed.
 
+**With two head-ends the air still waits for the active one.** I profiled it with 400 gateways on 14 cores, which other work shared. Each figure is from one run.
+
+Its main thread was idle for 2% of the time. In 25 s it computed for 11.6 s and waited 8.8 s for a core. It reads about 100 reports and grants in a frame, and 46% of its samples were in system calls.
+Each of those hands the interpreter to one of the encoder's seven threads. A single write to the hub took 0.6 ms, and one of a picture's rows over 1 ms. Where waking a thread costs more, so would all of these. That is my guess for the EPYC, on which I could not run.
+
+| | 2,000 relays: before, after | 640 relays: before, after |
+|---|---|---|
+| The air's worst 5 s | 0.53, 0.51 | 0.81, 0.80 |
+| The hub waited for the head-end, s | 20.5, 21.6 | 11.8, 10.8 |
+| Pictures that the encoder lost, a second | 0, 1.6 | 1.3, 7.5 |
+
+*After* had three changes, and the standby's copies of pictures, which were other work. Claims go by the thread that sends the feed, and in the same write. Who answers is worked out once a frame, where it was about eight times. And gateways were read without giving up the interpreter, which took those reads from 27% of the samples to 6%.
+**The air gained nothing.** The first two changes are kept, since they only remove work. The third probably starved the encoder, and is [a patch](../paths/reading-gateways-without-giving-up-the-interpreter.patch). A trial of a shorter switch interval was spoilt by other load.
+What is left to try is an encoder in a process of its own, and fewer grants from gateways while the two head-ends hear each other.
+
 **Tests.** They count, and time nothing: tests/head_end/test_many_gateways.py and test_fan_out.py, tests/net/test_routes.py and test_polling.py, tests/air/test_repeats.py, tests/simulation/test_wards.py and tests/controller/test_many_gateways.py.
 The expected failure is in the first. It shows one thing that still stands in the way: all the gateways that send wake in the same frame.

@@ -1,7 +1,6 @@
 """Messages on a connection. None is longer than `MAX_MESSAGE_BYTES`, and sending never blocks."""
 
 import asyncio
-import ctypes
 import logging
 import mmap
 import socket
@@ -26,13 +25,6 @@ _ROUND_TRIP_US, _BYTES_ACKED, _NOT_SENT = map(struct.Struct, ("68xI", "120xQ", "
 T = TypeVar("T")
 log = logging.getLogger(__name__)
 _encode = msgspec.msgpack.Encoder().encode
-_recv = ctypes.PyDLL(None).recv
-"""Unlike a socket's, it keeps the interpreter."""
-_recv.restype, _recv.argtypes = (
-    ctypes.c_ssize_t,
-    (ctypes.c_int, ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int),
-)
-_DONT_WAIT = int(socket.MSG_DONTWAIT)
 
 
 class _Scratch(threading.local):
@@ -40,7 +32,6 @@ class _Scratch(threading.local):
 
     def __init__(self) -> None:
         self.view = memoryview(mmap.mmap(-1, 256 << 10, mmap.MAP_PRIVATE))
-        self.address = ctypes.addressof(ctypes.c_char.from_buffer(self.view))
 
 
 _scratch = _Scratch()
@@ -114,15 +105,6 @@ def _receive(connection: socket.socket) -> memoryview:
     if not count:
         raise ConnectionResetError
     return _scratch.view[:count]
-
-
-def _receive_quickly(connection: socket.socket) -> int:
-    """Returns how many bytes `_receive` would, of a plain socket that is read among hundreds.
-
-    That hands the interpreter to any other thread at each call, and then waits for it and for a core.
-    """
-    count: int = _recv(connection.fileno(), _scratch.address, len(_scratch.view), _DONT_WAIT)
-    return count if count > 0 else len(_receive(connection))
 
 
 def round_trip_s(connection: socket.socket) -> float:
@@ -238,9 +220,7 @@ class Channel(asyncio.BufferedProtocol, Generic[T]):
 
     def _read(self) -> bool:
         try:
-            count = (
-                _receive_quickly(self._connection) if self._is_lendable else len(_receive(self._connection))
-            )
+            count = len(_receive(self._connection))
         except OSError:
             self.close()
             return False

@@ -44,4 +44,4 @@ Another model, which wrote none of them, read three more changes and planted fau
 | The audit reads the weather 10 s ahead (`audit/causes.py`, `weather.py`) | It never reads again | The ten tests of losses' causes all pass. |
 | The same | It ignores a new event, a window before what it has read, or one after it; or it reads less than it thinks | The new tests/audit/test_weather_ahead.py catches all four. The unchanged code agrees with a plain look-up in each of 2,000 windows. |
 | The simulator charges 0.34 s for a way round a slow cable (`simulation/costs.py`) | The old charge of 0.13 s; or real cables that wait one beat longer | No test named either figure. The new tests/net/test_cost_of_detours.py catches both. The real `Cables` take 7 to 11 beats, or at most 0.33 s, and 4 on an ordinary cable. Like the simulator, they send again what went down the cut. |
-| The `trickle` disaster (`benchmarks/disasters.py`) | None: its draws were only checked | In seeds 0 to 7 it takes 5 to 9 gateways, every roof returns, the weather lasts to the end, and 7 s follow the last return. The leader never returns. |
+| The `trickle` disaster (`benchmarks/disasters.py`) | Relays take 3.5 s to start | Seed 0 breaks promise 4 with an outage of 5.33 s, and has 1.6 s without the fault. In seeds 0 to 7 it takes 5 to 9 gateways, every roof returns, the weather lasts to the end, and 7 s follow the last return. The leader never returns. |

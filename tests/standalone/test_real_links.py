@@ -187,3 +187,19 @@ def test_a_link_whose_rating_is_short_of_whole_layers_recovers_from_a_queue(town
 @pytest.mark.parametrize("seed", [1, 10])
 def test_a_town_that_is_drawn_from_a_seed_keeps_the_promises(seed, tmp_path, monkeypatch):
     assert ip_weather.play(seed, tmp_path, monkeypatch)[0] == []
+
+
+def test_f2761_a_lossy_link_keeps_its_copies_behind_a_queue_that_backing_off_does_not_drain(town_of):
+    town = town_of(ip_mesh("ga"))
+    town.wire("ga", ms=60, jitter_ms=30, loss=0.05, mbps=10, queue_ms=1200)
+    town.wait(16)
+    town.wire("ga", one_way=True, download=Download(town.now_s))
+    assert starved_s(town, town.wait(45)) < 3
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="bug F2761 is open")
+def test_f2761_a_lossy_link_that_turns_thin_behind_a_deep_queue_is_soon_lit_again(town_of):
+    town = town_of(ip_mesh("gab"))
+    town.wait(6)
+    town.wire("ga", ms=5, mbps=1, queue_ms=2000, loss=0.05)
+    assert starved_s(town, town.wait(15)) < 3

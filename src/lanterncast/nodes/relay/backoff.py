@@ -5,7 +5,8 @@ got through (`inflow`), and the sender stops the layers that do not fit. It also
 own queue stands. While the link has a queue it sends less than got through, so that what must wait does so
 in the radio, where the base layer goes first. Behind a *long* queue a repair would come too late, so
 it sends only the base layer, with copies of that unasked. They have little room at first, so that a queue of
-its own making can drain. One that is still long after that is somebody else's.
+its own making can drain. One that does not is somebody else's. What gets through then tells only how little
+was sent, so it no longer limits the copies.
 
 Now and then it *probes*: it pads the link to the rate of one more layer, and asks what gets through. So it
 takes a layer up again only once that has come through. A probe ends as soon as it builds a queue, so one that
@@ -68,6 +69,8 @@ class Backoff:
         """Since it was last at ease: the packets that got through in a frame, and whether any queued."""
         self._overrun_frame = self._draining_frame = _LONG_AGO
         """The second is the last in which the queue was not long, or the link was seen to be full."""
+        self._easing_frame = self._peak_frames = self._foreign_until = 0
+        """Since when it has sent so little that its own queue would drain, and the longest queue since."""
         self._rated = math.inf
         """The packets in a frame that the mesh file allows."""
         self._copying = 0.0
@@ -176,12 +179,24 @@ class Backoff:
         elif not self._is_held_back and frame >= self._overrun_frame + self._first_hold:
             self._carried, self._has_queued = math.inf, False
         if self._queue_frames <= self._long_frames:
-            self._draining_frame, self._copying = frame, 0.0
+            self._draining_frame = self._easing_frame = frame
+            self._copying, self._foreign_until = 0.0, 0
             return
         self._lower(1, frame)
         self._probe_frame, base = max(self._probe_frame, frame + self._first_hold), self._packets[1]
-        room = COPYING * self._carried if frame < self._draining_frame + self._first_hold else math.inf
+        self._judge_queue(frame)
+        is_own = self._foreign_until <= frame < self._draining_frame + self._first_hold
+        room = COPYING * self._carried if is_own else math.inf
         self._copying = min(room, CATCH_UP * base) if room >= 2 * base else 0.0
+
+    def _judge_queue(self, frame: int) -> None:
+        """The far end sees it drain only after a round trip, which includes the queue."""
+        if not self._copying or self.frame_packets > COPYING * self._carried:
+            self._easing_frame, self._peak_frames = frame, 0
+        self._peak_frames = max(self._peak_frames, self._queue_frames)
+        has_waited = frame > self._easing_frame + self._trip_frames + 2 * self._look_frames
+        if has_waited and self._queue_frames >= self._peak_frames and self._carried < math.inf:
+            self._foreign_until = frame + self._longest_hold
 
     def _note_full(self, frame: int, packets: int, frames: int) -> None:
         self._carried, self._draining_frame = max(packets / max(1, frames), self._packets[1]), frame

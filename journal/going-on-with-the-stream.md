@@ -43,15 +43,19 @@ It cured every known seed at once. A sweep of 48 rhythms of nine losses, from 0.
 | Swarm seeds 31000 to 31199, two head-ends, up to 20 relays: runs with a breach | 4 | 1, the survivor's wait |
 | Those with an outage or starvation of over 2 s | 8 | 1 |
 | Access-point seconds dark, reachable or not | 8,564 | 6,433 |
-| The 48 rhythms: those with a breach, and with any darkness | 17, 39 | 0, 7 |
+| The 48 rhythms: those with a breach, and with any darkness | 17, 39 | 0, 6 |
+| `benchmarks.takeovers` on old-town: the longest gap in a hand-over, and in a takeover, s | 0.24, 0.84 | 0.14, 0.31 |
 
-The swarm's second column is of the first version. Two real runs of 27 s, one that encoded live and one that replayed, each had nine takeovers and two hand-overs, eight of them a second apart. Nobody was dark, and no two pictures were over 0.22 s apart.
+The swarm's second column is of the first version. Two later ones each kept every promise in 200 new runs, from seeds 52000 and 61000, the second of them the final one.
+With no fault the benchmark's gap is 0.14 s too, and its first column is an earlier run's. A simulated city with 40 gateways lost no picture in nine takeovers.
+
+Two real runs of 27 s, one that encoded live and one that replayed, each had nine takeovers and two hand-overs, eight of them a second apart. Nobody was dark, and no two pictures were over 0.22 s apart.
 On real roofs with frames of 25 ms, on three busy cores, FFmpeg as a viewer missed three or four pictures at each of eight takeovers.
 
 ## Cost
 
 - About 0.5 Mbps between the head-ends. If the standby's answers turn slow, the copies stop for 30 s.
-- With two head-ends, a picture waits for the next claim and its grant.
+- With two head-ends, a picture waits for the next claim and its grant. In twelve cities of 20 relays that lose 8%, the slowest picture took 695 ms for 667, and the worst-served rate was the same, also with a delay of 0.5 s.
 - A planned hand-over begins 0.4 s later, since it waits for the standby's encoder.
 - One message and five fields, all in format 2.
 

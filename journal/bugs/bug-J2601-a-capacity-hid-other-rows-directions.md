@@ -11,3 +11,5 @@ One radio link's `Speed` made a line of 16 and 1 Mbps under `Downstream` and `Up
 **Cost.** `tx_rate` still counts beside a capacity, since radios call their modulation's rate that. The command lists it among the headings that it read.
 
 **Test.** tests/maps/test_backhaul.py. Eight cases failed before the fix.
+
+**Checked later** with 130 variants of two such tables, as people and spreadsheets save them. None that kept the content was misread or refused.

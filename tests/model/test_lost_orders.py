@@ -142,13 +142,38 @@ def test_d2786_a_guarantee_that_a_lost_apply_ended_stays_ended():
     )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug D2787 is open")
-def test_d2787_a_later_order_with_many_names_hides_no_lost_order_on_another(monkeypatch):
-    monkeypatch.setattr(subjects, "MOST_NAMED", 1)
+@pytest.mark.parametrize(
+    "most_named",
+    [
+        2,
+        pytest.param(
+            1, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug D2787 is open")
+        ),
+    ],
+)
+def test_d2787_a_later_order_with_many_names_hides_no_lost_order_on_another(monkeypatch, most_named):
+    monkeypatch.setattr(subjects, "NAMES_A_SUBJECT", 1)
+    monkeypatch.setattr(subjects, "MOST_NAMED", most_named)
     stale = after(StandingOrders(format=2), [Event(0, "guarantee", ap="at-a", least_mbps=0.8)])
     copy = after(stale, [Event(0, "notice", text={"en": "Lost"}, seconds=99, aps=("at-a",))])
     stored = after(leapt(stale), [Event(0, "notice", text={"en": "Later"}, seconds=99, aps=("at-b", "at-c"))])
     assert len(lost_orders.merged(copy, stored, MESH, 0).notices) == 2
+
+
+def test_d2787_many_names_are_told_apart_and_the_list_stays_bounded():
+    listed = ()
+    for serial in range(1, 20):
+        [many] = subjects.each_of("notice", (f"{serial} {n}" for n in range(500)))
+        listed = subjects.with_latest(listed, [subjects.LastOrder(many, serial, 1)])
+    assert many.overlaps(one := Subject("notice", "19 7")) and many.covers(one) and not one.covers(many)
+    assert not any(map(many.overlaps, [Subject("notice", "18 7"), Subject("drain", "19 7")]))
+    assert not many.covers(Subject("notice")) and Subject("notice").covers(many)
+    assert [(each.serial, bool(each.subject.kind)) for each in listed] == [
+        (16, False),
+        (17, True),
+        (18, True),
+        (19, True),
+    ]
 
 
 def test_f2541_a_lost_watch_comes_back_with_its_drain_and_an_ended_one_does_not():

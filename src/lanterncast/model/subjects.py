@@ -7,13 +7,18 @@ Invariant: the list may take an order to have been about more than it was, and n
 """
 
 from collections.abc import Iterable
+from functools import lru_cache
+from itertools import accumulate
 from typing import NamedTuple
 
 from msgspec import Struct, structs
 
 KEPT_SUBJECTS = 128
-MOST_NAMED = 16
-"""An order that names more counts as one about all of their kind."""
+NAMES_A_SUBJECT = 16
+"""An order that names more has one subject for them all, which takes the room of one for each so many."""
+MOST_NAMED = 1024
+"""One that names still more counts as one about all of their kind."""
+_BETWEEN_NAMES = "\0"
 
 
 class Subject(NamedTuple):
@@ -23,10 +28,22 @@ class Subject(NamedTuple):
     name: str = ""
 
     def overlaps(self, other: "Subject") -> bool:
-        return all(not ours or not theirs or ours == theirs for ours, theirs in zip(self, other, strict=True))
+        if self.kind and other.kind and self.kind != other.kind:
+            return False
+        return not (self.name and other.name and _names(self.name).isdisjoint(_names(other.name)))
 
     def covers(self, other: "Subject") -> bool:
-        return all(not ours or ours == theirs for ours, theirs in zip(self, other, strict=True))
+        has_names = not self.name or _names(self.name) >= _names(other.name)
+        return self.kind in ("", other.kind) and has_names
+
+    @property
+    def room(self) -> int:
+        return self.name.count(_BETWEEN_NAMES) // NAMES_A_SUBJECT + 1
+
+
+@lru_cache(maxsize=4 * KEPT_SUBJECTS)
+def _names(name: str) -> frozenset[str]:
+    return frozenset(name.split(_BETWEEN_NAMES))
 
 
 class LastOrder(Struct, frozen=True, array_like=True):
@@ -40,8 +57,9 @@ class LastOrder(Struct, frozen=True, array_like=True):
 
 
 def each_of(kind: str, names: Iterable[str]) -> tuple[Subject, ...]:
-    named = tuple(Subject(kind, name) for name in sorted(set(names)))
-    return named if len(named) <= MOST_NAMED else (Subject(kind),)
+    if len(named := sorted(set(names))) <= NAMES_A_SUBJECT:
+        return tuple(Subject(kind, name) for name in named)
+    return (Subject(kind, _BETWEEN_NAMES.join(named) if len(named) <= MOST_NAMED else ""),)
 
 
 def with_latest(earlier: Iterable[LastOrder], latest: Iterable[LastOrder]) -> tuple[LastOrder, ...]:
@@ -52,7 +70,8 @@ def with_latest(earlier: Iterable[LastOrder], latest: Iterable[LastOrder]) -> tu
         given_frame = each.given_frame and max(each.given_frame, before.given_frame or before.frame)
         last[each.subject] = structs.replace(each, given_frame=given_frame)
     listed = sorted(last.values(), key=lambda it: it.serial)
-    if len(listed) <= KEPT_SUBJECTS:
+    taken = [*accumulate(each.subject.room for each in reversed(listed))]
+    if not taken or taken[-1] <= KEPT_SUBJECTS:
         return tuple(listed)
-    oldest, *kept = listed[-KEPT_SUBJECTS:]
+    oldest, *kept = listed[-1 - sum(room < KEPT_SUBJECTS for room in taken) :]
     return structs.replace(oldest, subject=Subject(), sender=0, given_frame=0), *kept

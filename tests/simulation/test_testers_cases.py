@@ -4,6 +4,7 @@ import math
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from lanterncast.emulator.simulation.simulation import Simulation
 from lanterncast.model.mesh_file import load_mesh
@@ -17,9 +18,9 @@ from tests.simulation.test_known_breaches import KnownBreachError, open_bug, rai
 CASES = Path(__file__).parent / "cases"
 
 
-def report_of(name, directory):
+def report_of(name, directory, **changes):
     mesh = load_mesh(CASES / f"{name}.mesh.json")
-    scenario = load_scenario(CASES / f"{name}.jsonl", mesh)
+    scenario = replace(load_scenario(CASES / f"{name}.jsonl", mesh), **changes)
     with RecordWriter(directory, mesh, mode="simulate", controllers=scenario.controllers) as record:
         Simulation(mesh, scenario, record).play(lambda seconds: None)
     return run_audit(directory)
@@ -38,10 +39,11 @@ def test_f2052_layers_are_steady_behind_slow_and_lossy_backhaul(tmp_path):
 
 @open_bug("F2053")
 @pytest.mark.long
-def test_f2053_a_lossy_chain_comes_back_in_a_city_whose_turns_are_rare(tmp_path):
-    report = report_of("mast-one-way-losses-end", tmp_path)
+@pytest.mark.parametrize(("seed", "at_most_s"), [(27, 3.6), (205, 4)])
+def test_f2053_a_lossy_chain_comes_back_in_a_city_whose_turns_are_rare(seed, at_most_s, tmp_path):
+    report = report_of("mast-one-way-losses-end", tmp_path, seed=seed)
     longest_s = max(report.longest_outage_s, report.longest_starvation_s)
-    raise_if_late([*map(str, report.breaches)], longest_s, at_most_s=3.6)
+    raise_if_late([*map(str, report.breaches)], longest_s, at_most_s=at_most_s)
 
 
 @open_bug("T1682")

@@ -4,6 +4,7 @@ from dataclasses import replace as replace_fields
 from unittest.mock import Mock
 
 import pytest
+from msgspec import json
 from msgspec.structs import replace
 
 from lanterncast.model.alteration import Alteration
@@ -20,9 +21,11 @@ from lanterncast.protocol.messages.formats import FIRST, SECOND
 from lanterncast.protocol.net.bulletins import Stated, Survey, Verdicts
 from lanterncast.protocol.net.releases import Release
 from lanterncast.protocol.net.reporting import Cabled
+from lanterncast.tools.web.logbook import Stretch
 from lanterncast.tools.web.operator.ailments import Node
 from lanterncast.tools.web.operator.believed import Believed
 from lanterncast.tools.web.operator.logbook_writer import Stretches
+from lanterncast.tools.web.report.roofs import RoofsNight
 from tests.standalone.test_page import OTHER, TWO, stating
 from tests.web import test_reported_view as rig
 from tests.web.test_operator_between_samples import counted
@@ -81,6 +84,27 @@ def test_a_gateways_restart_costs_what_the_relays_measured(city, away_s, waited_
     assert costs(seen) == [(f"Gateway {MESH.relays[0].id} down", waited_s)]
     longest_s = max(s for stretch in ended if stretch for s in stretch.longest_spell_s.values())
     assert waited_s <= longest_s <= waited_s + 0.6
+
+
+@pytest.mark.parametrize("other_saw_s", [0, 8, 14])
+def test_w2922_darkness_that_one_page_saw_and_another_learnt_of_late_counts_once(city, tmp_path, other_saw_s):
+    stretches, lines = Stretches(), []
+
+    def wait(seconds):
+        for _ in range(round(2 * seconds)):
+            city.after(0.5)
+            lines.append(stretches.sample(city.monitor, city.log, 100 + city.now_s))
+
+    wait(6)
+    notes, city.notes, left_s = city.notes, {}, 100 + city.now_s
+    for layers, seconds in (2, 4), (0, 14), (2, 2):
+        city.roofs[FAR].layers = layers
+        wait(seconds)
+    city.notes = notes
+    wait(11)
+    lines.append(Stretch(left_s + 3, left_s + 19, MESH.name, dark_s={"last": other_saw_s}))
+    (file := tmp_path / "night.jsonl").write_bytes(b"\n".join(map(json.encode, filter(None, lines))))
+    assert RoofsNight([file]).dark_s["last"] == pytest.approx(14, abs=0.6)
 
 
 def test_k1723_those_behind_a_lost_gateway_are_not_known_at_once_and_dark_within_the_delay(city):

@@ -11,9 +11,10 @@ from msgspec.structs import replace
 from playwright.sync_api import expect
 
 from lanterncast import api
+from lanterncast.cli import apply_command
 from lanterncast.cli.main import main
 from lanterncast.cli.remote import Remote
-from lanterncast.cli.switching_off import taking_back
+from lanterncast.cli.switching_off import after_removal, taking_back
 from lanterncast.model.backhaul import Backhaul, backhaul_link
 from lanterncast.model.errors import UserError
 from lanterncast.model.mesh import link
@@ -420,6 +421,33 @@ def test_f2541_the_page_of_a_conductor_that_takes_over_takes_the_order_back_too(
         while run.frame < until:
             time.sleep(0.05)
     assert not run.world.drained_by_order
+
+
+def test_w2920_an_apply_that_another_operator_gives_up_calls_nothing_safe(tmp_path, capsys, monkeypatch):
+    def given_up(cluster, *more, **options):
+        cluster.act({"do": "apply", "mesh": document(MESH)})
+        return after_removal(cluster, *more, **options)
+
+    monkeypatch.setattr(apply_command, "after_removal", given_up)
+    (file := tmp_path / "new.json").write_text(json.dumps(document(MESH, without="a")))
+    with serving(PlayingRun(MESH, BY_A)) as url:
+        assert main(["apply", str(file), "--url", url]) == 2
+    assert "has put back" in capsys.readouterr().err
+
+
+def test_w2921_an_apply_that_is_given_again_waits_for_the_proof(tmp_path, capsys, monkeypatch):
+    def failing(*more, **options):
+        run.commit(BY_B)
+        run.unserve(C, D)
+        return after_removal(*more, **options)
+
+    monkeypatch.setattr(apply_command, "after_removal", failing)
+    (file := tmp_path / "new.json").write_text(json.dumps(mesh := document(MESH, without="a")))
+    with serving(run := PlayingRun(MESH, BY_A)) as url:
+        order = {"do": "apply", "mesh": mesh, "may_strand": [], "take_back": True}
+        Remote(Namespace(url=url, pin=None, credential=None)).act(order)
+        assert main(["apply", str(file), "--url", url]) == 2
+    assert "has put back" in capsys.readouterr().err
 
 
 def test_a_drain_that_stood_before_the_command_is_not_taken_back(capsys):

@@ -19,6 +19,7 @@ from lanterncast.model.alteration import (
     check_new_ids,
     check_rescue,
     differences,
+    paths_by_id,
 )
 from lanterncast.model.errors import UserError
 from lanterncast.model.files import read_text
@@ -113,11 +114,18 @@ def _unless_changed(status: dict[str, Any]) -> dict[str, str]:
 def _see_through(
     cluster: Remote, args: argparse.Namespace, before: Mesh, after: Mesh, earlier: dict[str, Any]
 ) -> str:
-    """Returns why what it has removed may still be needed. Raises if the page has taken the file back."""
-    if bridged(after, before) is after:
+    """Returns why what it has removed may still be needed. Raises if the file has been taken back.
+
+    A file that is given again removes nothing itself, but waits for the proof that is under way.
+    """
+    is_repeated = bool(earlier.get("removal")) and not differences(before, after)
+    if bridged(after, before) is after and not is_repeated:
         return ""
     if (outcome := after_removal(cluster, earlier, is_guarded=not args.anyway)).is_taken_back:
         raise UserError(f"{outcome.why_not}. {args.mesh} has been taken back; --anyway lets them go dark")
+    back = paths_by_id(parse_mesh(json.dumps(cluster.get("/mesh")))) - paths_by_id(after)
+    if back and (is_repeated or back & paths_by_id(before)):
+        raise UserError(f"switch nothing off: another order has put back what {args.mesh} removes")
     return "" if outcome.is_safe else outcome.why_not
 
 

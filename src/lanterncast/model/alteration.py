@@ -12,7 +12,7 @@ from weakref import WeakValueDictionary, ref
 
 from msgspec import Struct, msgpack, structs
 
-from lanterncast.model.backhaul import Backhaul
+from lanterncast.model.backhaul import Backhaul, is_backhaul
 from lanterncast.model.errors import UserError
 from lanterncast.model.lineage import founding, revised
 from lanterncast.model.mesh import MAX_RELAYS, AccessPoint, Link, Mesh, Revision, Revisions, Way, link
@@ -250,6 +250,14 @@ def differences(before: Mesh, after: Mesh) -> list[str]:
         ("change the asks or least_mbps of", {n for n in both if points[n][1:] != new_points[n][1:]}),
     )
     return [f"{what} {named(names)}" for what, names in kinds if names]
+
+
+def paths_by_id(mesh: Mesh) -> set[object]:
+    """Returns its roofs, links and cables."""
+    ids = [site.id for site in mesh.relays]
+    roofs = set(range(len(ids))) - mesh.retired
+    links = {(is_backhaul((a, b)), frozenset((ids[a], ids[b]))) for a, b in mesh.all_standing}
+    return {*(ids[r] for r in roofs), *(("cable", ids[r]) for r in roofs.intersection(mesh.gateways)), *links}
 
 
 def _by_id(

@@ -4,8 +4,7 @@ import dataclasses
 from collections.abc import Iterable, Iterator
 from functools import lru_cache
 
-from lanterncast.model.alteration import differences
-from lanterncast.model.backhaul import is_backhaul
+from lanterncast.model.alteration import differences, paths_by_id
 from lanterncast.model.mesh import Mesh
 from lanterncast.model.mesh_file import load_mesh
 from lanterncast.model.world import Why
@@ -241,13 +240,5 @@ class Maintenance:
 
 def _is_on_the_way(in_force: Mesh, earlier: Mesh, later: list[Mesh]) -> bool:
     """Whether it is one of the `later`, beside old paths that only `earlier` or those have had."""
-    has, had = _paths(in_force), _paths(earlier).union(*map(_paths, later))
-    return has <= had and any(_paths(each) <= has for each in later)
-
-
-def _paths(mesh: Mesh) -> set[object]:
-    """Returns its roofs, links and cables, by id."""
-    ids = [site.id for site in mesh.relays]
-    roofs = set(range(len(ids))) - mesh.retired
-    links = {(is_backhaul((a, b)), frozenset((ids[a], ids[b]))) for a, b in mesh.all_standing}
-    return {*(ids[r] for r in roofs), *(("cable", ids[r]) for r in roofs.intersection(mesh.gateways)), *links}
+    has, had = paths_by_id(in_force), paths_by_id(earlier).union(*map(paths_by_id, later))
+    return has <= had and any(paths_by_id(each) <= has for each in later)

@@ -42,6 +42,10 @@ class Stretch(Struct, frozen=True, omit_defaults=True):
     news: tuple[News, ...] = ()
     unknown_s: float = 0
     """Access-point seconds that were not known to be lit or dark, less those that accounts have settled."""
+    late_s: dict[str, float] = {}
+    """The part of `dark_s` that an account brought to light only afterwards."""
+    away_s: tuple[UnixTime, UnixTime] | None = None
+    """With those, the last time in which this page saw nothing. Another may have counted them then."""
 
 
 def night_file(network: Path, at_s: float) -> Path:

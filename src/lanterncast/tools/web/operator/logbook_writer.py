@@ -13,6 +13,7 @@ from lanterncast.tools.web.logbook import KEPT_NIGHTS, News, Stretch, night_file
 from lanterncast.tools.web.operator.log import Log
 from lanterncast.tools.web.operator.monitor import Monitor
 from lanterncast.tools.web.operator.run import Ailment
+from lanterncast.tools.web.operator.tallies import NEWS_S
 
 STRETCH_S, LONGEST_PAUSE_S = 5, 2
 """A page that has not sampled for the second of these was stopped, and has seen nothing meanwhile."""
@@ -26,11 +27,13 @@ class Stretches:
     def __init__(self) -> None:
         self._page, self._told = secrets.token_hex(4), dict[str, tuple[str, str]]()
         self._start_s = self._last_s = self._unknown_s = 0.0
+        self._away_s: tuple[float, float] | None = None
         self._begin(0)
 
     def _begin(self, at_s: float) -> None:
         self._start_s, self._peak, self._viewer_s = at_s, 0, 0.0
         self._dark_s, self._spells_s = defaultdict[str, float](float), dict[str, float]()
+        self._late_s = defaultdict[str, float](float)
 
     def sample(self, monitor: Monitor, entries: Log, now_s: float) -> Stretch | None:
         """Returns a stretch once it is over."""
@@ -38,6 +41,8 @@ class Stretches:
         is_seeing = monitor.run.first_frame is not None and not monitor.is_blind
         if not (is_seeing and 0 <= now_s - last_s < LONGEST_PAUSE_S):
             ended = self._end(monitor, entries, last_s) if last_s > self._start_s else None
+            goes_on = self._away_s and self._away_s[1] == last_s
+            self._away_s = self._away_s[0] if self._away_s and goes_on else last_s or now_s, now_s
             self._begin(now_s)
             return ended
         darkness, points = monitor.darkness, monitor.mesh.access_points
@@ -45,6 +50,8 @@ class Stretches:
         self._peak, self._viewer_s = max(self._peak, viewers), self._viewer_s + viewers * (now_s - last_s)
         for point in np.flatnonzero(darkness.added_s).tolist():
             self._dark_s[name := points[point].id] += float(darkness.added_s[point])
+            if (late_s := float(darkness.added_s[point]) - (now_s - last_s)) > NEWS_S:
+                self._late_s[name] += late_s
             self._spells_s[name] = max(self._spells_s.get(name, 0), round(float(darkness.length_s[point]), 2))
         if now_s - self._start_s < STRETCH_S:
             return None
@@ -66,6 +73,8 @@ class Stretches:
             tuple(sorted({word.release.version for word in monitor.belief.releases})),
             tuple(self._news(monitor, entries)),
             round(self._unknown_s - before_s, 1),
+            {name: round(late_s, 2) for name, late_s in self._late_s.items()},
+            self._away_s if self._late_s else None,
         )
 
     def _news(self, monitor: Monitor, entries: Log) -> Iterator[News]:

@@ -42,6 +42,8 @@ class RoofsNight:
         self.broken: dict[str, str] = {}
         self.releases: set[str] = set()
         self.news: dict[str, News] = {}
+        self._counted = defaultdict[str, dict[float, float]](dict)
+        """By access point and time, the darkness that no late account has repeated yet."""
         self._passed_over = stretches[0]
         """Of the stretches that overlapped one that counts, that which reaches furthest."""
         for stretch in stretches:
@@ -78,8 +80,20 @@ class RoofsNight:
         self.unknown_s += share * stretch.unknown_s
         self.releases.update(stretch.releases)
         for name, dark_s in stretch.dark_s.items():
-            self.dark_s[name] += share * dark_s
+            new_s = share * dark_s - self._repeated_s(
+                name, share * stretch.late_s.get(name, 0), stretch.away_s
+            )
+            self.dark_s[name] += new_s
+            self._counted[name][(from_s + until_s) / 2] = max(0, new_s)
             self.spells_s[name] = max(self.spells_s[name], stretch.longest_spell_s.get(name, 0))
+
+    def _repeated_s(self, name: str, late_s: float, away_s: tuple[float, float] | None) -> float:
+        """Returns how much of what a page learnt late was counted by another while it was away."""
+        counted, left_s = self._counted[name], late_s
+        for at_s in [at_s for at_s in counted if away_s[0] <= at_s <= away_s[1]] if away_s and late_s else ():
+            taken_s = min(left_s, counted[at_s])
+            counted[at_s], left_s = counted[at_s] - taken_s, left_s - taken_s
+        return late_s - left_s
 
     @property
     def unseen_s(self) -> float:

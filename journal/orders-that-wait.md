@@ -56,3 +56,15 @@ A tester's random load ran on eight roofs with two head-ends, three controllers 
 | 13, harsh | 2 | 200 | 57 | 346 | 11 | 72 | Nothing |
 
 The checker exited 1 each time, for 54 flags that an epoch had gone back on the wire. It sees only 8 bits, in which a leap of 1,000 looks like 24 back. At each flag the pages' running epoch had risen by 1,000 or more. The logs of seed 11 showed a waiting `apply` refused in error, which [is mended](bugs/bug-D2001-waiting-orders-lost.md).
+
+Such a copy was made and run again once watches and the annex were in the store, for 200 s each, two or three at a time. In the last three runs drains and `apply`s asked to be taken back.
+
+| Seed | Format | Faults | Restores | Confirmed | Refused | Left open | Found |
+|---|---|---|---|---|---|---|---|
+| 21 | 2 | 29 | 5 | 460 | 19 | 24 | [W2785](bugs/bug-W2785-no-orders-just-after-a-restore.md) |
+| 22 | 1 | 38 | 4 | 434 | 26 | 26 | W2785 |
+| 23 | 2 | 35 | 4 | 425 | 18 | 42 | Nothing |
+| 24, with W2785 fixed | 2 | 31 | 5 | 194 | 3 | 69 | Darkness of 6.3 s |
+| 25, likewise | 1 | 34 | 3 | 284 | 14 | 78 | Darkness of 5.6 s |
+
+No order was lost, repeated or revived. Each of the 154 flags about the wire was again a leap. Both spells of darkness followed a restore in which every controller and both head-ends had rebooted together. Controllers took about 10 s to answer again in those two runs, so their cores were probably short, but that was not measured.

@@ -9,7 +9,7 @@
 
 **Fixes.** The timer spares a server that has spent half of its time waiting for a core. A roof counts its server only once that has read from the line, and no longer once it has read nothing for 1 s.
 
-**Not fixed by these.** With no idle core the story still cannot have video within 10 s of its launch. The same record shows waits of 4.7 s before any fault.
+**Afterwards.** Seeds 1, 2 and 7 ran side by side, each on four cores. In none did the page list anybody wrongly or a process restart, and video was back 6.2 to 8.2 s after the power cut. Seed 1 kept every promise. Seeds 2 and 7 broke others while no core was idle: waits of up to 3.5 and 6.4 s after both head-ends had restarted, which is T101, and shorter ones with no fault. In seed 7 one order also had to wait just after the power cut. Those are not traced further.
 
 **Cost.** One system call in each frame of a real roof. The timer now needs the interpreter, so it misses a server that blocks while it holds that. The roof then reports that it has no server.
 

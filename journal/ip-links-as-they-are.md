@@ -27,7 +27,7 @@ Nothing can collide there. My first version therefore dropped the lease altogeth
 
 This lets video on backhaul lag a switch by as long as the stamps take, which promise 1 allows a relay that missed one. The outside checker forbade lagging video anywhere. It now forbids it on the air, and on backhaul unless the sender was hearing that epoch and no newer one.
 
-Radios behind slow backhaul do need a longer lease. So senders report a link's real delay, and the leader adds what the quickest way to a radio takes beyond the file, up to 1.6 s (`controller/late_stamps.py`). Trials of a `drain` or `apply` go by the same figures, which reach them in the plan's conditions (`controller/lateness.py`).
+Radios behind slow backhaul do need a longer lease. So senders report a link's real delay, and the leader adds what the quickest way to a radio takes beyond the file, up to the delay and at most 2.5 s (`controller/late_stamps.py`). Trials of a `drain` or `apply` go by the same figures, which reach them in the plan's conditions (`controller/lateness.py`).
 
 ## Backing off
 
@@ -52,9 +52,9 @@ Small packets get through such a link, so it loses only 12 to 18% of packets, wh
 
 `tests/standalone/ip_weather.py` draws a town of eight roofs from a seed. It has two gateways whose clocks are up to 0.19 s apart, and links of up to 150 ms that the map omits or overstates, with jitter, reordering, loss and queues of up to 2 s. Three changes follow: a download, a thin link, a step of delay or a one-way cut. On seeds 101 to 112 the longest starvation was 1.9 s, and with nothing failing every roof had every layer. Of seeds 1 to 12, two lacked a layer for a moment 10 to 15 s after the start, while roofs were still easing back to the delay. The stories now wait 20 s for that.
 
-After F2562 was mended, seeds 201 to 236 were played. None broke a promise or lacked a layer with nothing failing. Three starved a roof at all, for 0.7, 1.0 and 2.7 s.
+After F2562 was mended, seeds 201 to 236 were played. None broke a promise or lacked a layer with nothing failing. Three starved a roof at all, for 0.7, 1.0 and 2.7 s. After [F2761](bugs/bug-F2761-copies-stop-behind-a-download.md), seeds 301 to 312 did as well, and two starved a roof, for 1.7 and 2.2 s.
 
-A download with no HyStart still starves roofs: for 2.0 to 5.0 s behind a queue of 1.2 s, and for 8 s behind one of 2 s. The link then loses over half its packets for seconds on end, so it is not usable, and a repair would come too late. Always sending four copies of the base layer gave 2.5 to 5.0 s and 3.9 to 6.1 s, and would keep a thin link's own queue from draining. It was left out.
+Before that fix, a download with no HyStart starved roofs for 2.0 to 5.0 s behind a queue of 1.2 s, and for 8 s behind one of 2 s. The link then loses over half its packets for seconds on end, so it is not usable, and a repair would come too late. Always sending four copies of the base layer gave 2.5 to 5.0 s and 3.9 to 6.1 s, and would keep a thin link's own queue from draining. It was left out.
 
 In the real download's script the queue dipped under the threshold, a probe passed, and layers came and went. A probe now waits 8 s after the queue was last long. The roofs behind then keep the base layer and 99% of pictures.
 

@@ -9,10 +9,11 @@ from tests.simulation.test_backhaul import wired
 MESH = wired("g", "a", "bc", "d", ga={"mbps": 100, "delay_ms": 50}, ab=100, gd=100)
 
 
-def lease_needs_frames(mesh, **delays_ms):
+def lease_needs_frames(mesh, delay_frames=0, **delays_ms):
     ways = {tuple(map(mesh.relay_index.get, ends)): ms for ends, ms in delays_ms.items()}
     beliefs = Beliefs(mesh)
-    beliefs.hear(10, Report(0, 10, [CapacityFact(a, 9, b, 0, ms) for (a, b), ms in ways.items()], 10))
+    facts = [CapacityFact(a, 9, b, 0, ms) for (a, b), ms in ways.items()]
+    beliefs.hear(10, Report(0, 10, facts, 10, delay_frames=delay_frames))
     beliefs.update(10)
     return beliefs.cable_frames
 
@@ -36,6 +37,14 @@ def test_a_slow_link_with_a_quick_way_round_lengthens_nothing():
     assert lease_needs_frames(wired("gab", gb=100), gb=1000) == 0
 
 
-@pytest.mark.xfail(strict=True, reason="bug F2341 is open")
 def test_f2341_radios_behind_a_queue_that_is_still_within_the_delay_get_a_lease_that_outlasts_it():
     assert lease_needs_frames(MESH, ga=2000) >= 195
+
+
+def test_no_lease_is_lengthened_for_radios_whose_video_is_too_late_anyway():
+    assert lease_needs_frames(MESH, delay_frames=100, ga=1500) == 0 < lease_needs_frames(MESH, 100, ga=1200)
+
+
+@pytest.mark.xfail(strict=True, reason="bug F2341 is open")
+def test_f2341_radios_get_such_a_lease_within_a_delay_that_is_longer_than_the_standard_one():
+    assert lease_needs_frames(MESH, delay_frames=400, ga=3000) >= 295

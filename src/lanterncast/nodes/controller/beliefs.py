@@ -196,7 +196,7 @@ class Beliefs:
         silent, unfed = (some - self._mesh.uncabled for some in (silent, set(self._useless) - silent))
         self.links.judge(frame, silent, unfed, starving=starving, dark=self.lights.keys())
         self.capacities.review(self._mesh, frame)
-        self._late_stamps.review(self._mesh, self.capacities.slower, self.links.reported)
+        self._late_stamps.review(self._mesh, self.capacities.slower, self.links.reported, self.delay_frames)
         self.links.losses.forget_the_absent(frame, self.links.absent)
 
     def conditions(self, unheard: Set[int] = frozenset()) -> Conditions:

@@ -1,7 +1,8 @@
 """What leases need besides, for radios behind backhaul that is slower than the mesh file says.
 
 Only radios need a lease, so no other relay counts, and nor does a slow link that has a quick way round.
-Every repair waits out a lease, so radios whose stamps are later than `LATEST_S` do not count either.
+Every repair waits out a lease. So radios do not count whose video is too late to be played, or whose stamps
+are later than the standard delay.
 """
 
 import heapq
@@ -9,9 +10,9 @@ from collections.abc import Mapping, Set
 
 from lanterncast.model.mesh import Link, Mesh, Way, link
 from lanterncast.nodes.controller.cables import unfed_gateways
+from lanterncast.nodes.relay.link_delay import QUEUE_HEADROOM
 from lanterncast.protocol.messages.leases import CABLE_FRAMES
-
-LATEST_S = 1.6
+from lanterncast.video.stream.picture import DELAY_S
 
 
 class LateStamps:
@@ -19,8 +20,8 @@ class LateStamps:
         self.frames = 0
         self._seen: tuple[object, ...] = (None, None, None)
 
-    def review(self, mesh: Mesh, slower: Mapping[Way, int], down: Set[Link]) -> None:
-        """`slower` has the ways' real delays in ms. Each argument is the same object until it changes."""
+    def review(self, mesh: Mesh, slower: Mapping[Way, int], down: Set[Link], delay_frames: int) -> None:
+        """`slower` has the ways' real delays in ms. The first three are new objects when they change."""
         if all(new is old for new, old in zip((mesh, slower, down), self._seen, strict=True)):
             return
         self._seen, self.frames = (mesh, slower, down), 0
@@ -28,7 +29,9 @@ class LateStamps:
         if on_air:
             real, filed = _arrivals_ms(mesh, slower, down), _arrivals_ms(mesh, {}, down)
             lateness_s = ((real[relay] - filed[relay]) / 1000 for relay in on_air if relay in real)
-            frames = mesh.radio.frames(max((s for s in lateness_s if s <= LATEST_S), default=0))
+            delay_s = delay_frames * mesh.radio.frame_ms / 1000 or DELAY_S
+            latest_s = min(DELAY_S, QUEUE_HEADROOM * delay_s)  # Senders overstate a queue by that.
+            frames = mesh.radio.frames(max((s for s in lateness_s if s <= latest_s), default=0))
             self.frames = frames + -frames % CABLE_FRAMES
 
 

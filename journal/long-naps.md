@@ -84,6 +84,7 @@ The second row's starvations were longer in 8 pairs of 12. Reading the code gave
 And a listener's check let the base layer stop for as long as bursts would explain, which can be 0.7 s. Both are mended. The check has since been made stricter still than in the third row.
 
 One festival broke promise 4, by 3.27 s without long naps and 3.33 s with them (seed 7417, not traced). No other run broke a promise. Of 125 of the swarm's runs with long naps, which had growth, drains, backhaul, notices and absences, one broke promise 4. It does so without them too, by the same 3.27 s (seed 7407, up to 60 relays, with backhaul and two head-ends).
+That one was later traced to four takeovers in 2.2 s, which is [Y6](bugs/bug-Y6-takeovers-with-no-cure.md). The festival's inputs were not kept. One that was drawn afresh from its seed starved nobody for over 0.88 s, but it may not be the same night.
 
 ## What failed, or was left
 

@@ -20,4 +20,8 @@ At bac62439 the same scenario has 2.25 s. That is one run, and nothing between t
 **Test.** `test_t1682_...` in tests/simulation/test_testers_cases.py is an expected failure that shows the cause in a town of 200: repairs feed living relays from dead ones. No test shows the breach. `benchmarks/disasters.py district` pauses a district of a generated town of 2,000 relays. Seeds 101 to 121, played for 4.5 s after the loss, starved for a median of 2.1 s and at most 2.97, so none breaks the promise.
 A city of 4,000 takes about four core-minutes for each seed, and generated ones were not searched.
 
-**Partly fixed.** When several neighbouring relays die together, those behind them that have said nothing since now count as `unheard`, and no plan leans on them ([the inside of a dead district](../missing-relays.md)). The test still fails: the first repair may come before four are known to be dead, a dead relay on the rim may still seem heard, and a patch's rows name parents that may be dead. The city of 4,000 has not been tried again.
+**Partly fixed.** When several neighbouring relays die together, those behind them that have said nothing since now count as `unheard`, and no plan leans on them ([the inside of a dead district](../missing-relays.md)). The test still fails: the first repair may come before four are known to be dead, a dead relay on the rim may still seem heard, and a patch's rows name parents that may be dead.
+
+**The wait for the planner is cured too**: [a patch overtakes a slow repair](../a-patch-overtakes-a-repair.md). Five districts of metropolis-4k with 72 gateways then kept the promise in simulation, but one by only 0.14 s.
+There the patch's true way in was a sender of one slot. It bought that no second slot, probably because a wider way seemed to lead through dead relays that were not yet in doubt. The sender spent half a second on its listener's backlog, and passed on nothing new.
+Not tried: a sender with no slot to spare could leave a long backlog until last.

@@ -15,7 +15,7 @@ from lanterncast.nodes.controller.lease_length import sender_hops
 from lanterncast.nodes.head_end.head_end import HeadEnd
 from lanterncast.nodes.standalone import roof_radio, rooftop
 from lanterncast.nodes.standalone.allowance import READING_NS, Allowance
-from lanterncast.nodes.standalone.gate import TAIL, allowed_ns, unwrapped, wrapped
+from lanterncast.nodes.standalone.gate import allowed_ns, stating, unwrapped, wrapped
 from lanterncast.nodes.standalone.network import NOWHERE, SiteFile
 from lanterncast.nodes.standalone.replay_mark import ReplayMark
 from lanterncast.nodes.standalone.setup import lateness_ns
@@ -120,7 +120,9 @@ def test_a_hearer_allows_for_a_larger_allowance_for_as_long_as_a_reading_may_res
         assert heard == {1: allowed}
 
 
-def test_a_frame_that_states_its_allowance_holds_the_same_packet():
-    plain = wrapped(b"packet", 0)
-    assert (unwrapped(plain + TAIL.pack(40)), allowed_ns(plain + TAIL.pack(40))) == (b"packet", 40_000)
-    assert allowed_ns(plain) == allowed_ns(b"") == 0
+@pytest.mark.parametrize("size", [100, 1488, 1489, 1490])
+def test_a_frame_that_states_its_allowance_holds_the_same_packet_and_fits_the_interface(size):
+    plain = wrapped(packet := random.Random(1).randbytes(size), 0)
+    stated = stating(plain, 40, 1500)
+    assert (unwrapped(stated), allowed_ns(stated)) == (packet, 40_000) and len(stated) <= 1500
+    assert stating(plain, 0, 1500) == plain and allowed_ns(plain) == allowed_ns(b"") == 0

@@ -95,3 +95,27 @@ for _ in range(2):
 @pytest.mark.real_time
 def test_f2208_a_radio_that_is_missing_or_unplugged_is_taken_up_once_it_is_there(namespaces):
     assert run_enclosed([sys.executable, "-c", REPLUGGED]).split() == b"False False True True".split() * 2
+
+
+TIGHT = """
+import os, subprocess, time
+from lanterncast.nodes.standalone import interface
+from lanterncast.protocol.net.own_time import steady_ns
+
+subprocess.run("ip link add near up type veth peer far && ip link set far up", shell=True, check=True)
+interface.WAY_NS = 10**8
+near, far = (interface.Interface(name, 128, 10**9) for name in ("near", "far"))
+os.fork() or near.transmit()
+for _ in range(200):
+    near.send_at(steady_ns(), b"x", 32_000_000)
+    time.sleep(0.02)
+    if heard := [*far.arrivals()]:
+        break
+print(*{allowed_ns for _, _, allowed_ns in heard})
+"""
+
+
+@pytest.mark.real_time
+def test_f2942_f2943_the_gates_margin_shrinks_with_a_packets_allowance(namespaces):
+    """Microseconds are stretched, so that no load matters."""
+    assert run_enclosed([sys.executable, "-c", TIGHT]).split() == [b"32000000"]

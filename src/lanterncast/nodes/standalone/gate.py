@@ -20,6 +20,8 @@ HEAD = Struct("<QH")
 """The deadline by the sender's kernel, and the packet's length, since Ethernet pads short frames."""
 TAIL = Struct("<H")
 """The microseconds that it was allowed, if those are fewer than the site file's. Release 0.5.0 ignores it."""
+MOST_US, _TO_THE_END = 0x7FFF, 0x8000
+"""A frame with no room for that adds them to the second, as its length. It has no padding to cut off."""
 INGRESS, EGRESS = 46, 47
 """Where a gate stands, as Linux has numbered it since 6.6."""
 
@@ -59,8 +61,17 @@ def unwrapped(data: bytes) -> bytes:
     return data[HEAD.size :][: HEAD.unpack_from(data)[1]] if len(data) >= HEAD.size else b""
 
 
+def stating(data: bytes, us: int, mtu: int) -> bytes:
+    """Returns a frame that says how late it may leave, unless that is 0."""
+    if not us or len(data) + TAIL.size <= mtu:
+        return data + TAIL.pack(us) * (us > 0)
+    return HEAD.pack(HEAD.unpack_from(data)[0], _TO_THE_END + us) + data[HEAD.size :]
+
+
 def allowed_ns(data: bytes) -> int:
-    """Returns what its `TAIL` says, or 0 if it has none."""
+    """Returns what it states, or 0."""
+    if len(data) >= HEAD.size and (length := int(HEAD.unpack_from(data)[1])) > _TO_THE_END:
+        return 1000 * (length - _TO_THE_END)
     tail = data[HEAD.size + len(unwrapped(data)) :]
     return 1000 * int(TAIL.unpack(tail)[0]) if len(tail) == TAIL.size else 0
 

@@ -23,9 +23,10 @@ from lanterncast.nodes.standalone.arrivals import MOST_BYTES, Arrivals, with_tim
 from lanterncast.nodes.standalone.gate import (
     ETHER_TYPE,
     HEAD,
-    TAIL,
+    MOST_US,
     allowed_ns,
     open_gate,
+    stating,
     unwrapped,
     wrapped,
 )
@@ -37,7 +38,8 @@ WAY_NS = 20_000
 """What the kernel may need from the gate to the air. Measured in journal/bugs/bug-Z860-between-gates.md."""
 TRANSMITTER_PRIORITY, RELAY_PRIORITY = 50, 10
 
-_START = Struct("q")
+_JOB = Struct("qq")
+"""Before a frame in the queue: when it is to leave, and the margin that its allowance leaves the gate."""
 _SENT, _BINDINGS = range(2)
 """What the processes of a roof count together."""
 _EVERYONE = b"\xff" * 6
@@ -104,37 +106,39 @@ class Interface:
         self._shared[_BINDINGS] += 1
 
     def send_at(self, start_ns: int, packet: bytes, lateness_ns: int = 0) -> None:
-        """It may leave so late, if that is less than usual and the frame has room to say so."""
-        us = min(lateness_ns // 1000, 0xFFFF)
-        if us and lateness_ns < self._lateness_ns and HEAD.size + len(packet) + TAIL.size <= self._mtu:
-            data = wrapped(packet, start_ns + 1000 * us) + TAIL.pack(us)
-        else:
-            data = wrapped(packet, start_ns + self._lateness_ns)
+        """It may leave so late, if that is less than usual."""
+        us = min(lateness_ns // 1000, MOST_US) * (lateness_ns < self._lateness_ns)
+        lateness_ns = 1000 * us or self._lateness_ns
+        data = stating(wrapped(packet, start_ns + lateness_ns), us, self._mtu)
+        job = _JOB.pack(start_ns, _margin_ns(lateness_ns)) + data
         with suppress(BlockingIOError):
-            self.queue[0].send(_START.pack(start_ns) + data, socket.MSG_DONTWAIT)
+            self.queue[0].send(job, socket.MSG_DONTWAIT)
 
     def transmit(self) -> None:
         """Until killed."""
         gc.disable()
         run_in_real_time(TRANSMITTER_PRIORITY)
+        margin_ns = _margin_ns(self._lateness_ns)
         while True:
             bindings, kind = self._shared[_BINDINGS], socket.SOCK_RAW | socket.SOCK_NONBLOCK
             with ExitStack() as held:
                 try:
                     (raw := held.enter_context(socket.socket(socket.AF_PACKET, kind))).bind((self._name, 0))
-                    gate = open_gate(self._name, margin_ns=min(WAY_NS, self._lateness_ns // 4))
+                    gate = open_gate(self._name, margin_ns=margin_ns)
                 except OSError:  # It has gone. It is tried again for the next packet, which is lost.
                     self.queue[1].recv(MOST_BYTES)
                     continue
                 held.callback(os.close, gate)
-                self._transmit_on(raw, bindings)
+                margin_ns = self._transmit_on(raw, bindings, margin_ns)
 
-    def _transmit_on(self, raw: socket.socket, bindings: int) -> None:
-        """Until another interface has taken the place of that socket's."""
+    def _transmit_on(self, raw: socket.socket, bindings: int, margin_ns: int) -> int:
+        """Until the interface has been replaced, or the gate needs another margin. Returns that margin."""
         ethernet = _EVERYONE + raw.getsockname()[4] + ETHER_TYPE.to_bytes(2)
         while self._shared[_BINDINGS] == bindings:
             job = self.queue[1].recv(MOST_BYTES)
-            (start_ns,), data = _START.unpack_from(job), ethernet + job[_START.size :]
+            (start_ns, wanted_ns), data = _JOB.unpack_from(job), ethernet + job[_JOB.size :]
+            if wanted_ns != margin_ns:
+                return int(wanted_ns)
             if (wait_ns := start_ns - SPIN_NS - steady_ns()) > 0:
                 time.sleep(wait_ns / 1e9)
                 if steady_ns() < start_ns:
@@ -145,6 +149,7 @@ class Interface:
                     pass
                 raw.send(data)
                 self._shared[_SENT] += 1
+        return margin_ns
 
     def arrivals(self) -> Iterator[tuple[bytes, int, int]]:
         """The packets that wait, each with when it was due to leave if half the usual lateness is taken off,
@@ -152,6 +157,11 @@ class Interface:
         for data, at_ns in self._arrivals.take():
             lateness_ns = min(allowed_ns(data) or self._lateness_ns, self._lateness_ns)
             yield unwrapped(data), at_ns - self._lateness_ns // 2, lateness_ns
+
+
+def _margin_ns(lateness_ns: int) -> int:
+    """The gate shuts so early. It must leave most of a small allowance to the packet."""
+    return min(WAY_NS, lateness_ns // 4)
 
 
 def run_in_real_time(priority: int) -> None:

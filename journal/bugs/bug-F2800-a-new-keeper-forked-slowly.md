@@ -12,6 +12,8 @@ If the fork server has died or does not answer within a second, the command fork
 | Before, as the tester measured it | 3.1 to 3.7 | 237 to 252 | 3.7 to 4.1 |
 | After | 0.9 to 1.0 | 61 | 1.6 to 1.7 |
 
+That was on cores with little else to do. With 2,000 relays on overloaded ones, where the air ran at 0.24 to 0.47, one killed keeper still cost its viewers 5 to 8 s by the wall clock, and all eight cost outages of 4 and 7 s. So can hundreds of restarts on few cores (Y3).
+
 **Not built.** `clone` with `CLONE_PARENT` needs no process in between, but the C library would not know of the fork.
 
 **Cost.** One idle process for each command that runs relays. It shares its memory with the keepers.

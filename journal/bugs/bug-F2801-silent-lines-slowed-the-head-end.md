@@ -8,6 +8,7 @@
 
 **What it gave.** With 10 s owed, a feed of four frames costs a silent line 11 µs in place of 1,713. The old and new backlogs gave the same packets, waits and stale layers in 150 random histories of 2,500 frames.
 The tester's script, with 12 of 16 cables cut, now ends at 0.99 of real time with the head-end on 16% of a core, as before the cut. So does its case with `apply`.
+With 100 of 200 cut, the air stayed at 0.97 or more, where it had fallen to 0.32. On real roofs, with 14 of 16 cut, an untouched gateway's longest gap was 0.1 s, where it had frozen for 1 s. Each is one run.
 
 **Left.** A removed gateway's line is still kept and fed, at that small cost.
 

@@ -103,3 +103,16 @@ def test_a_wrong_clock_still_waits_if_the_gateways_has_been_stepped_by_something
     (time := OwnTime(RADIO, 0)).admits(Report(0, machine.frame, [], wall_ahead=-25))
     machine.frame += 100
     assert not time.is_sure
+
+
+@pytest.mark.parametrize("step", [-25, 1, 25])
+def test_d2940_a_gateway_whose_cable_is_cut_keeps_the_old_time_while_stamps_come(machine, step):
+    go_on(machine, time := OwnTime(RADIO, 0), 10)
+    machine.wrong = step
+    for _ in range(100):
+        time.hear_stamp(*(last := (machine.frame - 2, machine.frame + 10)))
+        go_on(machine, time, 1, reports=False)
+    with pytest.raises(StartAfresh):
+        for _ in range(40):
+            time.hear_stamp(*last)
+            go_on(machine, time, 1, reports=False)

@@ -246,6 +246,9 @@ class _Rooftop:
             await roof.until(roof.now_ns() + round(lost_s(self._config) * 1e9) * bool(self._relay.epoch), 0)
             raise StartAfresh("this machine's clock has been set")
         if self._uplink:
+            if inbox and roof.time:
+                first, rest = INBOX.unpack_from(inbox)[2:4]
+                roof.time.hear_stamp(pulse_of(rest), unpack_stamp(first, rest).horizon)
             self._uplink.check_time()
         elif inbox:
             self._check_stamp(*INBOX.unpack_from(inbox)[2:4])

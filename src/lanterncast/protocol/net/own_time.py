@@ -107,6 +107,11 @@ class OwnTime:
             log.warning("this clock and one at the other end of a cable are %.1f s apart", apart_s)
         return ahead_frames <= self._tolerance_frames
 
+    def hear_stamp(self, pulse: int, horizon: int) -> None:
+        """One that covers this frame shows that the others keep this time, even while no cable does."""
+        if self.is_sure and pulse - 2 * self._tolerance_frames <= self.frame < horizon:
+            self._agreed_frame = self.frame
+
     def check(self, *, needs_wall: bool = False) -> None:
         """Call in every frame. A step of the wall clock is followed once nobody confirms the old time."""
         if (needs_wall or self._is_doubted) and self.is_off:

@@ -15,7 +15,7 @@ from lanterncast.nodes.controller.store.keys import REVISIONS_PER_GENERATION
 from lanterncast.nodes.head_end.kept_orders import KeptOrders
 from lanterncast.protocol.messages.cable import HeadEndStatus, Heartbeat
 from lanterncast.protocol.net.releases import Release
-from tests.controller.control_room import ControlRoom
+from tests.controller.control_room import DOWN, ControlRoom, about
 from tests.simulation.stories import sketch
 
 MESH = sketch("gacd", "gbc")
@@ -153,6 +153,13 @@ def test_d2403_a_format_that_the_leader_refuses_costs_no_other_order(tmp_path):
         ("a", "d", ("a", "d")),
         pytest.param("ad", "b", ("b", "d"), id="D2821"),
         pytest.param("c", "a", ("a", "c"), id="D2827"),
+        pytest.param(
+            "a",
+            "d",
+            None,
+            id="D2925",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug D2925 is open"),
+        ),
     ],
 )
 def test_f2643_no_drain_is_given_back_that_would_strand_somebody_together_with_a_later_one(
@@ -173,6 +180,9 @@ def test_f2643_no_drain_is_given_back_that_would_strand_somebody_together_with_a
         order(show, ("drain", roof), drained=(*show.newest.orders.drained, roof))
     order(show, ("guarantee", "at-c"), least_mbps=())
     (room := restored(backup, aired=show.newest.plan.epoch, head_end=from_disk(backup.commit))).light_up()
+    if not drained:  # The lost drain was given anyway, with its way round cut.
+        drained = "a", "d"
+        room.facts.append(about(MESH, MESH.relay_index["c"], MESH.relay_index["b"], room.frame, DOWN))
     order(room, ("drain", since), drained=(since,))
     stand_by(room, holding(show.newest, tmp_path))
     assert (room.newest.orders.drained, room.newest.orders.least_mbps) == (drained, ())

@@ -13,6 +13,7 @@ from lanterncast.model.outbox import Order, Pending, outcome
 from lanterncast.model.scenario import Event
 from lanterncast.model.standing_orders import Receipt, Request, StandingOrders
 from lanterncast.model.subjects import Subject
+from lanterncast.model.watches import Watch, Watches
 from lanterncast.nodes.controller import rollout
 from tests.simulation.stories import sketch
 
@@ -140,6 +141,21 @@ def test_d2400_an_earlier_order_hides_neither_a_later_one_nor_that_ours_has_run(
     stored = answered(stored, 99, (Subject("mesh"),))
     pending = Pending(OURS, DRAIN, first.serial, is_told_to_wait=True, given_frame=5)
     assert outcome(pending, annex.unpacked(stored), ()) == (outbox.OVERTAKEN if gives_way else None)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug D2924 is open")
+def test_d2924_an_order_of_a_page_that_has_read_nothing_does_not_give_way_to_old_ones_of_0_5_0():
+    stored = annex.unpacked(StandingOrders(3, receipts=(Receipt(77, 3, 2),)))
+    assert outcome(Pending(OURS, DRAIN, frame=5000, is_told_to_wait=True), stored, ()) is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug F2923 is open")
+def test_f2923_a_guarantee_from_a_page_of_0_5_0_ends_no_watch():
+    watches = Watches((Watch(OURS, MESH.digest, ("a",)),))
+    watched = StandingOrders(1, ("a",), receipts=(Receipt(OURS, 1, 0),), watches=watches)
+    stored = annex.packed(watched, Request(OURS, 1, 0))
+    request = Request(77, 1, 1, replace(stored.intent, least_mbps=(("at-c", 0.8),)))
+    assert annex.unpacked(rollout.answered(stored, request, MESH, trusted=MESH)).watches == watches
 
 
 def test_the_model_finds_an_order_that_never_gives_way(monkeypatch):

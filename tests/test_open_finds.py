@@ -27,6 +27,8 @@ SHOWS, CANNOT_JUDGE = 1, 2
         pytest.param(script, id=bug, marks=open_bug(bug))
         for bug, script in {
             "W2421": "second-links/playing-roof-reads-dark.py",
+            "D2941": "fifth-links/gateway-restart-after-a-step-collides.py",
+            "F2944": "fifth-links/roof-keeps-the-old-time.py --stall 2.5 --seconds 15",
         }.items()
     ],
 )
@@ -41,7 +43,8 @@ def test_the_script_no_longer_shows_its_bug(script, tmp_path):
             "sh",
             sys.executable,
             "-B",
-            FINDS / script,
+            FINDS / script.split()[0],
+            *script.split()[1:],
         ],
         env=os.environ
         | {"PATH": path, "PORT": "9000", "CHECKOUT": str(FINDS.parent), "TMPDIR": str(tmp_path)},

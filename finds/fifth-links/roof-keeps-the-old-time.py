@@ -3,6 +3,7 @@
     r3 ═ r0 (gateway) ═ r1 ═ r2 (gateway)
 
 `--step S` gives the step, and `--control` leaves it out. `--kill` restarts the head-end instead.
+`--stall S` gives the stall.
 """
 
 import signal
@@ -23,7 +24,7 @@ def story():
     assert not net.dark(), net.brief()
     if "--kill" not in sys.argv:
         net.signal("head-end", signal.SIGSTOP)
-        time.sleep(1.2)
+        time.sleep(option("--stall", 1.2))
         net.signal("head-end", signal.SIGCONT)
     else:
         net.kill("head-end")

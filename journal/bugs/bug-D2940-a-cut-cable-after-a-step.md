@@ -4,7 +4,7 @@
 
 **Cause.** Only a cable could confirm the old time. So that gateway restarted on its wall clock, took an epoch from its neighbour, and sent, while the others kept the old time.
 
-**Fix.** A stamp that covers a gateway's own frame confirms its time too (`OwnTime.hear_stamp`). The script then shows no overlap and no gap over 0.2 s, also over IP.
+**Fix.** A stamp that covers a gateway's own frame confirms its time too (`OwnTime.hear_stamp`). The script then shows no overlap and no gap over 0.2 s, also over IP and with a radio path.
 
 **Cost.** A gateway that has lost every head-end follows a step later by up to a lease.
 

@@ -45,3 +45,16 @@ In metropolis-4k with 72 gateways a patch took 0.23 to 0.38 s in its process on 
 ## What it costs
 
 Each controller has one more planner process. After a mass failure in a large city there are about two more epochs, and the upper layers come back one repair later.
+
+## On new nights
+
+These are of 47ed5d85, which also has the fixes of F64 and F2052. The manual's column is of other seeds, so the two are not paired.
+
+| Rough nights | 9501 to 9536 | The manual's 100, at a15b24f5 |
+|---|---|---|
+| Kept every promise | 36, with no rescue | 100, with one |
+| Worst-served Mbps | 4.79 ± 0.42 | 4.86 ± 0.26 |
+| Base-only share, % | 0.74 ± 0.41 | 0.66 ± 0.20 |
+| Longest starvation, s: mean and most | 1.08, 1.80 | 1.20, 2.73 |
+
+The first leaves out 7 of 1,000 access points at most. [F2055's entry](bugs/bug-F2055-large-lossy-cities-starve.md) has the cities of 2,000 and 4,000.

@@ -6,7 +6,7 @@ It is not new: db982211 had 3.08 s in one of six such runs, and ad918de5 once ha
 
 To trace it, repeat `python -m benchmarks.festival --mesh MESH --scenario FILE --out DIR` until it exits 1, and give that record to `python -m benchmarks.starved`.
 
-**Sudden fades do not show it in a small town.** `python -m benchmarks.fades --runs 12` fades 72 trunk links by 60 to 99%, one way or both, and half of them just after a sender's death. In towns of 100 relays the longest starvation was 1.82 s. Larger cities were not swept.
+**Sudden fades do not show it in a small town.** `python -m benchmarks.fades --runs 12` fades 72 trunk links by 60 to 99%, one way or both, and half of them just after a sender's death. In towns of 100 relays the longest starvation was 1.82 s. At 47ed5d85, 36 more fades in towns of 250 (seeds 9600 to 9605) had at most 1.26 s. Larger cities were not swept.
 
 One cause that might explain it is cured: [a dead sender went unreported for seconds](bug-F2053-beside-masts-and-in-a-ring.md) if its last packet had little lease left, which loss makes common. No record links the two.
 

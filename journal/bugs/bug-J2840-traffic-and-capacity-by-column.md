@@ -20,3 +20,5 @@
 **Tests.** tests/maps/test_backhaul.py, where 24 cases failed before the fix.
 
 **J2861**, a lead of the same tester, was the same dropping of brackets: `Latency (RTT)` was read as one way, and so doubled. A delay whose heading names a round trip anywhere is now one.
+
+**J2926** was the next tester's find in this fix: traffic still won beside a capacity for each direction, with no column for the whole link. Two sure directions now count as a capacity. `Bandwidth In (Mbps)` reads like `Rate in Mbps`, so it has a direction only if its twin with `Out` is there. A heading with a share or a price, such as `Capacity (%)`, is no rate. Eight cases failed before, and the script passes both ways.

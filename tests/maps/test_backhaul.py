@@ -264,6 +264,29 @@ def test_j2440_j2601_j2602_j2840_j2841_a_column_is_traffic_if_it_is_ever_beside_
         assert mbps_of(imported, f"{whole},{headings}", "1000,,", ",16,1", "-,4,9") == [1000, 1, 4]
 
 
+@pytest.mark.parametrize(
+    "traffic",
+    [
+        "Bandwidth In (Mbps),Bandwidth Out (Mbps)",
+        "bw_in_mbps,bw_out_mbps",
+        "Average speed,notes",
+        "rx_mbps,tx_mbps",
+    ],
+)
+@pytest.mark.parametrize("ways", ["Capacity down,Capacity up", "Downstream,Upstream", "tx_rate,rx_rate"])
+def test_j2926_a_capacity_for_each_direction_outdoes_traffic_too(imported, ways, traffic):
+    assert mbps_of(imported, f"{ways},{traffic}", "50,10,0.3,0.2", "8,40,0.3,0.2") == [10, 8]
+
+
+def test_j2926_one_direction_does_not_make_the_other_traffic(imported):
+    assert mbps_of(imported, "Downstream,Uplink", "50,10") == [10]
+
+
+@pytest.mark.parametrize("other", ["Capacity (%)", "Capacity [percent]", "Rate (EUR/month)", "Rate ($)"])
+def test_j2926_a_share_or_a_price_is_no_capacity(imported, other):
+    assert mbps_of(imported, f"{other},{other.split()[0]} (Mbps)", "20,50") == [50]
+
+
 @pytest.mark.parametrize("cell", ["unknown", "TBD", "0"])
 @pytest.mark.parametrize("headings", ["Down (Mbps),Up (Mbps)", "Downstream,Upstream", "speed,notes"])
 def test_j2842_a_capacity_that_is_no_rate_hides_no_other(imported, cell, headings):

@@ -118,6 +118,7 @@ _OF_TRAFFIC = vocabulary("out ingress egress inbound outbound incoming outgoing"
 _DELAYS, _ROUND_TRIP = vocabulary(_AMOUNTS["delay"]), vocabulary("rtt roundtrip round trip ping")
 _SAMPLED = vocabulary("avg average mean peak current now")
 _USED = vocabulary("used use usage utilised utilized utilisation utilization traffic load consumed")
+_SHARE_OR_PRICE = re.compile(r"(?i)[%$€£¥]|\b(percent|pct|eur|usd|gbp|chf|month|year)\b")
 AMOUNTS = tuple(_AMOUNTS)
 CAPACITIES = ("capacity", "capacity_out", "capacity_back")
 """The lowest counts."""
@@ -276,7 +277,8 @@ def _measured(heading: str) -> Meaning | None:
     if (key := plain(heading.rpartition(".")[2])) in ("downlinkcapacity", "uplinkcapacity"):
         return _MEASURED[key]
     said = set(_all_words_in(heading))
-    for name in (name for name in AMOUNTS if name not in CAPACITIES or said.isdisjoint(_USED)):
+    is_no_rate = said & _USED or _SHARE_OR_PRICE.search(heading[:200])
+    for name in (name for name in AMOUNTS if not (is_no_rate and name in CAPACITIES)):
         unit = unit_named(heading, name)
         words = words_in("".join(heading.rsplit(unit, 1)) if unit else heading)
         words = [word for word in words if word not in _BAGS | _QUALIFIERS]

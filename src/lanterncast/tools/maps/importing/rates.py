@@ -12,6 +12,7 @@ from lanterncast.tools.maps.importing.headings import (
     Meaning,
     is_onward,
     may_be_traffic,
+    words_in,
 )
 from lanterncast.tools.maps.importing.survey import Listing, Survey
 from lanterncast.tools.maps.importing.units import Amount, amount
@@ -26,13 +27,19 @@ def rate_in(text: str) -> Amount | None:
 def with_rates_told_apart(
     survey: Survey, listing: Listing, meanings: dict[str, Meaning]
 ) -> dict[str, Meaning]:
-    """What may be traffic is dropped if any row has it beside a whole link's capacity."""
+    """What may be traffic is dropped if any row has it beside a capacity, for the link or each way."""
     rates = {heading: meaning for heading, meaning in meanings.items() if meaning.field in CAPACITIES}
     guessed = [heading for heading, meaning in rates.items() if meaning.rank >= GUESSED]
-    doubtful = [*filter(may_be_traffic, guessed)]
+    outward = [words for h in guessed if may_be_traffic(h) and "out" in (words := words_in(h))]
+    doubtful = [h for h in guessed if may_be_traffic(h) or _turned_outward(h) in outward]
     onward = [heading for heading in guessed if rates[heading].field == "capacity" and is_onward(heading)]
     whole = [h for h in rates if rates[h].field == "capacity" and h not in doubtful and h not in onward]
-    stated = {number for heading in whole if doubtful for number in _rows_with_a_rate(listing, heading)}
+    back = [heading for heading, meaning in rates.items() if meaning.field == "capacity_back"]
+    of_whole, of_onward, of_back = (
+        {number for h in some if doubtful and h not in doubtful for number in _rows_with_a_rate(listing, h)}
+        for some in (whole, onward, back)
+    )
+    stated = of_whole | (of_onward & of_back)
     kept = {heading: meaning for heading, meaning in meanings.items() if heading not in rates}
     if any(not stated.isdisjoint(_rows_with_a_rate(listing, heading)) for heading in doubtful):
         text = "Rates beside a capacity that may be traffic (--column capacity_out=HEADING)"
@@ -56,6 +63,11 @@ def _with_ties_apart(survey: Survey, rates: dict[str, Meaning]) -> dict[str, Mea
             text = f"The lower of {first[:40]!r} and {heading[:40]!r} counts (--column ignore=HEADING)"
             survey.note("assumed", text)
     return apart
+
+
+def _turned_outward(heading: str) -> list[str]:
+    """Only its twin tells that `bandwidth_in_mbps` has a direction."""
+    return ["out" if word == "in" else word for word in words_in(heading)]
 
 
 def _rows_with_a_rate(listing: Listing, heading: str) -> list[int]:

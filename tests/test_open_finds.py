@@ -28,6 +28,8 @@ SHOWS, CANNOT_JUDGE = 1, 2
         for bug, script in {
             "W2421": "second-links/playing-roof-reads-dark.py",
             "D2941": "fifth-links/gateway-restart-after-a-step-collides.py",
+            "F2901": "fifth-takeovers/thin-studios-stay-dark.py",
+            "D2902": "fifth-takeovers/far-hand-over-loses-pictures.py",
             "F2944": "fifth-links/roof-keeps-the-old-time.py --stall 2.5 --seconds 15",
         }.items()
     ],

@@ -42,6 +42,19 @@ def test_d2844_a_picture_is_delivered_once_a_gateway_has_it(
     assert least_s < waits_s.pop() < most_s if most_s else not waits_s
 
 
+@pytest.mark.parametrize("is_deposed", [False, True])
+def test_d2900_a_line_awaits_the_last_picture_that_may_carry_its_signature(is_deposed):
+    delivery, awaited = Delivery(MESH.radio), []
+    delivery.call_after = lambda frame, then: awaited.append(frame)
+    delivery.note_picture(0)
+    delivery.call_once_viewable(print)
+    for picture, frame in enumerate([3, 7, 60, 63, 67]):
+        delivery.note_picture(frame)
+        if is_deposed and not picture:
+            delivery.forget()
+    assert awaited == [60] * (not is_deposed)
+
+
 def heard(*ages_s, is_by_air_time=True):
     """Returns the answers to one line, and the calls that await its delivery."""
     captioner, answers, awaited = Captioner(MESH), [], []

@@ -4,6 +4,7 @@ A line's base packets leave in order. So a picture is whole at a gateway that ha
 once what its cable lost meanwhile has been sent again.
 """
 
+from collections import deque
 from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
@@ -11,6 +12,7 @@ from lanterncast.model.mesh import Radio
 from lanterncast.nodes.head_end.backlog import born
 from lanterncast.nodes.head_end.lines import Mail
 from lanterncast.protocol.messages.cable import GATEWAY, Feed, Report
+from lanterncast.video.stream.signatures import GROUP_PICTURES
 
 RESENDING_S = 0.3
 """After a break in a cable, what it lost goes ahead of any packet that leaves so much later."""
@@ -29,6 +31,18 @@ class Delivery:
         self._resending_frames, self._kept_frames = radio.frames(RESENDING_S), radio.frames(KEPT_S)
         self._awaited: list[tuple[int, Callable[[], None]]] = []
         self._sent: list[_Sent] = []
+        self._unsigned = deque[list[Callable[[], None]]]([[]], maxlen=GROUP_PICTURES)
+        """The calls that came with each of the last pictures, and with the next."""
+
+    def call_once_viewable(self, then: Callable[[], None]) -> None:
+        """Once a gateway has the next picture, and those up to the signature without which none is shown."""
+        self._unsigned[-1].append(then)
+
+    def note_picture(self, frame: int) -> None:
+        """It leaves the encoder in this frame."""
+        for then in self._unsigned[0] if len(self._unsigned) == GROUP_PICTURES else ():
+            self.call_after(frame, then)
+        self._unsigned.append([])
 
     def call_after(self, frame: int, then: Callable[[], None]) -> None:
         """Once a gateway has each picture that left the encoder by this frame, unless that takes long."""
@@ -37,6 +51,8 @@ class Delivery:
     def forget(self) -> None:
         """The tenure is over."""
         self._awaited, self._sent = [], []
+        for calls in self._unsigned:
+            calls.clear()
 
     def note(self, frame: int, mail: Iterable[Mail]) -> None:
         self._awaited = [each for each in self._awaited if each[0] > frame - self._kept_frames]

@@ -33,8 +33,8 @@ class PacedStudio:
         """With a clip it replays that. Only the emulator's `air_waits`."""
         self._air_waits = air_waits
         self._radio, self._captioner = mesh.radio, Captioner(mesh)
-        self.delivery, self._frame = Delivery(mesh.radio), 0
-        self._typed = TypedLines(self._captioner, lambda then: self.delivery.call_after(self._frame, then))
+        self.delivery = Delivery(mesh.radio)
+        self._typed = TypedLines(self._captioner, self.delivery.call_once_viewable)
         self._thread = ThreadPoolExecutor(1, "studio")
         self._studio = self._thread.submit(
             open_studio, mesh.radio, mesh.layers, video, clip or False, SOURCE_DOWN_S
@@ -130,7 +130,7 @@ class PacedStudio:
         self, frame: int, ladder: Ladder | None = None, *, standing_by: bool = False
     ) -> list[EncodedPicture]:
         """Those that leave the encoder in this frame. None is made for frames that were missed."""
-        self._ladder, self._frame = ladder, frame
+        self._ladder = ladder
         if not self._studio.done():
             return []
         self._attend_to_sources(standing_by)
@@ -153,6 +153,7 @@ class PacedStudio:
             tick, begun = self._shots.popleft()
             shot = await asyncio.wrap_future(await asyncio.wrap_future(begun))
             base = self._captioner.add_to(shot.layers[0], shot.subtitles, keyframe=shot.keyframe)
+            self.delivery.note_picture(frame)
             layers = [base, *shot.layers[1:]]
             pictures.append(
                 EncodedPicture(self._number, dated, shot.keyframe, layers, shot.ladder, shot.shows, tick=tick)

@@ -23,3 +23,21 @@ They took turns on a virtual EPYC of 32 cores, whose host was at times busy. No 
 | Cores | 9.5 to 11.1 | 8.7 to 10.6 |
 
 Two runs of 22255dbe were too slow to show promise 4. The rates of the runs with a factor of 0.98 average 2.83 and 2.81 Mbps.
+
+## Twenty real runs, with one breach
+
+These are ten each of 9cae71a7 and d39891fe, which have the same protocol, on such an EPYC. Nineteen kept every promise, with no starvation over 1.91 s.
+
+**One broke promise 4, by a starvation of 3.66 s.** Its host was busy: the cores waited for 105 s in all, and the factor was 0.93. The machine was lent, so only `benchmarks.starved`'s digest of the record is left. In frames from the starvation's start at 4,494:
+
+| | |
+|---|---|
+| Who | r640, 37 hops deep, and 179 others for half as long |
+| Faults | A pause at 67 |
+| Epochs, committed and aired | 10 and 44, 87 and 136, 103 and 142, 130 and 162, 174 and 220, 223 and 281, and a rescue that aired at 306 |
+| Near the gateway | Senders of one slot that lose up to 18% sent a third to all of their base packets from frame 50 to 150, fell 74 behind, and had caught up by 200 |
+| At the far end | Senders sent nothing from 150 to 250 |
+
+The fall of 33 and 74 packets is nearly the same all along the path, so it began at or above its top, before the pause. That may be the busy host. The pause then began a second spell before an unbroken second had come. It is not traced further.
+
+**The rate may have fallen.** The 18 runs with a factor of 0.98 average 2.72 Mbps, from 2.48 to 2.92, with a standard deviation of 0.13. The six such runs of 44872c2e above average 2.83, and the five of 22255dbe 2.81. They were not taken in turn. The fixes of F2052, F64 and F2055 came between, and each can cost rate.

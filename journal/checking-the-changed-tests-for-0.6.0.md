@@ -34,3 +34,19 @@ Its own changes to the judges, in [W2036](bugs/bug-W2036-judges-that-passed-a-br
 | Stand-ins and set-up: the control room, the staged run, the IP street, the radio's shadow, site files with a plan key, `Issuing`, `Turnover`, `FrozenSources`, the page's orders and `restart` | Read. No assertion was dropped or widened. |
 
 The fault generators and the simulator's costs are unchanged. The roofs' stories were not run on real processes.
+
+## The changes that came with the standby's copy
+
+A model that wrote none of these read them. It planted no faults.
+
+| Change | Finding |
+|---|---|
+| The audit credits a former gateway with its cable's packets (W2802) | Only with those that existed when it lost the cable, as the check of gateways already allows. |
+| The audit lets a relay that is starting again miss a switch (W2705) | Kinder, and with no limit of time: it holds until the relay serves a layer. The contract lets a relay lag after a failure, and the outage is still judged. |
+| The simulator's charge for a patch | It is above the 0.23 to 0.38 s that were measured. But two fifths of F2055's simulated gain come from charging less than for a repair, and no real run has confirmed it. |
+| E2067's test | It is weaker than the expected failure that it replaces, by a later edition of the standard. No code changed. |
+| test_reach_of_time.py, test_priority.py, test_slow_dead_ends.py, test_f24 and the early takeover's | As strict or stricter. The last two changed only their set-up. |
+
+The changed tests of take-backs, the outbox, lost orders and rollouts have not been read.
+
+The scripts of bugs that earlier releases fixed were run at 22255dbe: 215 of 221 passed, and none showed its bug. Three of the rest could not judge 0.5.0 either, and two lacked cores. T19's puts two machines into one network namespace, where 0.5.0 also finds its port taken. A copy that gives each its own passes.

@@ -25,3 +25,5 @@ Those nights had no rescue. Their base-only shares were 0.41, 0.31 and 0.29%, an
 **A lead.** The 2.59 s was at a roof that had just restarted inside the dead district. When it said that it was blank it ceased to be unheard, and so left the patch. It came back into it only once it was overdue.
 
 **Tests.** tests/controller/test_missing.py and test_slow_repairs.py, and `test_f2055_...` in tests/planner/test_patch.py.
+
+**On real processes.** The night of 4,000 relays and 72 gateways was run once more at 30459e8c, on the quiet Xeon. It kept every promise at a factor of 0.985, and its longest starvation was 2.67 s, where it had been 3.25. The worst-served rate was 1.75 Mbps, where it had been 2.10. Each is one run, so neither the cure nor that cost is shown.
